@@ -1,0 +1,3 @@
+//! A replicated block store that stays fast when disks go slow.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! A gateway, as a state machine.

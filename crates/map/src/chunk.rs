@@ -1,0 +1,80 @@
+//! How a volume is cut up: blocks, chunks, and the group that a chunk hashes to.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, VolumeId};
+
+/// The unit of atomicity and of checksums.
+pub const BLOCK_SIZE: usize = 4096;
+pub const CHUNK_BLOCKS: u16 = 1024;
+/// The unit of placement and of allocation.
+pub const CHUNK_SIZE: u64 = CHUNK_BLOCKS as u64 * BLOCK_SIZE as u64;
+
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ChunkKey {
+    pub volume: VolumeId,
+    pub index: u32,
+    /// Room for snapshots and clones; zero today. It is not hashed, so layers share a group.
+    pub layer: u32,
+}
+
+impl ChunkKey {
+    pub fn new(volume: VolumeId, index: u32) -> Self {
+        Self { volume, index, layer: 0 }
+    }
+
+    /// The chunk that holds byte `offset` of `volume`.
+    pub fn at(volume: VolumeId, offset: u64) -> Self {
+        Self::new(volume, u32::try_from(offset / CHUNK_SIZE).expect("volumes are under 16 PiB"))
+    }
+
+    /// Where `block` of this chunk starts in its volume.
+    pub fn offset_of(self, block: u16) -> u64 {
+        u64::from(self.index) * CHUNK_SIZE + u64::from(block) * BLOCK_SIZE as u64
+    }
+
+    /// The SplitMix64 finalizer. Stored data depends on it: it must never change.
+    pub fn hash(self) -> u64 {
+        let mut x = u64::from(self.volume.0) << 32 | u64::from(self.index);
+        x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        x ^ (x >> 31)
+    }
+
+    /// The chunk's group among `1 << group_bits`.
+    pub fn group(self, group_bits: u8) -> GroupId {
+        GroupId((self.hash() & ((1 << group_bits) - 1)) as u32)
+    }
+}
+
+/// Consecutive blocks of one chunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Span {
+    pub first: u16,
+    pub count: u16,
+}
+
+impl Span {
+    pub const WHOLE: Self = Self { first: 0, count: CHUNK_BLOCKS };
+
+    pub fn block(first: u16) -> Self {
+        Self { first, count: 1 }
+    }
+
+    /// Whether a span that came from outside is non-empty and lies within a chunk.
+    pub fn is_valid(self) -> bool {
+        self.count > 0 && self.first < CHUNK_BLOCKS && self.count <= CHUNK_BLOCKS - self.first
+    }
+
+    pub fn blocks(self) -> Range<u16> {
+        self.first..self.first + self.count
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.first < other.first + other.count && other.first < self.first + self.count
+    }
+}

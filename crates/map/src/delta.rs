@@ -1,0 +1,101 @@
+//! The difference between one epoch of the map and the next.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo, Settings,
+    VolumeId,
+};
+
+/// Groups stop splitting here: a million would serve 24,000 nodes.
+const MOST_GROUPS: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    /// The epoch that this delta leads to.
+    pub epoch: Epoch,
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Monitor(MonitorId, Option<SocketAddr>),
+    Node(NodeId, Option<NodeInfo>),
+    Gateway(GatewayId, Option<Incarnation>),
+    /// The first groups of a new cluster.
+    Found(Vec<Group>),
+    Group(GroupId, Group),
+    /// Every group becomes two with the same members, and both begin an interval.
+    Split,
+    DeleteVolume(VolumeId),
+    Settings(Settings),
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DeltaError {
+    #[error("a delta to epoch {to} does not follow epoch {from}")]
+    OutOfOrder { from: Epoch, to: Epoch },
+    #[error("the delta to epoch {0} describes impossible groups")]
+    Malformed(Epoch),
+}
+
+impl Map {
+    /// Moves to the next epoch. On an error the map is unchanged.
+    pub fn apply(&mut self, delta: &Delta) -> Result<(), DeltaError> {
+        if delta.epoch != self.epoch.next() {
+            return Err(DeltaError::OutOfOrder { from: self.epoch, to: delta.epoch });
+        }
+        let groups = delta.changes.iter().try_fold(self.groups.len(), groups_after);
+        groups.ok_or(DeltaError::Malformed(delta.epoch))?;
+        self.epoch = delta.epoch;
+        delta.changes.iter().for_each(|change| self.change(change));
+        Ok(())
+    }
+
+    /// Makes one trusted change within the present epoch.
+    pub fn change(&mut self, change: &Change) {
+        match change {
+            Change::Monitor(id, Some(address)) => drop(self.monitors.insert(*id, *address)),
+            Change::Monitor(id, None) => drop(self.monitors.remove(id)),
+            Change::Node(id, Some(info)) => drop(self.nodes.insert(*id, info.clone())),
+            Change::Node(id, None) => drop(self.nodes.remove(id)),
+            Change::Gateway(id, Some(incarnation)) => drop(self.gateways.insert(*id, *incarnation)),
+            Change::Gateway(id, None) => drop(self.gateways.remove(id)),
+            Change::Found(groups) => self.groups.clone_from(groups),
+            Change::Group(id, group) => self.groups[id.0 as usize].clone_from(group),
+            Change::Split => {
+                self.groups.iter_mut().for_each(|group| group.interval = self.epoch);
+                self.groups.extend_from_within(..);
+            }
+            Change::DeleteVolume(volume) => self.deleted.insert(*volume),
+            Change::Settings(settings) => self.settings.clone_from(settings),
+        }
+    }
+
+    /// Whether a map that came from outside can be used without further checks.
+    pub fn is_well_formed(&self) -> bool {
+        self.groups.is_empty() || is_table(&self.groups)
+    }
+}
+
+/// How many groups there are after `change`, or nothing if it is impossible.
+fn groups_after(groups: usize, change: &Change) -> Option<usize> {
+    match change {
+        Change::Found(table) => (groups == 0 && is_table(table)).then_some(table.len()),
+        Change::Group(id, group) => {
+            ((id.0 as usize) < groups && has_copies(group)).then_some(groups)
+        }
+        Change::Split => (groups < MOST_GROUPS).then_some(groups * 2),
+        _ => Some(groups),
+    }
+}
+
+fn is_table(groups: &[Group]) -> bool {
+    groups.len().is_power_of_two() && groups.iter().all(has_copies)
+}
+
+fn has_copies(group: &Group) -> bool {
+    group.acting.len() >= 2
+}

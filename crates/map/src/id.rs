@@ -1,0 +1,87 @@
+//! A newtype for each thing that has a number.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $int);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// Drawn at random when a cluster is made, and written on its disks and certificates.
+    ClusterId(u64)
+}
+id! {
+    /// Drawn at random when a disk is formatted, so that a blank disk is never taken for the old one.
+    DiskId(u64)
+}
+id! {
+    /// A node's number, as written in its certificate.
+    NodeId(u32)
+}
+id! {
+    /// A monitor's number, as written in its certificate. Never zero, and never reused.
+    MonitorId(u64)
+}
+id! {
+    /// A volume's number. Never reused, so a deleted volume's chunks can be freed at leisure.
+    VolumeId(u32)
+}
+id! {
+    /// The low bits of the hashes of a group's chunks.
+    GroupId(u32)
+}
+id! {
+    /// The version of the map. An interval is named by the epoch at which it began.
+    Epoch(u64)
+}
+id! {
+    /// One life of a node or gateway, from start to crash. The monitor issues them in rising order.
+    Incarnation(u64)
+}
+
+impl Epoch {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// One lane of a gateway process. Lanes share nothing, so the cluster sees each as a gateway.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct GatewayId {
+    /// The number in the process's certificate.
+    pub number: u32,
+    pub lane: u8,
+}
+
+/// The authenticated other end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Peer {
+    Monitor(MonitorId),
+    Node(NodeId),
+    Gateway(GatewayId),
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Monitor(id) => write!(f, "monitor {id}"),
+            Self::Node(id) => write!(f, "node {id}"),
+            Self::Gateway(id) => write!(f, "gateway {}.{}", id.number, id.lane),
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! Identifiers, the cluster map and placement: the words that every other crate speaks.
+
+mod chunk;
+mod delta;
+mod id;
+mod map;
+mod time;
+mod volume_set;
+
+pub use chunk::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, ChunkKey, Span};
+pub use delta::{Change, Delta, DeltaError};
+pub use id::{
+    ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Peer, VolumeId,
+};
+pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, Settings};
+pub use time::Time;
+pub use volume_set::VolumeSet;

@@ -1,0 +1,135 @@
+//! The map: who is in the cluster, and who holds each group.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+use crate::{ChunkKey, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, VolumeSet};
+
+pub const COPIES: usize = 3;
+
+pub type Members = ArrayVec<NodeId, COPIES>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    pub epoch: Epoch,
+    pub monitors: BTreeMap<MonitorId, SocketAddr>,
+    pub nodes: BTreeMap<NodeId, NodeInfo>,
+    /// The one incarnation of each gateway that may read and write. All others have ended.
+    pub gateways: BTreeMap<GatewayId, Incarnation>,
+    /// Indexed by [`GroupId`]. Empty until enough nodes have joined; after that a power of two.
+    pub groups: Vec<Group>,
+    /// Nodes free these volumes' chunks, each in its own time.
+    pub deleted: VolumeSet,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub address: SocketAddr,
+    pub incarnation: Incarnation,
+    pub state: NodeState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeState {
+    Up,
+    /// Alive, but kept out of acting sets as slow or faulty.
+    Sidelined,
+    Down,
+    /// Down, and an operator has told its groups to stop waiting for it.
+    Lost,
+}
+
+impl NodeState {
+    pub fn is_alive(self) -> bool {
+        matches!(self, Self::Up | Self::Sidelined)
+    }
+}
+
+/// Every member of `acting` holds every write that the group has acknowledged.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// Where the copies belong.
+    pub home: Members,
+    /// Two or three nodes, the primary first.
+    pub acting: Members,
+    /// Changing these does not begin an interval.
+    pub learners: ArrayVec<Learner, COPIES>,
+    /// The epoch at which `acting` last changed, a member restarted, or a promotion was answered.
+    pub interval: Epoch,
+}
+
+/// A node that follows a group's log without holding up acknowledgements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Learner {
+    pub node: NodeId,
+    /// Whether the primary should ask to promote it once it has caught up. Not while on probation.
+    pub wanted: bool,
+}
+
+/// What the monitor tells every node and gateway, besides membership.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Whether slow nodes are sidelined and reads steered round them. Off only to show the difference.
+    pub isolation: bool,
+    /// Some group is down to one copy and can be repaired now, so all other repair waits.
+    pub emergency: bool,
+    /// Raised to ask for every copy to be verified now.
+    pub scrub_round: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { isolation: true, emergency: false, scrub_round: 0 }
+    }
+}
+
+impl Map {
+    pub fn group_bits(&self) -> u8 {
+        self.groups.len().max(1).ilog2() as u8
+    }
+
+    pub fn group_of(&self, key: ChunkKey) -> GroupId {
+        key.group(self.group_bits())
+    }
+
+    pub fn group(&self, id: GroupId) -> Option<&Group> {
+        self.groups.get(id.0 as usize)
+    }
+
+    pub fn all_groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        (0..).map(GroupId).zip(&self.groups)
+    }
+
+    /// A node that has been removed counts as lost.
+    pub fn state_of(&self, node: NodeId) -> NodeState {
+        self.nodes.get(&node).map_or(NodeState::Lost, |info| info.state)
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.state_of(node).is_alive()
+    }
+
+    /// Three acting members, all at home and alive.
+    pub fn is_clean(&self, group: &Group) -> bool {
+        group.acting.is_full()
+            && group.acting.iter().all(|node| group.home.contains(node) && self.is_alive(*node))
+    }
+}
+
+impl Group {
+    pub fn primary(&self) -> NodeId {
+        self.acting[0]
+    }
+
+    pub fn learner(&self, node: NodeId) -> Option<Learner> {
+        self.learners.iter().copied().find(|learner| learner.node == node)
+    }
+
+    pub fn involves(&self, node: NodeId) -> bool {
+        self.acting.contains(&node) || self.learner(node).is_some()
+    }
+}

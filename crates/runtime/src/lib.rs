@@ -1,0 +1,1 @@
+//! Sockets, TLS, disks and timers.

@@ -1,0 +1,78 @@
+//! Blocks and the checksums that follow them from the gateway to the disk and back.
+
+use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
+use bytes::Bytes;
+use crc_fast::CrcAlgorithm;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The most blocks of data in one message or entry. Larger requests are cut up by the gateway, so
+/// that a small request never waits long behind one.
+pub const MOST_BLOCKS: u16 = 64;
+
+/// Covers a block's address as well as its bytes, so that a misdirected write shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Checksum(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Checksum {
+    /// Never written, or trimmed: the block reads as zeroes and has no bytes.
+    pub const HOLE: Self = Self(0);
+    /// The sender's copy failed verification, so it sends no bytes.
+    pub const DAMAGED: Self = Self(1);
+
+    pub fn of(key: ChunkKey, block: u16, bytes: &[u8]) -> Self {
+        let address = key.hash() ^ u64::from(block).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        Self((crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes) ^ address).max(2))
+    }
+
+    pub fn has_bytes(self) -> bool {
+        self.0 > 1
+    }
+}
+
+/// Consecutive blocks of a chunk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blocks {
+    pub first: u16,
+    pub sums: SmallVec<[Checksum; 2]>,
+    /// The blocks whose checksum [has bytes](Checksum::has_bytes), end to end. Empty if only the
+    /// checksums were asked for.
+    #[serde(skip)]
+    pub data: Bytes,
+}
+
+impl Blocks {
+    /// Checksums `data`, a whole number of blocks.
+    pub fn seal(key: ChunkKey, first: u16, data: Bytes) -> Self {
+        assert!(data.len().is_multiple_of(BLOCK_SIZE));
+        let blocks = data.chunks_exact(BLOCK_SIZE).zip(first..);
+        let sums = blocks.map(|(bytes, block)| Checksum::of(key, block, bytes)).collect();
+        Self { first, sums, data }
+    }
+
+    pub fn span(&self) -> Span {
+        Span { first: self.first, count: u16::try_from(self.sums.len()).unwrap_or(u16::MAX) }
+    }
+
+    /// Each block's number, checksum and bytes, which are empty for a hole or a damaged block.
+    pub fn iter(&self) -> impl Iterator<Item = (u16, Checksum, &[u8])> {
+        let mut bytes = self.data.chunks_exact(BLOCK_SIZE);
+        self.sums.iter().zip(self.first..).map(move |(&sum, block)| {
+            (block, sum, if sum.has_bytes() { bytes.next().unwrap_or_default() } else { &[] })
+        })
+    }
+
+    /// Whether blocks that came from outside lie within a chunk and match their checksums.
+    pub fn verify(&self, key: ChunkKey) -> bool {
+        let present = self.sums.iter().filter(|sum| sum.has_bytes()).count();
+        self.span().is_valid()
+            && self.data.len() == present * BLOCK_SIZE
+            && self
+                .iter()
+                .all(|(at, sum, bytes)| !sum.has_bytes() || sum == Checksum::of(key, at, bytes))
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.sums.contains(&Checksum::DAMAGED)
+    }
+}

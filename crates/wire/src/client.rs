@@ -1,0 +1,136 @@
+//! Between a gateway and a node.
+
+use std::hash::Hasher;
+
+use ballast_map::{ChunkKey, Epoch, Incarnation, Span, VolumeId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::{Blocks, Checksum, Position};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// Unique within the gateway's incarnation. A retried write keeps its number.
+    pub number: u64,
+    pub incarnation: Incarnation,
+    /// The oldest map that may judge this request: the group's interval as the gateway knows it, or
+    /// the epoch of the volume's grant if that is later. A node holds the request until it has that
+    /// map, and refuses it if the group has begun a later interval.
+    pub epoch: Epoch,
+    pub key: ChunkKey,
+    pub pass: Pass,
+    /// The last position that the gateway saw this group acknowledge. It saves a backup from
+    /// asking for the commit point, and exposes a member whose disk is old.
+    pub acknowledged: Position,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    /// To any acting member.
+    Read(Read),
+    /// To the primary. See [`RequestId::settled`](crate::RequestId::settled).
+    Write { settled: u64, write: Write },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    /// At most [`MOST_BLOCKS`](crate::MOST_BLOCKS), unless `sums_only`.
+    pub span: Span,
+    /// Enough to tell holes from data.
+    pub sums_only: bool,
+    /// The gateway holds no lease, so the other members must say that the interval still stands.
+    pub confirm: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Write {
+    Blocks(Blocks),
+    /// Part of one block, which the primary makes whole.
+    Partial {
+        block: u16,
+        offset: u16,
+        /// [`Checksum::of`] the part alone.
+        sum: Checksum,
+        #[serde(skip)]
+        data: Bytes,
+    },
+    Zero(Span),
+    /// Commits a no-op in the key's group, after which no write of an ended gateway can land there.
+    Fence,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    pub number: u64,
+    pub incarnation: Incarnation,
+    /// The request's `epoch`, which tells the answers to different tries apart.
+    pub epoch: Epoch,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Durable on every acting member, at or before this position.
+    Written(Position),
+    /// Blocks marked damaged are being repaired; another member may have them.
+    Read(Blocks),
+    Refused(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The group has a later interval. Get this map and try again: a write may or may not be in.
+    Stale(Epoch),
+    /// The node cannot take this now. Try again soon, or try another member.
+    Busy,
+    /// The map has ended the gateway's incarnation.
+    Ended,
+    /// Wrong pass, a deleted volume, or a request that makes no sense.
+    Denied,
+    /// The data did not match its checksums on arrival.
+    Garbled,
+    /// The write needs a new chunk and a member has no room. The primary will never admit this
+    /// request in this interval, so it is safe to fail it if no later interval was tried.
+    NoSpace,
+    /// A partial write, to a block of which no good copy is left. Final in the same way.
+    Unreadable,
+}
+
+/// Shows a node that the monitor let this gateway use this volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Makes and checks passes. Monitors and nodes know it; gateways do not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassKey(pub [u8; 16]);
+
+impl PassKey {
+    pub fn pass(&self, gateway_number: u32, incarnation: Incarnation, volume: VolumeId) -> Pass {
+        let mut hasher = SipHasher13::new_with_key(&self.0);
+        hasher.write(&gateway_number.to_le_bytes());
+        hasher.write(&volume.0.to_le_bytes());
+        hasher.write(&incarnation.0.to_le_bytes());
+        Pass(hasher.finish())
+    }
+}
+
+impl Request {
+    pub(crate) fn payload_mut(&mut self) -> Option<&mut Bytes> {
+        match &mut self.action {
+            Action::Write { write: Write::Blocks(blocks), .. } => Some(&mut blocks.data),
+            Action::Write { write: Write::Partial { data, .. }, .. } => Some(data),
+            _ => None,
+        }
+    }
+}
+
+impl Reply {
+    pub(crate) fn payload_mut(&mut self) -> Option<&mut Bytes> {
+        match &mut self.outcome {
+            Outcome::Read(blocks) => Some(&mut blocks.data),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! Between the leading monitor and the nodes and gateways.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ballast_map::{ChunkKey, DiskId, Epoch, GroupId, Incarnation, Members, NodeId, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Mark;
+use crate::client::{Pass, PassKey};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromNode {
+    /// Repeated until welcomed.
+    Boot(Boot),
+    Heartbeat(Heartbeat),
+    /// From a primary: on each change, and in full to a new leader and now and then.
+    Groups(Vec<GroupStatus>),
+    /// Repeated until the interval changes. Granted or refused, the answer is a new interval.
+    Promote(Vec<Promotion>),
+    Complaints(Vec<Complaint>),
+    /// The node is about to stop, and asks to be taken out of its acting sets first.
+    Leaving {
+        incarnation: Incarnation,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Boot {
+    /// Drawn at each start. A repeated boot gets the same incarnation.
+    pub nonce: u64,
+    pub name: String,
+    pub host: String,
+    pub rack: String,
+    pub address: SocketAddr,
+    pub disk: DiskId,
+    pub capacity_chunks: u32,
+    pub mark: Mark,
+    /// Recovery found damage that may have cost it acknowledged writes.
+    pub damaged: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub incarnation: Incarnation,
+    /// Echoes the last [`ToNode::Inquire`].
+    pub inquiry: u64,
+    pub mark: Mark,
+    pub used_chunks: u32,
+    /// The disk has failed a write or a flush, and the node takes no more part until restarted.
+    pub faulty: bool,
+    /// Received by catch-up and repair in this incarnation.
+    pub bytes_copied: u64,
+    /// What the catch-ups under way here have yet to fetch, as an estimate.
+    pub bytes_to_copy: u64,
+    pub scrub: ScrubStatus,
+    /// Some of the blocks of which this node found no good copy anywhere.
+    pub lost_blocks: Vec<(ChunkKey, u16)>,
+}
+
+/// Counted in copies of blocks, for one round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ScrubStatus {
+    pub round: u64,
+    pub finished: bool,
+    pub checked: u64,
+    pub corrupt: u64,
+    pub repaired: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub group: GroupId,
+    pub interval: Epoch,
+    /// It takes writes. Every member is then complete, and a witness.
+    pub active: bool,
+    /// Members that peering found old or incomplete, perhaps the primary itself. A primary that is
+    /// fit catches them up in place and asks to promote them; one that is not waits to be replaced.
+    pub stale: Members,
+    /// Learners that have caught up and are keeping up.
+    pub caught_up: Members,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Promotion {
+    pub group: GroupId,
+    pub interval: Epoch,
+    /// A learner, or a stale member that has been caught up in place.
+    pub learner: NodeId,
+    pub incarnation: Incarnation,
+}
+
+/// A node or gateway cannot get an answer from a node. Repeated while that lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Complaint {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    pub trouble: Trouble,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// The link broke or was refused.
+    Disconnected,
+    /// Nothing at all has come from it for this long, not even the answer to a ping.
+    Silent(Duration),
+    /// It has no room for an entry of this group.
+    Full(GroupId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToNode {
+    /// The node serves once it holds a map that names `incarnation`.
+    Welcome {
+        nonce: u64,
+        incarnation: Incarnation,
+        disk: DiskAge,
+        key: PassKey,
+    },
+    Rejected {
+        nonce: u64,
+        reason: String,
+    },
+    /// Asks for a heartbeat now.
+    Inquire {
+        inquiry: u64,
+    },
+    /// Asks for the status of every group that the node leads.
+    ReportGroups,
+}
+
+/// What the monitor makes of a booting node's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskAge {
+    /// The first under this node's number, or the one last seen with no sign of having gone back.
+    Current,
+    /// Damaged, or behind its mark: the node marks every copy on it incomplete.
+    Old,
+    /// A replacement: the node holds nothing of what the map says it holds.
+    Blank,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromGateway {
+    /// Repeated until welcomed. Ends the lane's previous incarnation.
+    Boot {
+        nonce: u64,
+        name: String,
+    },
+    /// Renews every lease that the incarnation holds. `sent` is echoed, so that the gateway counts
+    /// the lease from before the monitor did.
+    Renew {
+        incarnation: Incarnation,
+        sent: u64,
+    },
+    /// Repeated until answered. `token` rises with each attach and detach of the incarnation, so
+    /// that a stray copy undoes nothing.
+    Attach {
+        incarnation: Incarnation,
+        token: u64,
+        name: String,
+    },
+    /// Every write to the volume has been answered. Repeated until [`ToGateway::Done`].
+    Detach {
+        incarnation: Incarnation,
+        token: u64,
+        volume: VolumeId,
+    },
+    /// The gateway acts on this revision of the volume, and so has given up any lease it withdrew.
+    Heeded {
+        incarnation: Incarnation,
+        volume: VolumeId,
+        revision: u64,
+    },
+    /// The volumes that this gateway may open, in name order, a page at a time.
+    List {
+        token: u64,
+        after: Option<String>,
+    },
+    /// A volume's size, without attaching it.
+    Describe {
+        token: u64,
+        name: String,
+    },
+    Complaints(Vec<Complaint>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToGateway {
+    Welcome {
+        nonce: u64,
+        incarnation: Incarnation,
+    },
+    Renewed {
+        incarnation: Incarnation,
+        sent: u64,
+        lease: Duration,
+    },
+    /// The incarnation is over. The gateway drops its clients and boots again.
+    Ended {
+        incarnation: Incarnation,
+    },
+    Attached {
+        incarnation: Incarnation,
+        token: u64,
+        result: Result<Grant, AttachError>,
+    },
+    Done {
+        incarnation: Incarnation,
+        token: u64,
+    },
+    /// An attached volume has changed. Repeated until heeded.
+    Changed {
+        incarnation: Incarnation,
+        grant: Grant,
+    },
+    Listed {
+        token: u64,
+        volumes: Vec<Listing>,
+        more: bool,
+    },
+    Described {
+        token: u64,
+        result: Result<Listing, AttachError>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub name: String,
+    pub size: u64,
+}
+
+/// Lets one gateway incarnation use one volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub volume: VolumeId,
+    /// Rises with each change. An older grant is ignored.
+    pub revision: u64,
+    pub size: u64,
+    pub pass: Pass,
+    /// The gateway waits for this map before it acts on the grant.
+    pub epoch: Epoch,
+    /// No other gateway has the volume, so reads under the lease need no confirming.
+    pub exclusive: bool,
+    /// When a gateway last ended with the volume attached, or zero. Its writes may yet land in any
+    /// group whose interval is older, so such a group is fenced before its first read.
+    pub fence: Epoch,
+    pub limits: Limits,
+}
+
+/// Zero means no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    pub operations_per_second: u64,
+    pub bytes_per_second: u64,
+    /// How much unused allowance a volume may save up.
+    pub burst: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AttachError {
+    #[error("no such volume")]
+    Unknown,
+    #[error("the volume is open on {0}, and is not shared")]
+    InUse(String),
+    #[error("the volume is not granted to this gateway")]
+    Forbidden,
+    #[error("no monitor with a quorum answered")]
+    NoQuorum,
+}

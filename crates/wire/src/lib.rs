@@ -1,0 +1,64 @@
+//! The messages that gateways, nodes and monitors exchange, and the shape that all three share.
+//!
+//! Links may lose, repeat, delay and reorder messages. Every exchange here is safe under all four,
+//! and is retried by the side that wants the answer.
+
+mod block;
+pub mod client;
+pub mod control;
+pub mod frame;
+mod log;
+mod machine;
+mod map_feed;
+pub mod replica;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use block::{Blocks, Checksum, MOST_BLOCKS};
+pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
+pub use machine::{Machine, Outbox};
+pub use map_feed::{MapFeed, MapMessage, MapNews};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// Gateway to node.
+    Request(client::Request),
+    /// Node to gateway.
+    Reply(client::Reply),
+    /// Node to node, about one group.
+    Replica(replica::Envelope),
+    /// Node to monitor.
+    FromNode(control::FromNode),
+    /// Monitor to node.
+    ToNode(control::ToNode),
+    /// Gateway to monitor.
+    FromGateway(control::FromGateway),
+    /// Monitor to gateway.
+    ToGateway(control::ToGateway),
+    /// Between a holder of the map and one who follows it.
+    Map(MapMessage),
+    /// Monitor to monitor, in the monitor crate's own encoding.
+    Consensus(#[serde(skip)] Bytes),
+    /// Anyone to a node, which answers at once from its I/O thread, without touching its disk.
+    Ping {
+        token: u64,
+    },
+    Pong {
+        token: u64,
+        free_chunks: u32,
+    },
+}
+
+impl Message {
+    /// The bulk of the message, which travels beside the serialized part and is never parsed.
+    pub fn payload_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Self::Request(request) => request.payload_mut(),
+            Self::Reply(reply) => reply.payload_mut(),
+            Self::Replica(envelope) => envelope.body.payload_mut(),
+            Self::Consensus(bytes) => Some(bytes),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! A group's log: what travels between its members and rests in their journals.
+
+use std::collections::BTreeMap;
+
+use ballast_map::{ChunkKey, Epoch, GatewayId, Incarnation, Span};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Blocks;
+
+/// Names one entry. Two logs that hold the same position agree on everything up to it.
+///
+/// A chunk's *version* is the position of the last entry applied to it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    pub interval: Epoch,
+    /// Never restarts, across intervals or splits.
+    pub sequence: u64,
+}
+
+impl Position {
+    /// The start of every log, and the version of a chunk that is not allocated.
+    pub const ZERO: Self = Self { interval: Epoch(0), sequence: 0 };
+    /// The version of a chunk whose blocks may be of any age. It equals no other copy's.
+    pub const UNSYNCED: Self = Self { interval: Epoch(0), sequence: u64::MAX };
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: Position,
+    pub request: Option<RequestId>,
+    /// Meaningless for a no-op.
+    pub key: ChunkKey,
+    /// The chunk's version before this entry.
+    pub previous: Position,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Whole blocks, all with bytes.
+    Write(Blocks),
+    /// Makes holes. [`Span::WHOLE`] frees the chunk; a chunk that is not allocated stays so.
+    Zero(Span),
+    Noop,
+}
+
+impl Entry {
+    /// The blocks that this entry changes.
+    pub fn span(&self) -> Option<Span> {
+        match &self.op {
+            Op::Write(blocks) => Some(blocks.span()),
+            Op::Zero(span) => Some(*span),
+            Op::Noop => None,
+        }
+    }
+
+    pub fn touches(&self, key: ChunkKey, span: Span) -> bool {
+        self.key == key && self.span().is_some_and(|own| own.overlaps(span))
+    }
+
+    /// The version of a copy of the chunk that was at `version`, once this entry is applied to it.
+    ///
+    /// The blocks are written whatever the version, but a copy that missed an entry stays unsynced.
+    pub fn version_after(&self, version: Position) -> Position {
+        match self.op {
+            Op::Noop => version,
+            Op::Zero(Span::WHOLE) => Position::ZERO,
+            Op::Zero(_) if version == Position::ZERO => Position::ZERO,
+            _ if version == self.previous && version != Position::UNSYNCED => self.position,
+            _ => Position::UNSYNCED,
+        }
+    }
+
+    pub fn data_len(&self) -> usize {
+        match &self.op {
+            Op::Write(blocks) => blocks.data.len(),
+            _ => 0,
+        }
+    }
+}
+
+/// Makes a retried write take effect once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId {
+    pub gateway: GatewayId,
+    pub incarnation: Incarnation,
+    pub number: u64,
+    /// The gateway has the answer to each of its writes to this group with a lower number.
+    pub settled: u64,
+}
+
+/// The requests that a group has applied, as far as a gateway might still retry them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Requests(BTreeMap<GatewayId, Window>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Window {
+    incarnation: Incarnation,
+    settled: u64,
+    applied: SmallVec<[u64; 2]>,
+}
+
+impl Requests {
+    pub fn record(&mut self, id: RequestId) {
+        let window = self.0.entry(id.gateway).or_default();
+        if id.incarnation > window.incarnation {
+            *window = Window { incarnation: id.incarnation, ..Window::default() };
+        }
+        if id.incarnation == window.incarnation {
+            window.applied.push(id.number);
+            if id.settled > window.settled {
+                window.settled = id.settled;
+                window.applied.retain(|number| *number >= id.settled);
+            }
+        }
+    }
+
+    /// Whether `id` has been applied, or is a stray copy of one that the gateway is done with.
+    pub fn contains(&self, id: RequestId) -> bool {
+        self.0.get(&id.gateway).is_some_and(|window| {
+            window.incarnation == id.incarnation
+                && (id.number < window.settled || window.applied.contains(&id.number))
+        })
+    }
+}
+
+/// How far one node's copy of a group can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// On a new disk, and nobody has begun to fill it. It knows nothing.
+    Blank,
+    /// Old, or being caught up. It never wins a peering or answers a read.
+    Incomplete,
+    /// Every chunk is as the log's commit point says.
+    Complete,
+}
+
+/// How far a disk has durably come. It only rises, so a disk that starts below a mark that the
+/// monitor has heard is an old copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    pub incarnation: Incarnation,
+    pub records: u64,
+}

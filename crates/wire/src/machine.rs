@@ -1,0 +1,33 @@
+//! What the real program and the simulator both drive.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use ballast_map::{Peer, Time};
+
+use crate::Message;
+
+pub type Outbox = VecDeque<(Peer, Message)>;
+
+/// A role's logic. It does no I/O, reads no clock, and is deterministic.
+///
+/// The driver hands over every input that is ready, calls [`Machine::advance`] once, and then
+/// drains the outputs. Whatever arrived together is therefore journalled and sent together.
+pub trait Machine {
+    fn handle_message(&mut self, now: Time, from: Peer, message: Message);
+
+    /// The link to `peer` was closed, reset or refused, and messages on it may be lost. A silent
+    /// peer causes no such call. The next message for `peer` dials again.
+    fn handle_disconnect(&mut self, now: Time, peer: Peer);
+
+    /// Ends a batch of inputs and runs the timers that are due.
+    fn advance(&mut self, now: Time);
+
+    /// When to call [`Machine::advance`] if no input comes first.
+    fn poll_timeout(&self) -> Time;
+
+    fn poll_transmit(&mut self) -> Option<(Peer, Message)>;
+
+    /// Where to dial `peer`. Without an address, messages reach it only over a link that it opened.
+    fn address_of(&self, peer: Peer) -> Option<SocketAddr>;
+}

@@ -1,0 +1,225 @@
+//! How a node or gateway finds the leading monitor and keeps its map current.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballast_map::{Change, Delta, Epoch, GroupId, Map, MonitorId, Peer, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{Message, Outbox};
+
+/// How often a follower of the map checks in with the leader.
+const POLL: Duration = Duration::from_millis(500);
+/// How soon it asks again while it lacks a leader or a map that it knows of.
+const RETRY: Duration = Duration::from_millis(50);
+/// How long a monitor may say nothing before the next is tried.
+const PATIENCE: Duration = Duration::from_millis(600);
+/// How many deltas are kept for peers that cannot reach a monitor.
+const HISTORY: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MapMessage {
+    /// The leader answers with what follows `have`, then [`MapMessage::Leading`], and from then on
+    /// sends each new delta unasked. Another monitor redirects. A node sends what deltas it has.
+    Subscribe {
+        have: Epoch,
+    },
+    Delta(Arc<Delta>),
+    Whole(Arc<Map>),
+    Leading {
+        term: u64,
+        epoch: Epoch,
+    },
+    /// From a monitor that does not lead, in answer to anything meant for the leader.
+    Redirect {
+        leader: Option<MonitorId>,
+    },
+}
+
+/// What changed in a step of the map.
+#[derive(Clone, Debug, PartialEq)]
+pub enum MapNews {
+    /// Anything may have: a whole map came, or the groups were founded or split.
+    Everything,
+    Delta(Arc<Delta>),
+}
+
+impl MapNews {
+    /// The groups that a delta changed, or nothing if all may have.
+    pub fn groups(&self) -> Option<impl Iterator<Item = GroupId>> {
+        let Self::Delta(delta) = self else { return None };
+        Some(delta.changes.iter().filter_map(|change| match change {
+            Change::Group(id, _) => Some(*id),
+            _ => None,
+        }))
+    }
+}
+
+pub struct MapFeed {
+    /// Shared until written, so that a simulated fleet can start from one copy.
+    map: Arc<Map>,
+    history: VecDeque<Arc<Delta>>,
+    seeds: BTreeMap<MonitorId, SocketAddr>,
+    monitor: MonitorId,
+    /// The term in which `monitor` said that it leads.
+    term: Option<u64>,
+    /// Since when `monitor` has owed an answer.
+    asked: Option<Time>,
+    last_poll: Option<Time>,
+    /// The highest epoch known to exist, and a node that has it.
+    wanted: (Epoch, Option<Peer>),
+}
+
+impl MapFeed {
+    pub fn new(seeds: BTreeMap<MonitorId, SocketAddr>) -> Self {
+        let monitor = *seeds.keys().next().expect("at least one monitor is configured");
+        let (map, history, wanted) = Default::default();
+        Self { map, history, seeds, monitor, term: None, asked: None, last_poll: None, wanted }
+    }
+
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    /// The best guess at the leader.
+    pub fn monitor(&self) -> Peer {
+        Peer::Monitor(self.monitor)
+    }
+
+    /// The leader's term, while it answers. When this changes, the leader may know nothing of what
+    /// was said before.
+    pub fn term(&self) -> Option<u64> {
+        self.term
+    }
+
+    pub fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
+        match peer {
+            Peer::Monitor(id) => self.map.monitors.get(&id).or(self.seeds.get(&id)).copied(),
+            Peer::Node(id) => self.map.nodes.get(&id).map(|node| node.address),
+            Peer::Gateway(_) => None,
+        }
+    }
+
+    /// Notes that `epoch` exists. If the leader's delta does not come by itself, it is asked for.
+    pub fn want(&mut self, now: Time, epoch: Epoch, holder: Peer) {
+        if epoch <= self.map.epoch {
+            return;
+        }
+        if !self.is_behind() {
+            self.last_poll = Some(now);
+        }
+        self.wanted.0 = self.wanted.0.max(epoch);
+        if let Peer::Node(_) = holder {
+            self.wanted.1 = Some(holder);
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        now: Time,
+        from: Peer,
+        message: MapMessage,
+        out: &mut Outbox,
+    ) -> Option<MapNews> {
+        if from == self.monitor() {
+            self.asked = None;
+        }
+        match (from, message) {
+            (_, MapMessage::Subscribe { have }) => {
+                let missed = self.history.iter().filter(|delta| delta.epoch > have);
+                out.extend(
+                    missed.map(|delta| (from, Message::Map(MapMessage::Delta(delta.clone())))),
+                );
+            }
+            (Peer::Monitor(_), MapMessage::Delta(delta)) => return self.apply(now, from, delta),
+            (Peer::Node(_), MapMessage::Delta(delta)) if self.relay() == Some(from) => {
+                return self.apply(now, from, delta);
+            }
+            (Peer::Monitor(_), MapMessage::Whole(map))
+                if map.epoch > self.map.epoch && map.is_well_formed() =>
+            {
+                self.map = map;
+                self.history.clear();
+                return Some(MapNews::Everything);
+            }
+            (Peer::Monitor(id), MapMessage::Leading { term, epoch }) if Some(term) >= self.term => {
+                (self.monitor, self.term, self.asked) = (id, Some(term), None);
+                self.wanted.0 = epoch;
+            }
+            (Peer::Monitor(id), MapMessage::Redirect { leader }) if id == self.monitor => {
+                match leader.filter(|leader| *leader != id) {
+                    Some(leader) => {
+                        (self.monitor, self.term, self.last_poll) = (leader, None, None)
+                    }
+                    None => self.try_next(),
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn handle_disconnect(&mut self, peer: Peer) {
+        if peer == self.monitor() {
+            self.try_next();
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, out: &mut Outbox) {
+        if now < self.poll_timeout() {
+            return;
+        }
+        if self.asked.is_some_and(|asked| now - asked >= PATIENCE) {
+            self.try_next();
+        }
+        let subscribe = Message::Map(MapMessage::Subscribe { have: self.map.epoch });
+        out.extend(self.relay().map(|node| (node, subscribe.clone())));
+        // Asking twice for a whole map would only make a busy monitor send it twice.
+        if self.asked.is_none() || self.map.epoch > Epoch(0) {
+            out.push_back((self.monitor(), subscribe));
+        }
+        self.asked.get_or_insert(now);
+        self.last_poll = Some(now);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let wait = if self.term.is_none() || self.is_behind() { RETRY } else { POLL };
+        self.last_poll.map_or(Time(0), |last| last + wait)
+    }
+
+    fn is_behind(&self) -> bool {
+        self.wanted.0 > self.map.epoch
+    }
+
+    /// A node is trusted to pass on deltas only while no monitor answers.
+    fn relay(&self) -> Option<Peer> {
+        self.wanted.1.filter(|_| self.is_behind() && (self.term.is_none() || self.asked.is_some()))
+    }
+
+    fn apply(&mut self, now: Time, from: Peer, delta: Arc<Delta>) -> Option<MapNews> {
+        if delta.epoch != self.map.epoch.next() {
+            self.want(now, delta.epoch, from);
+            return None;
+        }
+        let groups = self.map.groups.len();
+        Arc::make_mut(&mut self.map).apply(&delta).ok()?;
+        if self.history.len() == HISTORY {
+            self.history.pop_front();
+        }
+        self.history.push_back(delta.clone());
+        Some(if self.map.groups.len() == groups {
+            MapNews::Delta(delta)
+        } else {
+            MapNews::Everything
+        })
+    }
+
+    fn try_next(&mut self) {
+        let known = if self.map.monitors.is_empty() { &self.seeds } else { &self.map.monitors };
+        let later = known.keys().find(|id| **id > self.monitor);
+        self.monitor = *later.or(known.keys().next()).expect("there is a monitor");
+        (self.term, self.asked) = (None, None);
+    }
+}
