@@ -7,6 +7,7 @@ mod block;
 pub mod client;
 pub mod control;
 pub mod frame;
+mod histogram;
 mod log;
 mod machine;
 mod map_feed;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use block::{Blocks, Checksum, MOST_BLOCKS};
+pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
 pub use machine::{Machine, Outbox};
 pub use map_feed::{MapFeed, MapMessage, MapNews};
