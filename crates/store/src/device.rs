@@ -2,7 +2,8 @@
 
 use std::io;
 
-use bytes::Bytes;
+use ballast_map::BLOCK_SIZE;
+use bytes::{Buf, Bytes, BytesMut};
 
 /// Blocking access, for formatting and recovery only.
 pub trait Device {
@@ -21,7 +22,21 @@ pub struct IoId(pub u64);
 #[derive(Clone, Debug)]
 pub struct Io {
     pub id: IoId,
+    pub class: IoClass,
     pub op: IoOp,
+}
+
+/// Who waits for an operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum IoClass {
+    /// An append, which writes wait for.
+    Journal,
+    /// Part of a client's read.
+    Read,
+    /// Committed changes on their way from the journal to their places. Nobody waits.
+    Apply,
+    /// Repair and scrub.
+    Background,
 }
 
 #[derive(Clone, Debug)]
@@ -42,3 +57,24 @@ pub enum IoOp {
 
 /// The bytes of a read, aligned in memory; empty for a write or a flush.
 pub type IoResult = io::Result<Bytes>;
+
+/// An empty buffer that starts on a block boundary. It stays there while it holds at most
+/// `capacity` bytes.
+pub fn aligned(capacity: usize) -> BytesMut {
+    let mut buffer = BytesMut::with_capacity(capacity + BLOCK_SIZE);
+    let skip = buffer.as_ptr().addr().wrapping_neg() % BLOCK_SIZE;
+    buffer.resize(skip, 0);
+    buffer.advance(skip);
+    buffer
+}
+
+/// `len` zeroes, starting on a block boundary.
+pub fn aligned_zeroes(len: usize) -> BytesMut {
+    let mut buffer = aligned(len);
+    buffer.resize(len, 0);
+    buffer
+}
+
+pub fn is_aligned(bytes: &[u8]) -> bool {
+    bytes.as_ptr().addr().is_multiple_of(BLOCK_SIZE) && bytes.len().is_multiple_of(BLOCK_SIZE)
+}

@@ -5,6 +5,7 @@
 #![allow(unused_variables)]
 
 pub mod device;
+pub mod testing;
 
 use std::collections::VecDeque;
 
@@ -37,6 +38,11 @@ pub struct Config {
 
 impl Config {
     pub fn for_disk(size: u64) -> Self {
+        todo!()
+    }
+
+    /// The smallest sizes that work.
+    pub fn tiny() -> Self {
         todo!()
     }
 }
@@ -85,6 +91,24 @@ pub enum Want {
     Sums,
     /// Checksums alone, but after verifying them and the bytes on the disk itself, past any cache.
     Verified,
+}
+
+/// Counted in pages of metadata.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scrubbed {
+    pub checked: u64,
+    pub repaired: u64,
+}
+
+/// Totals since the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    pub reads: u64,
+    pub writes: u64,
+    pub flushes: u64,
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+    pub read_errors: u64,
 }
 
 pub struct Store {}
@@ -240,6 +264,25 @@ impl Store {
     /// Starts a read of applied data. Each block comes back as it stood at some moment between now
     /// and [`Store::poll_read`], or marked damaged if it cannot be verified.
     pub fn read(&mut self, id: ReadId, key: ChunkKey, span: Span, want: Want) {
+        todo!()
+    }
+
+    /// [`Store::read`] for repair and scrub: its operations are [`device::IoClass::Background`].
+    pub fn read_background(&mut self, id: ReadId, key: ChunkKey, span: Span, want: Want) {
+        todo!()
+    }
+
+    /// Verifies the label, index and checkpoint on the disk, and rewrites whatever is damaged.
+    pub fn scrub_metadata(&mut self) {
+        todo!()
+    }
+
+    /// What a finished [`Store::scrub_metadata`] found.
+    pub fn poll_scrub(&mut self) -> Option<Scrubbed> {
+        todo!()
+    }
+
+    pub fn stats(&self) -> &Stats {
         todo!()
     }
 
