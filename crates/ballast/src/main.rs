@@ -1,3 +1,14 @@
-//! A replicated block store that stays fast when disks go slow.
+use std::process::ExitCode;
 
-fn main() {}
+use ballast::cli::Cli;
+use clap::Parser;
+
+fn main() -> ExitCode {
+    match Cli::parse().run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! One TOML file configures a daemon. Who it is, it learns from its certificate.
+//!
+//! Unknown keys are refused, so that a misspelt setting is never silently ignored.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use ballast_map::MonitorId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {path}: {cause}")]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("{path}: {cause}")]
+    Mistake { path: PathBuf, cause: Box<toml::de::Error> },
+}
+
+pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = fs::read_to_string(path)
+        .map_err(|cause| ConfigError::Unreadable { path: path.to_owned(), cause })?;
+    toml::from_str(&text)
+        .map_err(|cause| ConfigError::Mistake { path: path.to_owned(), cause: Box::new(cause) })
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+pub struct NodeConfig {
+    pub credential: PathBuf,
+    /// The node listens here, and connects from the same IP address.
+    pub listen: SocketAddr,
+    /// A block device or a file that exists, used at its present size.
+    pub disk: PathBuf,
+    /// Leaves the holes in a disk file unallocated.
+    #[serde(default)]
+    pub sparse: bool,
+    pub host: String,
+    pub rack: String,
+    /// Turns on the fault injector beneath the store, which takes its orders from this path.
+    pub faults: Option<PathBuf>,
+    pub metrics: Option<SocketAddr>,
+    pub monitors: Monitors,
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+pub struct MonitorConfig {
+    pub credential: PathBuf,
+    /// The monitor listens here, and connects from the same IP address.
+    pub listen: SocketAddr,
+    /// The directory that holds all that the monitor stores.
+    pub state: PathBuf,
+    /// Where the admin API is served.
+    pub admin: SocketAddr,
+    /// Where the dashboard is served without a credential. Must be a loopback address.
+    pub dashboard: Option<SocketAddr>,
+    /// The cluster's signing key. Without it, this monitor cannot admit members or renew credentials.
+    pub authority: Option<PathBuf>,
+    /// What no two copies of a group may share. Counts only when the cluster is founded.
+    #[serde(default)]
+    pub failure_domain: FailureDomain,
+    /// The first groups are made once this many nodes have joined.
+    #[serde(default = "three")]
+    pub founding_nodes: usize,
+    pub metrics: Option<SocketAddr>,
+    /// The founders, if this monitor is among them; otherwise the monitors that it joins.
+    pub monitors: Monitors,
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+fn three() -> usize {
+    3
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+pub struct GatewayConfig {
+    pub credential: PathBuf,
+    /// The address that the gateway connects from.
+    pub address: Option<IpAddr>,
+    /// Where NBD is served over TCP.
+    pub nbd: Option<SocketAddr>,
+    /// Where NBD is served over a Unix socket.
+    pub nbd_socket: Option<PathBuf>,
+    /// The directory in which vhost-user-blk sockets appear.
+    pub vhost: Option<PathBuf>,
+    /// How many threads serve volumes. By default this follows the number of cores.
+    pub lanes: Option<u8>,
+    pub metrics: Option<SocketAddr>,
+    pub monitors: Monitors,
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum FailureDomain {
+    #[default]
+    Host,
+    Rack,
+}
+
+/// Where to find the monitors at start-up. After that the map says where they are.
+pub type Monitors = BTreeMap<MonitorId, SocketAddr>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LogConfig {
+    /// Appended to. Without it, the log goes to standard error.
+    pub file: Option<PathBuf>,
+    pub level: LogLevel,
+    pub format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+    Trace,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LogFormat {
+    /// A message, then `key=value` pairs.
+    #[default]
+    Text,
+    Json,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GATEWAY: &str = "credential = '/g'\nnbd = '127.0.0.1:1'\n[monitors]\n1 = '10.0.0.1:2'\n";
+
+    fn load_text(text: &str) -> Result<GatewayConfig, ConfigError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, text).unwrap();
+        load(file.path())
+    }
+
+    #[test]
+    fn what_is_written_can_be_read() {
+        let written = toml::to_string(&load_text(GATEWAY).unwrap()).unwrap();
+        assert_eq!(load_text(&written).unwrap().monitors[&MonitorId(1)].port(), 2);
+    }
+
+    #[test]
+    fn a_mistake_is_reported_with_its_line() {
+        for (right, wrong, line) in [("nbd", "ndb", 2), (":1'", "'", 2), ("1 =", "one =", 4)] {
+            let error = load_text(&GATEWAY.replace(right, wrong)).unwrap_err().to_string();
+            assert!(error.contains(&format!("line {line}")), "{error}");
+        }
+    }
+}

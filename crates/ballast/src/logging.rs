@@ -1,0 +1,49 @@
+//! A daemon's log. `BALLAST_LOG`, such as `info,ballast_node=debug`, overrides the configured level.
+
+use std::fs::OpenOptions;
+use std::{env, io, panic};
+
+use anyhow::Context;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::prelude::*;
+
+use crate::config::{LogConfig, LogFormat, LogLevel};
+
+pub fn start(config: &LogConfig) -> anyhow::Result<()> {
+    let writer = match &config.file {
+        None => BoxMakeWriter::new(io::stderr),
+        Some(path) => {
+            let file = OpenOptions::new().create(true).append(true).open(path);
+            BoxMakeWriter::new(file.with_context(|| format!("cannot open {}", path.display()))?)
+        }
+    };
+    let filter = match env::var("BALLAST_LOG") {
+        Ok(text) => text.parse().context("BALLAST_LOG")?,
+        Err(_) => Targets::new().with_default(level(config.level)),
+    };
+    let layer = tracing_subscriber::fmt::layer().with_writer(writer).log_internal_errors(false);
+    let layer = match config.format {
+        LogFormat::Text => layer.boxed(),
+        LogFormat::Json => layer.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry().with(layer).with(filter).init();
+
+    // A daemon that has lost a thread would look alive and do nothing.
+    panic::set_hook(Box::new(|panic| {
+        tracing::error!(backtrace = %std::backtrace::Backtrace::force_capture(), "{panic}");
+        std::process::abort();
+    }));
+    Ok(())
+}
+
+fn level(level: LogLevel) -> Level {
+    match level {
+        LogLevel::Error => Level::ERROR,
+        LogLevel::Warn => Level::WARN,
+        LogLevel::Info => Level::INFO,
+        LogLevel::Debug => Level::DEBUG,
+        LogLevel::Trace => Level::TRACE,
+    }
+}

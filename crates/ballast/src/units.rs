@@ -1,0 +1,52 @@
+//! Sizes as people write and read them.
+
+const SUFFIXES: [char; 5] = ['K', 'M', 'G', 'T', 'P'];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{0}` is not a size: write a whole number of bytes, or of K, M, G or T")]
+pub struct SizeError(String);
+
+/// Reads `4096`, `4K` or `4KiB`. Suffixes are powers of 1,024.
+pub fn parse_size(text: &str) -> Result<u64, SizeError> {
+    let upper = text.to_ascii_uppercase();
+    let bare = upper.strip_suffix("IB").or(upper.strip_suffix('B')).unwrap_or(&upper);
+    let (digits, shift) = match SUFFIXES.iter().position(|suffix| bare.ends_with(*suffix)) {
+        Some(index) => (&bare[..bare.len() - 1], 10 * (index + 1)),
+        None => (bare, 0),
+    };
+    let size = digits.parse::<u64>().ok().and_then(|number| number.checked_mul(1 << shift));
+    size.ok_or_else(|| SizeError(text.to_owned()))
+}
+
+pub fn show_size(bytes: u64) -> String {
+    let power = (bytes.max(1).ilog2() as usize / 10).min(SUFFIXES.len());
+    let unit = 1u64 << (10 * power);
+    match power {
+        0 => format!("{bytes} B"),
+        _ if bytes.is_multiple_of(unit) => format!("{} {}iB", bytes / unit, SUFFIXES[power - 1]),
+        _ => format!("{:.1} {}iB", bytes as f64 / unit as f64, SUFFIXES[power - 1]),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn suffixes_are_powers_of_1024() {
+        assert_eq!(parse_size("512"), Ok(512));
+        assert_eq!(parse_size("4k"), Ok(4096));
+        assert_eq!(parse_size("1GiB"), Ok(1 << 30));
+        assert_eq!(parse_size("10T"), Ok(10 << 40));
+        assert_eq!(show_size(3 << 29), "1.5 GiB");
+        assert_eq!(show_size(4 << 20), "4 MiB");
+        assert_eq!(show_size(0), "0 B");
+    }
+
+    #[test]
+    fn nonsense_and_overflow_are_refused() {
+        for text in ["", "G", "-1", "1.5G", "4X", "99999999999T", "é"] {
+            assert!(parse_size(text).is_err(), "{text}");
+        }
+    }
+}
