@@ -1,0 +1,186 @@
+//! A depth-first search for an order, after Wing, Gong and Lowe.
+//!
+//! Unique stamps keep it close to linear. None of these shortcuts loses an order:
+//! - A read that matches the block is placed at once, as it changes nothing.
+//! - A write that nobody saw is placed just before the first write that hides it.
+//! - A write that nobody saw and that need not have happened is left out.
+//! - A stamp is not overwritten while a read that saw it has yet to be placed.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{Kind, Op, Outcome, SECTORS, Stamp, Violation};
+
+/// How many states may be visited beyond a few for each operation.
+const SPARE_STATES: usize = 2_000_000;
+
+/// Checks one block's history, in any order, from a start of all zeroes.
+pub fn check_block(history: &[Op]) -> Result<(), Violation> {
+    let search = Search::new(history);
+    let mut stack = vec![State::default()];
+    let mut visited = FxHashSet::default();
+    let mut furthest = (0, 0);
+    while let Some(mut state) = stack.pop() {
+        search.place_reads(&mut state);
+        let Some(due) = search.most_urgent(&state) else { return Ok(()) };
+        if !visited.insert(state.clone()) {
+            continue;
+        }
+        furthest = furthest.max((state.next - state.open.len(), search.steps[due].index));
+        if visited.len() > SPARE_STATES + 4 * history.len() {
+            return Err(Violation::Undecided(furthest.1));
+        }
+        search.branch(&state, &mut stack);
+    }
+    Err(Violation::NotLinearizable(furthest.1))
+}
+
+struct Step<'a> {
+    index: usize,
+    op: &'a Op,
+    end: u64,
+    fenced: u64,
+    /// It may be left out.
+    optional: bool,
+    /// A write whose stamp no read saw.
+    unseen: bool,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+struct State {
+    block: [Stamp; SECTORS],
+    /// The first step that cannot come yet, because an open one ended before it started.
+    next: usize,
+    /// The steps before `next` that have not been placed.
+    open: Vec<usize>,
+}
+
+struct Search<'a> {
+    /// In order of their starts.
+    steps: Vec<Step<'a>>,
+    /// The last step that saw each stamp in each sector.
+    last_reader: FxHashMap<(Stamp, usize), usize>,
+}
+
+impl<'a> Step<'a> {
+    fn new(index: usize, op: &'a Op, seen: &FxHashSet<Stamp>) -> Option<Self> {
+        let (end, fenced, certain) = match op.outcome {
+            Outcome::Done(end) => (end, u64::MAX, true),
+            Outcome::Failed(end) => (end, u64::MAX, false),
+            Outcome::Unknown { fenced } => (u64::MAX, fenced, false),
+        };
+        let (unseen, is_trim) = match op.kind {
+            Kind::Write(stamp) => (!seen.contains(&stamp), stamp == Stamp::ZEROES),
+            Kind::Read(_) => (false, false),
+        };
+        let matters = certain || matches!(op.kind, Kind::Write(_)) && !unseen;
+        matters.then_some(Self { index, op, end, fenced, optional: !certain && is_trim, unseen })
+    }
+
+    fn saw(&self, sector: usize, stamp: Stamp) -> bool {
+        self.op.sectors.contains(&sector)
+            && matches!(&self.op.kind, Kind::Read(seen) if seen[sector] == stamp)
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        let (own, other) = (&self.op.sectors, &other.op.sectors);
+        own.start <= other.start && other.end <= own.end
+    }
+}
+
+fn sightings(op: &Op) -> impl Iterator<Item = (Stamp, usize)> {
+    op.sectors.clone().filter_map(|sector| match (&op.kind, op.outcome) {
+        (Kind::Read(seen), Outcome::Done(_)) => Some((seen[sector], sector)),
+        _ => None,
+    })
+}
+
+impl<'a> Search<'a> {
+    fn new(history: &'a [Op]) -> Self {
+        let seen = history.iter().flat_map(sightings).map(|(stamp, _)| stamp).collect();
+        let steps = history.iter().enumerate().filter_map(|(at, op)| Step::new(at, op, &seen));
+        let mut steps: Vec<_> = steps.collect();
+        steps.sort_by_key(|step| step.op.start);
+        let readers = steps.iter().enumerate();
+        let last_reader =
+            readers.flat_map(|(at, step)| sightings(step.op).map(move |it| (it, at))).collect();
+        Self { steps, last_reader }
+    }
+
+    /// The open step that ends first, or nothing if the order is complete.
+    fn most_urgent(&self, state: &State) -> Option<usize> {
+        let open = state.open.iter().copied();
+        let owed = open.filter(|at| !self.steps[*at].optional || state.next < self.steps.len());
+        owed.min_by_key(|at| self.steps[*at].end)
+    }
+
+    fn place_reads(&self, state: &mut State) {
+        loop {
+            self.open_more(state);
+            let fence = self.fence(state, None);
+            let before = state.open.len();
+            state.open.retain(|at| {
+                let step = &self.steps[*at];
+                let matches = step.op.sectors.clone().all(|at| step.saw(at, state.block[at]));
+                !matches || step.op.connected > fence
+            });
+            if state.open.len() == before {
+                return;
+            }
+        }
+    }
+
+    fn open_more(&self, state: &mut State) {
+        let mut horizon = state.open.iter().map(|at| self.steps[*at].end).min().unwrap_or(u64::MAX);
+        while let Some(step) = self.steps.get(state.next).filter(|step| step.op.start <= horizon) {
+            horizon = horizon.min(step.end);
+            state.open.push(state.next);
+            state.next += 1;
+        }
+    }
+
+    /// Clients that connected after this time must wait for an open write.
+    fn fence(&self, state: &State, except: Option<usize>) -> u64 {
+        let others = state.open.iter().filter(|at| Some(**at) != except);
+        others.map(|at| self.steps[*at].fenced).min().unwrap_or(u64::MAX)
+    }
+
+    /// Pushes each possible next state, the likeliest last.
+    fn branch(&self, state: &State, stack: &mut Vec<State>) {
+        let mut choices = state.open.clone();
+        choices.sort_by_key(|at| std::cmp::Reverse(self.steps[*at].end));
+        for at in choices {
+            stack.extend(self.place_write(state, at));
+            if self.steps[at].optional {
+                let mut skipped = state.clone();
+                skipped.open.retain(|other| *other != at);
+                stack.push(skipped);
+            }
+        }
+    }
+
+    fn place_write(&self, state: &State, at: usize) -> Option<State> {
+        let step = &self.steps[at];
+        let Kind::Write(stamp) = step.op.kind else { return None };
+        let fence = self.fence(state, Some(at));
+        let mut sectors = step.op.sectors.clone();
+        if step.op.connected > fence || sectors.any(|sector| self.is_awaited(state, sector)) {
+            return None;
+        }
+        let fence = self.fence(state, None);
+        let is_hidden =
+            |other: &Step| other.unseen && step.covers(other) && other.op.connected <= fence;
+        let mut after = state.clone();
+        after.block[step.op.sectors.clone()].fill(stamp);
+        after.open.retain(|other| *other != at && !is_hidden(&self.steps[*other]));
+        Some(after)
+    }
+
+    /// Whether a read that has not been placed saw what `sector` holds, which can never return.
+    fn is_awaited(&self, state: &State, sector: usize) -> bool {
+        let stamp = state.block[sector];
+        let Some(last) = self.last_reader.get(&(stamp, sector)) else { return false };
+        stamp != Stamp::ZEROES
+            && (*last >= state.next
+                || state.open.iter().any(|at| self.steps[*at].saw(sector, stamp)))
+    }
+}
