@@ -1,0 +1,136 @@
+//! What the processes store, and what can go wrong with it.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Instant;
+
+use super::{Cluster, Error, POLL, Result, START_LIMIT, output_of};
+
+/// What carries out [`Cluster::disk_fault`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Injector {
+    None,
+    /// The one beneath the store.
+    BuiltIn,
+    /// A FUSE program, run as `PROGRAM BACKING_FILE MOUNT_DIR`, that serves `MOUNT_DIR/disk` and
+    /// takes its orders in `MOUNT_DIR/ctl`.
+    Fuse(PathBuf),
+}
+
+impl Injector {
+    /// Disks are sparse, so that only what a test writes takes up memory.
+    pub(super) fn up_args(&self) -> &'static [&'static str] {
+        if *self == Self::BuiltIn { &["--sparse", "--faults"] } else { &["--sparse"] }
+    }
+}
+
+/// A copy of all that a node or monitor had stored at some moment.
+pub struct Backup {
+    copy: PathBuf,
+    original: PathBuf,
+}
+
+impl Backup {
+    /// Rolls the disk or state back. Its process must be dead.
+    pub fn restore(&self) -> Result<()> {
+        if self.original.is_dir() {
+            fs::remove_dir_all(&self.original)?;
+        }
+        copy(&self.copy, &self.original)
+    }
+}
+
+impl Cluster {
+    /// Orders a fault, such as `slow 50 50 1`, `limit 200 20000`, `stall`, `eio 0.1` or `heal`.
+    /// It is in force when this returns.
+    pub fn disk_fault(&self, node: &str, order: &str) -> Result<()> {
+        let process = self.process(node)?;
+        if let (Injector::Fuse(_), Some(disk)) = (&self.options.injector, &process.disk) {
+            return Ok(fs::write(disk.with_file_name("ctl"), format!("{order}\n"))?);
+        }
+        let socket = process.other.get("faults").and_then(|path| path.as_str());
+        let socket = socket.ok_or_else(|| Error::Missing(format!("fault injector on {node}")))?;
+        Ok(send_order(Path::new(socket), order)?)
+    }
+
+    /// The file that holds a node's bytes, beneath any injector, or a monitor's folder.
+    pub fn storage(&self, name: &str) -> Result<PathBuf> {
+        Ok(self.process(name)?.state.unwrap_or_else(|| self.scratch(&format!("{name}.disk"))))
+    }
+
+    /// The process should be dead or paused, or the copy is torn.
+    pub fn back_up(&self, name: &str) -> Result<Backup> {
+        let folder = tempfile::tempdir_in(&self.root)?.keep();
+        let backup = Backup { copy: folder.join(name), original: self.storage(name)? };
+        copy(&backup.original, &backup.copy)?;
+        Ok(backup)
+    }
+
+    /// Zeroes a node's disk, or empties a monitor's state. The process must be dead.
+    pub fn wipe(&self, name: &str) -> Result<()> {
+        let storage = self.storage(name)?;
+        if storage.is_dir() {
+            fs::remove_dir_all(&storage)?;
+            return Ok(fs::create_dir(&storage)?);
+        }
+        Ok(File::create(storage)?.set_len(self.options.disk_size)?)
+    }
+
+    pub(super) fn served_disk(&self, node: usize) -> PathBuf {
+        match self.options.injector {
+            Injector::Fuse(_) => self.scratch(&format!("node-{node}.mount/disk")),
+            _ => self.scratch(&format!("node-{node}.disk")),
+        }
+    }
+
+    pub(super) fn make_disks(&self) -> Result<()> {
+        for node in 0..self.options.nodes {
+            let file = self.scratch(&format!("node-{node}.disk"));
+            File::create(&file)?.set_len(self.options.disk_size)?;
+            if let Injector::Fuse(program) = &self.options.injector {
+                self.mount(program, &file, &self.served_disk(node))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn mount(&self, program: &Path, file: &Path, served: &Path) -> Result<()> {
+        let (mount, log) = (file.with_extension("mount"), file.with_extension("log"));
+        fs::create_dir(&mount)?;
+        let mut server = self.family.spawn(Command::new(program).arg(file).arg(mount), &log)?;
+        let deadline = Instant::now() + START_LIMIT;
+        while !served.exists() {
+            if server.exits_within(POLL / 10)? || Instant::now() > deadline {
+                let command = program.display().to_string();
+                return Err(Error::Command { command, stderr: fs::read_to_string(log)? });
+            }
+        }
+        Ok(())
+    }
+
+    /// A process cannot finish dying while a FUSE disk holds its requests.
+    pub(super) fn release_disks(&self) {
+        if let Injector::Fuse(_) = self.options.injector {
+            self.names("node").iter().for_each(|node| drop(self.disk_fault(node, "heal")));
+        }
+    }
+}
+
+/// Gives an order to the injector of a node that runs with faults enabled.
+pub fn send_order(socket: &Path, order: &str) -> io::Result<()> {
+    let mut stream = UnixStream::connect(socket)?;
+    stream.write_all(format!("{order}\n").as_bytes())?;
+    let mut answer = String::new();
+    BufReader::new(stream).read_line(&mut answer)?;
+    match answer.trim() {
+        "ok" => Ok(()),
+        refusal => Err(io::Error::other(format!("the injector refused `{order}`: {refusal}"))),
+    }
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    output_of(Command::new("cp").args(["-aT", "--sparse=always"]).args([from, to])).map(drop)
+}

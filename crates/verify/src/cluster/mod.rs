@@ -1,0 +1,349 @@
+//! A throwaway cluster of real processes, and the faults that can be done to it from outside.
+//!
+//! [`Options::start`] moves the calling thread into a fresh network namespace. Threads and programs
+//! that it starts afterwards inherit the namespace, so they reach the cluster at its usual addresses
+//! while other clusters run beside it. Without the right to make a namespace, clusters take turns.
+//!
+//! Dropping the [`Cluster`] ends its processes and removes its files. So does the owner's death.
+
+mod commands;
+mod disk;
+mod network;
+mod process;
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use serde::Deserialize;
+
+pub use commands::{Groups, Member, Scrub, Status, output_of};
+pub use disk::{Backup, Injector, send_order};
+use network::Network;
+use process::{Family, Handle};
+
+const START_LIMIT: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("unexpected JSON: {0}")]
+    Json(#[from] serde_json::Error),
+    #[error("`{command}` failed: {stderr}")]
+    Command { command: String, stderr: String },
+    #[error("`ballast up` exited: {0}")]
+    Exited(String),
+    #[error("gave up waiting for {what}; last seen: {last}")]
+    Timeout { what: String, last: String },
+    #[error("the cluster has no {0}")]
+    Missing(String),
+    #[error("cutting links needs a network namespace, and so root")]
+    Unprivileged,
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `ballast` program.
+    pub program: PathBuf,
+    pub nodes: usize,
+    pub monitors: usize,
+    pub gateways: usize,
+    pub disk_size: u64,
+    pub injector: Injector,
+    /// Where the cluster's folder is made: `BALLAST_SCRATCH` if set, or else in memory.
+    pub scratch: PathBuf,
+    /// More arguments for `ballast up`.
+    pub up_args: Vec<String>,
+}
+
+impl Options {
+    pub fn new(program: impl Into<PathBuf>) -> Self {
+        let scratch = std::env::var_os("BALLAST_SCRATCH").unwrap_or_else(|| "/dev/shm".into());
+        Self {
+            program: program.into(),
+            nodes: 6,
+            monitors: 3,
+            gateways: 1,
+            disk_size: 1 << 30,
+            injector: Injector::None,
+            scratch: scratch.into(),
+            up_args: Vec::new(),
+        }
+    }
+
+    /// Returns once the cluster serves I/O.
+    pub fn start(self) -> Result<Cluster> {
+        let network = Network::enter()?;
+        fs::create_dir_all(&self.scratch)?;
+        let root = tempfile::Builder::new().prefix("ballast-").tempdir_in(&self.scratch)?.keep();
+        let cluster = Cluster {
+            family: Family::found(&root)?,
+            dir: root.join("cluster"),
+            root,
+            options: self,
+            running: Mutex::default(),
+            network,
+        };
+        cluster.make_disks()?;
+        cluster.up()?;
+        Ok(cluster)
+    }
+}
+
+/// An entry of `cluster.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Process {
+    pub role: String,
+    pub name: String,
+    pub pid: i32,
+    pub argv: Vec<String>,
+    pub host: String,
+    pub state: Option<PathBuf>,
+    pub disk: Option<PathBuf>,
+    pub nbd: Option<String>,
+    /// The fields beyond those of the scripting interface.
+    #[serde(flatten)]
+    pub other: serde_json::Map<String, serde_json::Value>,
+}
+
+#[derive(Deserialize)]
+struct Announcement {
+    processes: Vec<Process>,
+}
+
+#[derive(Default)]
+struct Running {
+    up: Option<Handle>,
+    processes: Vec<(Process, Handle)>,
+}
+
+/// Processes are named as in `cluster.json`: `node-0`, `monitor-2`, `gateway-1`.
+pub struct Cluster {
+    options: Options,
+    root: PathBuf,
+    dir: PathBuf,
+    running: Mutex<Running>,
+    family: Family,
+    network: Network,
+}
+
+impl Cluster {
+    /// What `--cluster` takes.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// A path for a test's own file, removed with the cluster.
+    pub fn scratch(&self, name: &str) -> PathBuf {
+        self.root.join(name)
+    }
+
+    pub fn processes(&self) -> Vec<Process> {
+        self.running().processes.iter().map(|(process, _)| process.clone()).collect()
+    }
+
+    pub fn names(&self, role: &str) -> Vec<String> {
+        self.processes().into_iter().filter(|p| p.role == role).map(|p| p.name).collect()
+    }
+
+    pub fn process(&self, name: &str) -> Result<Process> {
+        self.with_process(name, |process, _| Ok(process.clone()))
+    }
+
+    /// The NBD URI of a volume on a gateway.
+    pub fn uri(&self, gateway: usize, volume: &str) -> String {
+        let nbd = self.process(&format!("gateway-{gateway}")).ok().and_then(|p| p.nbd);
+        format!("{}/{volume}", nbd.expect("no such gateway"))
+    }
+
+    pub fn log(&self, name: &str) -> String {
+        let bytes = fs::read(self.log_path(name)).unwrap_or_default();
+        String::from_utf8_lossy(&bytes).into_owned()
+    }
+
+    /// Runs `ballast up`, which after [`Cluster::down`] or [`Cluster::kill_all`] brings back the
+    /// same cluster.
+    pub fn up(&self) -> Result<()> {
+        let announcement = self.dir.join("cluster.json");
+        let _ = fs::remove_file(&announcement);
+        let mut up = self.family.spawn(&mut self.up_command(), &self.log_path("up"))?;
+        let deadline = Instant::now() + START_LIMIT;
+        while !announcement.exists() {
+            if up.exits_within(POLL)? {
+                return Err(Error::Exited(self.log("up")));
+            }
+            if Instant::now() > deadline {
+                return Err(Error::Timeout { what: "`ballast up`".into(), last: self.log("up") });
+            }
+        }
+        let Announcement { processes } = serde_json::from_slice(&fs::read(announcement)?)?;
+        let processes = processes.into_iter().map(|p| Handle::of(p.pid).map(|handle| (p, handle)));
+        let processes = processes.collect::<io::Result<_>>()?;
+        *self.running() = Running { up: Some(up), processes };
+        Ok(())
+    }
+
+    fn up_command(&self) -> Command {
+        let Options { program, monitors, gateways, nodes, up_args, .. } = &self.options;
+        let mut command = Command::new(program);
+        command.arg("up").arg("--dir").arg(&self.dir).args(up_args);
+        command.args(["--monitors", &monitors.to_string(), "--gateways", &gateways.to_string()]);
+        command.args(self.options.injector.up_args());
+        for node in 0..*nodes {
+            command.arg("--disk").arg(self.served_disk(node));
+        }
+        command
+    }
+
+    /// Stops the cluster in good order.
+    pub fn down(&self) -> Result<()> {
+        if let Some(up) = &mut self.running().up {
+            up.end(Signal::TERM)?;
+        }
+        self.end_all(Signal::TERM)
+    }
+
+    /// Kills every process at one instant, `ballast up` among them.
+    pub fn kill_all(&self) -> Result<()> {
+        self.end_all(Signal::STOP)
+    }
+
+    fn end_all(&self, first: Signal) -> Result<()> {
+        let running = &mut *self.running();
+        let daemons = running.processes.iter_mut().map(|(_, handle)| handle);
+        let mut handles: Vec<_> = running.up.iter_mut().chain(daemons).collect();
+        handles.iter().try_for_each(|handle| handle.signal(first))?;
+        let last = if first == Signal::STOP { Signal::KILL } else { Signal::CONT };
+        Ok(handles.iter_mut().try_for_each(|handle| handle.end(last))?)
+    }
+
+    /// Sends SIGKILL, and waits for the process to be gone.
+    pub fn kill(&self, name: &str) -> Result<()> {
+        self.with_process(name, |_, handle| handle.end(Signal::KILL))
+    }
+
+    /// Sends SIGTERM, and waits for the process to be gone.
+    pub fn terminate(&self, name: &str) -> Result<()> {
+        self.with_process(name, |_, handle| handle.end(Signal::TERM))
+    }
+
+    pub fn pause(&self, name: &str) -> Result<()> {
+        self.with_process(name, |_, handle| handle.signal(Signal::STOP))
+    }
+
+    pub fn resume(&self, name: &str) -> Result<()> {
+        self.with_process(name, |_, handle| handle.signal(Signal::CONT))
+    }
+
+    pub fn is_alive(&self, name: &str) -> Result<bool> {
+        self.with_process(name, |_, handle| Ok(!handle.exits_within(Duration::ZERO)?))
+    }
+
+    /// Runs the process's `argv` again, after killing it if it still lives.
+    pub fn restart(&self, name: &str) -> Result<()> {
+        self.with_process(name, |process, handle| {
+            handle.end(Signal::KILL)?;
+            let mut command = Command::new(&process.argv[0]);
+            *handle = self.family.spawn(command.args(&process.argv[1..]), &self.log_path(name))?;
+            process.pid = handle.pid();
+            Ok(())
+        })
+    }
+
+    /// Whether links can be cut here.
+    pub fn can_cut(&self) -> bool {
+        self.network.is_private()
+    }
+
+    /// Silently drops the packets that `from` sends to `to`. The other direction stays open.
+    pub fn cut_one_way(&self, from: &str, to: &str) -> Result<()> {
+        self.network.drop_packets(&[(self.process(from)?.host, self.process(to)?.host)], 100)
+    }
+
+    /// Silently drops everything between the two sides.
+    pub fn cut(&self, side: &[impl AsRef<str>], other: &[impl AsRef<str>]) -> Result<()> {
+        self.lose(side, other, 100)
+    }
+
+    /// Drops a share of the packets between the two sides, in each direction.
+    pub fn lose(
+        &self,
+        side: &[impl AsRef<str>],
+        other: &[impl AsRef<str>],
+        percent: u8,
+    ) -> Result<()> {
+        let mut pairs = Vec::new();
+        for one in side {
+            for two in other {
+                let (a, b) = (self.process(one.as_ref())?.host, self.process(two.as_ref())?.host);
+                pairs.extend([(a.clone(), b.clone()), (b, a)]);
+            }
+        }
+        self.network.drop_packets(&pairs, percent)
+    }
+
+    /// Every process but this one.
+    pub fn others(&self, name: &str) -> Vec<String> {
+        self.processes().into_iter().map(|p| p.name).filter(|other| other != name).collect()
+    }
+
+    /// Cuts a process off from all the others. NBD clients still reach an isolated gateway.
+    pub fn isolate(&self, name: &str) -> Result<()> {
+        self.cut(&[name], &self.others(name))
+    }
+
+    pub fn heal_links(&self) -> Result<()> {
+        self.network.heal()
+    }
+
+    /// Copies the logs to a folder that outlives the cluster.
+    pub fn save_logs(&self) -> Result<PathBuf> {
+        let kept = tempfile::Builder::new().prefix("ballast-logs-").tempdir()?.keep();
+        for entry in fs::read_dir(self.dir.join("logs"))? {
+            let entry = entry?;
+            fs::copy(entry.path(), kept.join(entry.file_name()))?;
+        }
+        Ok(kept)
+    }
+
+    fn log_path(&self, name: &str) -> PathBuf {
+        let folder = if name == "up" { self.root.clone() } else { self.dir.join("logs") };
+        folder.join(format!("{name}.log"))
+    }
+
+    fn running(&self) -> std::sync::MutexGuard<'_, Running> {
+        self.running.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+
+    fn with_process<T>(
+        &self,
+        name: &str,
+        action: impl FnOnce(&mut Process, &mut Handle) -> io::Result<T>,
+    ) -> Result<T> {
+        let mut running = self.running();
+        let found = running.processes.iter_mut().find(|(process, _)| process.name == name);
+        let (process, handle) = found.ok_or_else(|| Error::Missing(name.into()))?;
+        Ok(action(process, handle)?)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking()
+            && let Ok(kept) = self.save_logs()
+        {
+            eprintln!("the cluster's logs are in {}", kept.display());
+        }
+        self.release_disks();
+        let _ = self.kill_all();
+    }
+}
