@@ -1,0 +1,216 @@
+//! Replies, queued as slices for one vectored write.
+
+use std::collections::VecDeque;
+use std::io::IoSlice;
+use std::sync::LazyLock;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+use crate::request::{ALLOCATION_CONTEXT, MOST_BYTES, Ticket};
+
+const SIMPLE_MAGIC: u32 = 0x6744_6698;
+const CHUNK_MAGIC: u32 = 0x668e_33ef;
+const HOLE_AND_ZERO: u32 = 0b11;
+/// Headers share buffers of this size, so that a reply rarely allocates.
+const HEADERS_CAPACITY: usize = 4096;
+const LONGEST_HEADER: usize = 32;
+
+mod chunk {
+    pub const NONE: u16 = 0;
+    pub const DATA: u16 = 1;
+    pub const HOLE: u16 = 2;
+    pub const BLOCK_STATUS: u16 = 5;
+    pub const ERROR: u16 = 1 << 15 | 1;
+}
+
+/// Up to [`MOST_BYTES`] of zeroes. The pages behind them are never written, and so cost nothing.
+pub fn zeroes(len: usize) -> Bytes {
+    static ZEROES: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; MOST_BYTES as usize]);
+    Bytes::from_static(&ZEROES[..len])
+}
+
+/// Why a request failed. A client with structured replies gets the words as well as the number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("unknown command")]
+    UnknownCommand,
+    #[error("a flag does not apply to this command")]
+    UnknownFlag,
+    #[error("base:allocation was not negotiated for this volume")]
+    NoContext,
+    #[error("the range is empty")]
+    Empty,
+    #[error("a read or write is at most 32 MiB")]
+    TooLong,
+    #[error("the range goes past the end of the volume")]
+    OutOfRange,
+    #[error("the write goes past the end of the volume")]
+    WriteOutOfRange,
+    #[error("zeroing without leaving a hole is no faster than writing")]
+    NotFast,
+    #[error("the cluster is full")]
+    NoSpace,
+    #[error("no good copy of a block is left")]
+    Unreadable,
+    #[error("the volume may no longer be used through this gateway")]
+    Denied,
+}
+
+impl Failure {
+    /// The protocol's numbers, which are Linux's.
+    pub fn errno(self) -> u32 {
+        match self {
+            Self::Denied => 1,
+            Self::Unreadable => 5,
+            Self::NoSpace | Self::WriteOutOfRange => 28,
+            Self::NotFast => 95,
+            _ => 22,
+        }
+    }
+}
+
+/// Part of what a read found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Piece {
+    Data(Bytes),
+    Hole(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub len: u32,
+    pub hole: bool,
+}
+
+/// The bytes that wait to go to one client. [`Buf::chunks_vectored`] shows them all.
+#[derive(Debug, Default)]
+pub struct Replies {
+    slices: VecDeque<Bytes>,
+    slices_len: usize,
+    /// What follows the last slice. Replies without data gather here, and go out as one slice.
+    headers: BytesMut,
+}
+
+impl Replies {
+    /// Answers a request that failed, or that has nothing to return.
+    pub fn done(&mut self, ticket: Ticket, result: Result<(), Failure>) {
+        match result {
+            _ if !ticket.structured => self.simple(ticket, result.err().map_or(0, Failure::errno)),
+            Ok(()) => self.chunk(ticket, chunk::NONE, 0, true),
+            Err(failure) => {
+                let message = failure.to_string();
+                self.chunk(ticket, chunk::ERROR, 6 + message.len(), true);
+                self.headers.put_u32(failure.errno());
+                self.headers.put_u16(message.len() as u16);
+                self.headers.put_slice(message.as_bytes());
+            }
+        }
+    }
+
+    /// Answers a read with non-empty `pieces` that cover its range, in order.
+    pub fn read(&mut self, ticket: Ticket, pieces: impl IntoIterator<Item = Piece>) {
+        let fragmented = ticket.structured && !ticket.in_one_piece;
+        if !ticket.structured {
+            self.simple(ticket, 0);
+        } else if !fragmented {
+            self.data_chunk(ticket, 0, ticket.len);
+        }
+        let mut at = 0;
+        for piece in pieces {
+            at += match piece {
+                Piece::Hole(len) if fragmented => self.hole_chunk(ticket, at, len),
+                Piece::Hole(len) => self.push(zeroes(len as usize)),
+                Piece::Data(data) if fragmented => {
+                    self.data_chunk(ticket, at, data.len() as u32);
+                    self.push(data)
+                }
+                Piece::Data(data) => self.push(data),
+            };
+        }
+        assert_eq!(at, ticket.len, "a read's pieces cover its range");
+    }
+
+    /// Answers a block status request with at least one extent, from the start of its range.
+    pub fn extents(&mut self, ticket: Ticket, extents: &[Extent]) {
+        let extents = if ticket.in_one_piece { &extents[..1] } else { extents };
+        self.chunk(ticket, chunk::BLOCK_STATUS, 4 + 8 * extents.len(), true);
+        self.headers.put_u32(ALLOCATION_CONTEXT);
+        for extent in extents {
+            self.headers.put_u32(extent.len);
+            self.headers.put_u32(if extent.hole { HOLE_AND_ZERO } else { 0 });
+        }
+    }
+
+    fn simple(&mut self, ticket: Ticket, errno: u32) {
+        self.make_room();
+        self.headers.put_u32(SIMPLE_MAGIC);
+        self.headers.put_u32(errno);
+        self.headers.put_u64(ticket.cookie);
+    }
+
+    fn chunk(&mut self, ticket: Ticket, kind: u16, len: usize, last: bool) {
+        self.make_room();
+        self.headers.put_u32(CHUNK_MAGIC);
+        self.headers.put_u16(last.into());
+        self.headers.put_u16(kind);
+        self.headers.put_u64(ticket.cookie);
+        self.headers.put_u32(len as u32);
+    }
+
+    fn data_chunk(&mut self, ticket: Ticket, at: u32, len: u32) {
+        self.chunk(ticket, chunk::DATA, 8 + len as usize, at + len == ticket.len);
+        self.headers.put_u64(ticket.offset + u64::from(at));
+    }
+
+    fn hole_chunk(&mut self, ticket: Ticket, at: u32, len: u32) -> u32 {
+        self.chunk(ticket, chunk::HOLE, 12, at + len == ticket.len);
+        self.headers.put_u64(ticket.offset + u64::from(at));
+        self.headers.put_u32(len);
+        len
+    }
+
+    fn make_room(&mut self) {
+        if self.headers.capacity() - self.headers.len() < LONGEST_HEADER {
+            self.headers.reserve(HEADERS_CAPACITY);
+        }
+    }
+
+    fn push(&mut self, data: Bytes) -> u32 {
+        let len = data.len();
+        self.slices_len += self.headers.len() + len;
+        if !self.headers.is_empty() {
+            self.slices.push_back(self.headers.split().freeze());
+        }
+        self.slices.push_back(data);
+        len as u32
+    }
+}
+
+impl Buf for Replies {
+    fn remaining(&self) -> usize {
+        self.slices_len + self.headers.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.slices.front().map_or(&self.headers, |slice| slice)
+    }
+
+    fn chunks_vectored<'a>(&'a self, places: &mut [IoSlice<'a>]) -> usize {
+        let headers = Some(&self.headers[..]).filter(|headers| !headers.is_empty());
+        let slices = self.slices.iter().map(|slice| &slice[..]).chain(headers);
+        places.iter_mut().zip(slices).map(|(place, slice)| *place = IoSlice::new(slice)).count()
+    }
+
+    fn advance(&mut self, mut sent: usize) {
+        while let Some(slice) = self.slices.front_mut() {
+            let part = sent.min(slice.len());
+            self.slices_len -= part;
+            sent -= part;
+            if part < slice.len() {
+                return slice.advance(part);
+            }
+            self.slices.pop_front();
+        }
+        self.headers.advance(sent);
+    }
+}

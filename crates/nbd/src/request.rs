@@ -1,0 +1,198 @@
+//! Requests, from bytes to checked commands.
+
+use bytes::{Buf, Bytes, BytesMut};
+
+use crate::Failure;
+
+/// The most data in one read or write.
+pub const MOST_BYTES: u32 = 32 << 20;
+/// The id that the handshake gives to `base:allocation`.
+pub(crate) const ALLOCATION_CONTEXT: u32 = 1;
+
+const MAGIC: u32 = 0x2560_9513;
+const HEADER_LEN: usize = 28;
+
+mod kind {
+    pub const READ: u16 = 0;
+    pub const WRITE: u16 = 1;
+    pub const DISCONNECT: u16 = 2;
+    pub const FLUSH: u16 = 3;
+    pub const TRIM: u16 = 4;
+    pub const WRITE_ZEROES: u16 = 6;
+    pub const BLOCK_STATUS: u16 = 7;
+}
+
+mod flag {
+    pub const FUA: u16 = 1 << 0;
+    pub const NO_HOLE: u16 = 1 << 1;
+    pub const DONT_FRAGMENT: u16 = 1 << 2;
+    pub const ONE_EXTENT: u16 = 1 << 3;
+    pub const FAST_ZERO: u16 = 1 << 4;
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Request {
+    pub ticket: Ticket,
+    pub command: Command,
+}
+
+/// What the reply to a request needs to know of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub offset: u64,
+    pub len: u32,
+    pub(crate) cookie: u64,
+    pub(crate) structured: bool,
+    /// One chunk of data, or one extent.
+    pub(crate) in_one_piece: bool,
+}
+
+/// What to do with the ticket's range, which is not empty and lies within the volume.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Command {
+    Read,
+    Write(Bytes),
+    /// Make it read as zeroes, and free its space.
+    Zero,
+    /// Make it read as zeroes, and keep space for it so that a later write cannot fail.
+    Fill,
+    BlockStatus,
+    /// Answer at once: a flush, an empty range, or a request that is refused.
+    Answer(Result<(), Failure>),
+    /// Answer the earlier requests, but not this one, and close.
+    Disconnect,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a request has the magic number {0:#x}, so the stream cannot be followed")]
+pub struct StreamError(u32);
+
+#[derive(Clone, Copy)]
+struct Header {
+    flags: u16,
+    kind: u16,
+    cookie: u64,
+    offset: u64,
+    len: u32,
+}
+
+impl Header {
+    fn parse(mut bytes: &[u8]) -> Result<Option<Self>, StreamError> {
+        if bytes.len() < HEADER_LEN {
+            return Ok(None);
+        }
+        match bytes.get_u32() {
+            MAGIC => Ok(Some(Self {
+                flags: bytes.get_u16(),
+                kind: bytes.get_u16(),
+                cookie: bytes.get_u64(),
+                offset: bytes.get_u64(),
+                len: bytes.get_u32(),
+            })),
+            other => Err(StreamError(other)),
+        }
+    }
+
+    fn has(self, flags: u16) -> bool {
+        self.flags & flags != 0
+    }
+
+    fn payload_len(self) -> usize {
+        if self.kind == kind::WRITE { self.len as usize } else { 0 }
+    }
+}
+
+/// A connection's transmission phase.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Session {
+    size: u64,
+    structured: bool,
+    block_status: bool,
+    /// What is left of a refused write's payload, which is dropped as it comes.
+    surplus: usize,
+}
+
+impl Session {
+    pub fn new(size: u64, structured: bool, block_status: bool) -> Self {
+        Self { size, structured, block_status, surplus: 0 }
+    }
+
+    /// How many bytes of data the next request will hold, going or coming, once its header is in
+    /// `input`. This lets the driver find room before it reads a payload.
+    pub fn peek(&mut self, input: &mut BytesMut) -> Result<Option<usize>, StreamError> {
+        Ok(self.header(input)?.map(|header| match header.kind {
+            kind::READ | kind::WRITE if self.check(header).is_ok() => header.len as usize,
+            _ => 0,
+        }))
+    }
+
+    /// Takes the next request from `input`, if all of it is there.
+    pub fn decode(&mut self, input: &mut BytesMut) -> Result<Option<Request>, StreamError> {
+        let Some(header) = self.header(input)? else { return Ok(None) };
+        let verdict = self.check(header);
+        if verdict.is_ok() && input.len() < HEADER_LEN + header.payload_len() {
+            input.reserve(HEADER_LEN + header.payload_len() - input.len());
+            return Ok(None);
+        }
+        input.advance(HEADER_LEN);
+        let command = match (header.kind, verdict) {
+            (kind::DISCONNECT, _) => Command::Disconnect,
+            (_, Err(failure)) => {
+                self.surplus = header.payload_len();
+                Command::Answer(Err(failure))
+            }
+            (kind, _) if kind == kind::FLUSH || header.len == 0 => Command::Answer(Ok(())),
+            (kind::READ, _) => Command::Read,
+            (kind::WRITE, _) => Command::Write(input.split_to(header.payload_len()).freeze()),
+            (kind::BLOCK_STATUS, _) => Command::BlockStatus,
+            _ if header.has(flag::NO_HOLE) => Command::Fill,
+            _ => Command::Zero,
+        };
+        Ok(Some(Request { ticket: self.ticket(header), command }))
+    }
+
+    fn header(&mut self, input: &mut BytesMut) -> Result<Option<Header>, StreamError> {
+        if self.surplus > 0 {
+            let dropped = self.surplus.min(input.len());
+            input.advance(dropped);
+            self.surplus -= dropped;
+        }
+        Header::parse(input)
+    }
+
+    fn check(&self, header: Header) -> Result<(), Failure> {
+        let (flags, most_bytes) = match header.kind {
+            kind::READ if self.structured => (flag::DONT_FRAGMENT, MOST_BYTES),
+            kind::READ | kind::WRITE => (0, MOST_BYTES),
+            kind::FLUSH | kind::TRIM => (0, u32::MAX),
+            kind::WRITE_ZEROES => (flag::NO_HOLE | flag::FAST_ZERO, u32::MAX),
+            kind::BLOCK_STATUS if !self.block_status => return Err(Failure::NoContext),
+            kind::BLOCK_STATUS if header.len == 0 => return Err(Failure::Empty),
+            kind::BLOCK_STATUS => (flag::ONE_EXTENT, u32::MAX),
+            _ => return Err(Failure::UnknownCommand),
+        };
+        let end = header.offset.checked_add(header.len.into());
+        if header.has(!(flags | flag::FUA)) {
+            Err(Failure::UnknownFlag)
+        } else if header.len > most_bytes {
+            Err(Failure::TooLong)
+        } else if end.is_none_or(|end| end > self.size) {
+            let writes = matches!(header.kind, kind::WRITE | kind::WRITE_ZEROES);
+            Err(if writes { Failure::WriteOutOfRange } else { Failure::OutOfRange })
+        } else if header.has(flag::NO_HOLE) && header.has(flag::FAST_ZERO) {
+            Err(Failure::NotFast)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn ticket(&self, header: Header) -> Ticket {
+        Ticket {
+            offset: header.offset,
+            len: header.len,
+            cookie: header.cookie,
+            structured: self.structured,
+            in_one_piece: header.has(flag::DONT_FRAGMENT | flag::ONE_EXTENT),
+        }
+    }
+}
