@@ -4,6 +4,7 @@ mod chunk;
 mod delta;
 mod id;
 mod map;
+pub mod placement;
 mod time;
 mod volume_set;
 
@@ -13,5 +14,6 @@ pub use id::{
     ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Peer, VolumeId,
 };
 pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, Settings};
+pub use placement::FailureDomain;
 pub use time::Time;
 pub use volume_set::VolumeSet;

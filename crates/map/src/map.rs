@@ -1,6 +1,6 @@
 //! The map: who is in the cluster, and who holds each group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
@@ -79,11 +79,13 @@ pub struct Settings {
     pub emergency: bool,
     /// Raised to ask for every copy to be verified now.
     pub scrub_round: u64,
+    /// The serial numbers of certificates that every daemon refuses.
+    pub revoked: BTreeSet<u64>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { isolation: true, emergency: false, scrub_round: 0 }
+        Self { isolation: true, emergency: false, scrub_round: 0, revoked: BTreeSet::new() }
     }
 }
 

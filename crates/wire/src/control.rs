@@ -29,6 +29,8 @@ pub enum FromNode {
 pub struct Boot {
     /// Drawn at each start. A repeated boot gets the same incarnation.
     pub nonce: u64,
+    /// Echoes the last [`ToNode::Inquire`], which tells this boot from a dead process's stray one.
+    pub inquiry: u64,
     pub name: String,
     pub host: String,
     pub rack: String,
@@ -121,7 +123,7 @@ pub enum ToNode {
         nonce: u64,
         reason: String,
     },
-    /// Asks for a heartbeat now.
+    /// Asks for a heartbeat now, or for the boot again if the node is yet to be welcomed.
     Inquire {
         inquiry: u64,
     },

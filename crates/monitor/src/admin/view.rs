@@ -1,0 +1,210 @@
+//! The cluster as an operator sees it. Scripts depend on the field names.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ballast_map::FailureDomain;
+use ballast_wire::control::Limits;
+use serde::{Deserialize, Serialize};
+
+use super::Role;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub epoch: u64,
+    pub groups: GroupCounts,
+    /// The total moved by catch-up, repair and rebalance.
+    pub bytes_copied: u64,
+    pub monitors: Vec<MonitorStatus>,
+    pub nodes: Vec<NodeStatus>,
+    pub gateways: Vec<GatewayStatus>,
+    pub volumes: u64,
+    /// Of the nodes' disks, so counting every copy.
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    pub repair: RepairProgress,
+    pub scrub: ScrubProgress,
+    /// Some of the blocks of which no good copy is left.
+    pub lost_blocks: Vec<LostBlock>,
+    /// What only the monitor can know to be wrong, in plain words.
+    pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupCounts {
+    /// Zero until enough nodes have joined.
+    pub total: u32,
+    /// Active, with three acting members, all at home.
+    pub clean: u32,
+    /// Fewer than three live members.
+    pub degraded: u32,
+    pub one_copy: u32,
+    /// Not taking writes.
+    pub stalled: u32,
+    /// Data is being copied for it.
+    pub moving: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MonitorStatus {
+    pub name: String,
+    pub state: MonitorState,
+    pub id: u64,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MonitorState {
+    Leader,
+    Follower,
+    CatchingUp,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub state: NodeCondition,
+    pub draining: bool,
+    pub times_sidelined: u32,
+    pub id: u32,
+    pub host: String,
+    pub rack: String,
+    pub address: SocketAddr,
+    /// Why it is not simply up, in plain words.
+    pub reason: Option<String>,
+    /// How long it has been in this state.
+    pub seconds_in_state: u64,
+    pub weight_percent: u32,
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    /// How many groups have their home on it, count it as acting, and have it as their primary.
+    pub homes: u32,
+    pub acting: u32,
+    pub primaries: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeCondition {
+    Up,
+    Sidelined,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    pub name: String,
+    pub up: bool,
+    pub open_volumes: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RepairProgress {
+    /// Since the cluster last had nothing to copy.
+    pub bytes_done: u64,
+    /// An estimate.
+    pub bytes_left: u64,
+    pub bytes_per_second: u64,
+    pub seconds_left: Option<u64>,
+}
+
+/// The latest round that an operator asked for, counted in copies of blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ScrubProgress {
+    pub round: u64,
+    /// Live nodes that have yet to finish. Zero when the round is over.
+    pub nodes_left: u32,
+    pub checked: u64,
+    pub corrupt: u64,
+    pub repaired: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LostBlock {
+    pub volume: String,
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VolumeSummary {
+    pub name: String,
+    pub size: u64,
+    pub shared: bool,
+    pub open: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VolumeDetail {
+    pub name: String,
+    pub size: u64,
+    pub shared: bool,
+    pub id: u32,
+    pub limits: Limits,
+    /// The gateways that may open it, or nothing for all.
+    pub granted_to: Option<Vec<String>>,
+    pub open_on: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Location {
+    pub group: u32,
+    /// Primary first.
+    pub acting: Vec<String>,
+    pub home: Vec<String>,
+    pub learners: Vec<String>,
+    pub interval: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StopAdvice {
+    pub ok: bool,
+    /// Groups that would be left with fewer than two copies.
+    pub groups_at_risk: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub rebuild_after: Duration,
+    pub isolation: bool,
+    pub failure_domain: FailureDomain,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Rises by one with each event. Only the latest few thousand are kept.
+    pub number: u64,
+    /// Milliseconds since 1970, by the leading monitor's clock.
+    pub unix_ms: u64,
+    pub kind: EventKind,
+    /// The name of the node, gateway or monitor that it is about, if any.
+    pub subject: String,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    Founded,
+    Split,
+    Booted,
+    Down,
+    Up,
+    Leaving,
+    Sidelined,
+    Readmitted,
+    Cut,
+    Healed,
+    Rebuilding,
+    Takeover,
+    /// An operator's order.
+    Ordered,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub role: Role,
+    pub name: String,
+    pub number: u32,
+}
