@@ -4,6 +4,7 @@
 //! a quorum there is an error, never a stale view. These types also travel between monitors, so they
 //! keep to what postcard can carry: no serde tags, flattening or skipped fields.
 
+pub mod schema;
 mod view;
 
 use std::net::SocketAddr;
@@ -13,6 +14,7 @@ use ballast_map::{FailureDomain, MonitorId};
 use ballast_wire::control::Limits;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 pub use view::*;
 
@@ -95,14 +97,15 @@ pub enum Order {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NewVolume {
     pub name: String,
     pub size: u64,
     pub shared: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum VolumeOrder {
     /// Refused while the volume is open.
     Delete,
@@ -110,12 +113,14 @@ pub enum VolumeOrder {
     Resize(u64),
     /// Sharing ends only once at most one gateway has the volume open.
     Share(bool),
+    #[schema(value_type = schema::Limits)]
     Limit(Limits),
     /// The names of the gateways that may open it, or nothing for all.
     Grant(Option<Vec<String>>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum NodeOrder {
     Drain,
     Undrain,
@@ -129,14 +134,17 @@ pub enum NodeOrder {
     Readmit,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum Setting {
+    #[schema(value_type = schema::Duration)]
     RebuildAfter(Duration),
     Isolation(bool),
+    #[schema(value_type = schema::FailureDomain)]
     FailureDomain(FailureDomain),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Monitor,
@@ -144,9 +152,10 @@ pub enum Role {
     Gateway,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MonitorInfo {
     pub name: String,
+    #[schema(value_type = String)]
     pub address: SocketAddr,
 }
 

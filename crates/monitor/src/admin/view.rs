@@ -6,10 +6,11 @@ use std::time::Duration;
 use ballast_map::FailureDomain;
 use ballast_wire::control::Limits;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-use super::Role;
+use super::{Role, schema};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub epoch: u64,
     pub groups: GroupCounts,
@@ -30,7 +31,7 @@ pub struct Status {
     pub warnings: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupCounts {
     /// Zero until enough nodes have joined.
     pub total: u32,
@@ -45,15 +46,16 @@ pub struct GroupCounts {
     pub moving: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MonitorStatus {
     pub name: String,
     pub state: MonitorState,
     pub id: u64,
+    #[schema(value_type = String)]
     pub address: SocketAddr,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum MonitorState {
     Leader,
@@ -62,7 +64,7 @@ pub enum MonitorState {
     Down,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub name: String,
     pub state: NodeCondition,
@@ -71,6 +73,7 @@ pub struct NodeStatus {
     pub id: u32,
     pub host: String,
     pub rack: String,
+    #[schema(value_type = String)]
     pub address: SocketAddr,
     /// Why it is not simply up, in plain words.
     pub reason: Option<String>,
@@ -85,7 +88,7 @@ pub struct NodeStatus {
     pub primaries: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeCondition {
     Up,
@@ -93,14 +96,14 @@ pub enum NodeCondition {
     Down,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GatewayStatus {
     pub name: String,
     pub up: bool,
     pub open_volumes: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RepairProgress {
     /// Since the cluster last had nothing to copy.
     pub bytes_done: u64,
@@ -111,7 +114,7 @@ pub struct RepairProgress {
 }
 
 /// The latest round that an operator asked for, counted in copies of blocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ScrubProgress {
     pub round: u64,
     /// Live nodes that have yet to finish. Zero when the round is over.
@@ -121,13 +124,13 @@ pub struct ScrubProgress {
     pub repaired: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct LostBlock {
     pub volume: String,
     pub offset: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeSummary {
     pub name: String,
     pub size: u64,
@@ -135,19 +138,20 @@ pub struct VolumeSummary {
     pub open: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeDetail {
     pub name: String,
     pub size: u64,
     pub shared: bool,
     pub id: u32,
+    #[schema(value_type = schema::Limits)]
     pub limits: Limits,
     /// The gateways that may open it, or nothing for all.
     pub granted_to: Option<Vec<String>>,
     pub open_on: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Location {
     pub group: u32,
     /// Primary first.
@@ -157,21 +161,23 @@ pub struct Location {
     pub interval: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct StopAdvice {
     pub ok: bool,
     /// Groups that would be left with fewer than two copies.
     pub groups_at_risk: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Settings {
+    #[schema(value_type = schema::Duration)]
     pub rebuild_after: Duration,
     pub isolation: bool,
+    #[schema(value_type = schema::FailureDomain)]
     pub failure_domain: FailureDomain,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
     /// Rises by one with each event. Only the latest few thousand are kept.
     pub number: u64,
@@ -183,7 +189,7 @@ pub struct Event {
     pub detail: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     Founded,
@@ -202,7 +208,7 @@ pub enum EventKind {
     Ordered,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Member {
     pub role: Role,
     pub name: String,
