@@ -1,1 +1,20 @@
-//! Sockets, TLS, disks and timers.
+//! Sockets, TLS, disks and timers: the only I/O.
+//!
+//! A daemon owns its loop. Each *turn*, [`Reactor::wait`] hands a [`Machine`](ballast_wire::Machine)
+//! everything that has arrived, the daemon advances the machine, and [`Reactor::transmit`] sends
+//! what it has to say, in one write for each peer. The busier a thread is, the more each turn holds,
+//! so batching needs no timer.
+
+mod clock;
+mod mailbox;
+mod net;
+mod reactor;
+mod signal;
+pub mod trust;
+
+pub use clock::now;
+pub use mailbox::{Mailbox, Sender, Waker};
+pub use mio::Interest;
+pub use reactor::{Reactor, ReactorConfig, ReactorError, Ready};
+pub use signal::StopSignal;
+pub use trust::Keyring;

@@ -1,0 +1,57 @@
+//! The monotonic clock, and an alarm on it that is finer than epoll's milliseconds.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use ballast_map::Time;
+use rustix::time::{
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
+};
+
+const NANOS_PER_SECOND: u64 = 1_000_000_000;
+
+/// Counts time spent suspended, so that a lease cannot outlive its term on a sleeping machine.
+pub fn now() -> Time {
+    let time = clock_gettime(ClockId::Boottime);
+    Time(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
+}
+
+/// Becomes readable no later than the earliest deadline that it was given.
+///
+/// Deadlines mostly move later, as answers arrive in time. Leaving the alarm early costs one idle
+/// turn now and then; moving it would cost a system call in every turn.
+pub(crate) struct Alarm {
+    timer: OwnedFd,
+    set_for: Time,
+}
+
+impl Alarm {
+    pub fn new() -> io::Result<Self> {
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        Ok(Self { timer: timerfd_create(TimerfdClockId::Boottime, flags)?, set_for: Time::NEVER })
+    }
+
+    pub fn ring_by(&mut self, deadline: Time) -> io::Result<()> {
+        if deadline < self.set_for {
+            let it_value = Timespec {
+                tv_sec: (deadline.0 / NANOS_PER_SECOND) as _,
+                tv_nsec: (deadline.0 % NANOS_PER_SECOND) as _,
+            };
+            let once = Itimerspec { it_interval: Timespec::default(), it_value };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
+            self.set_for = deadline;
+        }
+        Ok(())
+    }
+
+    pub fn handle_ring(&mut self) {
+        self.set_for = Time::NEVER;
+    }
+}
+
+impl AsFd for Alarm {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.timer.as_fd()
+    }
+}

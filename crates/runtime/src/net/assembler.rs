@@ -1,0 +1,97 @@
+//! Turns a stream of bytes, cut anywhere, back into messages.
+
+use ballast_wire::Message;
+use ballast_wire::frame::{self, FrameError, PREFIX_LEN};
+use bytes::Bytes;
+
+/// A length from a peer reserves no more than this; the rest grows as the bytes arrive.
+const MOST_RESERVED: usize = 1 << 20;
+
+/// Each payload gets an allocation of its own, so one that waits in a tail pins nothing else.
+/// Between frames it holds no memory.
+#[derive(Default)]
+pub struct Assembler {
+    /// The prefix and head of a frame that has come in part.
+    front: Vec<u8>,
+    payload: Vec<u8>,
+}
+
+impl Assembler {
+    /// Consumes `input` up to the end of the next message, or all of it.
+    pub fn next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, FrameError> {
+        if self.front.is_empty()
+            && let Some((head, payload)) = split_whole_frame(input)?
+        {
+            return frame::decode(head, Bytes::copy_from_slice(payload)).map(Some);
+        }
+        fill(&mut self.front, PREFIX_LEN, input);
+        let Some(&prefix) = self.front.first_chunk() else { return Ok(None) };
+        let (head_len, payload_len) = frame::lengths(prefix)?;
+        if !fill(&mut self.front, PREFIX_LEN + head_len, input)
+            || !fill(&mut self.payload, payload_len, input)
+        {
+            return Ok(None);
+        }
+        let Self { front, payload } = std::mem::take(self);
+        frame::decode(&front[PREFIX_LEN..], payload.into()).map(Some)
+    }
+}
+
+type HeadAndPayload<'a> = (&'a [u8], &'a [u8]);
+
+fn split_whole_frame<'a>(input: &mut &'a [u8]) -> Result<Option<HeadAndPayload<'a>>, FrameError> {
+    let Some((&prefix, rest)) = input.split_first_chunk() else { return Ok(None) };
+    let (head_len, payload_len) = frame::lengths(prefix)?;
+    let Some((frame, rest)) = rest.split_at_checked(head_len + payload_len) else {
+        return Ok(None);
+    };
+    *input = rest;
+    Ok(Some(frame.split_at(head_len)))
+}
+
+/// Moves bytes from `input` until `buffer` has `len`, and says whether it does.
+fn fill(buffer: &mut Vec<u8>, len: usize, input: &mut &[u8]) -> bool {
+    let missing = len.saturating_sub(buffer.len());
+    let (taken, rest) = input.split_at(missing.min(input.len()));
+    if buffer.is_empty() && !taken.is_empty() {
+        buffer.reserve_exact(len.min(MOST_RESERVED));
+    }
+    buffer.extend_from_slice(taken);
+    *input = rest;
+    buffer.len() >= len
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_survive_every_cut() {
+        let messages = [
+            Message::Ping { token: 1 },
+            Message::Consensus(vec![7; 300].into()),
+            Message::Consensus(Bytes::new()),
+        ];
+        let mut stream = Vec::new();
+        for message in messages.clone() {
+            let payload = frame::encode(message, &mut stream);
+            stream.extend_from_slice(&payload);
+        }
+        for piece in 1..=stream.len() {
+            let (mut assembler, mut received) = (Assembler::default(), Vec::new());
+            for mut input in stream.chunks(piece) {
+                while let Some(message) = assembler.next(&mut input).unwrap() {
+                    received.push(message);
+                }
+                assert!(input.is_empty());
+            }
+            assert_eq!(received, messages);
+        }
+    }
+
+    #[test]
+    fn an_absurd_length_is_refused_before_any_allocation() {
+        let result = Assembler::default().next(&mut &[0xff; PREFIX_LEN][..]);
+        assert!(matches!(result, Err(FrameError::TooLong(_))));
+    }
+}

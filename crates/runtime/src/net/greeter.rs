@@ -1,0 +1,254 @@
+//! The thread that makes links, so that the data path never waits for public-key arithmetic.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+
+use ballast_map::Peer;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Events, Interest, Poll, Token};
+use slab::Slab;
+
+use super::handshake::{Handshake, HandshakeError};
+use super::link::Link;
+use super::socket;
+use crate::{Mailbox, ReactorConfig, Sender, Waker};
+
+const WAKER: Token = Token(usize::MAX - 1);
+const LISTENER: Token = Token(usize::MAX - 2);
+
+/// An unanswered connect starts afresh this often, instead of backing off as TCP would.
+const CONNECT_AGAIN: Duration = Duration::from_millis(500);
+const GIVE_UP: Duration = Duration::from_secs(10);
+/// Strangers can hold no more descriptors than this.
+const MOST_ATTEMPTS: usize = 4096;
+const WARN_AT_MOST_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub struct Dial {
+    pub peer: Peer,
+    pub address: SocketAddr,
+    pub after: Duration,
+}
+
+/// Every dial has exactly one outcome.
+pub enum Outcome {
+    Linked(Box<Link>),
+    /// Nothing listens there, or nothing answers.
+    Unreachable(Peer),
+    /// One side would not have the other, and an early retry is pointless.
+    Rejected(Peer),
+}
+
+enum Order {
+    Dial(Dial),
+    Stop,
+}
+
+/// The reactor's end.
+pub struct Greeter {
+    orders: Sender<Order>,
+    outcomes: Mailbox<Outcome>,
+    thread: Option<thread::JoinHandle<()>>,
+}
+
+impl Greeter {
+    pub fn spawn(
+        config: ReactorConfig,
+        mut listener: Option<TcpListener>,
+        reactor: &Waker,
+    ) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        if let Some(listener) = &mut listener {
+            poll.registry().register(listener, LISTENER, Interest::READABLE)?;
+        }
+        let waker = Waker::new(poll.registry(), WAKER)?;
+        let (orders, inbox) = waker.mailbox();
+        let (outbox, outcomes) = reactor.mailbox();
+        let attempts = Slab::new();
+        let worker =
+            Worker { config, poll, listener, waker, inbox, outbox, attempts, warned: None };
+        let thread = thread::Builder::new().name("greeter".into()).spawn(|| worker.run())?;
+        Ok(Self { orders, outcomes, thread: Some(thread) })
+    }
+
+    pub fn dial(&self, dial: Dial) {
+        assert!(self.orders.send(Order::Dial(dial)).is_ok(), "the greeter outlives its handle");
+    }
+
+    pub fn poll_outcome(&self) -> Option<Outcome> {
+        self.outcomes.take()
+    }
+}
+
+impl Drop for Greeter {
+    /// Waits, so that the port is free afterwards.
+    fn drop(&mut self) {
+        _ = self.orders.send(Order::Stop);
+        _ = self.thread.take().map(thread::JoinHandle::join);
+    }
+}
+
+struct Attempt {
+    /// Whom we dialled, unless it was they who called.
+    wanted: Option<Peer>,
+    address: SocketAddr,
+    stage: Stage,
+    give_up_at: Instant,
+}
+
+enum Stage {
+    /// To connect at this time, in place of any connect that is under way.
+    Connecting(Instant, Option<TcpStream>),
+    Greeting(Box<Handshake>),
+}
+
+impl Attempt {
+    fn due(&self) -> Instant {
+        match self.stage {
+            Stage::Connecting(at, _) => at.min(self.give_up_at),
+            Stage::Greeting(_) => self.give_up_at,
+        }
+    }
+}
+
+struct Worker {
+    config: ReactorConfig,
+    poll: Poll,
+    listener: Option<TcpListener>,
+    waker: Waker,
+    inbox: Mailbox<Order>,
+    outbox: Sender<Outcome>,
+    attempts: Slab<Attempt>,
+    warned: Option<Instant>,
+}
+
+impl Worker {
+    fn run(mut self) {
+        let mut events = Events::with_capacity(256);
+        loop {
+            let due = self.attempts.iter().map(|(_, attempt)| attempt.due()).min();
+            let timeout = due.map(|due| due.saturating_duration_since(Instant::now()));
+            if let Err(error) = self.poll.poll(&mut events, timeout) {
+                assert_eq!(error.kind(), ErrorKind::Interrupted, "epoll failed: {error}");
+                continue;
+            }
+            let now = Instant::now();
+            for event in &events {
+                match event.token() {
+                    WAKER => self.waker.handle_wake(),
+                    LISTENER => self.accept_all(now),
+                    Token(key) => self.step(key, Self::handle_ready),
+                }
+            }
+            while let Some(order) = self.inbox.take() {
+                let Order::Dial(Dial { peer, address, after }) = order else { return };
+                let (stage, give_up_at) = (Stage::Connecting(now + after, None), now + GIVE_UP);
+                self.attempts.insert(Attempt { wanted: Some(peer), address, stage, give_up_at });
+            }
+            let due = self.attempts.iter().filter(|(_, attempt)| attempt.due() <= now);
+            for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
+                self.step(key, Self::handle_timeout);
+            }
+        }
+    }
+
+    fn accept_all(&mut self, now: Instant) {
+        while let Some(listener) = &self.listener {
+            let accepted = match listener.accept() {
+                Ok(_) if self.attempts.len() >= MOST_ATTEMPTS => continue,
+                Ok((stream, address)) => self.admit(now, stream, address),
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) => return tracing::warn!(%error, "cannot accept connections"),
+            };
+            if let Err(error) = accepted {
+                tracing::debug!(%error, "dropped a new connection");
+            }
+        }
+    }
+
+    fn admit(
+        &mut self,
+        now: Instant,
+        mut stream: TcpStream,
+        address: SocketAddr,
+    ) -> Result<(), HandshakeError> {
+        self.watch(self.attempts.vacant_key(), &mut stream)?;
+        let handshake = Handshake::accept(stream, &self.config.keyring, self.config.lane)?;
+        let stage = Stage::Greeting(Box::new(handshake));
+        self.attempts.insert(Attempt { wanted: None, address, stage, give_up_at: now + GIVE_UP });
+        Ok(())
+    }
+
+    fn watch(&self, key: usize, stream: &mut TcpStream) -> io::Result<()> {
+        socket::tune(stream)?;
+        self.poll.registry().register(stream, Token(key), Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// Does something to an attempt, and ends the attempt if that fails.
+    fn step(&mut self, key: usize, action: fn(&mut Self, usize) -> Result<(), HandshakeError>) {
+        let Some(&Attempt { wanted, address, .. }) = self.attempts.get(key) else { return };
+        let Err(error) = action(self, key) else { return };
+        self.attempts.try_remove(key);
+        let outcome = if let HandshakeError::Io(error) = error {
+            tracing::debug!(%address, %error, "no link");
+            Outcome::Unreachable
+        } else {
+            if self.warned.is_none_or(|at| at.elapsed() >= WARN_AT_MOST_EVERY) {
+                self.warned = Some(Instant::now());
+                tracing::warn!(%address, "link refused: {error}");
+            }
+            Outcome::Rejected
+        };
+        if let Some(peer) = wanted {
+            _ = self.outbox.send(outcome(peer));
+        }
+    }
+
+    fn handle_timeout(&mut self, key: usize) -> Result<(), HandshakeError> {
+        let (now, attempt) = (Instant::now(), &self.attempts[key]);
+        if now >= attempt.give_up_at {
+            return Err(io::Error::from(ErrorKind::TimedOut).into());
+        }
+        // It may have connected while this thread was busy with others.
+        self.start_tls_if_connected(key)?;
+        if let Attempt { stage: Stage::Connecting(..), address, .. } = self.attempts[key] {
+            let mut stream = socket::dial(self.config.source, address)?;
+            self.watch(key, &mut stream)?;
+            self.attempts[key].stage = Stage::Connecting(now + CONNECT_AGAIN, Some(stream));
+        }
+        self.handle_ready(key)
+    }
+
+    fn handle_ready(&mut self, key: usize) -> Result<(), HandshakeError> {
+        self.start_tls_if_connected(key)?;
+        if let Stage::Greeting(handshake) = &mut self.attempts[key].stage
+            && let Some(greeting) = handshake.advance(&self.config.keyring)?
+            && let Stage::Greeting(mut handshake) = self.attempts.remove(key).stage
+        {
+            self.poll.registry().deregister(&mut handshake.stream)?;
+            _ = self.outbox.send(Outcome::Linked(Box::new(handshake.into_link(greeting))));
+        }
+        Ok(())
+    }
+
+    fn start_tls_if_connected(&mut self, key: usize) -> Result<(), HandshakeError> {
+        let Attempt { wanted: Some(peer), stage, .. } = &mut self.attempts[key] else {
+            return Ok(());
+        };
+        let Stage::Connecting(_, slot @ Some(_)) = stage else { return Ok(()) };
+        let stream = mem::take(slot).expect("just matched");
+        if let Some(error) = stream.take_error()? {
+            return Err(error.into());
+        }
+        if stream.peer_addr().is_ok() {
+            let handshake = Handshake::dial(stream, &self.config.keyring, self.config.lane, *peer)?;
+            *stage = Stage::Greeting(Box::new(handshake));
+        } else {
+            *slot = Some(stream);
+        }
+        Ok(())
+    }
+}

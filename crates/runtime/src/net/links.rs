@@ -1,0 +1,281 @@
+//! Which link reaches each peer, and what waits to go over it.
+//!
+//! A peer dials only when it has no link, so a new link replaces an old one of the same direction.
+//! One of the other direction may be a dial that crossed ours. Closing either could lose messages,
+//! so both stay and both are read, and each side sends on one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use std::{io, mem};
+
+use ballast_map::{Peer, Time};
+use ballast_wire::{Machine, Message, frame};
+use mio::event::Event;
+use mio::net::TcpListener;
+use mio::{Interest, Registry, Token};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::greeter::{Dial, Greeter, Outcome};
+use super::link::{Direction, Link, LinkError};
+use crate::{Keyring, ReactorConfig, Waker};
+
+/// Messages for a peer that is this far behind are dropped. Their senders try again.
+const MOST_QUEUED: usize = 32 << 20;
+/// The most that one link is read in a turn, so that a stream cannot starve the others.
+const READ_AT_ONCE: usize = 256 << 10;
+/// Two dials that finish this close together have crossed. Any later, and the peer dialled because
+/// it had lost the older link.
+const CROSSING: Duration = Duration::from_secs(1);
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
+const BACKOFF_WHEN_REJECTED: Duration = Duration::from_secs(1);
+/// Buffers for a turn's frames are used again, if they are no more and no larger than this.
+const SPARE_BUFFERS: usize = 32;
+const SPARE_BUFFER_BYTES: usize = 1 << 20;
+
+/// A link's place in the slab, and its token.
+type Key = usize;
+
+struct Open {
+    link: Link,
+    since: Time,
+    is_unread: bool,
+    /// The end of the stream follows its bytes, and will cause no further event.
+    is_ending: bool,
+}
+
+#[derive(Default)]
+struct Route {
+    sending: Option<Key>,
+    other: Option<Key>,
+    /// This turn's frames; or, without a link, all that wait for one.
+    unsent: Vec<u8>,
+    is_dialling: bool,
+    backoff: Duration,
+}
+
+pub struct Links {
+    registry: Registry,
+    greeter: Greeter,
+    keyring: Keyring,
+    revocations_seen: u64,
+    open: Slab<Open>,
+    routes: FxHashMap<Peer, Route>,
+    unread: VecDeque<Key>,
+    disconnected: Vec<Peer>,
+    /// Peers whose `unsent` has just ceased to be empty.
+    addressed: Vec<Peer>,
+    spare_buffers: Vec<Vec<u8>>,
+    scratch: Vec<u8>,
+}
+
+impl Links {
+    pub fn new(
+        config: ReactorConfig,
+        listener: Option<TcpListener>,
+        registry: Registry,
+        waker: &Waker,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            registry,
+            keyring: config.keyring.clone(),
+            greeter: Greeter::spawn(config, listener, waker)?,
+            revocations_seen: 0,
+            open: Slab::new(),
+            routes: FxHashMap::default(),
+            unread: VecDeque::new(),
+            disconnected: Vec::new(),
+            addressed: Vec::new(),
+            spare_buffers: Vec::new(),
+            scratch: vec![0; READ_AT_ONCE],
+        })
+    }
+
+    /// Whether [`Links::receive`] has work that no event will announce.
+    pub fn has_input(&self) -> bool {
+        !self.unread.is_empty() || !self.disconnected.is_empty()
+    }
+
+    pub fn handle_event(&mut self, key: Key, event: &Event) {
+        let Some(open) = self.open.get_mut(key) else { return };
+        open.is_ending |= event.is_error() || event.is_read_closed();
+        if (event.is_readable() || open.is_ending) && !mem::replace(&mut open.is_unread, true) {
+            self.unread.push_back(key);
+        }
+        if event.is_writable()
+            && !open.is_ending
+            && let Err(error) = open.link.flush()
+        {
+            self.fail(key, &error);
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, machine: &mut impl Machine) {
+        while let Some(outcome) = self.greeter.poll_outcome() {
+            match outcome {
+                Outcome::Linked(link) => self.adopt(now, *link),
+                Outcome::Unreachable(peer) => self.handle_failed_dial(peer, FIRST_BACKOFF),
+                Outcome::Rejected(peer) => self.handle_failed_dial(peer, BACKOFF_WHEN_REJECTED),
+            }
+        }
+        self.close_revoked();
+        // The loss of an old link comes before whatever its replacement brings.
+        self.report_disconnects(now, machine);
+        for _ in 0..self.unread.len() {
+            if let Some(key) = self.unread.pop_front() {
+                self.read(now, key, machine);
+            }
+        }
+        self.report_disconnects(now, machine);
+    }
+
+    pub fn transmit(&mut self, machine: &mut impl Machine) {
+        while let Some((peer, message)) = machine.poll_transmit() {
+            self.queue(peer, message);
+        }
+        let mut addressed = mem::take(&mut self.addressed);
+        for peer in addressed.drain(..) {
+            if !self.send(peer) {
+                self.dial(peer, machine);
+            }
+        }
+        self.addressed = addressed;
+    }
+
+    fn read(&mut self, now: Time, key: Key, machine: &mut impl Machine) {
+        let open = &mut self.open[key];
+        let peer = open.link.peer;
+        let deliver = |message| machine.handle_message(now, peer, message);
+        match open.link.receive(&mut self.scratch, deliver) {
+            // A short read has emptied the socket, which saves the call that would say so.
+            Ok(len) if len < READ_AT_ONCE && !(open.is_ending && len > 0) => open.is_unread = false,
+            Ok(_) => self.unread.push_back(key),
+            Err(error) => self.fail(key, &error),
+        }
+    }
+
+    fn report_disconnects(&mut self, now: Time, machine: &mut impl Machine) {
+        for peer in self.disconnected.drain(..) {
+            machine.handle_disconnect(now, peer);
+        }
+    }
+
+    fn queue(&mut self, peer: Peer, message: Message) {
+        let route = self.routes.entry(peer).or_default();
+        let backlog = route.sending.map_or(0, |key| self.open[key].link.backlog());
+        if backlog + route.unsent.len() >= MOST_QUEUED {
+            return;
+        }
+        if route.unsent.is_empty() {
+            route.unsent = self.spare_buffers.pop().unwrap_or_default();
+            self.addressed.push(peer);
+        }
+        let payload = frame::encode(message, &mut route.unsent);
+        route.unsent.extend_from_slice(&payload);
+    }
+
+    /// Sends what waits for `peer`, if there is a link to it.
+    fn send(&mut self, peer: Peer) -> bool {
+        let Some(Route { sending: Some(key), unsent, .. }) = self.routes.get_mut(&peer) else {
+            return false;
+        };
+        let (key, mut frames) = (*key, mem::take(unsent));
+        if let Err(error) = self.open[key].link.send(&frames) {
+            self.fail(key, &error);
+        }
+        if self.spare_buffers.len() < SPARE_BUFFERS && frames.capacity() <= SPARE_BUFFER_BYTES {
+            frames.clear();
+            self.spare_buffers.push(frames);
+        }
+        true
+    }
+
+    fn dial(&mut self, peer: Peer, machine: &impl Machine) {
+        let route = self.routes.entry(peer).or_default();
+        if route.is_dialling {
+            return;
+        }
+        match machine.address_of(peer) {
+            Some(address) => {
+                route.is_dialling = true;
+                self.greeter.dial(Dial { peer, address, after: route.backoff });
+            }
+            None => _ = self.routes.remove(&peer),
+        }
+    }
+
+    fn handle_failed_dial(&mut self, peer: Peer, least_backoff: Duration) {
+        let route = self.routes.entry(peer).or_default();
+        route.is_dialling = false;
+        if route.sending.is_none() {
+            route.backoff = (2 * route.backoff).min(LONGEST_BACKOFF).max(least_backoff);
+            route.unsent = Vec::new();
+            self.disconnected.push(peer);
+        }
+    }
+
+    fn adopt(&mut self, now: Time, mut link: Link) {
+        let (peer, direction) = (link.peer, link.direction);
+        let route = self.routes.entry(peer).or_default();
+        route.is_dialling &= direction != Direction::Dialled;
+        route.backoff = Duration::ZERO;
+        let mut old = [route.sending, route.other].into_iter().flatten();
+        if let Some(replaced) = old.find(|&key| self.open[key].link.direction == direction) {
+            self.close(replaced);
+        }
+
+        let (token, both) =
+            (Token(self.open.vacant_key()), Interest::READABLE | Interest::WRITABLE);
+        if let Err(error) = self.registry.register(&mut link.stream, token, both) {
+            tracing::warn!(%peer, %error, "cannot watch a new link");
+            return self.handle_failed_dial(peer, FIRST_BACKOFF);
+        }
+        let serial = link.serial;
+        let key = self.open.insert(Open { link, since: now, is_unread: true, is_ending: false });
+        self.unread.push_back(key);
+        let route = self.routes.entry(peer).or_default();
+        route.other = match route.sending {
+            Some(first) if now - self.open[first].since < CROSSING => Some(key),
+            _ => route.sending.replace(key),
+        };
+        tracing::debug!(%peer, ?direction, "linked");
+        if self.keyring.is_revoked(serial) {
+            self.close(key);
+        }
+        self.send(peer);
+    }
+
+    fn close_revoked(&mut self) {
+        let revocations = self.keyring.revocations();
+        if mem::replace(&mut self.revocations_seen, revocations) == revocations {
+            return;
+        }
+        let revoked =
+            self.open.iter().filter(|(_, open)| self.keyring.is_revoked(open.link.serial));
+        for (key, peer) in revoked.map(|(key, open)| (key, open.link.peer)).collect::<Vec<_>>() {
+            tracing::warn!(%peer, "link closed: the peer's credential has been revoked");
+            self.close(key);
+        }
+    }
+
+    fn fail(&mut self, key: Key, error: &LinkError) {
+        let peer = self.open[key].link.peer;
+        match error {
+            LinkError::Closed | LinkError::Io(_) => tracing::debug!(%peer, %error, "link lost"),
+            LinkError::Tls(_) | LinkError::Frame(_) => tracing::warn!(%peer, %error, "link closed"),
+        }
+        self.close(key);
+    }
+
+    fn close(&mut self, key: Key) {
+        let peer = self.open.remove(key).link.peer;
+        self.unread.retain(|&unread| unread != key);
+        let route = self.routes.get_mut(&peer).expect("every link is on a route");
+        let other = route.other.take();
+        if route.sending == Some(key) {
+            route.sending = other;
+            self.disconnected.push(peer);
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Links to peers: TCP, mutual TLS, a hello, then frames.
+//!
+//! A `greeter` thread dials, accepts and shakes hands, which is slow, and passes each finished
+//! `link` to the reactor's thread. There `links` decides which of them reaches each peer.
+
+mod assembler;
+mod greeter;
+mod handshake;
+mod link;
+mod links;
+pub mod socket;
+
+pub use links::Links;

@@ -1,0 +1,142 @@
+//! The cluster's own certificate authority.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use ballast_map::ClusterId;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, SanType, SubjectPublicKeyInfo,
+};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use super::identity::{cluster_uri, read_uri};
+use super::{ANY_MONITOR, Credential, Identity, Role, TrustError};
+
+/// A certificate is valid from this long ago, for the sake of machines whose clocks are behind.
+const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
+const LONGEST_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
+
+pub struct Authority {
+    cluster: ClusterId,
+    key: KeyPair,
+    certificate_pem: String,
+}
+
+impl Authority {
+    pub fn generate(cluster: ClusterId) -> Result<Self, TrustError> {
+        let key = KeyPair::generate()?;
+        let certificate_pem = authority_params(cluster)?.self_signed(&key)?.pem();
+        Ok(Self { cluster, key, certificate_pem })
+    }
+
+    pub fn from_pem(pem: &str) -> Result<Self, TrustError> {
+        let malformed = || TrustError::Malformed("an authority is a key and then a certificate");
+        let (key, certificate) = pem.split_at(pem.find(CERTIFICATE_BEGINS).ok_or_else(malformed)?);
+        let der =
+            CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(|_| malformed())?;
+        let (cluster, path, _) = read_uri(&der)?;
+        let key = KeyPair::from_pem(key).ok().filter(|_| path.is_empty()).ok_or_else(malformed)?;
+        Ok(Self { cluster, key, certificate_pem: certificate.to_owned() })
+    }
+
+    /// With the private key.
+    pub fn to_pem(&self) -> String {
+        self.key.serialize_pem() + &self.certificate_pem
+    }
+
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    /// Makes a key and certifies it.
+    pub fn issue(
+        &self,
+        role: Role,
+        number: u64,
+        name: &str,
+        lifetime: Duration,
+    ) -> Result<Credential, TrustError> {
+        let request = KeyRequest::generate()?;
+        let certificates = self.certify(&request.public_key_pem(), role, number, name, lifetime)?;
+        request.complete(&certificates)
+    }
+
+    /// Certifies a key that stays with its holder, who passes the result to [`KeyRequest::complete`].
+    pub fn certify(
+        &self,
+        public_key_pem: &str,
+        role: Role,
+        number: u64,
+        name: &str,
+        lifetime: Duration,
+    ) -> Result<String, TrustError> {
+        if !name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c)) {
+            return Err(TrustError::BadName(name.to_owned()));
+        }
+        // 53 bits survive a trip through JSON in any language.
+        let serial = (rand::random::<u64>() >> 11).max(1);
+        let identity = Identity { cluster: self.cluster, role, number, name: name.into(), serial };
+        let issuer = Issuer::new(authority_params(self.cluster)?, &self.key);
+        let key = SubjectPublicKeyInfo::from_pem(public_key_pem)?;
+        let certificate = holder_params(&identity, lifetime)?.signed_by(&key, &issuer)?;
+        Ok(certificate.pem() + &self.certificate_pem)
+    }
+}
+
+/// A new private key that waits for its certificate.
+pub struct KeyRequest(KeyPair);
+
+impl KeyRequest {
+    pub fn generate() -> Result<Self, TrustError> {
+        Ok(Self(KeyPair::generate()?))
+    }
+
+    pub fn public_key_pem(&self) -> String {
+        self.0.public_key_pem()
+    }
+
+    pub fn complete(self, certificates_pem: &str) -> Result<Credential, TrustError> {
+        Credential::from_pem(&(self.0.serialize_pem() + certificates_pem))
+    }
+}
+
+fn authority_params(cluster: ClusterId) -> Result<CertificateParams, TrustError> {
+    let name = format!("Ballast cluster {:016x}", cluster.0);
+    let mut params = params(&name, cluster_uri(cluster), LONGEST_LIFETIME)?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    Ok(params)
+}
+
+fn holder_params(identity: &Identity, lifetime: Duration) -> Result<CertificateParams, TrustError> {
+    let mut params = params(&identity.name, identity.uri(), lifetime)?;
+    params.serial_number = Some(identity.serial.into());
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+    let own_name = identity.role.server_name(identity.number);
+    params.subject_alt_names.push(SanType::DnsName(own_name.try_into()?));
+    if identity.role == Role::Monitor {
+        params.subject_alt_names.push(SanType::DnsName(ANY_MONITOR.try_into()?));
+    }
+    Ok(params)
+}
+
+fn params(name: &str, uri: String, lifetime: Duration) -> Result<CertificateParams, TrustError> {
+    let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let now = rcgen::date_time_ymd(1970, 1, 1) + since_1970;
+    let mut params = CertificateParams::default();
+    params.not_before = now - CLOCK_SLACK;
+    params.not_after = now + lifetime.min(LONGEST_LIFETIME);
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];
+    Ok(params)
+}

@@ -1,0 +1,143 @@
+//! A running process's credential, and the credentials that it no longer accepts.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::CertificateDer;
+use rustls::server::{ClientCertVerifierBuilder, NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use super::{Credential, Identity, TrustError};
+
+/// Clones share one state, so that a renewal or a revocation reaches every thread.
+#[derive(Clone)]
+pub struct Keyring(Arc<Shared>);
+
+struct Shared {
+    configs: Mutex<Configs>,
+    revoked: Mutex<BTreeSet<u64>>,
+    /// Counts changes to `revoked`, which reactors can then check for without a lock.
+    revocations: AtomicU64,
+}
+
+struct Configs {
+    identity: Identity,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    server_for_strangers: Arc<ServerConfig>,
+}
+
+impl Keyring {
+    pub fn new(credential: Credential) -> Result<Self, TrustError> {
+        let configs = Mutex::new(Configs::new(&credential)?);
+        Ok(Self(Arc::new(Shared { configs, revoked: Mutex::default(), revocations: 0.into() })))
+    }
+
+    pub fn identity(&self) -> Identity {
+        lock(&self.0.configs).identity.clone()
+    }
+
+    /// New links will show this credential. Those that are open stay open.
+    pub fn renew(&self, credential: Credential) -> Result<(), TrustError> {
+        let (old, new) = (self.identity(), credential.identity().clone());
+        if (Identity { serial: old.serial, ..new.clone() }) != old {
+            return Err(TrustError::NotARenewal { old, new });
+        }
+        *lock(&self.0.configs) = Configs::new(&credential)?;
+        Ok(())
+    }
+
+    /// Replaces the list. Each reactor closes the links that it concerns in its next turn.
+    pub fn set_revoked(&self, serials: impl IntoIterator<Item = u64>) {
+        let (new, mut old) = (BTreeSet::from_iter(serials), lock(&self.0.revoked));
+        if *old != new {
+            *old = new;
+            self.0.revocations.fetch_add(1, Ordering::Release);
+        }
+    }
+
+    pub fn is_revoked(&self, serial: u64) -> bool {
+        lock(&self.0.revoked).contains(&serial)
+    }
+
+    pub(crate) fn revocations(&self) -> u64 {
+        self.0.revocations.load(Ordering::Acquire)
+    }
+
+    pub fn client_config(&self) -> Arc<ClientConfig> {
+        lock(&self.0.configs).client.clone()
+    }
+
+    pub fn server_config(&self) -> Arc<ServerConfig> {
+        lock(&self.0.configs).server.clone()
+    }
+
+    /// Also lets in a client with no certificate at all, such as one that has come to join.
+    pub fn server_config_for_strangers(&self) -> Arc<ServerConfig> {
+        lock(&self.0.configs).server_for_strangers.clone()
+    }
+
+    /// Who is at the other end of a connection that was made with one of this keyring's configs.
+    pub fn identify(&self, chain: Option<&[CertificateDer]>) -> Result<Identity, TrustError> {
+        let identity = Identity::of(chain.and_then(<[_]>::first).ok_or(TrustError::Anonymous)?)?;
+        if self.is_revoked(identity.serial) {
+            return Err(TrustError::Revoked(identity));
+        }
+        Ok(identity)
+    }
+}
+
+impl Configs {
+    fn new(credential: &Credential) -> Result<Self, TrustError> {
+        let mut roots = RootCertStore::empty();
+        roots.add(credential.authority.clone())?;
+        let roots = Arc::new(roots);
+        let mut client = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(
+                vec![credential.certificate.clone()],
+                credential.key.clone_key(),
+            )?;
+        client.resumption = Resumption::disabled();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider());
+        Ok(Self {
+            identity: credential.identity().clone(),
+            client: Arc::new(client),
+            server: server_config(credential, verifier.clone())?,
+            server_for_strangers: server_config(credential, verifier.allow_unauthenticated())?,
+        })
+    }
+}
+
+/// Without resumption, every connection shows a certificate that is valid now.
+fn server_config(
+    credential: &Credential,
+    verifier: ClientCertVerifierBuilder,
+) -> Result<Arc<ServerConfig>, TrustError> {
+    // The authority goes along, for a newcomer who knows it only by its fingerprint.
+    let chain = vec![credential.certificate.clone(), credential.authority.clone()];
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(verifier.build().expect("it has a root"))
+        .with_single_cert(chain, credential.key.clone_key())?;
+    config.send_tls13_tickets = 0;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    Ok(Arc::new(config))
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1],
+        ..aws_lc_rs::default_provider()
+    })
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds the keyring")
+}
