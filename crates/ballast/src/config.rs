@@ -86,6 +86,11 @@ pub struct GatewayConfig {
     pub address: Option<IpAddr>,
     /// Where NBD is served over TCP.
     pub nbd: Option<SocketAddr>,
+    /// With this, NBD over TCP requires TLS and a client certificate.
+    pub nbd_tls: Option<NbdTls>,
+    /// Allows NBD beyond loopback without TLS, and so to anyone who can reach it.
+    #[serde(default)]
+    pub nbd_insecure: bool,
     /// Where NBD is served over a Unix socket.
     pub nbd_socket: Option<PathBuf>,
     /// The directory in which vhost-user-blk sockets appear.
@@ -96,6 +101,16 @@ pub struct GatewayConfig {
     pub monitors: Monitors,
     #[serde(default)]
     pub log: LogConfig,
+}
+
+/// PEM files. They are apart from the cluster's own credentials, which no guest's host should need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+pub struct NbdTls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// A client's certificate must be signed by one of these.
+    pub client_authority: PathBuf,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]

@@ -43,12 +43,13 @@ pub enum ReactorError {
     Io(#[from] io::Error),
 }
 
-/// News of a descriptor that the host registered. An error or a hang-up sets both flags.
+/// News of a descriptor that the host registered. An error or a hang-up sets every flag.
 #[derive(Clone, Copy, Debug)]
 pub struct Ready {
     pub token: u64,
     pub readable: bool,
     pub writable: bool,
+    pub hung_up: bool,
 }
 
 pub struct Reactor {
@@ -96,9 +97,11 @@ impl Reactor {
 
     /// Watches one of the host's descriptors, edge-triggered. `token` is below 2^62.
     pub fn register(&self, fd: BorrowedFd, token: u64, interest: Interest) -> io::Result<()> {
-        assert!(token < FIRST_HOST_TOKEN as u64);
-        let token = Token(FIRST_HOST_TOKEN + token as usize);
-        self.poll.registry().register(&mut SourceFd(&fd.as_raw_fd()), token, interest)
+        self.poll.registry().register(&mut SourceFd(&fd.as_raw_fd()), host_token(token), interest)
+    }
+
+    pub fn reregister(&self, fd: BorrowedFd, token: u64, interest: Interest) -> io::Result<()> {
+        self.poll.registry().reregister(&mut SourceFd(&fd.as_raw_fd()), host_token(token), interest)
     }
 
     pub fn deregister(&self, fd: BorrowedFd) -> io::Result<()> {
@@ -157,12 +160,17 @@ impl Reactor {
                 Token(link @ ..FIRST_HOST_TOKEN) => self.links.handle_event(link, event),
                 Token(host) => {
                     let token = (host - FIRST_HOST_TOKEN) as u64;
-                    self.ready.push_back(Ready { token, readable, writable });
+                    self.ready.push_back(Ready { token, readable, writable, hung_up: broken });
                 }
             }
         }
         self.events.iter().count()
     }
+}
+
+fn host_token(token: u64) -> Token {
+    assert!(token < FIRST_HOST_TOKEN as u64);
+    Token(FIRST_HOST_TOKEN + token as usize)
 }
 
 /// A process has a link for each peer, and the usual soft limit is 1,024.

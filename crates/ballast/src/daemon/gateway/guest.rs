@@ -1,0 +1,82 @@
+//! What a lane asks of a guest's connection, whichever transport it speaks.
+
+use std::io;
+
+use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway};
+use ballast_map::Time;
+use ballast_runtime::{Reactor, Ready};
+
+use super::budget;
+
+/// What a guest may read from or write to its socket in one turn, so that a small request never
+/// waits long behind a neighbour's large one.
+pub const TURN_BYTES: usize = 256 << 10;
+pub const TURN_REQUESTS: usize = 128;
+
+/// An error from any method ends the connection.
+pub trait Guest: Send {
+    /// Asks for events under `token`.
+    fn register(&mut self, reactor: &Reactor, token: u64) -> io::Result<()>;
+
+    fn deregister(&mut self, reactor: &Reactor);
+
+    fn handle_ready(&mut self, ready: Ready) -> io::Result<()>;
+
+    /// Submits a turn's worth of requests.
+    fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled>;
+
+    /// Queues the reply to a request, or returns the command for its next part.
+    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) -> Option<Command>;
+
+    /// Sends a turn's worth of replies, and says whether more could be sent at once.
+    fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool>;
+
+    fn resize(&mut self, _size: u64) {}
+
+    /// Bytes of the lane's memory.
+    fn held(&self) -> usize;
+
+    /// Whether every request that was taken has been answered.
+    fn is_drained(&self) -> bool;
+
+    /// Whether the other end has said that it will send no more. Asks the kernel.
+    fn has_hung_up(&self) -> bool;
+
+    /// Whether it has kept memory waiting on its socket since the last call.
+    fn is_hoarding(&mut self) -> bool {
+        false
+    }
+}
+
+/// Why a guest's turn ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pulled {
+    /// It has no more requests for now.
+    All,
+    /// It has more, and wants another turn.
+    Turn,
+    /// There is no room for its next request.
+    Blocked,
+    /// It will send no more, and is closed once it is drained.
+    Last,
+}
+
+/// A guest's way into the gateway.
+pub struct Intake<'a> {
+    pub gateway: &'a mut Gateway,
+    pub now: Time,
+    pub client: ClientId,
+    /// What the lane's other guests hold.
+    pub others: usize,
+}
+
+impl Intake<'_> {
+    /// Whether a guest that holds `own` bytes may take a request of `more`.
+    pub fn admits(&self, own: usize, more: usize) -> bool {
+        budget::admits(self.others + own, own, more) && self.gateway.has_room(self.client)
+    }
+
+    pub fn submit(&mut self, tag: u64, command: Command) {
+        self.gateway.submit(self.now, self.client, tag, command);
+    }
+}

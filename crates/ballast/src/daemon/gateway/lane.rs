@@ -1,0 +1,315 @@
+//! One lane's thread: its gateway machine, its links, and the guests whose volumes live on it.
+//!
+//! Each pass takes a turn's worth of requests from every guest that has some, advances the gateway
+//! once, and sends to each node and each guest once. The busier the lane, the larger its batches.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::mem;
+
+use ballast_gateway::{ClientId, Event, Gateway, Opened, Ticket};
+use ballast_map::Time;
+use ballast_runtime::{Mailbox, Reactor};
+use ballast_wire::Machine;
+use ballast_wire::control::{AttachError, Listing};
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use super::budget;
+use super::guest::{Guest, Intake, Pulled};
+
+/// Work that another thread wants done on the lane.
+pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
+pub type Reply<T> = oneshot::Sender<Result<T, AttachError>>;
+
+/// A volume that is open for a guest who is still in the lobby.
+struct Reservation {
+    volume: String,
+    reply: Option<Reply<Opened>>,
+    resized: Option<u64>,
+}
+
+struct Seat {
+    guest: Box<dyn Guest>,
+    volume: String,
+    /// What the guest held when it was last counted.
+    held: usize,
+    /// How its last turn ended. [`Pulled::Turn`] if it is in line for another.
+    pulled: Pulled,
+    /// Whether it is in line to be flushed.
+    dirty: bool,
+}
+
+pub struct Lane {
+    pub gateway: Gateway,
+    reactor: Reactor,
+    reservations: FxHashMap<ClientId, Reservation>,
+    seats: FxHashMap<ClientId, Seat>,
+    lists: FxHashMap<Ticket, Reply<Vec<Listing>>>,
+    descriptions: FxHashMap<Ticket, Reply<Listing>>,
+    to_pull: Vec<ClientId>,
+    to_flush: Vec<ClientId>,
+    /// Blocked while the pool was spent, so that no completion of their own may come to wake them.
+    starved: BTreeSet<ClientId>,
+    held: usize,
+    next_review: Time,
+    /// The gateway has had input since it last advanced.
+    stirred: bool,
+    stopping: Option<oneshot::Sender<()>>,
+}
+
+impl Lane {
+    pub fn new(gateway: Gateway, reactor: Reactor) -> Self {
+        Self {
+            gateway,
+            reactor,
+            reservations: FxHashMap::default(),
+            seats: FxHashMap::default(),
+            lists: FxHashMap::default(),
+            descriptions: FxHashMap::default(),
+            to_pull: Vec::new(),
+            to_flush: Vec::new(),
+            starved: BTreeSet::new(),
+            held: 0,
+            next_review: Time::NEVER,
+            stirred: true,
+            stopping: None,
+        }
+    }
+
+    pub fn run(mut self, orders: &Mailbox<Order>) -> io::Result<()> {
+        while !(self.stopping.is_some() && self.seats.is_empty() && self.gateway.is_idle()) {
+            let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
+            let deadline = if busy { Time(0) } else { self.next_review };
+            let now = self.reactor.wait(&mut self.gateway, deadline)?;
+            self.take_readiness(now);
+            while let Some(order) = orders.take() {
+                order(&mut self, now);
+            }
+            self.each(now, |lane| &mut lane.to_pull, Self::pull);
+            self.gateway.advance(now);
+            self.stirred = false;
+            self.reactor.transmit(&mut self.gateway);
+            while let Some(event) = self.gateway.poll_event() {
+                self.handle_event(now, event);
+            }
+            self.each(now, |lane| &mut lane.to_flush, Self::flush);
+            self.review_pool(now);
+        }
+        Ok(())
+    }
+
+    pub fn list(&mut self, now: Time, reply: Reply<Vec<Listing>>) {
+        self.lists.insert(self.gateway.list(now), reply);
+    }
+
+    pub fn describe(&mut self, now: Time, volume: &str, reply: Reply<Listing>) {
+        self.descriptions.insert(self.gateway.describe(now, volume), reply);
+    }
+
+    pub fn open(&mut self, now: Time, volume: String, reply: Reply<Opened>) -> ClientId {
+        // The newcomer may be an old guest that has reconnected. Closing its old connection first
+        // makes the gateway drain that one's writes, and drops those that were not yet taken.
+        let is_past = |seat: &Seat| seat.volume == volume && seat.guest.has_hung_up();
+        for client in self.clients(|seat| is_past(seat)) {
+            self.close(now, client);
+        }
+        let client = self.gateway.open(now, &volume);
+        self.reservations.insert(client, Reservation { volume, reply: Some(reply), resized: None });
+        client
+    }
+
+    /// Drops the guest if its reservation has lapsed.
+    pub fn seat(&mut self, now: Time, client: ClientId, mut guest: Box<dyn Guest>) {
+        let Some(Reservation { volume, resized, .. }) = self.reservations.remove(&client) else {
+            return;
+        };
+        if let Some(size) = resized {
+            guest.resize(size);
+        }
+        let registered = guest.register(&self.reactor, client.0);
+        tracing::debug!(volume, client = client.0, "guest connected");
+        self.seats
+            .insert(client, Seat { guest, volume, held: 0, pulled: Pulled::All, dirty: false });
+        match registered {
+            Ok(()) => self.wake(client),
+            Err(error) => self.fail(now, client, &error),
+        }
+    }
+
+    pub fn close(&mut self, now: Time, client: ClientId) {
+        if self.forget(client) {
+            self.gateway.close(now, client);
+            self.stirred = true;
+        }
+    }
+
+    /// Takes no more requests, and drops `stopped` when every volume is drained and detached.
+    pub fn stop(&mut self, now: Time, stopped: oneshot::Sender<()>) {
+        self.stopping = Some(stopped);
+        for client in self.reservations.keys().copied().collect::<Vec<_>>() {
+            self.close(now, client);
+        }
+        self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
+    }
+
+    fn take_readiness(&mut self, now: Time) {
+        while let Some(ready) = self.reactor.poll_ready() {
+            let client = ClientId(ready.token);
+            match self.seats.get_mut(&client).map(|seat| seat.guest.handle_ready(ready)) {
+                Some(Ok(())) => self.wake(client),
+                Some(Err(error)) => self.fail(now, client, &error),
+                None => {}
+            }
+        }
+    }
+
+    /// Gives a turn to each guest in a line. Those who join it meanwhile wait for the next pass.
+    fn each(
+        &mut self,
+        now: Time,
+        line: impl Fn(&mut Self) -> &mut Vec<ClientId>,
+        turn: impl Fn(&mut Self, Time, ClientId) -> io::Result<()>,
+    ) {
+        let count = line(self).len();
+        for place in 0..count {
+            let client = line(self)[place];
+            if let Err(error) = turn(self, now, client) {
+                self.fail(now, client, &error);
+            }
+        }
+        line(self).drain(..count);
+    }
+
+    fn pull(&mut self, now: Time, client: ClientId) -> io::Result<()> {
+        let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
+        let others = self.held - seat.held;
+        let mut intake = Intake { gateway: &mut self.gateway, now, client, others };
+        let stopping = self.stopping.is_some();
+        seat.pulled = if stopping { Pulled::Last } else { seat.guest.pull(&mut intake)? };
+        seat.count(&mut self.held);
+        seat.mark_dirty(client, &mut self.to_flush);
+        if seat.pulled == Pulled::Turn {
+            self.to_pull.push(client);
+        } else if seat.pulled == Pulled::Blocked && budget::is_spent(self.held) {
+            self.starved.insert(client);
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self, now: Time, client: ClientId) -> io::Result<()> {
+        let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
+        seat.dirty = false;
+        if seat.guest.flush(&self.reactor, client.0)? {
+            seat.mark_dirty(client, &mut self.to_flush);
+        }
+        let before = seat.count(&mut self.held);
+        match seat.pulled {
+            Pulled::Blocked if seat.held < before => self.wake(client),
+            Pulled::Last if seat.guest.is_drained() => self.close(now, client),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, now: Time, event: Event) {
+        match event {
+            Event::Completed { client, tag, result } => {
+                let Some(seat) = self.seats.get_mut(&client) else { return };
+                if let Some(next) = seat.guest.complete(tag, result) {
+                    self.gateway.submit(now, client, tag, next);
+                    self.stirred = true;
+                }
+                seat.mark_dirty(client, &mut self.to_flush);
+                if seat.pulled == Pulled::Blocked {
+                    self.wake(client);
+                }
+            }
+            Event::Opened { client, result } => {
+                let reply = self.reservations.get_mut(&client).and_then(|it| it.reply.take());
+                if result.is_err() {
+                    self.forget(client);
+                }
+                answer(reply, result);
+            }
+            Event::Resized { client, size } => self.resize(client, size),
+            Event::Dropped { client } => _ = self.forget(client),
+            Event::Listed { ticket, result } => answer(self.lists.remove(&ticket), result),
+            Event::Described { ticket, result } => {
+                answer(self.descriptions.remove(&ticket), result)
+            }
+        }
+    }
+
+    fn resize(&mut self, client: ClientId, size: u64) {
+        if let Some(seat) = self.seats.get_mut(&client) {
+            seat.guest.resize(size);
+        } else if let Some(reservation) = self.reservations.get_mut(&client) {
+            reservation.resized = Some(size);
+        }
+    }
+
+    /// While the pool is spent, disconnects the guests that sit on it. They can reconnect.
+    fn review_pool(&mut self, now: Time) {
+        if !budget::is_spent(self.held) {
+            self.next_review = Time::NEVER;
+            mem::take(&mut self.starved).into_iter().for_each(|client| self.wake(client));
+        } else if self.next_review == Time::NEVER || self.next_review <= now {
+            let patient = self.next_review == Time::NEVER;
+            self.next_review = now + budget::PATIENCE;
+            for client in self.clients(|seat| seat.guest.is_hoarding() && !patient) {
+                self.fail(now, client, &io::Error::other("it holds memory and makes no progress"));
+            }
+        }
+    }
+
+    fn wake(&mut self, client: ClientId) {
+        let Some(seat) = self.seats.get_mut(&client) else { return };
+        if mem::replace(&mut seat.pulled, Pulled::Turn) != Pulled::Turn {
+            self.to_pull.push(client);
+        }
+    }
+
+    fn clients(&mut self, mut chosen: impl FnMut(&mut Seat) -> bool) -> Vec<ClientId> {
+        self.seats.iter_mut().filter_map(|(&client, seat)| chosen(seat).then_some(client)).collect()
+    }
+
+    fn fail(&mut self, now: Time, client: ClientId, error: &io::Error) {
+        let left = matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe);
+        if !left && let Some(seat) = self.seats.get(&client) {
+            tracing::warn!(volume = seat.volume, "disconnecting a guest: {error}");
+        }
+        self.close(now, client);
+    }
+
+    /// Says whether the lane knew the client.
+    fn forget(&mut self, client: ClientId) -> bool {
+        let Some(mut seat) = self.seats.remove(&client) else {
+            return self.reservations.remove(&client).is_some();
+        };
+        tracing::debug!(volume = seat.volume, client = client.0, "guest disconnected");
+        seat.guest.deregister(&self.reactor);
+        self.held -= seat.held;
+        true
+    }
+}
+
+impl Seat {
+    /// Brings the lane's total up to date, and returns what the guest held before.
+    fn count(&mut self, total: &mut usize) -> usize {
+        let before = mem::replace(&mut self.held, self.guest.held());
+        *total = *total + self.held - before;
+        before
+    }
+
+    fn mark_dirty(&mut self, client: ClientId, line: &mut Vec<ClientId>) {
+        if !mem::replace(&mut self.dirty, true) {
+            line.push(client);
+        }
+    }
+}
+
+fn answer<T>(reply: Option<Reply<T>>, result: Result<T, AttachError>) {
+    // Whoever asked may have given up.
+    let _ = reply.map(|reply| reply.send(result));
+}

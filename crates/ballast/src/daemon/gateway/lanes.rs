@@ -1,0 +1,181 @@
+//! The lanes, as the lobby sees them, and the choice of a lane for each volume.
+//!
+//! To the cluster each lane is a gateway of its own, so all of a volume's connections must land on
+//! one lane for as long as it is attached there. The lanes are asked, so no table can go stale.
+
+use std::time::Duration;
+use std::{process, thread};
+
+use anyhow::ensure;
+use ballast_gateway::{ClientId, Gateway};
+use ballast_map::Time;
+use ballast_runtime::trust::Keyring;
+use ballast_runtime::{Reactor, ReactorConfig, Sender};
+use ballast_wire::control::{AttachError, Listing};
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::guest::Guest;
+use super::lane::{Lane, Order};
+use crate::config::GatewayConfig;
+
+const BOOT_LIMIT: Duration = Duration::from_secs(8);
+const BOOT_POLL: Duration = Duration::from_millis(5);
+/// How long a stop waits for writes that a stalled group holds up.
+const STOP_LIMIT: Duration = Duration::from_secs(3);
+
+pub struct Lanes {
+    doors: Vec<Door>,
+    /// Held from asking where a volume is until its lane has been told to open it.
+    choosing: Mutex<()>,
+}
+
+#[derive(Clone)]
+struct Door(Sender<Order>);
+
+/// An open volume that waits for its guest. Dropping it closes the volume.
+pub struct Claim {
+    pub size: u64,
+    door: Door,
+    client: Option<ClientId>,
+}
+
+impl Lanes {
+    pub fn start(config: &GatewayConfig, keyring: &Keyring, count: u8) -> anyhow::Result<Self> {
+        ensure!(count > 0, "a gateway needs at least one lane");
+        let doors = (0..count).map(|lane| spawn(config, keyring, lane));
+        Ok(Self { doors: doors.collect::<anyhow::Result<_>>()?, choosing: Mutex::new(()) })
+    }
+
+    pub async fn list(&self) -> Result<Vec<Listing>, AttachError> {
+        let (reply, listed) = oneshot::channel();
+        self.doors[0].tell(move |lane, now| lane.list(now, reply));
+        answered(listed).await
+    }
+
+    pub async fn describe(&self, volume: String) -> Result<Listing, AttachError> {
+        let (reply, described) = oneshot::channel();
+        self.doors[0].tell(move |lane, now| lane.describe(now, &volume, reply));
+        answered(described).await
+    }
+
+    pub async fn open(&self, volume: String) -> Result<Claim, AttachError> {
+        timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)?;
+        let choosing = self.choosing.lock().await;
+        let door = self.choose(&volume).await.clone();
+        let (reply, opened) = oneshot::channel();
+        let (give, claim) = oneshot::channel();
+        door.clone().tell(move |lane, now| {
+            let client = Some(lane.open(now, volume, reply));
+            let _ = give.send(Claim { size: 0, door, client });
+        });
+        drop(choosing);
+        let mut claim = claim.await.map_err(|_| AttachError::NoQuorum)?;
+        claim.size = answered(opened).await?.size;
+        Ok(claim)
+    }
+
+    /// Runs `question` on every lane's thread, and gathers the answers in lane order.
+    pub async fn ask_all<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Lane, Time) -> T + Clone + Send + 'static,
+    ) -> Vec<T> {
+        let asked: Vec<_> = self.doors.iter().map(|door| door.ask(question.clone())).collect();
+        let mut answers = Vec::new();
+        for answer in asked {
+            answers.extend(answer.await);
+        }
+        answers
+    }
+
+    /// Lets the lanes drain and detach their volumes, so that the next gateway need not fence them.
+    pub async fn stop(&self) {
+        let stopping = self.ask_all(|lane, now| {
+            let (stopped, wait) = oneshot::channel();
+            lane.stop(now, stopped);
+            wait
+        });
+        let all_stopped = async {
+            for stopped in stopping.await {
+                let _ = stopped.await;
+            }
+        };
+        if timeout(STOP_LIMIT, all_stopped).await.is_err() {
+            tracing::warn!("stopping with volumes still attached");
+        }
+    }
+
+    /// After a restart a volume may still be attached to the previous incarnation of any lane.
+    async fn booted(&self) {
+        while self.ask_all(|lane, _| lane.gateway.is_ready()).await.contains(&false) {
+            sleep(BOOT_POLL).await;
+        }
+    }
+
+    /// The lane that holds the volume, or else the one with the fewest volumes.
+    async fn choose(&self, volume: &str) -> &Door {
+        let volume = volume.to_owned();
+        let rank = move |lane: &mut Lane, _| {
+            let holds = lane.gateway.volumes().any(|(name, _)| name == volume);
+            (!holds, lane.gateway.volumes().count())
+        };
+        let ranks = self.ask_all(rank).await;
+        &self.doors[(0..ranks.len()).min_by_key(|&lane| ranks[lane]).unwrap_or(0)]
+    }
+}
+
+/// A lane drops a question when it stops, or when the monitors have ended its incarnation.
+async fn answered<T>(answer: oneshot::Receiver<Result<T, AttachError>>) -> Result<T, AttachError> {
+    answer.await.unwrap_or(Err(AttachError::NoQuorum))
+}
+
+fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8) -> anyhow::Result<Door> {
+    let gateway = Gateway::new(ballast_gateway::Config {
+        name: keyring.identity().name.clone(),
+        monitors: config.monitors.clone(),
+        nonce: rand::random(),
+    });
+    let (keyring, source) = (keyring.clone(), config.address);
+    let reactor = Reactor::new(ReactorConfig { keyring, source, listen: None, lane })?;
+    let (door, orders) = reactor.mailbox();
+    thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
+        if let Err(error) = Lane::new(gateway, reactor).run(&orders) {
+            tracing::error!(lane, "cannot go on: {error}");
+            process::exit(1);
+        }
+    })?;
+    Ok(Door(door))
+}
+
+impl Door {
+    fn tell(&self, order: impl FnOnce(&mut Lane, Time) + Send + 'static) {
+        // A lane that has stopped drops the order, and with it whatever would carry the answer.
+        let _ = self.0.send(Box::new(order));
+    }
+
+    fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Lane, Time) -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (reply, answer) = oneshot::channel();
+        self.tell(move |lane, now| _ = reply.send(question(lane, now)));
+        answer
+    }
+}
+
+impl Claim {
+    /// Moves the guest to the volume's lane.
+    pub fn seat(mut self, guest: impl Guest + 'static) {
+        if let Some(client) = self.client.take() {
+            self.door.tell(move |lane, now| lane.seat(now, client, Box::new(guest)));
+        }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if let Some(client) = self.client {
+            self.door.tell(move |lane, now| lane.close(now, client));
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Where NBD clients are accepted, and wait until they have opened a volume.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, future, io};
+
+use anyhow::{Context, bail, ensure};
+use ballast_nbd::{Handshake, Refusal, Session, Step, Tls};
+use ballast_wire::control::AttachError;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{RootCertStore, ServerConfig, StreamOwned};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixStream};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::lanes::{Claim, Lanes};
+use super::nbd::Connection;
+use super::stream::Stream;
+use crate::config::{GatewayConfig, NbdTls};
+
+/// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.
+const MOST_HANDSHAKES: usize = 4096;
+const BACKLOG: u32 = 4096;
+/// How long a client may take over any one step.
+const STEP_LIMIT: Duration = Duration::from_secs(30);
+/// Finds a client whose machine has vanished, which would otherwise keep its volume in use.
+const KEEPALIVE: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+pub struct Lobby {
+    tcp: Option<TcpListener>,
+    unix: Option<UnixListener>,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Lobby {
+    pub fn bind(config: &GatewayConfig) -> anyhow::Result<Self> {
+        let tls = config.nbd_tls.as_ref().map(acceptor).transpose()?;
+        let guarded = tls.is_some() || config.nbd_insecure;
+        let tcp = config.nbd.map(|address| {
+            ensure!(
+                guarded || address.ip().is_loopback(),
+                "anyone who reaches {address} could read and write every volume: \
+                 set up [nbd-tls], or set nbd-insecure = true"
+            );
+            listen_tcp(address).with_context(|| format!("cannot serve NBD on {address}"))
+        });
+        let tcp = tcp.transpose()?;
+        Ok(Self { tcp, unix: config.nbd_socket.as_deref().map(listen_unix).transpose()?, tls })
+    }
+
+    pub async fn serve(self, lanes: &Arc<Lanes>) {
+        let mut handshakes = VecDeque::new();
+        loop {
+            let accepted = tokio::select! {
+                socket = self.accept_tcp() => socket.map(|it| greet(it, self.tls.clone(), lanes)),
+                socket = self.accept_unix() => socket.map(|it| greet(it, None, lanes)),
+            };
+            match accepted {
+                Ok(handshake) => handshakes.push_back(handshake),
+                Err(error) => {
+                    tracing::warn!("cannot accept an NBD client: {error}");
+                    sleep(ACCEPT_RETRY).await;
+                }
+            }
+            if handshakes.len() > MOST_HANDSHAKES {
+                handshakes.retain(|handshake| !handshake.is_finished());
+                let surplus = handshakes.len().saturating_sub(MOST_HANDSHAKES);
+                handshakes.drain(..surplus).for_each(|oldest| oldest.abort());
+            }
+        }
+    }
+
+    async fn accept_tcp(&self) -> io::Result<TcpStream> {
+        let Some(listener) = &self.tcp else { return future::pending().await };
+        let (socket, _) = listener.accept().await?;
+        socket.set_nodelay(true)?;
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+        Ok(socket)
+    }
+
+    async fn accept_unix(&self) -> io::Result<UnixStream> {
+        let Some(listener) = &self.unix else { return future::pending().await };
+        Ok(listener.accept().await?.0)
+    }
+}
+
+fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Takes the place of a socket that a killed gateway left behind, but of nothing else.
+pub fn listen_unix(path: &Path) -> anyhow::Result<UnixListener> {
+    use std::os::unix::fs::FileTypeExt;
+    let is_socket = fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket());
+    let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+    if is_socket && std::os::unix::net::UnixStream::connect(path).is_err_and(is_refused) {
+        fs::remove_file(path)?;
+    }
+    UnixListener::bind(path).with_context(|| format!("cannot listen on {}", path.display()))
+}
+
+fn acceptor(files: &NbdTls) -> anyhow::Result<TlsAcceptor> {
+    let unreadable = |path: &Path| format!("cannot read {}", path.display());
+    let certificates = |path: &Path| {
+        let all =
+            CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        all.with_context(|| unreadable(path))
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates(&files.client_authority)?);
+    let key = PrivateKeyDer::from_pem_file(&files.key).with_context(|| unreadable(&files.key))?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let clients = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+    let config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(clients.build()?)
+        .with_single_cert(certificates(&files.certificate)?, key)?;
+    Ok(Arc::new(config).into())
+}
+
+trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
+
+fn greet(socket: impl Socket + AsFd, tls: Option<TlsAcceptor>, lanes: &Arc<Lanes>) -> AbortHandle {
+    let lanes = Arc::clone(lanes);
+    let task = tokio::spawn(async move {
+        match admit(socket, tls, &lanes).await {
+            Err(error) if !has_left(&error) => tracing::warn!("NBD handshake failed: {error:#}"),
+            _ => {}
+        }
+    });
+    task.abort_handle()
+}
+
+fn has_left(error: &anyhow::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(BrokenPipe | ConnectionReset | UnexpectedEof))
+}
+
+async fn admit(
+    mut socket: impl Socket + AsFd,
+    acceptor: Option<TlsAcceptor>,
+    lanes: &Lanes,
+) -> anyhow::Result<()> {
+    // The lane gets a descriptor of its own, which this thread's reactor does not watch.
+    let detach = |socket: &dyn AsFd| socket.as_fd().try_clone_to_owned().map(OwnedFd::into);
+    let tls = if acceptor.is_some() { Tls::Required } else { Tls::Unavailable };
+    let (mut handshake, first) = Handshake::start(tls);
+    match (negotiate(&mut socket, &mut handshake, first, lanes).await?, acceptor) {
+        (Outcome::Opened(claim, session), _) => {
+            claim.seat(Connection::new(Stream::Plain(detach(&socket)?), session));
+        }
+        (Outcome::StartTls, Some(acceptor)) => {
+            let mut secure = timeout(STEP_LIMIT, acceptor.accept(socket)).await??;
+            let next = handshake.handle_tls_started();
+            let outcome = negotiate(&mut secure, &mut handshake, next, lanes).await?;
+            if let Outcome::Opened(claim, session) = outcome {
+                let (socket, tls) = secure.into_inner();
+                let stream = Stream::Tls(Box::new(StreamOwned::new(tls, detach(&socket)?)));
+                claim.seat(Connection::new(stream, session));
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+enum Outcome {
+    Opened(Claim, Session),
+    StartTls,
+    Closed,
+}
+
+async fn negotiate(
+    socket: &mut impl Socket,
+    handshake: &mut Handshake,
+    mut step: Step,
+    lanes: &Lanes,
+) -> anyhow::Result<Outcome> {
+    let mut claim = None;
+    loop {
+        timeout(STEP_LIMIT, socket.write_all(&handshake.take_output())).await??;
+        timeout(STEP_LIMIT, socket.flush()).await??;
+        step = match step {
+            Step::Read(len) => {
+                let mut bytes = vec![0; len];
+                timeout(STEP_LIMIT, socket.read_exact(&mut bytes)).await??;
+                handshake.handle_bytes(&bytes)?
+            }
+            Step::List => {
+                let names =
+                    lanes.list().await.map(|all| all.into_iter().map(|it| it.name).collect());
+                handshake.handle_list(names.map_err(|error| Refusal::Denied(error.to_string())))
+            }
+            Step::Describe(name) => {
+                let size = lanes.describe(name.clone()).await.map(|listing| listing.size);
+                handshake.handle_volume(size.map_err(|error| refusal(&name, &error)))
+            }
+            Step::Open(name) => {
+                let size = lanes.open(name.clone()).await.map(|it| claim.insert(it).size);
+                handshake.handle_volume(size.map_err(|error| refusal(&name, &error)))
+            }
+            Step::Transmit(session) => match claim {
+                Some(claim) => return Ok(Outcome::Opened(claim, session)),
+                None => bail!("no volume is open"),
+            },
+            Step::StartTls => return Ok(Outcome::StartTls),
+            Step::Close => return Ok(Outcome::Closed),
+        };
+    }
+}
+
+fn refusal(volume: &str, error: &AttachError) -> Refusal {
+    tracing::info!(?volume, "refused a client: {error}");
+    match error {
+        AttachError::Unknown => Refusal::Unknown(format!("there is no volume named {volume:?}")),
+        _ => Refusal::Denied(format!("cannot open {volume:?}: {error}")),
+    }
+}

@@ -1,0 +1,61 @@
+//! The gateway daemon.
+//!
+//! The main thread is the lobby. It accepts connections and sees them through their handshakes,
+//! which may be slow, costly or hostile. A connection that has opened a volume moves to that
+//! volume's lane, a thread that carries each request from the guest's socket to the nodes' links
+//! and back with no hand-off.
+
+mod budget;
+mod guest;
+mod lane;
+mod lanes;
+mod lobby;
+mod nbd;
+mod stream;
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::Context;
+use ballast_runtime::trust::{Credential, Keyring};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::config::GatewayConfig;
+use lanes::Lanes;
+use lobby::Lobby;
+
+pub fn run(config: &GatewayConfig) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(serve(config))
+}
+
+async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
+    let credential = Credential::load(&config.credential).context("cannot load the credential")?;
+    let keyring = Keyring::new(credential)?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    // Listen first. Lanes that boot end their predecessors, which must not happen to a gateway that
+    // is still running when a second is started by mistake.
+    let lobby = Lobby::bind(config)?;
+    let count = config.lanes.unwrap_or_else(|| default_lanes(cores()));
+    let lanes = Arc::new(Lanes::start(config, &keyring, count)?);
+    tokio::select! {
+        () = lobby.serve(&lanes) => {}
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopping");
+    lanes.stop().await;
+    Ok(())
+}
+
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// A hypervisor's cores belong to its guests. Each lane also needs its own link to every node, and
+/// batches only its own requests, so a few busy lanes cost less than many idle ones.
+fn default_lanes(cores: usize) -> u8 {
+    (cores / 4).clamp(1, 4) as u8
+}

@@ -1,0 +1,260 @@
+//! An NBD connection on its lane: socket to gateway, and gateway to socket.
+//!
+//! A write's payload is read from the socket into the buffer that is checksummed and sent on. A
+//! read's data goes to the socket from the buffer in which it arrived.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::os::fd::AsFd;
+
+use ballast_gateway::{Answer, Command, CommandError, Segment};
+use ballast_nbd::{self as nbd, Extent, Failure, Piece, Replies, Request, Session, Ticket};
+use ballast_runtime::{Interest, Reactor, Ready};
+use bytes::{Buf, BytesMut};
+use slab::Slab;
+
+use super::budget;
+use super::guest::{Guest, Intake, Pulled, TURN_BYTES, TURN_REQUESTS};
+use super::stream::{FarEnd, Stream, far_end};
+
+const INPUT_BYTES: usize = 64 << 10;
+const LEAST_READ: usize = 8 << 10;
+const MOST_SLICES: usize = 128;
+/// Zeroes that must take up space are written this many at a time.
+const FILL_BYTES: u64 = 4 << 20;
+
+struct Pending {
+    ticket: Ticket,
+    cost: usize,
+    /// Where the next part of a fill starts.
+    unfilled: Option<u64>,
+}
+
+pub struct Connection {
+    stream: Stream,
+    session: Session,
+    input: BytesMut,
+    replies: Replies,
+    pending: Slab<Pending>,
+    pending_bytes: usize,
+    /// The cost of a request that has been admitted, and whose payload is still arriving.
+    arriving: Option<usize>,
+    readable: bool,
+    hung_up: bool,
+    /// The socket would take no more, and the reactor is watching for room in it.
+    congested: bool,
+    finished: bool,
+    /// Bytes through the socket since it was first seen to hoard.
+    moved: Option<usize>,
+}
+
+impl Connection {
+    pub fn new(stream: Stream, session: Session) -> Self {
+        Self {
+            stream,
+            session,
+            input: BytesMut::new(),
+            replies: Replies::default(),
+            pending: Slab::new(),
+            pending_bytes: 0,
+            arriving: None,
+            readable: true,
+            hung_up: false,
+            congested: false,
+            finished: false,
+            moved: None,
+        }
+    }
+
+    /// Starts the next request, if it is all in the buffer and there is room for it.
+    fn take_request(&mut self, intake: &mut Intake) -> Result<Pulled, nbd::StreamError> {
+        let Some(cost) = self.session.peek(&mut self.input)? else { return Ok(Pulled::All) };
+        if self.arriving.is_none() && !intake.admits(self.held(), cost) {
+            return Ok(Pulled::Blocked);
+        }
+        let Some(request) = self.session.decode(&mut self.input)? else {
+            self.arriving = Some(cost);
+            return Ok(Pulled::All);
+        };
+        self.arriving = None;
+        self.start(intake, request, cost);
+        Ok(Pulled::Turn)
+    }
+
+    fn start(&mut self, intake: &mut Intake, Request { ticket, command }: Request, cost: usize) {
+        let Ticket { offset, len, .. } = ticket;
+        let mut pending = Pending { ticket, cost, unfilled: None };
+        let command = match command {
+            nbd::Command::Read => Command::Read { offset, len },
+            nbd::Command::Write(data) => Command::Write { offset, data },
+            nbd::Command::Zero => Command::Zero { offset, len: len.into() },
+            nbd::Command::Fill => pending.fill_from(offset),
+            nbd::Command::BlockStatus => Command::Status { offset, len: len.into() },
+            nbd::Command::Answer(result) => return self.replies.done(ticket, result),
+            nbd::Command::Disconnect => return self.finished = true,
+        };
+        self.pending_bytes += cost;
+        intake.submit(self.pending.insert(pending) as u64, command);
+    }
+
+    fn receive(&mut self) -> io::Result<usize> {
+        // The session has made room for the whole of a payload that is arriving.
+        if self.arriving.is_none() && self.input.capacity() - self.input.len() < LEAST_READ {
+            self.input.reserve(INPUT_BYTES);
+        }
+        match self.stream.receive(&mut self.input, TURN_BYTES) {
+            Ok(received) => {
+                self.finished |= received.len == 0;
+                // No further event would announce the end of a stream that has already hung up.
+                self.readable = !received.drained || self.hung_up;
+                self.note_moved(received.len);
+                Ok(received.len)
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.readable = false;
+                Ok(0)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn send(&mut self) -> io::Result<()> {
+        let mut slices = [IoSlice::new(&[]); MOST_SLICES];
+        let shown = self.replies.chunks_vectored(&mut slices);
+        let mut before = 0;
+        let within_turn = |slice: &&IoSlice| {
+            before += slice.len();
+            before - slice.len() < TURN_BYTES
+        };
+        let count = slices[..shown].iter().take_while(within_turn).count();
+        if count > 0 {
+            let sent = self.stream.send(&slices[..count])?;
+            self.replies.advance(sent);
+            self.note_moved(sent);
+        }
+        self.stream.flush()
+    }
+
+    fn note_moved(&mut self, bytes: usize) {
+        self.moved = self.moved.map(|moved| moved + bytes);
+    }
+}
+
+impl Pending {
+    fn fill_from(&mut self, offset: u64) -> Command {
+        let end = self.ticket.offset + u64::from(self.ticket.len);
+        let next = (offset + 1).next_multiple_of(FILL_BYTES).min(end);
+        self.unfilled = (next < end).then_some(next);
+        Command::Write { offset, data: nbd::zeroes((next - offset) as usize) }
+    }
+}
+
+impl Guest for Connection {
+    fn register(&mut self, reactor: &Reactor, token: u64) -> io::Result<()> {
+        reactor.register(self.stream.as_fd(), token, Interest::READABLE)
+    }
+
+    fn deregister(&mut self, reactor: &Reactor) {
+        let _ = reactor.deregister(self.stream.as_fd());
+    }
+
+    fn handle_ready(&mut self, ready: Ready) -> io::Result<()> {
+        self.readable = true;
+        self.hung_up |= ready.hung_up;
+        // Requests of a client that has gone are dropped unread: it may already be sending newer
+        // ones over another connection.
+        if ready.hung_up && far_end(&self.stream) == FarEnd::Gone {
+            return Err(ErrorKind::ConnectionReset.into());
+        }
+        Ok(())
+    }
+
+    fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled> {
+        let (mut requests, mut bytes) = (0, 0);
+        while !self.finished {
+            let taken = self.take_request(intake);
+            match taken.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))? {
+                Pulled::Turn if requests < TURN_REQUESTS => requests += 1,
+                Pulled::All if self.readable && bytes < TURN_BYTES => bytes += self.receive()?,
+                Pulled::All if self.readable => return Ok(Pulled::Turn),
+                pulled => return Ok(pulled),
+            }
+        }
+        Ok(Pulled::Last)
+    }
+
+    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) -> Option<Command> {
+        let pending = &mut self.pending[tag as usize];
+        if let (Some(offset), Ok(_)) = (pending.unfilled, &result) {
+            return Some(pending.fill_from(offset));
+        }
+        let Pending { ticket, cost, .. } = self.pending.remove(tag as usize);
+        self.pending_bytes -= cost;
+        match result {
+            Ok(Answer::Done) => self.replies.done(ticket, Ok(())),
+            Ok(Answer::Read(segments)) => {
+                self.replies.read(ticket, segments.into_iter().map(piece))
+            }
+            Ok(Answer::Status(extents)) => {
+                let extents: Vec<_> = extents.into_iter().map(extent).collect();
+                self.replies.extents(ticket, &extents);
+            }
+            Err(error) => self.replies.done(ticket, Err(failure(error))),
+        }
+        None
+    }
+
+    fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool> {
+        let congested = match self.send() {
+            Ok(()) => false,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => true,
+            Err(error) => return Err(error),
+        };
+        // A Unix socket that is watched for room wakes the lane each time the client reads.
+        if congested != self.congested {
+            let room = if congested { Interest::WRITABLE } else { Interest::READABLE };
+            reactor.reregister(self.stream.as_fd(), token, Interest::READABLE | room)?;
+            self.congested = congested;
+        }
+        Ok(!congested && self.replies.has_remaining())
+    }
+
+    fn held(&self) -> usize {
+        self.pending_bytes + self.arriving.unwrap_or(0) + self.replies.remaining()
+    }
+
+    fn is_drained(&self) -> bool {
+        self.pending.is_empty() && !self.replies.has_remaining() && !self.congested
+    }
+
+    fn has_hung_up(&self) -> bool {
+        far_end(&self.stream) != FarEnd::Open
+    }
+
+    fn is_hoarding(&mut self) -> bool {
+        let waiting = self.held() - self.pending_bytes > budget::ALLOWANCE;
+        let moved = std::mem::replace(&mut self.moved, waiting.then_some(0));
+        waiting && moved.is_some_and(|moved| moved < budget::ALLOWANCE)
+    }
+}
+
+fn piece(segment: Segment) -> Piece {
+    match segment {
+        Segment::Data(data) => Piece::Data(data),
+        Segment::Hole(len) => Piece::Hole(len),
+    }
+}
+
+fn extent(extent: ballast_gateway::Extent) -> Extent {
+    let len = extent.len.try_into().expect("an extent is no longer than its request");
+    Extent { len, hole: extent.is_hole }
+}
+
+fn failure(error: CommandError) -> Failure {
+    match error {
+        CommandError::OutOfRange => Failure::OutOfRange,
+        CommandError::BadLength => Failure::TooLong,
+        CommandError::NoSpace => Failure::NoSpace,
+        CommandError::Unreadable => Failure::Unreadable,
+        CommandError::Denied => Failure::Denied,
+    }
+}

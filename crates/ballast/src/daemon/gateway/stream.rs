@@ -1,0 +1,98 @@
+//! An NBD client's socket, with or without TLS. It never blocks.
+
+use std::io::{self, IoSlice, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+
+use bytes::{BufMut, BytesMut};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustls::{ServerConnection, StreamOwned};
+use socket2::Socket;
+
+/// The most that TLS yields at a time.
+const RECORD_BYTES: usize = 16 << 10;
+
+pub enum Stream {
+    Plain(Socket),
+    Tls(Box<StreamOwned<ServerConnection, Socket>>),
+}
+
+/// What came of a read.
+pub struct Received {
+    /// Zero at the end of the stream.
+    pub len: usize,
+    /// The socket is empty, which saves the system call that would find that out.
+    pub drained: bool,
+}
+
+impl Stream {
+    /// Appends up to `most` bytes to `buffer`, within its capacity.
+    pub fn receive(&mut self, buffer: &mut BytesMut, most: usize) -> io::Result<Received> {
+        let most = most.min(buffer.capacity() - buffer.len());
+        match self {
+            Self::Plain(socket) => {
+                let len = socket.recv(&mut buffer.spare_capacity_mut()[..most])?;
+                // SAFETY: `recv` has filled that many bytes of the spare capacity.
+                unsafe { buffer.advance_mut(len) };
+                Ok(Received { len, drained: len < most })
+            }
+            Self::Tls(tls) => {
+                let start = buffer.len();
+                buffer.put_bytes(0, most.min(RECORD_BYTES));
+                let len = tls.read(&mut buffer[start..]);
+                buffer.truncate(start + len.as_ref().unwrap_or(&0));
+                Ok(Received { len: len?, drained: false })
+            }
+        }
+    }
+
+    pub fn send(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        match self {
+            Self::Plain(socket) => socket.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL),
+            Self::Tls(tls) => tls.write_vectored(slices),
+        }
+    }
+
+    /// Sends what TLS has encrypted and the socket has not yet taken.
+    pub fn flush(&mut self) -> io::Result<()> {
+        match self {
+            Self::Plain(_) => Ok(()),
+            Self::Tls(tls) => tls.flush(),
+        }
+    }
+}
+
+impl AsFd for Stream {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match self {
+            Self::Plain(socket) => socket.as_fd(),
+            Self::Tls(tls) => tls.sock.as_fd(),
+        }
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        if let Self::Tls(tls) = self {
+            tls.conn.send_close_notify();
+            // A courtesy, which a client that has gone or stopped reading does not get.
+            let _ = tls.conn.write_tls(&mut tls.sock);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FarEnd {
+    Open,
+    /// It will send no more, but may still be reading.
+    Finished,
+    Gone,
+}
+
+pub fn far_end(socket: impl AsFd) -> FarEnd {
+    let mut asked = [PollFd::new(&socket, PollFlags::RDHUP)];
+    match rustix::event::poll(&mut asked, Some(&Timespec::default())) {
+        Ok(0) | Err(_) => FarEnd::Open,
+        Ok(_) if asked[0].revents() == PollFlags::RDHUP => FarEnd::Finished,
+        Ok(_) => FarEnd::Gone,
+    }
+}
