@@ -122,3 +122,15 @@ impl Segment {
         }
     }
 }
+
+impl Event {
+    pub fn client(&self) -> Option<ClientId> {
+        match *self {
+            Self::Opened { client, .. }
+            | Self::Completed { client, .. }
+            | Self::Resized { client, .. }
+            | Self::Dropped { client } => Some(client),
+            Self::Listed { .. } | Self::Described { .. } => None,
+        }
+    }
+}

@@ -1,19 +1,55 @@
 //! One lane of a gateway, as a state machine.
-#![allow(unused_variables)]
+//!
+//! A guest's command is checked in `command`, waits its turn in `schedule`, and is `cut` into
+//! pieces. Each `piece` is tried until its group answers, on the occasions that `retry` picks. Reads
+//! are placed by `steer` and `hedge`, and checked in `read`. The right to do any of this comes from
+//! the monitor, through `session` and `attach`.
 
+mod attach;
+mod catalogue;
+mod command;
+mod cut;
+mod drain;
+mod groups;
 mod guest;
+mod hedge;
+mod limit;
+mod liveness;
+mod piece;
+mod read;
+mod retry;
+mod schedule;
+mod session;
 mod stats;
+mod steer;
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ballast_map::{Map, MonitorId, Peer, Time};
-use ballast_wire::{Machine, Message};
+use ballast_wire::control::{FromGateway, Listing, ToGateway};
+use ballast_wire::{Machine, MapFeed, MapMessage, Message, Outbox};
+use rustc_hash::FxHashMap;
+use slab::Slab;
 
+use attach::{Volume, VolumeSlot};
+use catalogue::{Catalogue, Topic};
+use command::{Client, Job};
+use groups::Groups;
 pub use guest::{
     Answer, ClientId, Command, CommandError, Event, Extent, MOST_BYTES, Opened, Segment, Ticket,
 };
+use hedge::Hedging;
+use liveness::Liveness;
+use piece::Piece;
+use session::Session;
 pub use stats::{Counters, Traffic, VolumeStats};
+use steer::Steering;
+
+/// A sweep that is this late means that the lane itself was not running.
+const OWN_PAUSE: Duration = Duration::from_millis(30);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -23,75 +59,293 @@ pub struct Config {
     pub nonce: u64,
 }
 
-/// Every call below is an input: call [`Machine::advance`] after a batch of them, then drain
-/// [`Machine::poll_transmit`] and [`Gateway::poll_event`].
-pub struct Gateway {}
+/// Every call that takes the time is an input: call [`Machine::advance`] after a batch of them, then
+/// drain [`Machine::poll_transmit`] and [`Gateway::poll_event`].
+///
+/// Leases are checked in `advance`, so its time must be read after the commands were received.
+pub struct Gateway {
+    feed: MapFeed,
+    session: Session,
+    catalogue: Catalogue,
+
+    volumes: Slab<Volume>,
+    names: BTreeMap<String, VolumeSlot>,
+    clients: FxHashMap<ClientId, Client>,
+    jobs: Slab<Job>,
+    /// The memory that the jobs stand for, in bytes.
+    outstanding: u64,
+    /// Volumes that may have something to send, in the order of their turns.
+    ready: VecDeque<VolumeSlot>,
+    /// By the number that their requests carry.
+    pieces: FxHashMap<u64, Piece>,
+
+    groups: Groups,
+    steering: Steering,
+    hedging: Hedging,
+    liveness: Liveness,
+
+    timers: BinaryHeap<Reverse<(Time, Timer)>>,
+    attachments_due: Time,
+    sweep_due: Time,
+    has_new_map: bool,
+    last_number: u64,
+
+    out: Outbox,
+    events: VecDeque<Event>,
+    counters: Counters,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Piece(u64),
+    Volume(VolumeSlot),
+}
 
 impl Gateway {
     pub fn new(config: Config) -> Self {
-        todo!()
+        Self {
+            feed: MapFeed::new(config.monitors),
+            session: Session::new(config.name, config.nonce),
+            catalogue: Catalogue::default(),
+            volumes: Slab::new(),
+            names: BTreeMap::new(),
+            clients: FxHashMap::default(),
+            jobs: Slab::new(),
+            outstanding: 0,
+            ready: VecDeque::new(),
+            pieces: FxHashMap::default(),
+            groups: Groups::default(),
+            steering: Steering::default(),
+            hedging: Hedging::default(),
+            liveness: Liveness::default(),
+            timers: BinaryHeap::new(),
+            attachments_due: Time::NEVER,
+            sweep_due: Time::NEVER,
+            has_new_map: false,
+            last_number: 0,
+            out: Outbox::new(),
+            events: VecDeque::new(),
+            counters: Counters::default(),
+        }
     }
+
     /// Whether it has an incarnation and a map with groups.
     pub fn is_ready(&self) -> bool {
-        todo!()
+        self.session.incarnation().is_some() && !self.map().groups.is_empty()
     }
-    pub fn list(&mut self, now: Time) -> Ticket {
-        todo!()
-    }
-    pub fn describe(&mut self, now: Time, name: &str) -> Ticket {
-        todo!()
-    }
-    /// Answered by [`Event::Opened`].
-    pub fn open(&mut self, now: Time, name: &str) -> ClientId {
-        todo!()
-    }
-    /// No more events come for `client`. Its writes that are under way are seen through.
-    pub fn close(&mut self, now: Time, client: ClientId) {
-        todo!()
-    }
-    /// Answered by [`Event::Completed`], in any order.
-    pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, command: Command) {
-        todo!()
-    }
-    /// Whether to take more commands from `client`. If not, ask again after its next completion.
-    pub fn has_room(&self, client: ClientId) -> bool {
-        todo!()
-    }
-    pub fn poll_event(&mut self) -> Option<Event> {
-        todo!()
-    }
+
     /// Whether every volume has been drained and detached, so that stopping is clean.
     pub fn is_idle(&self) -> bool {
-        todo!()
+        self.volumes.is_empty()
     }
+
+    /// Whether the volume is attached here, or on its way in or out.
+    pub fn holds(&self, name: &str) -> bool {
+        self.names.contains_key(name)
+    }
+
+    pub fn volume_count(&self) -> usize {
+        self.volumes.len()
+    }
+
+    pub fn list(&mut self, now: Time) -> Ticket {
+        let ticket = Ticket(self.next_number());
+        self.catalogue.ask(now, ticket, Topic::List(Vec::new()));
+        ticket
+    }
+
+    /// A volume that is open here is described even when no monitor answers.
+    pub fn describe(&mut self, now: Time, name: &str) -> Ticket {
+        let (ticket, name) = (Ticket(self.next_number()), name.to_owned());
+        match self.names.get(&name).and_then(|slot| self.volumes[slot.0].grant()) {
+            Some(grant) => {
+                let result = Ok(Listing { name, size: grant.size });
+                self.events.push_back(Event::Described { ticket, result });
+            }
+            None => self.catalogue.ask(now, ticket, Topic::Describe(name)),
+        }
+        ticket
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
     pub fn volumes(&self) -> impl Iterator<Item = (&str, &VolumeStats)> {
-        std::iter::empty()
+        let attached = self.volumes.iter().filter(|(_, volume)| volume.grant().is_some());
+        attached.map(|(_, volume)| (volume.name.as_str(), &volume.stats))
     }
+
     pub fn counters(&self) -> Counters {
-        todo!()
+        self.counters
     }
+
     pub fn map(&self) -> &Map {
-        todo!()
+        self.feed.map()
+    }
+
+    /// One sequence serves requests, tokens, clients and tickets: all need only be unique and rise.
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn tell_monitor(&mut self, message: FromGateway) {
+        self.out.push_back((self.feed.monitor(), Message::FromGateway(message)));
+    }
+
+    fn handle_monitor(&mut self, now: Time, message: ToGateway) {
+        match message {
+            ToGateway::Welcome { nonce, incarnation } => {
+                self.session.handle_welcome(now, nonce, incarnation);
+                self.attachments_due = now;
+            }
+            ToGateway::Listed { token, volumes, more } => {
+                self.events.extend(self.catalogue.handle_page(now, token, volumes, more));
+            }
+            ToGateway::Described { token, result } => {
+                self.events.extend(self.catalogue.handle_described(token, result));
+            }
+            ToGateway::Renewed { incarnation, .. }
+            | ToGateway::Ended { incarnation }
+            | ToGateway::Attached { incarnation, .. }
+            | ToGateway::Done { incarnation, .. }
+            | ToGateway::Changed { incarnation, .. }
+                if !self.session.is(incarnation) => {}
+            ToGateway::Renewed { sent, lease, .. } => {
+                self.session.handle_renewed(now, Time(sent), lease);
+            }
+            ToGateway::Ended { .. } => self.end_incarnation(now),
+            ToGateway::Attached { token, result, .. } => self.handle_attached(now, token, result),
+            ToGateway::Done { token, .. } => self.handle_detached(now, token),
+            ToGateway::Changed { incarnation, grant } => {
+                self.handle_changed(now, incarnation, grant);
+            }
+        }
+    }
+
+    fn handle_map(&mut self, now: Time, from: Peer, message: MapMessage) {
+        let term = self.feed.term();
+        if self.feed.handle(now, from, message, &mut self.out).is_some() {
+            let writes = self.pieces.iter().filter(|(_, piece)| !piece.is_read());
+            let writes = writes.map(|(number, piece)| (*number, piece.key));
+            self.groups.split(self.feed.map().group_bits(), writes);
+            (self.has_new_map, self.attachments_due) = (true, now);
+        }
+        if self.feed.term() > term {
+            self.session.hurry();
+        }
+    }
+
+    fn end_incarnation(&mut self, now: Time) {
+        tracing::warn!("the cluster has ended this gateway's incarnation: dropping its clients");
+        for slot in self.names.values().copied().collect::<Vec<_>>() {
+            self.drop_volume(slot);
+        }
+        self.session.restart();
+        self.attachments_due = now;
+    }
+
+    /// Also drops the timers of answered pieces from the front, so that they wake nobody.
+    fn run_timers(&mut self, now: Time) {
+        while let Some(&Reverse((due, timer))) = self.timers.peek() {
+            let is_moot =
+                matches!(timer, Timer::Piece(number) if !self.pieces.contains_key(&number));
+            if due > now && !is_moot {
+                break;
+            }
+            self.timers.pop();
+            match timer {
+                Timer::Piece(_) if is_moot => {}
+                Timer::Piece(number) => self.handle_alarm(now, due, number),
+                Timer::Volume(slot) => self.wake_volume(slot),
+            }
+        }
+    }
+
+    fn watch_nodes(&mut self, now: Time) {
+        if now >= self.sweep_due {
+            if now - self.sweep_due > OWN_PAUSE {
+                self.liveness.handle_own_pause(now);
+            }
+            self.sweep(now);
+            self.complain(now);
+            self.sweep_due = Time::NEVER;
+        }
+        if !self.pieces.is_empty() || self.liveness.is_watching() {
+            self.sweep_due = self.sweep_due.min(now + retry::SWEEP);
+        }
+    }
+
+    fn complain(&mut self, now: Time) {
+        let complaints = self.liveness.advance(now, self.feed.map(), &mut self.out);
+        if !complaints.is_empty() {
+            self.tell_monitor(FromGateway::Complaints(complaints));
+        }
+    }
+
+    fn talk_to_monitor(&mut self, now: Time) {
+        self.feed.advance(now, &mut self.out);
+        if let Some(message) = self.session.poll_transmit(now) {
+            self.tell_monitor(message);
+        }
+        self.catalogue.advance(now, &mut self.events, |message| {
+            self.out.push_back((self.feed.monitor(), Message::FromGateway(message)));
+        });
+        if now >= self.attachments_due {
+            self.advance_attachments(now);
+        }
     }
 }
 
 impl Machine for Gateway {
     fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
-        todo!()
+        if let Peer::Node(node) = from {
+            self.liveness.handle_heard(now, node);
+        }
+        match (from, message) {
+            (Peer::Node(node), Message::Reply(reply)) => self.handle_reply(now, node, reply),
+            (Peer::Monitor(_), Message::ToGateway(message)) => self.handle_monitor(now, message),
+            (_, Message::Map(message)) => self.handle_map(now, from, message),
+            _ => {}
+        }
     }
+
     fn handle_disconnect(&mut self, now: Time, peer: Peer) {
-        todo!()
+        self.feed.handle_disconnect(peer);
+        if let Peer::Node(node) = peer {
+            self.liveness.handle_disconnect(now, node);
+            self.steering.handle_disconnect(now, node);
+            self.retry_all_at(now, node);
+            self.sweep_due = self.sweep_due.min(now);
+        }
     }
+
     fn advance(&mut self, now: Time) {
-        todo!()
+        if std::mem::take(&mut self.has_new_map) {
+            self.retry_overtaken(now);
+        }
+        self.run_timers(now);
+        self.send_ready(now);
+        self.watch_nodes(now);
+        self.talk_to_monitor(now);
     }
+
     fn poll_timeout(&self) -> Time {
-        todo!()
+        if !self.ready.is_empty() {
+            return Time(0);
+        }
+        let timer = self.timers.peek().map_or(Time::NEVER, |Reverse((due, _))| *due);
+        let monitor = self.feed.poll_timeout().min(self.session.poll_timeout());
+        let volumes = self.catalogue.poll_timeout().min(self.attachments_due);
+        timer.min(self.sweep_due).min(monitor).min(volumes)
     }
+
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
-        todo!()
+        self.out.pop_front()
     }
+
     fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
-        todo!()
+        self.feed.address_of(peer)
     }
 }

@@ -1,0 +1,110 @@
+//! Questions about volumes that only the monitor can answer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ballast_map::Time;
+use ballast_wire::control::{AttachError, FromGateway, Listing};
+
+use crate::session::ASK_AGAIN;
+use crate::{Event, Ticket};
+
+/// How long a client waits for a monitor with a quorum.
+pub const PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub struct Catalogue {
+    /// By token. Each page of a list has its own, so that a repeated page is ignored.
+    questions: BTreeMap<u64, Question>,
+    last_token: u64,
+}
+
+struct Question {
+    ticket: Ticket,
+    topic: Topic,
+    due: Time,
+    deadline: Time,
+}
+
+pub enum Topic {
+    /// Holds the pages so far.
+    List(Vec<Listing>),
+    Describe(String),
+}
+
+impl Catalogue {
+    pub fn ask(&mut self, now: Time, ticket: Ticket, topic: Topic) {
+        self.last_token += 1;
+        let question = Question { ticket, topic, due: now, deadline: now + PATIENCE };
+        self.questions.insert(self.last_token, question);
+    }
+
+    pub fn handle_page(
+        &mut self,
+        now: Time,
+        token: u64,
+        page: Vec<Listing>,
+        more: bool,
+    ) -> Option<Event> {
+        let Question { ticket, topic: Topic::List(mut all), .. } = self.questions.remove(&token)?
+        else {
+            return None;
+        };
+        all.extend(page);
+        if more {
+            self.ask(now, ticket, Topic::List(all));
+            return None;
+        }
+        Some(Event::Listed { ticket, result: Ok(all) })
+    }
+
+    pub fn handle_described(
+        &mut self,
+        token: u64,
+        result: Result<Listing, AttachError>,
+    ) -> Option<Event> {
+        Some(Event::Described { ticket: self.questions.remove(&token)?.ticket, result })
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Time,
+        events: &mut VecDeque<Event>,
+        mut send: impl FnMut(FromGateway),
+    ) {
+        self.questions.retain(|&token, question| {
+            if now >= question.deadline {
+                events.push_back(question.unanswered());
+                return false;
+            }
+            if now >= question.due {
+                question.due = now + ASK_AGAIN;
+                send(question.message(token));
+            }
+            true
+        });
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.questions.values().map(|question| question.due).min().unwrap_or(Time::NEVER)
+    }
+}
+
+impl Question {
+    fn message(&self, token: u64) -> FromGateway {
+        match &self.topic {
+            Topic::List(all) => {
+                FromGateway::List { token, after: all.last().map(|last| last.name.clone()) }
+            }
+            Topic::Describe(name) => FromGateway::Describe { token, name: name.clone() },
+        }
+    }
+
+    fn unanswered(&self) -> Event {
+        let ticket = self.ticket;
+        match self.topic {
+            Topic::List(_) => Event::Listed { ticket, result: Err(AttachError::NoQuorum) },
+            Topic::Describe(_) => Event::Described { ticket, result: Err(AttachError::NoQuorum) },
+        }
+    }
+}

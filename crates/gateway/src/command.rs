@@ -1,0 +1,209 @@
+//! A guest's command, from when it is submitted until its last piece is answered.
+//!
+//! A command that fails is reported only once every piece that was sent has its answer, so that
+//! none of it can land later.
+
+use std::ops::Range;
+
+use ballast_map::{CHUNK_SIZE, Time};
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::attach::VolumeSlot;
+use crate::{Answer, ClientId, Command, CommandError, Event, Extent, Gateway, MOST_BYTES, Segment};
+
+/// How much one answer to [`Command::Status`] covers.
+const MOST_STATUS_BYTES: u64 = 64 * CHUNK_SIZE;
+/// What a command weighs against the limits below, besides its data.
+const COMMAND_BYTES: u64 = 4096;
+const MOST_CLIENT_BYTES: u64 = 32 << 20;
+const MOST_LANE_BYTES: u64 = 96 << 20;
+/// A client may have this much outstanding however much the others have.
+const CLIENT_RESERVE: u64 = 256 << 10;
+
+pub struct Client {
+    pub volume: VolumeSlot,
+    outstanding: u64,
+}
+
+/// A command's place in [`Gateway::jobs`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct JobSlot(pub usize);
+
+pub struct Job {
+    /// Rises in the order of submission.
+    pub serial: u64,
+    pub client: ClientId,
+    pub volume: VolumeSlot,
+    pub kind: Kind,
+    pub range: Range<u64>,
+    /// Where the next piece starts.
+    pub cursor: u64,
+    /// Pieces that have been cut and not answered.
+    pub pieces: u32,
+    /// Once set, no more pieces are cut.
+    pub error: Option<CommandError>,
+    tag: u64,
+    submitted: Time,
+}
+
+/// What a read has found so far is kept by offset, in the order in which it came.
+pub enum Kind {
+    Read(SmallVec<[(u64, Segment); 1]>),
+    Status(Vec<(u64, Extent)>),
+    Write(Bytes),
+    Zero,
+}
+
+impl Client {
+    pub fn new(volume: VolumeSlot) -> Self {
+        Self { volume, outstanding: 0 }
+    }
+}
+
+impl Kind {
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Write(_) | Self::Zero)
+    }
+
+    fn into_answer(self) -> Answer {
+        match self {
+            Self::Read(mut found) => {
+                found.sort_unstable_by_key(|(offset, _)| *offset);
+                Answer::Read(found.into_iter().map(|(_, segment)| segment).collect())
+            }
+            Self::Status(mut found) => {
+                found.sort_unstable_by_key(|(offset, _)| *offset);
+                let runs = found.chunk_by(|(_, a), (_, b)| a.is_hole == b.is_hole);
+                let join = |run: &[(u64, Extent)]| Extent {
+                    len: run.iter().map(|(_, extent)| extent.len).sum(),
+                    is_hole: run[0].1.is_hole,
+                };
+                Answer::Status(runs.map(join).collect())
+            }
+            Self::Write(_) | Self::Zero => Answer::Done,
+        }
+    }
+}
+
+impl Job {
+    /// The bytes that the command moves.
+    pub fn data_len(&self) -> u64 {
+        match self.kind {
+            Kind::Read(_) | Kind::Write(_) => self.range.end - self.range.start,
+            Kind::Status(_) | Kind::Zero => 0,
+        }
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.cursor == self.range.end
+    }
+
+    fn weight(&self) -> u64 {
+        COMMAND_BYTES + self.data_len()
+    }
+}
+
+/// What `command` does, and where, in a volume of `size` bytes. A flush does nothing.
+fn interpret(command: Command, size: u64) -> Result<Option<(Kind, Range<u64>)>, CommandError> {
+    let most = u64::from(MOST_BYTES);
+    let (offset, len, most, kind) = match command {
+        Command::Read { offset, len } => (offset, len.into(), most, Kind::Read(SmallVec::new())),
+        Command::Write { offset, data } => (offset, data.len() as u64, most, Kind::Write(data)),
+        Command::Zero { offset, len } => (offset, len, u64::MAX, Kind::Zero),
+        Command::Status { offset, len } => (offset, len, u64::MAX, Kind::Status(Vec::new())),
+        Command::Flush => return Ok(None),
+    };
+    if len == 0 || len > most {
+        return Err(CommandError::BadLength);
+    }
+    if offset > size || len > size - offset {
+        return Err(CommandError::OutOfRange);
+    }
+    let len = if let Kind::Status(_) = kind { len.min(MOST_STATUS_BYTES) } else { len };
+    Ok(Some((kind, offset..offset + len)))
+}
+
+impl Gateway {
+    /// Answered by [`Event::Completed`], in any order. Ignored unless `client` is open.
+    pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, command: Command) {
+        let serial = self.next_number();
+        let Some(state) = self.clients.get_mut(&client) else { return };
+        let volume = &mut self.volumes[state.volume.0];
+        let size = volume.grant().expect("a volume with clients is attached").size;
+        let (kind, range) = match interpret(command, size) {
+            Ok(Some(work)) => work,
+            nothing => {
+                let result = nothing.map(|_| Answer::Done);
+                return self.events.push_back(Event::Completed { client, tag, result });
+            }
+        };
+        let job = Job {
+            serial,
+            client,
+            volume: state.volume,
+            kind,
+            cursor: range.start,
+            range,
+            pieces: 0,
+            error: None,
+            tag,
+            submitted: now,
+        };
+        volume.jobs += 1;
+        state.outstanding += job.weight();
+        self.outstanding += job.weight();
+        let slot = JobSlot(self.jobs.insert(job));
+        self.enqueue_unless_held(slot);
+    }
+
+    /// Whether to take more commands from `client`. If not, ask again after its next completion.
+    pub fn has_room(&self, client: ClientId) -> bool {
+        let own = self.clients.get(&client).map_or(0, |client| client.outstanding);
+        own < CLIENT_RESERVE || (own < MOST_CLIENT_BYTES && self.outstanding < MOST_LANE_BYTES)
+    }
+
+    /// Reports the command if nothing of it is left to send or to wait for.
+    pub(crate) fn complete_if_done(&mut self, now: Time, slot: JobSlot) {
+        if self.jobs[slot.0].pieces > 0 || !self.jobs[slot.0].is_cut() {
+            return;
+        }
+        let job = self.jobs.remove(slot.0);
+        self.release_held(&job);
+        self.outstanding -= job.weight();
+        let volume = &mut self.volumes[job.volume.0];
+        volume.jobs -= 1;
+        if volume.is_unused() {
+            self.attachments_due = now;
+        }
+        let Some(client) = self.clients.get_mut(&job.client) else { return };
+        client.outstanding -= job.weight();
+        let stats = &mut volume.stats;
+        let traffic = if job.kind.is_write() { &mut stats.writes } else { &mut stats.reads };
+        traffic.bytes += job.data_len();
+        traffic.latency.record(now - job.submitted);
+        stats.errors += u64::from(job.error.is_some());
+        let result = job.error.map_or_else(|| Ok(job.kind.into_answer()), Err);
+        self.events.push_back(Event::Completed { client: job.client, tag: job.tag, result });
+    }
+
+    /// Sends no more of the commands of a client that has gone.
+    pub(crate) fn abandon_jobs(&mut self, client: ClientId) {
+        for (_, job) in self.jobs.iter_mut().filter(|(_, job)| job.client == client) {
+            job.error = Some(CommandError::Denied);
+        }
+    }
+
+    /// Forgets a volume's commands, with no answer.
+    pub(crate) fn forget_jobs(&mut self, volume: VolumeSlot) {
+        for (number, piece) in self.pieces.extract_if(|_, piece| piece.volume == volume) {
+            self.groups.settle(piece.key, number);
+        }
+        self.jobs.retain(|_, job| {
+            if job.volume == volume {
+                self.outstanding -= job.weight();
+            }
+            job.volume != volume
+        });
+    }
+}

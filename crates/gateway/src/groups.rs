@@ -1,0 +1,103 @@
+//! What the lane remembers about each group that it has written to.
+
+use std::collections::VecDeque;
+
+use ballast_map::{ChunkKey, Epoch, GroupId};
+use ballast_wire::Position;
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub struct Groups {
+    bits: u8,
+    notes: FxHashMap<GroupId, Notes>,
+}
+
+#[derive(Default)]
+struct Notes {
+    acknowledged: Position,
+    /// The primary committed a write of ours while it held this map, so nothing more can land from
+    /// any gateway that had ended by then.
+    fenced: Epoch,
+    /// The numbers of the writes that have no answer yet, in rising order.
+    unsettled: VecDeque<u64>,
+}
+
+impl Groups {
+    /// `number` must be higher than any before it.
+    pub fn begin_write(&mut self, key: ChunkKey, number: u64) {
+        self.notes_mut(key).unsettled.push_back(number);
+    }
+
+    pub fn settle(&mut self, key: ChunkKey, number: u64) {
+        let unsettled = &mut self.notes_mut(key).unsettled;
+        if let Ok(at) = unsettled.binary_search(&number) {
+            unsettled.remove(at);
+        }
+    }
+
+    pub fn acknowledge(&mut self, key: ChunkKey, position: Position, fenced: Epoch) {
+        let notes = self.notes_mut(key);
+        notes.acknowledged = notes.acknowledged.max(position);
+        notes.fenced = notes.fenced.max(fenced);
+    }
+
+    /// The last position that the group acknowledged, and the number below which every write to it
+    /// has its answer.
+    pub fn progress(&self, key: ChunkKey) -> (Position, u64) {
+        self.notes.get(&key.group(self.bits)).map_or((Position::ZERO, 0), |notes| {
+            (notes.acknowledged, notes.unsettled.front().copied().unwrap_or(0))
+        })
+    }
+
+    pub fn fenced(&self, key: ChunkKey) -> Epoch {
+        self.notes.get(&key.group(self.bits)).map_or(Epoch(0), |notes| notes.fenced)
+    }
+
+    /// Follows a split. Each group's log goes on from its parent's, and `writes`, which are all
+    /// that are unsettled, are dealt out among them.
+    pub fn split(&mut self, bits: u8, writes: impl Iterator<Item = (u64, ChunkKey)>) {
+        if bits <= self.bits {
+            return;
+        }
+        for (parent, Notes { acknowledged, fenced, .. }) in std::mem::take(&mut self.notes) {
+            for child in (parent.0..1 << bits).step_by(1 << self.bits) {
+                let notes = Notes { acknowledged, fenced, unsettled: VecDeque::new() };
+                self.notes.insert(GroupId(child), notes);
+            }
+        }
+        self.bits = bits;
+        let mut writes: Vec<_> = writes.collect();
+        writes.sort_unstable();
+        writes.into_iter().for_each(|(number, key)| self.begin_write(key, number));
+    }
+
+    fn notes_mut(&mut self, key: ChunkKey) -> &mut Notes {
+        self.notes.entry(key.group(self.bits)).or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::VolumeId;
+
+    use super::*;
+
+    #[test]
+    fn a_split_deals_out_the_unsettled_writes() {
+        let key_in = |group| {
+            let mut keys = (0..).map(|index| ChunkKey::new(VolumeId(1), index));
+            keys.find(|key| key.group(1) == GroupId(group)).unwrap()
+        };
+        let writes = [(5, key_in(0)), (6, key_in(1)), (7, key_in(1))];
+        let position = Position { interval: Epoch(3), sequence: 9 };
+        let mut groups = Groups::default();
+        writes.iter().for_each(|(number, key)| groups.begin_write(*key, *number));
+        groups.acknowledge(key_in(0), position, Epoch(3));
+        assert_eq!(groups.progress(key_in(1)), (position, 5));
+
+        groups.split(1, writes.into_iter().rev());
+        groups.settle(key_in(1), 7);
+        assert_eq!(groups.progress(key_in(0)), (position, 5));
+        assert_eq!(groups.progress(key_in(1)), (position, 6));
+    }
+}

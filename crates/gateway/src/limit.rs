@@ -1,0 +1,83 @@
+//! A volume's limits on operations and bandwidth, with bursts.
+//!
+//! Each limit is a clock that commands push forward by what they cost. A command may start when no
+//! clock is ahead of the present. A clock that falls behind is allowance saved up.
+
+use std::time::Duration;
+
+use ballast_map::Time;
+use ballast_wire::control::Limits;
+
+/// Timers fire late. Without some allowance a volume would fall short of its limit by that much.
+const LEAST_BURST: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Limiter {
+    limits: Limits,
+    operations: Time,
+    bytes: Time,
+}
+
+impl Limiter {
+    /// Debts run up under the old limits are forgiven, so that raising a limit works at once.
+    pub fn set(&mut self, now: Time, limits: Limits) {
+        if limits != self.limits {
+            let (operations, bytes) = (self.operations.min(now), self.bytes.min(now));
+            *self = Self { limits, operations, bytes };
+        }
+    }
+
+    pub fn next_start(&self) -> Time {
+        self.operations.max(self.bytes)
+    }
+
+    pub fn charge(&mut self, now: Time, bytes: u64) {
+        let burst = self.limits.burst.max(LEAST_BURST);
+        let oldest = Time(now.0.saturating_sub((Time(0) + burst).0));
+        let push = |clock: &mut Time, amount: u64, per_second: u64| {
+            if let Some(nanos) = (amount * 1_000_000_000).checked_div(per_second) {
+                *clock = oldest.max(*clock) + Duration::from_nanos(nanos);
+            }
+        };
+        push(&mut self.operations, 1, self.limits.operations_per_second);
+        push(&mut self.bytes, bytes, self.limits.bytes_per_second);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Time = Time(100_000_000_000);
+
+    /// How many commands of `bytes` a greedy client starts in `seconds`.
+    fn started(limits: Limits, bytes: u64, seconds: u64) -> u64 {
+        let mut limiter = Limiter::default();
+        limiter.set(START, limits);
+        let (mut now, mut count) = (START, 0);
+        while now < START + Duration::from_secs(seconds) {
+            limiter.charge(now, bytes);
+            now = now.max(limiter.next_start());
+            count += 1;
+        }
+        count
+    }
+
+    #[test]
+    fn the_tighter_limit_rules_after_the_burst() {
+        let burst = Duration::from_secs(2);
+        let limits = Limits { operations_per_second: 1000, bytes_per_second: 10_000_000, burst };
+        assert_eq!(started(limits, 4096, 10), 12_000);
+        assert_eq!(started(limits, 1_000_000, 10), 120);
+    }
+
+    #[test]
+    fn lifting_a_limit_forgives_the_debt() {
+        let mut limiter = Limiter::default();
+        limiter.set(START, Limits { bytes_per_second: 1, ..Limits::default() });
+        limiter.charge(START, 4096);
+        assert!(limiter.next_start() > START);
+        limiter.set(START, Limits::default());
+        assert!(limiter.next_start() <= START);
+    }
+}

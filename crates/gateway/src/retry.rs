@@ -1,0 +1,107 @@
+//! When a piece is tried again.
+//!
+//! At once in a new interval; soon after a refusal or a broken link; and otherwise only after a wait
+//! that doubles, and only to a node that has been heard from since, so that a slow or silent node
+//! is not buried under copies of what it already has.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use ballast_map::{NodeId, Time};
+
+use crate::piece::{Alarm, Piece};
+use crate::{CommandError, Gateway, Timer};
+
+/// How often pieces in flight are looked over.
+pub const SWEEP: Duration = Duration::from_millis(10);
+/// The first and longest waits after a refusal or a broken link.
+const REFUSED: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(64));
+/// The first and longest waits for an answer to a write.
+const WRITE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
+/// The same for a read, which is small and has other members to go to.
+const READ: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
+
+fn backoff((first, longest): (Duration, Duration), tries: u8) -> Duration {
+    (first * (1 << tries.saturating_sub(1).min(16))).min(longest)
+}
+
+impl Gateway {
+    /// `node` will not answer the try that it was sent.
+    pub(crate) fn retry_soon(&mut self, now: Time, number: u64, node: NodeId) {
+        let piece = self.pieces.get_mut(&number).expect("the piece is in flight");
+        if piece.latest().0 != node || matches!(piece.alarm, Some(Alarm::Retry(_))) {
+            return;
+        }
+        let has_others =
+            piece.is_read() && piece.asked.len() < piece.group(self.feed.map()).acting.len();
+        let due = if has_others { now } else { now + backoff(REFUSED, piece.tries) };
+        piece.alarm = Some(Alarm::Retry(due));
+        self.timers.push(Reverse((due, Timer::Piece(number))));
+    }
+
+    pub(crate) fn retry_all_at(&mut self, now: Time, node: NodeId) {
+        for number in self.pieces_where(|piece| piece.latest().0 == node) {
+            self.retry_soon(now, number, node);
+        }
+    }
+
+    pub(crate) fn handle_alarm(&mut self, now: Time, due: Time, number: u64) {
+        match self.pieces.get(&number).and_then(|piece| piece.alarm) {
+            Some(Alarm::Retry(time)) if time == due => self.retry(now, number),
+            Some(Alarm::Hedge(time)) if time == due => self.hedge(now, number),
+            _ => {}
+        }
+    }
+
+    /// Follows the map with the pieces that it has overtaken.
+    pub(crate) fn retry_overtaken(&mut self, now: Time) {
+        let map = self.feed.map();
+        for number in self.pieces_where(|piece| piece.interval != piece.group(map).interval) {
+            self.retry(now, number);
+        }
+    }
+
+    /// Watches the nodes that owe late answers, and repeats what they seem to have lost.
+    pub(crate) fn sweep(&mut self, now: Time) {
+        for number in self.pieces_where(|piece| now - piece.latest().1 >= SWEEP) {
+            let piece = &self.pieces[&number];
+            self.liveness.expect(now, piece.latest().0, piece.latest().1);
+            if piece.is_read() && self.jobs[piece.job.0].error.is_some() {
+                let piece = self.take_piece(number);
+                self.finish(now, piece, Err(CommandError::Denied));
+            } else if self.seems_lost(now, piece) {
+                self.retry(now, number);
+            }
+        }
+    }
+
+    fn seems_lost(&self, now: Time, piece: &Piece) -> bool {
+        let (node, sent) = piece.latest();
+        if piece.is_read() {
+            let steers = self.feed.map().settings.isolation;
+            let waits = if steers { READ } else { WRITE };
+            now - sent >= backoff(waits, piece.tries) + self.hedging.patience()
+        } else {
+            now - sent >= backoff(WRITE, piece.tries) && self.liveness.is_answering(now, node)
+        }
+    }
+
+    fn retry(&mut self, now: Time, number: u64) {
+        self.counters.retries += 1;
+        self.send_again(now, number);
+    }
+
+    pub(crate) fn send_again(&mut self, now: Time, number: u64) {
+        let mut piece = self.pieces.remove(&number).expect("the piece is in flight");
+        self.send_try(now, number, &mut piece);
+        self.pieces.insert(number, piece);
+    }
+
+    /// Oldest first, so that retries keep the order of the first tries.
+    fn pieces_where(&self, wanted: impl Fn(&Piece) -> bool) -> Vec<u64> {
+        let found = self.pieces.iter().filter(|(_, piece)| wanted(piece));
+        let mut numbers: Vec<_> = found.map(|(number, _)| *number).collect();
+        numbers.sort_unstable();
+        numbers
+    }
+}

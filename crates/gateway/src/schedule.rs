@@ -1,0 +1,162 @@
+//! Which command goes next.
+//!
+//! A command first waits for its volume's limits. A small one is then sent at once. Large ones are
+//! sent a piece at a time, volumes taking turns, and each volume has a window of them in flight: so
+//! a flood queues here, where it delays only its own volume.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use ballast_map::{ChunkKey, Time};
+use ballast_wire::MOST_BLOCKS;
+use ballast_wire::control::Limits;
+
+use crate::attach::VolumeSlot;
+use crate::command::{JobSlot, Kind};
+use crate::limit::Limiter;
+use crate::piece::{Piece, Work};
+use crate::{Gateway, Timer, cut};
+
+/// Commands of up to this many bytes are small.
+const SMALL_BYTES: u64 = 32 << 10;
+/// The blocks of large commands that one volume may have in flight.
+const WINDOW_BLOCKS: u32 = 1024;
+/// The blocks of large commands that are cut before the lane looks for other work.
+const TURN_BLOCKS: u32 = 128;
+
+#[derive(Default)]
+pub struct Backlog {
+    limiter: Limiter,
+    limited: VecDeque<JobSlot>,
+    large: VecDeque<JobSlot>,
+    blocks_in_flight: u32,
+    /// When a timer will wake the volume for its limits.
+    alarm: Time,
+    is_ready: bool,
+}
+
+impl Backlog {
+    pub fn set_limits(&mut self, now: Time, limits: Limits) {
+        self.limiter.set(now, limits);
+    }
+
+    fn next_large(&self) -> Option<JobSlot> {
+        self.large.front().copied().filter(|_| self.blocks_in_flight < WINDOW_BLOCKS)
+    }
+}
+
+impl Gateway {
+    pub(crate) fn enqueue(&mut self, slot: JobSlot) {
+        let volume = self.jobs[slot.0].volume;
+        self.volumes[volume.0].backlog.limited.push_back(slot);
+        self.wake_volume(volume);
+    }
+
+    pub(crate) fn wake_volume(&mut self, slot: VolumeSlot) {
+        let Some(volume) = self.volumes.get_mut(slot.0) else { return };
+        if !std::mem::replace(&mut volume.backlog.is_ready, true) {
+            self.ready.push_back(slot);
+        }
+    }
+
+    /// Gives back the share of its volume's window that `piece` held.
+    pub(crate) fn release_window(&mut self, piece: &Piece) {
+        let backlog = &mut self.volumes[piece.volume.0].backlog;
+        backlog.blocks_in_flight -= u32::from(piece.window_blocks);
+        if backlog.next_large().is_some() {
+            self.wake_volume(piece.volume);
+        }
+    }
+
+    pub(crate) fn send_ready(&mut self, now: Time) {
+        self.ready.retain(|slot| self.volumes.contains(slot.0));
+        for turn in 0..self.ready.len() {
+            self.send_small(now, self.ready[turn]);
+        }
+        let (mut budget, mut idle_turns) = (TURN_BLOCKS, 0);
+        while idle_turns < self.ready.len() && budget > 0 {
+            match self.volumes[self.ready[0].0].backlog.next_large() {
+                Some(job) => {
+                    (budget, idle_turns) = (budget.saturating_sub(self.send_large(now, job)), 0)
+                }
+                None => idle_turns += 1,
+            }
+            self.ready.rotate_left(1);
+        }
+        self.ready.retain(|slot| {
+            let backlog = &mut self.volumes[slot.0].backlog;
+            let is_allowed = !backlog.limited.is_empty() && backlog.limiter.next_start() <= now;
+            backlog.is_ready = is_allowed || backlog.next_large().is_some();
+            backlog.is_ready
+        });
+    }
+
+    /// Starts the commands that the volume's limits allow.
+    fn send_small(&mut self, now: Time, volume: VolumeSlot) {
+        while let Some(&slot) = self.volumes[volume.0].backlog.limited.front() {
+            let (backlog, job) = (&mut self.volumes[volume.0].backlog, &self.jobs[slot.0]);
+            if job.error.is_none() {
+                let start = backlog.limiter.next_start();
+                if start > now {
+                    if std::mem::replace(&mut backlog.alarm, start) != start {
+                        self.timers.push(Reverse((start, Timer::Volume(volume))));
+                    }
+                    return;
+                }
+                backlog.limiter.charge(now, job.data_len());
+            }
+            backlog.limited.pop_front();
+            if job.range.end - job.range.start > SMALL_BYTES {
+                backlog.large.push_back(slot);
+                continue;
+            }
+            while let Some(piece) = self.cut_piece(slot) {
+                self.launch(now, piece);
+            }
+            self.complete_if_done(now, slot);
+        }
+    }
+
+    /// Sends one piece, and returns how many blocks of the window it took.
+    fn send_large(&mut self, now: Time, slot: JobSlot) -> u32 {
+        let piece = self.cut_piece(slot);
+        let job = &self.jobs[slot.0];
+        let backlog = &mut self.volumes[job.volume.0].backlog;
+        if job.is_cut() {
+            backlog.large.pop_front();
+        }
+        let Some(mut piece) = piece else {
+            self.complete_if_done(now, slot);
+            return 0;
+        };
+        piece.window_blocks = cut::span_of(&piece.range).count.min(MOST_BLOCKS);
+        let blocks = u32::from(piece.window_blocks);
+        backlog.blocks_in_flight += blocks;
+        self.launch(now, piece);
+        blocks
+    }
+
+    fn cut_piece(&mut self, slot: JobSlot) -> Option<Piece> {
+        let job = &mut self.jobs[slot.0];
+        if job.is_cut() || job.error.is_some() {
+            job.cursor = job.range.end;
+            return None;
+        }
+        let grant = self.volumes[job.volume.0].grant().expect("a volume with jobs is attached");
+        let range = cut::first_piece(&job.kind, job.cursor..job.range.end, MOST_BLOCKS);
+        let key = ChunkKey::at(grant.volume, range.start);
+        let work = match &job.kind {
+            Kind::Read(_) => Work::Read { sums_only: false, salvage: None },
+            Kind::Status(_) => Work::Read { sums_only: true, salvage: None },
+            Kind::Zero => Work::Write(cut::seal(key, &range, None)),
+            Kind::Write(data) => {
+                let within = |offset| (offset - job.range.start) as usize;
+                let data = data.slice(within(range.start)..within(range.end));
+                Work::Write(cut::seal(key, &range, Some(data)))
+            }
+        };
+        job.cursor = range.end;
+        job.pieces += 1;
+        Some(Piece::new(slot, job.volume, key, range, work))
+    }
+}

@@ -1,0 +1,78 @@
+//! The lane's incarnation, and the lease that lets it read from one member.
+//!
+//! The lease is counted from when its renewal was sent, so it ends here before it ends at the
+//! monitor. One lease covers every volume that the incarnation holds exclusively.
+
+use std::time::Duration;
+
+use ballast_map::{Incarnation, Time};
+use ballast_wire::control::FromGateway;
+
+/// How soon anything that the monitor has not answered is said again.
+pub const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// So that a few renewals can be lost, or a leader elected, before the lease runs out.
+const RENEWALS_PER_LEASE: u32 = 6;
+
+pub struct Session {
+    name: String,
+    nonce: u64,
+    incarnation: Option<Incarnation>,
+    lease_ends: Time,
+    due: Time,
+}
+
+impl Session {
+    pub fn new(name: String, nonce: u64) -> Self {
+        Self { name, nonce, incarnation: None, lease_ends: Time(0), due: Time(0) }
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.incarnation
+    }
+
+    pub fn is(&self, incarnation: Incarnation) -> bool {
+        self.incarnation == Some(incarnation)
+    }
+
+    pub fn holds_lease(&self, now: Time) -> bool {
+        now < self.lease_ends
+    }
+
+    pub fn handle_welcome(&mut self, now: Time, nonce: u64, incarnation: Incarnation) {
+        if nonce == self.nonce && self.incarnation.is_none() {
+            (self.incarnation, self.due) = (Some(incarnation), now);
+        }
+    }
+
+    pub fn handle_renewed(&mut self, now: Time, sent: Time, lease: Duration) {
+        if sent <= now && sent + lease > self.lease_ends {
+            self.lease_ends = sent + lease;
+            self.due = sent + lease / RENEWALS_PER_LEASE;
+        }
+    }
+
+    /// Forgets the incarnation and asks for another.
+    pub fn restart(&mut self) {
+        *self = Self::new(std::mem::take(&mut self.name), self.nonce.wrapping_add(1));
+    }
+
+    /// Speaks at the next chance, as there is a new leader to speak to.
+    pub fn hurry(&mut self) {
+        self.due = Time(0);
+    }
+
+    pub fn poll_transmit(&mut self, now: Time) -> Option<FromGateway> {
+        if now < self.due {
+            return None;
+        }
+        self.due = now + ASK_AGAIN;
+        Some(match self.incarnation {
+            None => FromGateway::Boot { nonce: self.nonce, name: self.name.clone() },
+            Some(incarnation) => FromGateway::Renew { incarnation, sent: now.0 },
+        })
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.due
+    }
+}
