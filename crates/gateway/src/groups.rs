@@ -53,6 +53,12 @@ impl Groups {
         self.notes.get(&key.group(self.bits)).map_or(Epoch(0), |notes| notes.fenced)
     }
 
+    /// An operator has given up on a node, and so perhaps on writes that it alone still held. A
+    /// member that lacks those is no longer to be doubted for it.
+    pub fn forget_acknowledged(&mut self) {
+        self.notes.values_mut().for_each(|notes| notes.acknowledged = Position::ZERO);
+    }
+
     /// Follows a split. Each group's log goes on from its parent's, and `writes`, which are all
     /// that are unsettled, are dealt out among them.
     pub fn split(&mut self, bits: u8, writes: impl Iterator<Item = (u64, ChunkKey)>) {

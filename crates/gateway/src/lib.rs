@@ -28,9 +28,9 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Map, MonitorId, Peer, Time};
+use ballast_map::{Change, Map, MonitorId, NodeId, NodeState, Peer, Time};
 use ballast_wire::control::{FromGateway, Listing, ToGateway};
-use ballast_wire::{Machine, MapFeed, MapMessage, Message, Outbox};
+use ballast_wire::{Machine, MapFeed, MapMessage, MapNews, Message, Outbox};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -226,7 +226,10 @@ impl Gateway {
 
     fn handle_map(&mut self, now: Time, from: Peer, message: MapMessage) {
         let term = self.feed.term();
-        if self.feed.handle(now, from, message, &mut self.out).is_some() {
+        if let Some(news) = self.feed.handle(now, from, message, &mut self.out) {
+            if loses_a_node(&news, self.feed.map()) {
+                self.groups.forget_acknowledged();
+            }
             let writes = self.pieces.iter().filter(|(_, piece)| !piece.is_read());
             let writes = writes.map(|(number, piece)| (*number, piece.key));
             self.groups.split(self.feed.map().group_bits(), writes);
@@ -294,6 +297,16 @@ impl Gateway {
         });
         if now >= self.attachments_due {
             self.advance_attachments(now);
+        }
+    }
+}
+
+fn loses_a_node(news: &MapNews, map: &Map) -> bool {
+    let is_lost = |node: &NodeId| map.state_of(*node) == NodeState::Lost;
+    match news {
+        MapNews::Everything => map.nodes.keys().any(is_lost),
+        MapNews::Delta(delta) => {
+            delta.changes.iter().any(|it| matches!(it, Change::Node(node, _) if is_lost(node)))
         }
     }
 }

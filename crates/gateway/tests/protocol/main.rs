@@ -1,0 +1,202 @@
+//! A gateway against scripted nodes and a scripted monitor.
+
+mod rig;
+
+use ballast_gateway::{Answer, Command, CommandError, Event, Extent, Segment};
+use ballast_map::{Change, Epoch, NodeId, Peer};
+use ballast_wire::client::{Action, Outcome, Refusal, Write};
+use ballast_wire::control::{FromGateway, Grant, ToGateway, Trouble};
+use ballast_wire::{Checksum, Machine};
+use bytes::Bytes;
+
+use rig::{BLOCK, INCARNATION, Rig, answer, grant};
+
+fn write(offset: u64) -> Command {
+    Command::Write { offset, data: Bytes::from(vec![7; BLOCK]) }
+}
+
+fn read(blocks: u32) -> Command {
+    Command::Read { offset: 0, len: blocks * BLOCK as u32 }
+}
+
+fn is_confirmed(rig: &mut Rig) -> bool {
+    rig.submit(read(1));
+    let (node, request) = rig.request();
+    rig.reply(node, &request, answer(&request, &[Some(1)]));
+    matches!(request.action, Action::Read(read) if read.confirm)
+}
+
+#[test]
+fn a_write_keeps_its_number_and_fails_only_on_its_latest_try() {
+    let mut rig = Rig::open(grant());
+    rig.submit(write(0));
+    let (node, first) = rig.request();
+    rig.begin_interval([0, 2]);
+    let (_, second) = rig.request();
+    assert!(second.number == first.number && second.epoch > first.epoch);
+
+    rig.reply(node, &first, Outcome::Refused(Refusal::NoSpace));
+    assert_eq!(rig.results(), []);
+    rig.reply(node, &second, Outcome::Refused(Refusal::NoSpace));
+    assert_eq!(rig.results(), [Err(CommandError::NoSpace)]);
+}
+
+#[test]
+fn a_failed_write_is_reported_only_when_all_its_pieces_are_answered() {
+    let mut rig = Rig::open(grant());
+    rig.submit(Command::Write { offset: 4000, data: Bytes::from(vec![7; 200]) });
+    let [(node, head), (_, tail)] = rig.requests().try_into().unwrap();
+    assert!(matches!(tail.action, Action::Write { settled, .. } if settled == head.number));
+    rig.reply(node, &head, Outcome::Refused(Refusal::Unreadable));
+    assert_eq!(rig.results(), []);
+    rig.acknowledge(node, &tail);
+    assert_eq!(rig.results(), [Err(CommandError::Unreadable)]);
+}
+
+#[test]
+fn reads_are_confirmed_without_a_lease_and_once_shared() {
+    let mut rig = Rig::open(grant());
+    assert!(!is_confirmed(&mut rig));
+    rig.wait(3100);
+    assert!(is_confirmed(&mut rig));
+    rig.renew();
+    assert!(!is_confirmed(&mut rig));
+
+    let grant = Grant { revision: 2, exclusive: false, ..grant() };
+    rig.monitor_says(ToGateway::Changed { incarnation: INCARNATION, grant });
+    assert!(rig.told(|it| matches!(it, FromGateway::Heeded { revision: 2, .. })));
+    assert!(is_confirmed(&mut rig));
+}
+
+#[test]
+fn a_grant_waits_for_its_map() {
+    let mut rig = Rig::open(Grant { epoch: Epoch(6), ..grant() });
+    assert_eq!(rig.events(), []);
+    rig.change(Vec::new());
+    assert!(matches!(rig.events()[..], [Event::Opened { result: Ok(_), .. }]));
+}
+
+#[test]
+fn an_old_interval_is_fenced_once_before_it_is_read() {
+    let mut rig = Rig::open(Grant { fence: Epoch(5), ..grant() });
+    rig.submit(read(1));
+    let (node, fence) = rig.request();
+    assert!(matches!(fence.action, Action::Write { write: Write::Fence, .. }));
+    rig.acknowledge(node, &fence);
+    assert!(matches!(rig.request().1.action, Action::Read(_)));
+    assert!(!is_confirmed(&mut rig));
+    assert_eq!(rig.gateway.counters().fences, 1);
+}
+
+#[test]
+fn damaged_blocks_are_made_good_from_other_members() {
+    let mut rig = Rig::open(grant());
+    rig.submit(read(2));
+    for blocks in [[Some(1), None], [None, Some(2)]] {
+        let (node, request) = rig.request();
+        rig.reply(node, &request, answer(&request, &blocks));
+    }
+    let whole = [1, 2].map(|fill| Segment::Data(vec![fill; BLOCK].into()));
+    assert_eq!(rig.results(), [Ok(Answer::Read(whole.into_iter().collect()))]);
+}
+
+#[test]
+fn a_block_is_unreadable_only_when_every_member_says_so() {
+    let mut rig = Rig::open(grant());
+    rig.submit(read(1));
+    for _ in 0..3 {
+        assert_eq!(rig.results(), []);
+        let (node, request) = rig.request();
+        rig.reply(node, &request, answer(&request, &[None]));
+    }
+    assert_eq!(rig.results(), [Err(CommandError::Unreadable)]);
+}
+
+#[test]
+fn bytes_that_fail_their_checksum_are_never_served() {
+    let mut rig = Rig::open(grant());
+    rig.submit(read(1));
+    let (node, request) = rig.request();
+    let Outcome::Read(mut blocks) = answer(&request, &[Some(1)]) else { unreachable!() };
+    blocks.data = vec![2; BLOCK].into();
+    rig.reply(node, &request, Outcome::Read(blocks));
+    assert_eq!(rig.results(), []);
+    assert_ne!(rig.request().0, node);
+}
+
+#[test]
+fn status_is_clipped_to_what_was_asked() {
+    let mut rig = Rig::open(grant());
+    rig.submit(Command::Status { offset: 96, len: 9000 });
+    let (node, request) = rig.request();
+    let sums = [Checksum::HOLE, Checksum(9), Checksum::DAMAGED].into_iter().collect();
+    rig.reply(node, &request, Outcome::Read(ballast_wire::Blocks { sums, ..Default::default() }));
+    let extents = vec![Extent { len: 4000, is_hole: true }, Extent { len: 5000, is_hole: false }];
+    assert_eq!(rig.results(), [Ok(Answer::Status(extents))]);
+}
+
+#[test]
+fn a_reconnected_client_waits_for_the_writes_that_it_overlaps() {
+    let mut rig = Rig::open(grant());
+    rig.submit(write(0));
+    let (node, old) = rig.request();
+    rig.close();
+    rig.reopen();
+    rig.submit(write(0));
+    assert_eq!(rig.requests(), []);
+    rig.submit(write(BLOCK as u64));
+    rig.request();
+    rig.acknowledge(node, &old);
+    rig.request();
+}
+
+#[test]
+fn a_volume_is_drained_before_it_is_detached() {
+    let mut rig = Rig::open(grant());
+    rig.submit(write(0));
+    let (node, request) = rig.request();
+    rig.close();
+    rig.wait(100);
+    assert!(!rig.told(|it| matches!(it, FromGateway::Detach { .. })));
+    rig.acknowledge(node, &request);
+    assert!(rig.told(|it| matches!(it, FromGateway::Detach { .. })));
+}
+
+#[test]
+fn an_ended_incarnation_drops_its_clients_and_boots_again() {
+    let mut rig = Rig::open(grant());
+    rig.submit(write(0));
+    let (node, request) = rig.request();
+    rig.events();
+    rig.reply(node, &request, Outcome::Refused(Refusal::Ended));
+    assert!(matches!(rig.events()[..], [Event::Dropped { .. }]));
+    assert!(rig.told(|it| matches!(it, FromGateway::Boot { nonce: 2, .. })));
+    assert!(rig.gateway.is_idle());
+}
+
+#[test]
+fn a_silent_node_is_complained_of_and_not_sent_copies() {
+    let mut rig = Rig::open(grant());
+    let complains = |it: &FromGateway| matches!(it, FromGateway::Complaints(all) if matches!(all[0].trouble, Trouble::Silent(_)));
+    rig.submit(write(0));
+    rig.request();
+    rig.pause(1000);
+    rig.requests();
+    rig.wait(100);
+    assert!(!rig.told(complains), "the pause was its own");
+    rig.wait(100);
+    assert!(rig.told(complains));
+    rig.wait(5000);
+    assert_eq!(rig.requests(), []);
+
+    rig.change(vec![Change::Split]);
+    rig.request();
+}
+
+#[test]
+fn a_broken_link_is_complained_of_at_once() {
+    let mut rig = Rig::open(grant());
+    rig.gateway.handle_disconnect(rig.now, Peer::Node(NodeId(1)));
+    rig.wait(0);
+    assert!(rig.told(|it| matches!(it, FromGateway::Complaints(_))));
+}
