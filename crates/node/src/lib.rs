@@ -1,13 +1,39 @@
 //! A storage node, as a state machine.
-#![allow(unused_variables)]
+//!
+//! A node holds a copy of about 130 groups on one disk. This file only routes: messages go to
+//! their `group`, finished reads to whoever asked, and [`Machine::advance`] then lets each group
+//! that was stirred act once on all that it has heard.
+
+mod context;
+mod group;
+mod health;
+mod held;
+mod membership;
+mod pacing;
+mod peers;
+mod repair;
+mod session;
+mod space;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use ballast_map::{MonitorId, Peer, Time};
+use ballast_map::{GatewayId, GroupId, Map, MonitorId, NodeId, Peer, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
+use ballast_wire::client::{Refusal, Request};
+use ballast_wire::replica::{Body, Envelope, Lead};
 use ballast_wire::{Machine, Message};
+
+use crate::context::{Context, Receipt};
+use crate::group::Groups;
+use crate::held::Held;
+use crate::session::Session;
+
+/// How often timers are checked while anything is unfinished. An idle node wakes only to send its
+/// heartbeat.
+const TICK: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -20,57 +46,199 @@ pub struct Config {
     pub nonce: u64,
 }
 
-pub struct Node {}
+pub struct Node {
+    cx: Context,
+    session: Session,
+    groups: Groups,
+    held: Held,
+    next_tick: Time,
+}
 
 impl Node {
     pub fn new(config: Config, store: Store) -> Self {
-        todo!()
+        Self {
+            cx: Context::new(store, config.monitors.clone()),
+            session: Session::new(config),
+            groups: Groups::default(),
+            held: Held::default(),
+            next_tick: Time(0),
+        }
     }
+
     pub fn poll_io(&mut self, now: Time) -> Option<Io> {
-        todo!()
+        let io = self.cx.store.poll_io()?;
+        self.cx.health.io_started(now, &io);
+        Some(io)
     }
+
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) {
-        todo!()
+        self.cx.now = now;
+        self.cx.health.io_finished(now, id);
+        self.cx.store.handle_io(id, result);
     }
+
     /// Asks the monitor to move the node's duties elsewhere before it stops.
     pub fn leave(&mut self, now: Time) {
-        todo!()
+        self.session.leave();
+        self.next_tick = now;
     }
+
     pub fn has_left(&self) -> bool {
-        todo!()
+        !self.groups.iter().any(|group| group.replica.is_member(&self.cx))
     }
+
     /// Why the monitor will not have this node, if it will not.
     pub fn rejection(&self) -> Option<&str> {
-        todo!()
+        self.session.rejection()
     }
+
     pub fn store(&self) -> &Store {
-        todo!()
+        &self.cx.store
     }
-    pub fn map(&self) -> &ballast_map::Map {
-        todo!()
+
+    pub fn map(&self) -> &Map {
+        self.cx.map()
     }
-    pub fn is_active(&self, group: ballast_map::GroupId) -> bool {
-        todo!()
+
+    /// Whether this node is an acting member that has finished peering.
+    pub fn is_active(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(|group| group.replica.is_active(&self.cx))
+    }
+
+    fn route(&mut self, from: Peer, message: Message) {
+        match (from, message) {
+            (Peer::Gateway(gateway), Message::Request(request)) => self.request(gateway, request),
+            (Peer::Node(node), Message::Replica(envelope)) => self.envelope(node, envelope),
+            (Peer::Monitor(_), Message::ToNode(message)) => {
+                self.session.handle(&mut self.cx, message)
+            }
+            (_, Message::Map(message)) => {
+                let cx = &mut self.cx;
+                if let Some(news) = cx.feed.handle(cx.now, from, message, &mut cx.out) {
+                    self.follow_map(&news);
+                }
+            }
+            (_, Message::Ping { token }) => self.cx.pong(from, token),
+            (Peer::Node(node), Message::Pong { free_chunks, .. }) => {
+                self.cx.space.heard(node, free_chunks)
+            }
+            (_, message) => tracing::debug!(%from, ?message, "unexpected message"),
+        }
+    }
+
+    fn request(&mut self, gateway: GatewayId, request: Request) {
+        let cx = &mut self.cx;
+        let receipt = Receipt::new(gateway, &request);
+        let Some(key) = self.session.key().filter(|_| request.epoch <= cx.map().epoch) else {
+            return self.held.push(
+                cx,
+                Peer::Gateway(gateway),
+                request.epoch,
+                Message::Request(request),
+            );
+        };
+        let id = cx.map().group_of(request.key);
+        if request.pass != key.pass(gateway.number, request.incarnation, request.key.volume)
+            || cx.map().deleted.contains(request.key.volume)
+        {
+            cx.refuse(receipt, Refusal::Denied);
+        } else if cx.has_ended(receipt) {
+            cx.refuse(receipt, Refusal::Ended);
+        } else if let Some(group) = self.groups.stir(id) {
+            group.handle_request(cx, receipt, request);
+        } else {
+            cx.refuse_as_stale(receipt);
+        }
+    }
+
+    fn envelope(&mut self, from: NodeId, envelope: Envelope) {
+        let cx = &mut self.cx;
+        if !self.session.is_serving() || envelope.interval > cx.map().epoch {
+            return self.held.push(
+                cx,
+                Peer::Node(from),
+                envelope.interval,
+                Message::Replica(envelope),
+            );
+        }
+        // The primary may have seen that we are a learner before we did.
+        if let Body::Lead(Lead::Learn { .. }) = envelope.body {
+            self.groups.ensure(cx, envelope.group);
+        }
+        if let Some(group) = self.groups.stir(envelope.group)
+            && group.replica.interval == envelope.interval
+        {
+            group.handle(cx, from, envelope.body);
+        }
+    }
+
+    /// Passes on what the disk has finished. Acting on that may finish more, from the cache.
+    fn settle(&mut self) {
+        while let Some(group) = self.cx.poll_durable() {
+            self.groups.stir(group);
+        }
+        loop {
+            while let Some((group, reader, blocks)) = self.cx.poll_read() {
+                match self.groups.stir(group) {
+                    Some(group) => group.handle_read(&mut self.cx, reader, blocks),
+                    None => reader.abandon(&mut self.cx),
+                }
+            }
+            let busy = self.groups.advance(&mut self.cx);
+            if !(busy | repair::schedule(&mut self.groups, &mut self.cx)) {
+                return;
+            }
+            self.next_tick = self.next_tick.min(self.cx.now + TICK);
+        }
+    }
+
+    fn tick(&mut self) {
+        let cx = &mut self.cx;
+        cx.peers.excuse(cx.now - self.next_tick);
+        let busy = self.groups.tick(cx) | cx.tick() | self.session.tick(cx, &self.groups);
+        self.next_tick = if busy { cx.now + TICK } else { self.session.next_heartbeat() };
     }
 }
 
 impl Machine for Node {
     fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
-        todo!()
+        self.cx.now = now;
+        if let Peer::Node(node) = from {
+            self.cx.peers.heard(node);
+        }
+        self.route(from, message);
     }
+
     fn handle_disconnect(&mut self, now: Time, peer: Peer) {
-        todo!()
+        self.cx.now = now;
+        self.cx.feed.handle_disconnect(peer);
+        if let Peer::Node(node) = peer {
+            self.cx.disconnected(node);
+        }
     }
+
     fn advance(&mut self, now: Time) {
-        todo!()
+        self.cx.now = now;
+        self.cx.feed.advance(now, &mut self.cx.out);
+        if self.session.advance(&mut self.cx) {
+            self.begin_serving();
+        }
+        if now >= self.next_tick {
+            self.tick();
+        }
+        self.settle();
+        self.session.flush(&mut self.cx, &self.groups);
     }
+
     fn poll_timeout(&self) -> Time {
-        todo!()
+        self.next_tick.min(self.cx.feed.poll_timeout()).min(self.cx.repairs.due)
     }
+
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
-        todo!()
+        self.cx.out.pop_front()
     }
+
     fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
-        todo!()
+        self.cx.feed.address_of(peer)
     }
 }

@@ -72,6 +72,33 @@ impl Blocks {
                 .all(|(at, sum, bytes)| !sum.has_bytes() || sum == Checksum::of(key, at, bytes))
     }
 
+    /// Whether these are fit to be written: few enough, all with bytes, and intact.
+    pub fn is_sealed(&self, key: ChunkKey) -> bool {
+        self.sums.len() <= MOST_BLOCKS.into()
+            && self.sums.iter().all(|sum| sum.has_bytes())
+            && self.verify(key)
+    }
+
+    /// The blocks of `span`, which lies within these. Shares their bytes.
+    pub fn slice(&self, span: Span) -> Self {
+        let bytes_in =
+            |sums: &[Checksum]| sums.iter().filter(|sum| sum.has_bytes()).count() * BLOCK_SIZE;
+        let (before, rest) = self.sums.split_at(usize::from(span.first - self.first));
+        let sums = &rest[..usize::from(span.count)];
+        let start = bytes_in(before);
+        let data = self.data.slice(start..start + bytes_in(sums));
+        Self { first: span.first, sums: sums.into(), data }
+    }
+
+    /// Blocks without bytes: all holes, or all damaged.
+    pub fn filled(span: Span, sum: Checksum) -> Self {
+        Self {
+            first: span.first,
+            sums: SmallVec::from_elem(sum, span.count.into()),
+            data: Bytes::new(),
+        }
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.sums.contains(&Checksum::DAMAGED)
     }

@@ -43,11 +43,10 @@ pub enum Message {
     /// Monitor to monitor, in the monitor crate's own encoding.
     Consensus(#[serde(skip)] Bytes),
     /// Anyone to a node, which answers at once from its I/O thread, without touching its disk.
-    Ping {
-        token: u64,
-    },
+    Ping { token: u64 },
     Pong {
         token: u64,
+        /// How many slots are free beyond those that unannounced first writes could take.
         free_chunks: u32,
     },
 }

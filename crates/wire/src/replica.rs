@@ -1,10 +1,10 @@
 //! Between the nodes of one group.
 
-use ballast_map::{Epoch, GroupId};
+use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, Span};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Op};
+use crate::{Blocks, CopyState, Entry, Op, Position, Requests};
 
 /// Held by a node that has yet to see `interval`, and dropped by one that has seen a later one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,13 +16,162 @@ pub struct Envelope {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body {
-    Append { entry: Entry },
+    /// From the primary.
+    Lead(Lead),
+    /// To the primary.
+    Follow(Follow),
+    /// Asks whether the interval still stands, for the reads numbered up to `round`.
+    Confirm {
+        round: u64,
+    },
+    Confirmed {
+        round: u64,
+    },
+    /// To any member, from a copy that is being caught up, scrubbed or mended.
+    Ask(Ask),
+    Answer(Answer),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Lead {
+    /// To the winner of a peering: send your tail after this sequence.
+    Pull {
+        after: u64,
+    },
+    /// To a member: your log agrees with mine up to `keep`. Discard the rest, and follow.
+    Adopt {
+        keep: u64,
+    },
+    /// To a learner or a stale member: discard your log, follow mine from `commit`, and catch up.
+    Learn {
+        lesson: Lesson,
+        incarnation: Incarnation,
+        commit: Position,
+        requests: Requests,
+    },
+    Append {
+        entry: Entry,
+        commit: u64,
+    },
+    Commit {
+        commit: u64,
+    },
+    /// An answer is overdue. Say where you stand, and whether you lack anything up to `last`.
+    Probe {
+        last: u64,
+    },
+    /// Set a slot aside for a chunk that is about to be written for the first time.
+    Reserve {
+        key: ChunkKey,
+    },
+    /// The group is active and clean without you: delete your copy.
+    Release {
+        lesson: Lesson,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Follow {
+    Report(Report),
+    /// Answers [`Lead::Pull`].
+    Pulled(Entry),
+    Ack(Ack),
+    /// A read is waiting for the commit point, or the tail has not moved for a while.
+    WantCommit,
+    Reserved {
+        key: ChunkKey,
+        granted: bool,
+    },
+    /// From a node with a copy that the map does not mention.
+    Stray,
+}
+
+/// Orders what a primary tells a learner within one interval. Members are at lesson zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lesson(pub u32);
+
+/// A member's log as it enters an interval.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub state: CopyState,
+    /// It has not restarted since it was last known to hold every acknowledged write.
+    pub witness: bool,
+    pub commit: Position,
+    pub tail: Vec<Position>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ack {
+    pub lesson: Lesson,
+    /// The primary's log is on this disk up to here.
+    pub durable: u64,
+    /// So is the fact that the copy is complete.
+    pub complete: bool,
+    /// Entries have gone missing: send those after this one again.
+    pub resend_after: Option<u64>,
+    /// As in [`Message::Pong`](crate::Message::Pong).
+    pub free_chunks: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ask {
+    pub token: u64,
+    /// The answer must show the chunks as they are at this position, or later.
+    pub since: Position,
+    pub urgency: Urgency,
+    pub question: Question,
+}
+
+/// The order in which background work is done, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// A tenant may be waiting for it.
+    Now,
+    OneCopy,
+    TwoCopies,
+    Rebalance,
+    Scrub,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Question {
+    /// A page of the group's chunks.
+    List {
+        after: Option<ChunkKey>,
+    },
+    Sums {
+        key: ChunkKey,
+    },
+    Data {
+        key: ChunkKey,
+        span: Span,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub token: u64,
+    /// The source's commit point when it answered.
+    pub commit: Position,
+    pub finding: Finding,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Finding {
+    Chunks { versions: Vec<(ChunkKey, Position)>, more: bool },
+    Blocks { version: Position, blocks: Blocks },
 }
 
 impl Body {
     pub(crate) fn payload_mut(&mut self) -> Option<&mut Bytes> {
         match self {
-            Self::Append { entry: Entry { op: Op::Write(blocks), .. }, .. } => {
+            Self::Lead(Lead::Append { entry, .. }) | Self::Follow(Follow::Pulled(entry)) => {
+                match &mut entry.op {
+                    Op::Write(blocks) => Some(&mut blocks.data),
+                    Op::Zero(_) | Op::Noop => None,
+                }
+            }
+            Self::Answer(Answer { finding: Finding::Blocks { blocks, .. }, .. }) => {
                 Some(&mut blocks.data)
             }
             _ => None,

@@ -1,0 +1,203 @@
+//! What all of a node's groups share: the disk, the map, the clock and the way out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use ballast_map::{
+    ChunkKey, Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, Peer, Span,
+    Time,
+};
+use ballast_store::{ReadId, Store, Ticket, Want};
+use ballast_wire::client::{Outcome, Refusal, Reply, Request};
+use ballast_wire::control::{Complaint, GroupStatus, Promotion, Trouble};
+use ballast_wire::{Blocks, MapFeed, Message, Outbox};
+use rustc_hash::FxHashMap;
+
+use crate::group::Reader;
+use crate::health::Health;
+use crate::pacing::Pacer;
+use crate::peers::{Overdue, Peers};
+use crate::repair::Repairs;
+use crate::space::Space;
+
+/// Chunks of deleted volumes freed in one tick: little enough not to be noticed.
+const PURGE_STEP: usize = 64;
+/// What the requests that wait for their groups may hold, all together.
+const MOST_WAITING_BYTES: usize = 64 << 20;
+
+pub(crate) struct Context {
+    pub now: Time,
+    pub id: NodeId,
+    pub incarnation: Incarnation,
+    pub store: Store,
+    pub feed: MapFeed,
+    pub out: Outbox,
+    pub peers: Peers,
+    pub space: Space,
+    pub health: Health,
+    pub pacer: Pacer,
+    pub repairs: Repairs,
+    pub news: News,
+    /// The disk may hold chunks of deleted volumes.
+    pub must_purge: bool,
+    waiting_bytes: usize,
+    tokens: u64,
+    reading: FxHashMap<ReadId, (GroupId, Reader)>,
+    journalling: VecDeque<(Ticket, GroupId)>,
+}
+
+/// What the monitor is to be told at the end of this turn.
+#[derive(Default)]
+pub(crate) struct News {
+    pub statuses: Vec<GroupStatus>,
+    pub promotions: Vec<Promotion>,
+    pub complaints: Vec<Complaint>,
+}
+
+/// All that is needed to answer a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Receipt {
+    pub gateway: GatewayId,
+    pub incarnation: Incarnation,
+    pub number: u64,
+    pub epoch: Epoch,
+}
+
+impl Receipt {
+    pub fn new(gateway: GatewayId, request: &Request) -> Self {
+        let Request { incarnation, number, epoch, .. } = *request;
+        Self { gateway, incarnation, number, epoch }
+    }
+}
+
+impl Context {
+    pub fn new(store: Store, monitors: BTreeMap<MonitorId, SocketAddr>) -> Self {
+        Self {
+            now: Time(0),
+            id: store.label().node,
+            incarnation: Incarnation(0),
+            store,
+            feed: MapFeed::new(monitors),
+            out: Outbox::new(),
+            peers: Peers::default(),
+            space: Space::default(),
+            health: Health::default(),
+            pacer: Pacer::default(),
+            repairs: Repairs::default(),
+            news: News::default(),
+            must_purge: false,
+            waiting_bytes: 0,
+            tokens: 0,
+            reading: FxHashMap::default(),
+            journalling: VecDeque::new(),
+        }
+    }
+
+    pub fn map(&self) -> &Map {
+        self.feed.map()
+    }
+
+    /// Groups are never taken off the map, so one that we have met is there.
+    pub fn layout(&self, group: GroupId) -> &Group {
+        self.map().group(group).expect("the group is on the map")
+    }
+
+    /// A number that this process has not used before.
+    pub fn token(&mut self) -> u64 {
+        self.tokens += 1;
+        // A learner may restart within an interval, and must not take an old answer for a new one.
+        self.incarnation.0 << 40 | self.tokens
+    }
+
+    pub fn has_ended(&self, receipt: Receipt) -> bool {
+        self.map().gateways.get(&receipt.gateway) != Some(&receipt.incarnation)
+    }
+
+    pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {
+        let Receipt { gateway, incarnation, number, epoch } = receipt;
+        let reply = Reply { number, incarnation, epoch, outcome };
+        self.out.push_back((Peer::Gateway(gateway), Message::Reply(reply)));
+    }
+
+    pub fn refuse(&mut self, receipt: Receipt, refusal: Refusal) {
+        self.reply(receipt, Outcome::Refused(refusal));
+    }
+
+    pub fn refuse_as_stale(&mut self, receipt: Receipt) {
+        self.refuse(receipt, Refusal::Stale(self.map().epoch));
+    }
+
+    pub fn pong(&mut self, to: Peer, token: u64) {
+        let free_chunks = self.space.spare(&self.store);
+        self.out.push_back((to, Message::Pong { token, free_chunks }));
+    }
+
+    /// Accounts for a request that has to wait, unless too much is waiting already.
+    pub fn begin_waiting(&mut self, bytes: usize) -> bool {
+        let fits = self.waiting_bytes + bytes <= MOST_WAITING_BYTES;
+        self.waiting_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
+    pub fn end_waiting(&mut self, bytes: usize) {
+        self.waiting_bytes -= bytes;
+    }
+
+    pub fn read(&mut self, group: GroupId, reader: Reader, key: ChunkKey, span: Span, want: Want) {
+        let id = ReadId(self.token());
+        match reader {
+            Reader::Gateway { .. } | Reader::Merge { .. } => self.store.read(id, key, span, want),
+            Reader::Repair { .. } | Reader::Peer(_) => {
+                self.store.read_background(id, key, span, want)
+            }
+        }
+        self.reading.insert(id, (group, reader));
+    }
+
+    pub fn poll_read(&mut self) -> Option<(GroupId, Reader, Blocks)> {
+        let (id, blocks) = self.store.poll_read()?;
+        let (group, reader) = self.reading.remove(&id).expect("each read finishes once");
+        Some((group, reader, blocks))
+    }
+
+    pub fn stir_when_durable(&mut self, ticket: Ticket, group: GroupId) {
+        self.journalling.push_back((ticket, group));
+    }
+
+    pub fn poll_durable(&mut self) -> Option<GroupId> {
+        let durable = self.store.durable();
+        self.journalling.pop_front_if(|(ticket, _)| *ticket <= durable).map(|(_, group)| group)
+    }
+
+    pub fn disconnected(&mut self, node: NodeId) {
+        if self.peers.disconnected(self.now, node) {
+            self.complain(node, Trouble::Disconnected);
+        }
+    }
+
+    pub fn complain(&mut self, node: NodeId, trouble: Trouble) {
+        if let Some(info) = self.map().nodes.get(&node).filter(|info| info.state.is_alive()) {
+            let complaint = Complaint { node, incarnation: info.incarnation, trouble };
+            self.news.complaints.push(complaint);
+        }
+    }
+
+    /// Returns whether anything is unfinished.
+    pub fn tick(&mut self) -> bool {
+        for (node, overdue) in self.peers.tick(self.now, self.feed.map()) {
+            match overdue {
+                Overdue::Ping => self.out.push_back((Peer::Node(node), Message::Ping { token: 0 })),
+                Overdue::Complain(silence) => self.complain(node, Trouble::Silent(silence)),
+            }
+        }
+        self.space.expire(self.now);
+        self.pacer.tick(self.now);
+        self.repairs.scrub.tick(&mut self.store);
+        if self.must_purge {
+            let deleted = &self.feed.map().deleted;
+            self.repairs.lost.retain(|(key, _)| !deleted.contains(key.volume));
+            self.must_purge = !deleted.is_empty() && self.store.purge(deleted, PURGE_STEP) > 0;
+        }
+        self.must_purge || self.peers.is_waiting()
+    }
+}

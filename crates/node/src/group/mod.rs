@@ -1,0 +1,204 @@
+//! One node's part in one group, for one interval.
+//!
+//! The invariant: every member of the acting set holds every write that the group has acknowledged.
+//! All that is kept here dies with the interval, except the log, which is in the store.
+
+mod follower;
+mod primary;
+mod read;
+mod replica;
+mod table;
+
+use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Time};
+use ballast_wire::client::{Action, Refusal, Request};
+use ballast_wire::control::GroupStatus;
+use ballast_wire::replica::Body;
+use ballast_wire::{Blocks, CopyState, Position, Requests};
+
+use self::follower::Follower;
+use self::primary::Primary;
+use self::read::Reads;
+pub(crate) use self::replica::Replica;
+pub(crate) use self::table::Groups;
+use crate::context::{Context, Receipt};
+use crate::repair::{self, Errand};
+
+pub(crate) struct Group {
+    pub replica: Replica,
+    role: Role,
+    reads: Reads,
+}
+
+enum Role {
+    Primary(Box<Primary>),
+    /// A backup, a learner, or the holder of a copy that is no longer wanted.
+    Follower(Follower),
+}
+
+/// Who is waiting for a read of the store.
+pub(crate) enum Reader {
+    Gateway {
+        receipt: Receipt,
+        key: ChunkKey,
+        interval: Epoch,
+        arrived: Time,
+    },
+    /// The primary, to make a partial block whole.
+    Merge {
+        token: u64,
+    },
+    /// One of our own repairs.
+    Repair {
+        token: u64,
+    },
+    /// Another node's repair.
+    Peer(Errand),
+}
+
+impl Reader {
+    pub fn abandon(self, cx: &mut Context) {
+        match self {
+            Self::Gateway { receipt, .. } => cx.refuse_as_stale(receipt),
+            Self::Peer(_) => cx.repairs.errands.finished(),
+            Self::Merge { .. } | Self::Repair { .. } => {}
+        }
+    }
+}
+
+impl Group {
+    fn new(cx: &mut Context, id: GroupId) -> Self {
+        if cx.store.log(id).is_none() {
+            // A member has no log only when the cluster is new: a disk that is known to be blank
+            // or old was given one at boot. If it is old unbeknown to all, peering shows that.
+            let is_member = cx.layout(id).acting.contains(&cx.id);
+            let state = if is_member { CopyState::Complete } else { CopyState::Blank };
+            cx.store.reset(id, state, Position::ZERO, Requests::default());
+        }
+        let replica = Replica::new(cx, id);
+        let role = Role::new(cx, &replica);
+        Self { replica, role, reads: Reads::default() }
+    }
+
+    /// Changes within an interval, to the learners or to who is alive, are met in `advance`.
+    pub fn follow_map(&mut self, cx: &mut Context) {
+        if cx.layout(self.replica.id).interval != self.replica.interval {
+            self.end_interval(cx);
+            self.replica.enter_interval(cx);
+            self.role = Role::new(cx, &self.replica);
+        }
+    }
+
+    /// A request from an earlier interval is never acknowledged, whatever becomes of its entry.
+    fn end_interval(&mut self, cx: &mut Context) {
+        self.reads.refuse_all(cx);
+        if let Role::Primary(primary) = &mut self.role {
+            primary.refuse_all(cx);
+        }
+    }
+
+    pub fn handle_request(&mut self, cx: &mut Context, receipt: Receipt, request: Request) {
+        let Request { key, acknowledged, action, .. } = request;
+        let replica = &mut self.replica;
+        if receipt.epoch < replica.interval || !replica.is_member(cx) {
+            return cx.refuse_as_stale(receipt);
+        }
+        if cx.store.is_faulty() || acknowledged.sequence > replica.last(cx).sequence {
+            return cx.refuse(receipt, Refusal::Busy);
+        }
+        match (action, &mut self.role) {
+            (Action::Read(read), role) => {
+                if matches!(role, Role::Follower(_)) && replica.is_active(cx) {
+                    replica.learn_commit(cx, acknowledged);
+                }
+                self.reads.begin(cx, receipt, key, read);
+            }
+            (Action::Write { settled, write }, Role::Primary(primary)) => {
+                primary.write(cx, receipt, key, settled, write);
+            }
+            (Action::Write { .. }, Role::Follower(_)) => cx.refuse_as_stale(receipt),
+        }
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, from: NodeId, body: Body) {
+        let may_confirm = self.may_confirm();
+        let replica = &mut self.replica;
+        match (body, &mut self.role) {
+            (Body::Lead(lead), Role::Follower(follower)) if from == replica.primary() => {
+                follower.handle(cx, replica, lead);
+            }
+            (Body::Follow(follow), Role::Primary(primary)) => {
+                primary.handle(cx, replica, from, follow)
+            }
+            (Body::Confirm { round }, _) if may_confirm => {
+                replica.send(cx, from, Body::Confirmed { round })
+            }
+            (Body::Confirmed { round }, _) => self.reads.confirmed(replica, from, round),
+            (Body::Ask(ask), _) => repair::handle_ask(cx, replica, from, ask),
+            (Body::Answer(answer), _) => repair::handle_answer(cx, replica, answer),
+            (Body::Lead(_) | Body::Follow(_) | Body::Confirm { .. }, _) => {}
+        }
+    }
+
+    pub fn handle_read(&mut self, cx: &mut Context, reader: Reader, blocks: Blocks) {
+        let replica = &mut self.replica;
+        match (reader, &mut self.role) {
+            (Reader::Gateway { receipt, key, interval, arrived }, _)
+                if interval == replica.interval =>
+            {
+                read::finish(cx, replica, receipt, key, blocks);
+                cx.pacer.observe(cx.now - arrived);
+            }
+            (Reader::Merge { token }, Role::Primary(primary)) => {
+                primary.merge_read(cx, replica, token, blocks)
+            }
+            (Reader::Repair { token }, _) => repair::handle_read(cx, replica, token, blocks),
+            (Reader::Peer(errand), _) => errand.finish(cx, replica, blocks),
+            (reader, _) => reader.abandon(cx),
+        }
+    }
+
+    /// Acts on all that has been heard since the last call.
+    fn advance(&mut self, cx: &mut Context) {
+        self.replica.note_durable(cx);
+        match &mut self.role {
+            Role::Primary(primary) => primary.advance(cx, &mut self.replica),
+            Role::Follower(follower) => follower.advance(cx, &mut self.replica),
+        }
+        let may_confirm = self.may_confirm();
+        self.reads.advance(cx, &mut self.replica, may_confirm);
+    }
+
+    /// Returns whether anything is unfinished.
+    fn tick(&mut self, cx: &mut Context) -> bool {
+        let role = match &mut self.role {
+            Role::Primary(primary) => primary.tick(cx, &mut self.replica),
+            Role::Follower(follower) => follower.tick(cx, &self.replica),
+        };
+        let is_member = self.replica.is_member(cx);
+        role | self.reads.tick() | self.replica.work.tick(cx, is_member)
+    }
+
+    pub fn status(&self) -> Option<GroupStatus> {
+        let Role::Primary(primary) = &self.role else { return None };
+        primary.status().cloned()
+    }
+
+    /// Once a promotion is asked for, the monitor can replace members whom we would never hear from.
+    fn may_confirm(&self) -> bool {
+        !matches!(&self.role, Role::Primary(primary) if primary.has_asked_to_promote())
+    }
+
+    fn is_released(&self) -> bool {
+        matches!(&self.role, Role::Follower(follower) if follower.is_released())
+    }
+}
+
+impl Role {
+    fn new(cx: &mut Context, replica: &Replica) -> Self {
+        if replica.primary() == cx.id {
+            Self::Primary(Box::new(Primary::new(cx, replica)))
+        } else {
+            Self::Follower(Follower::new(cx, replica))
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Turning a gateway's write into an entry, exactly once.
+//!
+//! A request's id travels with its entry, and stays in the log after the entry is applied. So a
+//! retry finds it there or in the tail, on whichever member is primary by then.
+
+use std::collections::VecDeque;
+
+use ballast_map::{BLOCK_SIZE, ChunkKey, Span, Time};
+use ballast_wire::client::{Outcome, Refusal, Write};
+use ballast_wire::{Checksum, Op, Position, RequestId, Requests};
+
+use super::Primary;
+use super::merge::Merges;
+use super::replicate::Origin;
+use super::room::Rooms;
+use crate::context::{Context, Receipt};
+use crate::group::Replica;
+
+const MOST_ENTRIES_IN_FLIGHT: usize = 256;
+/// One group's share of what the disk lets all tails hold, so that stalled ones leave room.
+const TAIL_SHARE: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Admission {
+    waiting: VecDeque<Waiting>,
+    /// Requests that have been failed for good. A stray copy of one must not be admitted later.
+    without_space: Requests,
+    unreadable: Requests,
+    pub merges: Merges,
+    pub rooms: Rooms,
+}
+
+struct Waiting {
+    receipt: Receipt,
+    id: RequestId,
+    key: ChunkKey,
+    write: Write,
+    arrived: Time,
+}
+
+/// Why a write cannot become an entry now.
+pub(super) enum Obstacle {
+    Wait,
+    NoSpace,
+    Unreadable,
+}
+
+impl Waiting {
+    fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + match &self.write {
+                Write::Blocks(blocks) => blocks.data.len(),
+                Write::Partial { data, .. } => data.len(),
+                Write::Zero(_) | Write::Fence => 0,
+            }
+    }
+}
+
+impl Admission {
+    /// Returns whether anything is unfinished.
+    pub fn tick(&mut self, cx: &Context) -> bool {
+        self.merges.tick();
+        self.rooms.tick(cx.now);
+        !self.waiting.is_empty()
+    }
+
+    pub fn refuse_all(&mut self, cx: &mut Context) {
+        for waiting in self.waiting.drain(..) {
+            cx.end_waiting(waiting.bytes());
+            cx.refuse_as_stale(waiting.receipt);
+        }
+    }
+}
+
+impl Primary {
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        receipt: Receipt,
+        key: ChunkKey,
+        settled: u64,
+        write: Write,
+    ) {
+        if let Err(refusal) = check(key, &write) {
+            return cx.refuse(receipt, refusal);
+        }
+        let Receipt { gateway, incarnation, number, .. } = receipt;
+        let id = RequestId { gateway, incarnation, number, settled };
+        let waiting = Waiting { receipt, id, key, write, arrived: cx.now };
+        if cx.begin_waiting(waiting.bytes()) {
+            self.admission.waiting.push_back(waiting);
+        } else {
+            cx.refuse(receipt, Refusal::Busy);
+        }
+    }
+
+    /// Requests that are outstanding together have no order, so one may pass another that waits.
+    pub(super) fn admit_waiting(&mut self, cx: &mut Context, replica: &mut Replica) {
+        for _ in 0..self.admission.waiting.len() {
+            if !self.has_room_in_tail(cx) {
+                return;
+            }
+            let waiting = self.admission.waiting.pop_front().expect("counted above");
+            if self.admit(cx, replica, &waiting) {
+                cx.end_waiting(waiting.bytes());
+            } else {
+                self.admission.waiting.push_back(waiting);
+            }
+        }
+    }
+
+    /// Our tails are about a third of those on our disk; the backups' primaries use the rest.
+    fn has_room_in_tail(&self, cx: &Context) -> bool {
+        let budget = cx.store.tail_budget();
+        self.in_flight.is_empty()
+            || (self.in_flight.len() < MOST_ENTRIES_IN_FLIGHT
+                && cx.store.tail_bytes() < budget / 2
+                && self.in_flight.iter().map(|entry| entry.bytes).sum::<usize>()
+                    < budget / TAIL_SHARE)
+    }
+
+    /// Returns whether the request has been dealt with.
+    fn admit(&mut self, cx: &mut Context, replica: &mut Replica, waiting: &Waiting) -> bool {
+        let Waiting { receipt, id, key, arrived, .. } = *waiting;
+        if let Some(outcome) = self.earlier_outcome(cx, replica, waiting) {
+            cx.reply(receipt, outcome);
+            return true;
+        }
+        if let Some(position) = position_in_tail(cx, replica, id) {
+            let first = self.in_flight.partition_point(|entry| entry.position < position);
+            self.in_flight[first].receipt = Some(receipt);
+            return true;
+        }
+        let origin = Some(Origin { receipt, id, arrived });
+        let proposed = self.prepare(cx, replica, key, &waiting.write).and_then(|op| {
+            self.propose(cx, replica, origin, key, op).map_err(|_| Obstacle::NoSpace)
+        });
+        let (failed, refusal) = match proposed {
+            Ok(()) => return true,
+            Err(Obstacle::Wait) => return false,
+            Err(Obstacle::NoSpace) => (&mut self.admission.without_space, Refusal::NoSpace),
+            Err(Obstacle::Unreadable) => (&mut self.admission.unreadable, Refusal::Unreadable),
+        };
+        failed.record(id);
+        cx.refuse(receipt, refusal);
+        true
+    }
+
+    /// The map may have changed while the request waited, so it is judged again here.
+    fn earlier_outcome(
+        &self,
+        cx: &Context,
+        replica: &Replica,
+        waiting: &Waiting,
+    ) -> Option<Outcome> {
+        let log = replica.log(cx);
+        let refusal = if cx.has_ended(waiting.receipt) {
+            Refusal::Ended
+        } else if cx.map().deleted.contains(waiting.key.volume) {
+            Refusal::Denied
+        } else if log.requests.contains(waiting.id) {
+            return Some(Outcome::Written(log.commit));
+        } else if self.admission.without_space.contains(waiting.id) {
+            Refusal::NoSpace
+        } else if self.admission.unreadable.contains(waiting.id) {
+            Refusal::Unreadable
+        } else {
+            return None;
+        };
+        Some(Outcome::Refused(refusal))
+    }
+
+    fn prepare(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        key: ChunkKey,
+        write: &Write,
+    ) -> Result<Op, Obstacle> {
+        let version = replica.next_version(cx, key);
+        if version == Position::UNSYNCED {
+            replica.distrust(cx);
+            return Err(Obstacle::Wait);
+        }
+        let blocks = match write {
+            Write::Fence => return Ok(Op::Noop),
+            Write::Zero(span) => return Ok(Op::Zero(*span)),
+            Write::Blocks(blocks) => blocks.clone(),
+            Write::Partial { block, offset, data, .. } => {
+                self.admission.merges.merge(cx, replica, key, *block, usize::from(*offset), data)?
+            }
+        };
+        if version == Position::ZERO {
+            self.find_room(cx, replica, key)?;
+        }
+        Ok(Op::Write(blocks))
+    }
+}
+
+fn position_in_tail(cx: &Context, replica: &Replica, id: RequestId) -> Option<Position> {
+    let same = |other: RequestId| RequestId { settled: id.settled, ..other } == id;
+    let entry = replica.log(cx).tail.iter().find(|entry| entry.request.is_some_and(same))?;
+    Some(entry.position)
+}
+
+fn check(key: ChunkKey, write: &Write) -> Result<(), Refusal> {
+    let (makes_sense, intact) = match write {
+        Write::Blocks(blocks) => (blocks.span().is_valid(), blocks.is_sealed(key)),
+        Write::Partial { block, offset, sum, data } => (
+            Span::block(*block).is_valid() && usize::from(*offset) + data.len() <= BLOCK_SIZE,
+            *sum == Checksum::of(key, *block, data),
+        ),
+        Write::Zero(span) => (span.is_valid(), true),
+        Write::Fence => (true, true),
+    };
+    match (makes_sense, intact) {
+        (false, _) => Err(Refusal::Denied),
+        (_, false) => Err(Refusal::Garbled),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,93 @@
+//! Making a whole block of a partial write, from the tail or else from the store.
+//!
+//! A block read from the store is kept only until an entry touches it, so a merge never builds on
+//! bytes that another write has replaced.
+
+use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
+use ballast_store::Want;
+use ballast_wire::{Blocks, Checksum, Entry, Op};
+
+use super::Primary;
+use super::admit::Obstacle;
+use crate::context::Context;
+use crate::group::{Reader, Replica};
+
+#[derive(Default)]
+pub(super) struct Merges(Vec<Base>);
+
+struct Base {
+    key: ChunkKey,
+    block: u16,
+    token: u64,
+    /// Nothing while the store is reading it.
+    found: Option<Blocks>,
+}
+
+impl Merges {
+    pub fn merge(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        key: ChunkKey,
+        block: u16,
+        offset: usize,
+        part: &[u8],
+    ) -> Result<Blocks, Obstacle> {
+        let base = self.base(cx, replica, key, block).ok_or(Obstacle::Wait)?;
+        if base.is_damaged() {
+            let is_lost = cx.repairs.lost.contains(&(key, block));
+            return Err(if is_lost { Obstacle::Unreadable } else { Obstacle::Wait });
+        }
+        let mut bytes = base.data.to_vec();
+        bytes.resize(BLOCK_SIZE, 0);
+        bytes[offset..offset + part.len()].copy_from_slice(part);
+        Ok(Blocks::seal(key, block, bytes.into()))
+    }
+
+    /// The block as it will be once the tail is applied.
+    fn base(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        key: ChunkKey,
+        block: u16,
+    ) -> Option<Blocks> {
+        let span = Span::block(block);
+        match replica.log(cx).tail.iter().rev().find(|entry| entry.touches(key, span)) {
+            Some(Entry { op: Op::Write(blocks), .. }) => return Some(blocks.slice(span)),
+            Some(_) => return Some(Blocks::filled(span, Checksum::HOLE)),
+            None => {}
+        }
+        if let Some(base) = self.0.iter().find(|base| (base.key, base.block) == (key, block)) {
+            return base.found.clone();
+        }
+        let token = cx.token();
+        self.0.push(Base { key, block, token, found: None });
+        cx.read(replica.id, Reader::Merge { token }, key, span, Want::Data);
+        None
+    }
+
+    pub fn forget_changed(&mut self, entry: &Entry) {
+        self.0.retain(|base| !entry.touches(base.key, Span::block(base.block)));
+    }
+
+    /// What is still here was damaged, and may since have been mended, or is no longer wanted.
+    pub fn tick(&mut self) {
+        self.0.retain(|base| base.found.is_none());
+    }
+}
+
+impl Primary {
+    pub fn merge_read(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        token: u64,
+        blocks: Blocks,
+    ) {
+        if let Some(base) = self.admission.merges.0.iter_mut().find(|base| base.token == token) {
+            replica.mend(cx, base.key, &blocks);
+            base.found = Some(blocks);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Leading a group. An interval goes through these files in order:
+//!
+//! - `peer` settles which log the interval starts from;
+//! - `admit` turns requests into entries, with `merge` for parts of blocks and `room` for new chunks;
+//! - `replicate` sends entries to the members and commits them;
+//! - `teach` feeds learners, and asks to promote them, which ends the interval.
+
+mod admit;
+mod merge;
+mod peer;
+mod replicate;
+mod room;
+mod teach;
+
+use std::collections::VecDeque;
+
+use ballast_map::{Members, NodeId};
+use ballast_wire::control::GroupStatus;
+use ballast_wire::replica::{Follow, Lesson};
+
+use self::admit::Admission;
+use self::peer::Peering;
+use self::replicate::{Backup, InFlight};
+use self::teach::Pupil;
+use super::Replica;
+use crate::context::Context;
+
+pub(super) struct Primary {
+    peering: Peering,
+    /// Members whose copies are old or incomplete. Nothing commits while there is one.
+    stale: Members,
+    backups: Vec<Backup>,
+    pupils: Vec<Pupil>,
+    lesson: Lesson,
+    admission: Admission,
+    /// One for each entry of this interval in the tail.
+    in_flight: VecDeque<InFlight>,
+    /// How far our own disk had come when we last looked.
+    durable: u64,
+    status: Option<GroupStatus>,
+}
+
+impl Primary {
+    pub fn new(cx: &mut Context, replica: &Replica) -> Self {
+        Self {
+            peering: Peering::new(cx, replica),
+            stale: Members::new(),
+            backups: Vec::new(),
+            pupils: Vec::new(),
+            lesson: Lesson(0),
+            admission: Admission::default(),
+            in_flight: VecDeque::new(),
+            durable: 0,
+            status: None,
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from: NodeId,
+        follow: Follow,
+    ) {
+        match follow {
+            Follow::Report(report) => self.handle_report(cx, replica, from, report),
+            Follow::Pulled(entry) => self.handle_pulled(cx, replica, from, entry),
+            Follow::Ack(ack) => {
+                cx.space.heard(from, ack.free_chunks);
+                if ack.lesson == Lesson(0) {
+                    self.handle_backup_ack(cx, replica, from, ack);
+                } else {
+                    self.handle_pupil_ack(cx, replica, from, ack);
+                }
+            }
+            Follow::WantCommit => self.handle_want_commit(cx, replica, from),
+            Follow::Reserved { key, granted } => self.admission.rooms.handle(key, from, granted),
+            Follow::Stray => self.handle_stray(cx, replica, from),
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, replica: &mut Replica) {
+        self.advance_peering(cx, replica);
+        self.advance_pupils(cx, replica);
+        self.advance_commit(cx, replica);
+        if self.is_active(cx, replica) {
+            self.admit_waiting(cx, replica);
+        }
+        self.announce(cx, replica);
+    }
+
+    /// Returns whether anything is unfinished.
+    pub fn tick(&mut self, cx: &mut Context, replica: &mut Replica) -> bool {
+        self.tick_peering(cx, replica)
+            | self.tick_backups(cx, replica)
+            | self.tick_pupils(cx, replica)
+            | self.admission.tick(cx)
+    }
+
+    pub fn refuse_all(&mut self, cx: &mut Context) {
+        self.admission.refuse_all(cx);
+        for receipt in self.in_flight.drain(..).filter_map(|entry| entry.receipt) {
+            cx.refuse_as_stale(receipt);
+        }
+    }
+
+    pub fn status(&self) -> Option<&GroupStatus> {
+        self.status.as_ref()
+    }
+
+    fn is_active(&self, cx: &Context, replica: &Replica) -> bool {
+        self.stale.is_empty() && replica.is_active(cx)
+    }
+
+    fn mark_stale(&mut self, node: NodeId) {
+        if !self.stale.contains(&node) {
+            self.stale.push(node);
+        }
+        self.backups.retain(|backup| backup.stream.node != node);
+    }
+
+    /// Tells the monitor of any change. An interval that is just peering is not worth a message.
+    fn announce(&mut self, cx: &mut Context, replica: &Replica) {
+        let status = GroupStatus {
+            group: replica.id,
+            interval: replica.interval,
+            active: self.is_active(cx, replica),
+            stale: self.stale.clone(),
+            caught_up: self.caught_up(replica),
+        };
+        let is_news = match &self.status {
+            Some(told) => *told != status,
+            None => status.active || !status.stale.is_empty() || !status.caught_up.is_empty(),
+        };
+        if is_news {
+            cx.news.statuses.push(status.clone());
+            self.status = Some(status);
+        }
+    }
+}

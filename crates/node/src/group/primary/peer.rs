@@ -1,0 +1,253 @@
+//! Peering: settling which log an interval starts from.
+//!
+//! Every member holds every acknowledged write, unless its disk is old. A witness's disk is not, so
+//! a primary that is one keeps its own log and need wait for nobody. Any other primary gathers
+//! reports and takes the best log, trusting that of two disks one is good. Each member then cuts its
+//! tail back to where it agrees and follows. A no-op goes last: when it commits, all hold the same
+//! log, the group is active, and no entry that was discarded can ever win again.
+
+use std::time::Duration;
+
+use ballast_map::{NodeId, NodeState, Time};
+use ballast_wire::control::Trouble;
+use ballast_wire::replica::{Lead, Report};
+use ballast_wire::{CopyState, Entry, Op, Position};
+
+use super::Primary;
+use super::replicate::Backup;
+use crate::context::Context;
+use crate::group::Replica;
+
+const ASK_AGAIN: Duration = Duration::from_millis(50);
+
+pub(super) struct Peering {
+    stage: Stage,
+    /// From the other members, until the log is settled and each has been told what to keep.
+    reports: Vec<(NodeId, Report)>,
+    asked: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Gathering,
+    /// Fetching the winner's tail.
+    Pulling {
+        from: NodeId,
+        through: Position,
+    },
+    /// Our log holds every acknowledged write, and from now on only grows.
+    Settled,
+    /// Every member is following, and the no-op is on its way.
+    Done,
+}
+
+impl Peering {
+    pub fn new(cx: &mut Context, replica: &Replica) -> Self {
+        replica.other_members(cx).into_iter().for_each(|node| cx.peers.expect(cx.now, node));
+        Self { stage: Stage::Gathering, reports: Vec::new(), asked: cx.now }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        matches!(self.stage, Stage::Settled | Stage::Done)
+    }
+
+    fn has_report(&self, node: NodeId) -> bool {
+        self.reports.iter().any(|(from, _)| *from == node)
+    }
+}
+
+impl Primary {
+    pub(super) fn handle_report(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from: NodeId,
+        report: Report,
+    ) {
+        if !replica.acting.contains(&from) || from == cx.id {
+            return;
+        }
+        if !self.peering.has_report(from) {
+            self.peering.reports.push((from, report));
+        } else if let Some(backup) =
+            self.backups.iter_mut().find(|backup| backup.stream.node == from)
+        {
+            backup.open(cx, replica);
+        }
+    }
+
+    pub(super) fn handle_pulled(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        from: NodeId,
+        entry: Entry,
+    ) {
+        if matches!(self.peering.stage, Stage::Pulling { from: winner, .. } if winner == from)
+            && replica.accepts(cx, &entry)
+            && replica.append(cx, entry).is_err()
+        {
+            cx.complain(cx.id, Trouble::Full(replica.id));
+        }
+    }
+
+    pub(super) fn advance_peering(&mut self, cx: &mut Context, replica: &mut Replica) {
+        if self.peering.stage == Stage::Gathering {
+            self.gather(cx, replica);
+        }
+        if matches!(self.peering.stage, Stage::Pulling { through, .. } if through == replica.last(cx))
+        {
+            self.peering.stage = Stage::Settled;
+        }
+        if self.peering.stage == Stage::Settled {
+            self.check_members(cx, replica);
+        }
+        if !replica.is_complete(cx) {
+            self.mark_stale(cx.id);
+        }
+    }
+
+    fn gather(&mut self, cx: &mut Context, replica: &mut Replica) {
+        if replica.witness {
+            self.peering.stage = Stage::Settled;
+            return;
+        }
+        let mut reports = self.peering.reports.clone();
+        reports.push((cx.id, replica.report(cx)));
+        let absent =
+            replica.other_members(cx).into_iter().filter(|node| !self.peering.has_report(*node));
+        let absent: Vec<_> = absent.map(|node| cx.map().state_of(node)).collect();
+        if !suffices(&reports, &absent) {
+            return;
+        }
+        let commit = reports.iter().map(|(_, report)| report.commit).max().unwrap_or_default();
+        let (sound, stale): (Vec<_>, Vec<_>) =
+            reports.iter().partition(|(_, report)| is_sound(report, commit));
+        stale.iter().for_each(|(node, _)| self.mark_stale(*node));
+        if self.stale.contains(&cx.id) {
+            return replica.distrust(cx);
+        }
+        let (from, winner) =
+            sound.into_iter().max_by_key(|(_, report)| last(report)).expect("we are sound");
+        replica.learn_commit(cx, commit);
+        let keep = agreed(&replica.report(cx), winner);
+        if keep < replica.last(cx).sequence {
+            cx.store.truncate(replica.id, keep);
+        }
+        self.peering.stage = Stage::Pulling { from: *from, through: last(winner) };
+        if last(winner) != replica.last(cx) {
+            replica.lead(cx, *from, Lead::Pull { after: keep });
+        }
+    }
+
+    /// Holds each report against our log, and opens the interval once all have passed.
+    fn check_members(&mut self, cx: &mut Context, replica: &mut Replica) {
+        for (_, report) in &self.peering.reports {
+            replica.learn_commit(cx, report.commit);
+        }
+        let ours = replica.report(cx);
+        if self.peering.reports.iter().any(|(_, report)| report.commit > ours.commit) {
+            return replica.distrust(cx);
+        }
+        let stale =
+            self.peering.reports.iter().filter(|(_, report)| !is_sound(report, ours.commit));
+        for node in stale.map(|(node, _)| *node).collect::<Vec<_>>() {
+            self.mark_stale(node);
+        }
+        if self.stale.is_empty() && self.peering.reports.len() + 1 == replica.acting.len() {
+            for (node, report) in &self.peering.reports {
+                self.backups.push(Backup::new(cx, replica, *node, agreed(&ours, report)));
+            }
+            self.peering.stage = Stage::Done;
+            self.propose(cx, replica, None, Default::default(), Op::Noop)
+                .expect("a no-op needs no slot");
+        }
+    }
+
+    /// Returns whether anything is unfinished.
+    pub(super) fn tick_peering(&mut self, cx: &mut Context, replica: &Replica) -> bool {
+        if self.peering.stage == Stage::Done || cx.now - self.peering.asked < ASK_AGAIN {
+            return self.peering.stage != Stage::Done;
+        }
+        self.peering.asked = cx.now;
+        if let Stage::Pulling { from, .. } = self.peering.stage {
+            cx.peers.expect(cx.now, from);
+            replica.lead(cx, from, Lead::Pull { after: replica.last(cx).sequence });
+        }
+        for node in replica.other_members(cx) {
+            if !self.peering.has_report(node) && cx.map().is_alive(node) {
+                cx.peers.expect(cx.now, node);
+                replica.lead(cx, node, Lead::Probe { last: 0 });
+            }
+        }
+        true
+    }
+}
+
+/// Whether one of `reports` must hold every acknowledged write, given the members yet to report.
+///
+/// A blank disk vouches for nothing, so beside one we wait for anybody who might still come.
+fn suffices(reports: &[(NodeId, Report)], absent: &[NodeState]) -> bool {
+    let informed = reports.iter().filter(|(_, report)| report.state != CopyState::Blank).count();
+    reports.iter().any(|(_, report)| report.witness)
+        || absent.iter().all(|state| *state == NodeState::Lost)
+        || (informed >= 2 && !absent.iter().any(|state| state.is_alive()))
+}
+
+/// A complete copy that holds the entry at the highest commit point that anybody knows.
+fn is_sound(report: &Report, commit: Position) -> bool {
+    report.state == CopyState::Complete
+        && (report.commit == commit || report.tail.contains(&commit))
+}
+
+fn last(report: &Report) -> Position {
+    report.tail.last().copied().unwrap_or(report.commit)
+}
+
+/// The last sequence at which `other` agrees with `ours`, whose commit point it holds.
+fn agreed(ours: &Report, other: &Report) -> u64 {
+    let theirs = other.tail.iter().skip_while(|position| position.sequence <= ours.commit.sequence);
+    ours.commit.sequence + ours.tail.iter().zip(theirs).take_while(|(a, b)| a == b).count() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::Epoch;
+
+    use super::*;
+
+    fn at(interval: u64, sequence: u64) -> Position {
+        Position { interval: Epoch(interval), sequence }
+    }
+
+    fn report(state: CopyState, commit: Position, tail: &[Position]) -> Report {
+        Report { state, witness: false, commit, tail: tail.to_vec() }
+    }
+
+    #[test]
+    fn logs_agree_up_to_their_first_difference() {
+        let ours = report(CopyState::Complete, at(1, 2), &[at(1, 3), at(2, 4)]);
+        let other =
+            report(CopyState::Complete, at(1, 1), &[at(1, 2), at(1, 3), at(1, 4), at(1, 5)]);
+        assert!(is_sound(&other, ours.commit));
+        assert_eq!(agreed(&ours, &other), 3);
+    }
+
+    #[test]
+    fn a_log_without_the_commit_point_is_old() {
+        assert!(!is_sound(&report(CopyState::Complete, at(1, 1), &[at(1, 2)]), at(2, 2)));
+    }
+
+    #[test]
+    fn a_restarted_survivor_waits_for_a_second_opinion() {
+        let member = |state| (NodeId(0), report(state, Position::ZERO, &[]));
+        let [complete, old, blank] =
+            [CopyState::Complete, CopyState::Incomplete, CopyState::Blank].map(member);
+        let alone = std::slice::from_ref(&complete);
+        assert!(!suffices(alone, &[NodeState::Down]));
+        assert!(suffices(alone, &[NodeState::Lost]));
+        assert!(suffices(&[complete.clone(), old], &[NodeState::Down]));
+        assert!(!suffices(&[complete.clone(), blank.clone()], &[NodeState::Down]));
+        assert!(suffices(&[complete, blank], &[]));
+    }
+}

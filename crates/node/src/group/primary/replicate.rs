@@ -1,0 +1,244 @@
+//! Sending entries to the members, and committing those that all of them have on disk.
+//!
+//! An entry goes to the backups while our own disk is still writing it. The commit point rides on
+//! later entries, or goes by itself at the next tick.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ballast_map::{ChunkKey, NodeId, Time};
+use ballast_store::NoSpace;
+use ballast_wire::client::Outcome;
+use ballast_wire::replica::{Ack, Lead};
+use ballast_wire::{Entry, Op, Position, RequestId};
+
+use super::Primary;
+use crate::context::{Context, Receipt};
+use crate::group::Replica;
+
+/// How long an acknowledgement may be overdue before we ask whether the entry arrived.
+const PROBE_AFTER: Duration = Duration::from_millis(50);
+/// Backups are told at once when this much of their tails could be let go.
+const EAGER_COMMIT_BYTES: usize = 64 << 10;
+
+/// Our log, flowing to one other node.
+pub(super) struct Stream {
+    pub node: NodeId,
+    pub durable: u64,
+    told_commit: u64,
+    /// The node has a read that is waiting for this entry to commit.
+    wants_commit: u64,
+    /// When it last made progress or was probed, while it owes an acknowledgement.
+    owed_since: Option<Time>,
+}
+
+pub(super) struct Backup {
+    pub stream: Stream,
+    /// Where its log and ours parted. Nothing once it has answered, and so has adopted ours.
+    keep: Option<u64>,
+}
+
+pub(super) struct InFlight {
+    pub position: Position,
+    pub receipt: Option<Receipt>,
+    pub bytes: usize,
+    pub allocates: bool,
+    sent: Time,
+    arrived: Time,
+}
+
+/// The request that an entry carries out.
+pub(super) struct Origin {
+    pub receipt: Receipt,
+    pub id: RequestId,
+    pub arrived: Time,
+}
+
+impl Stream {
+    pub fn new(node: NodeId) -> Self {
+        Self { node, durable: 0, told_commit: 0, wants_commit: 0, owed_since: None }
+    }
+
+    pub fn send(&mut self, cx: &mut Context, replica: &Replica, entry: Entry) {
+        self.told_commit = replica.log(cx).commit.sequence;
+        self.owed_since.get_or_insert(cx.now);
+        cx.peers.expect(cx.now, self.node);
+        replica.lead(cx, self.node, Lead::Append { entry, commit: self.told_commit });
+    }
+
+    pub fn send_after(&mut self, cx: &mut Context, replica: &Replica, sequence: u64) {
+        for entry in replica.entries_after(cx, sequence) {
+            self.send(cx, replica, entry);
+        }
+    }
+
+    pub fn acknowledge(&mut self, cx: &mut Context, replica: &Replica, ack: Ack) {
+        let last = replica.last(cx).sequence;
+        if ack.durable > self.durable && ack.durable <= last {
+            self.durable = ack.durable;
+            self.owed_since = (self.durable < last).then_some(cx.now);
+        }
+        if let Some(sequence) = ack.resend_after {
+            self.send_after(cx, replica, sequence);
+        }
+    }
+
+    fn tell_commit(&mut self, cx: &mut Context, replica: &Replica) {
+        let commit = replica.log(cx).commit.sequence;
+        if commit > self.told_commit {
+            self.told_commit = commit;
+            replica.lead(cx, self.node, Lead::Commit { commit });
+        }
+    }
+
+    pub fn probe(&self, cx: &mut Context, replica: &Replica) {
+        if cx.map().is_alive(self.node) {
+            cx.peers.expect(cx.now, self.node);
+            replica.lead(cx, self.node, Lead::Probe { last: replica.last(cx).sequence });
+        }
+    }
+
+    /// Returns whether an acknowledgement is owed.
+    pub fn tick(&mut self, cx: &mut Context, replica: &Replica) -> bool {
+        self.tell_commit(cx, replica);
+        if self.owed_since.is_some_and(|since| cx.now - since >= PROBE_AFTER) {
+            self.owed_since = Some(cx.now);
+            self.probe(cx, replica);
+        }
+        self.owed_since.is_some()
+    }
+}
+
+impl Backup {
+    pub fn new(cx: &mut Context, replica: &Replica, node: NodeId, keep: u64) -> Self {
+        let mut backup = Self { stream: Stream::new(node), keep: Some(keep) };
+        backup.open(cx, replica);
+        backup
+    }
+
+    pub fn open(&mut self, cx: &mut Context, replica: &Replica) {
+        if let Some(keep) = self.keep {
+            replica.lead(cx, self.stream.node, Lead::Adopt { keep });
+            self.stream.send_after(cx, replica, keep);
+        }
+    }
+}
+
+impl Primary {
+    /// Numbers an entry, journals it and sends it on.
+    pub(super) fn propose(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        origin: Option<Origin>,
+        key: ChunkKey,
+        op: Op,
+    ) -> Result<(), NoSpace> {
+        let position =
+            Position { interval: replica.interval, sequence: replica.last(cx).sequence + 1 };
+        let previous = replica.next_version(cx, key);
+        let entry =
+            Entry { position, request: origin.as_ref().map(|origin| origin.id), key, previous, op };
+        replica.append(cx, entry.clone())?;
+        self.in_flight.push_back(InFlight {
+            position,
+            receipt: origin.as_ref().map(|origin| origin.receipt),
+            bytes: entry.data_len(),
+            allocates: entry.data_len() > 0 && previous == Position::ZERO,
+            sent: cx.now,
+            arrived: origin.map_or(cx.now, |origin| origin.arrived),
+        });
+        self.admission.merges.forget_changed(&entry);
+        self.backups.iter_mut().for_each(|backup| backup.stream.send(cx, replica, entry.clone()));
+        self.pupils.iter_mut().for_each(|pupil| pupil.send(cx, replica, &entry));
+        Ok(())
+    }
+
+    pub(super) fn handle_backup_ack(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        from: NodeId,
+        ack: Ack,
+    ) {
+        let Some(backup) = self.backups.iter_mut().find(|backup| backup.stream.node == from) else {
+            return;
+        };
+        if !ack.complete {
+            return self.mark_stale(from);
+        }
+        let before = backup.stream.durable;
+        backup.keep = None;
+        backup.stream.acknowledge(cx, replica, ack);
+        time_entries(cx, &self.in_flight, from, before, backup.stream.durable);
+    }
+
+    pub(super) fn handle_want_commit(&mut self, cx: &mut Context, replica: &Replica, from: NodeId) {
+        let last = replica.last(cx).sequence;
+        if let Some(stream) = self.streams().find(|stream| stream.node == from) {
+            (stream.told_commit, stream.wants_commit) = (0, last);
+            stream.tell_commit(cx, replica);
+        }
+    }
+
+    pub(super) fn advance_commit(&mut self, cx: &mut Context, replica: &mut Replica) {
+        time_entries(cx, &self.in_flight, cx.id, self.durable, replica.durable);
+        self.durable = replica.durable;
+        let others = self.backups.iter().map(|backup| &backup.stream).chain(self.joining());
+        let durable = others.map(|stream| stream.durable).fold(replica.durable, u64::min);
+        // Entries of earlier intervals commit only beneath one of ours.
+        let reached =
+            self.in_flight.front().is_some_and(|entry| entry.position.sequence <= durable);
+        if !reached || !self.stale.is_empty() {
+            return;
+        }
+        let was_active = replica.is_active(cx);
+        replica.commit(cx, durable);
+        let mut bytes = 0;
+        while let Some(entry) =
+            self.in_flight.pop_front_if(|entry| entry.position.sequence <= durable)
+        {
+            bytes += entry.bytes;
+            if let Some(receipt) = entry.receipt {
+                cx.reply(receipt, Outcome::Written(entry.position));
+                cx.pacer.observe(cx.now - entry.arrived);
+            }
+        }
+        for stream in self.streams() {
+            if !was_active
+                || bytes >= EAGER_COMMIT_BYTES
+                || stream.wants_commit > stream.told_commit
+            {
+                stream.tell_commit(cx, replica);
+            }
+        }
+    }
+
+    /// Returns whether anything is unfinished.
+    pub(super) fn tick_backups(&mut self, cx: &mut Context, replica: &Replica) -> bool {
+        let owing = self
+            .backups
+            .iter_mut()
+            .fold(false, |any, backup| any | backup.stream.tick(cx, replica));
+        owing || !self.in_flight.is_empty()
+    }
+
+    fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
+        let pupils = self.pupils.iter_mut().filter_map(|pupil| pupil.stream());
+        self.backups.iter_mut().map(|backup| &mut backup.stream).chain(pupils)
+    }
+}
+
+/// `node` has the entries after `before`, up to `durable`. The first of them waited longest.
+fn time_entries(
+    cx: &mut Context,
+    in_flight: &VecDeque<InFlight>,
+    node: NodeId,
+    before: u64,
+    durable: u64,
+) {
+    let first = in_flight.partition_point(|entry| entry.position.sequence <= before);
+    if let Some(entry) = in_flight.get(first).filter(|entry| entry.position.sequence <= durable) {
+        cx.health.acknowledged(node, cx.now - entry.sent);
+    }
+}

@@ -1,0 +1,148 @@
+//! Reads, which any active member can answer.
+//!
+//! A member holds every acknowledged write, applied or in its tail. So it waits for the entries of
+//! its tail that touch the blocks, and then reads the store. What remains is to know that it is
+//! still a member. A gateway with a lease knows that for it; otherwise every other member is asked,
+//! after the read has begun, since the monitor could have kept any one of them.
+
+use std::collections::VecDeque;
+
+use ballast_map::{COPIES, ChunkKey, NodeId, Time};
+use ballast_store::Want;
+use ballast_wire::client::{Outcome, Read, Refusal};
+use ballast_wire::replica::{Body, Follow};
+use ballast_wire::{Blocks, MOST_BLOCKS, Position};
+
+use super::{Reader, Replica};
+use crate::context::{Context, Receipt};
+
+#[derive(Default)]
+pub(super) struct Reads {
+    waiting: VecDeque<Waiting>,
+    /// The last round of confirmation asked for, and the last that each member has answered.
+    round: u64,
+    confirmed: [u64; COPIES],
+    must_confirm: bool,
+    must_ask_commit: bool,
+}
+
+struct Waiting {
+    receipt: Receipt,
+    key: ChunkKey,
+    read: Read,
+    arrived: Time,
+    /// Zero if the read needs no confirming.
+    round: u64,
+    /// The last entry that it must wait for. Known once the group is active.
+    after: Option<u64>,
+}
+
+impl Reads {
+    pub fn begin(&mut self, cx: &mut Context, receipt: Receipt, key: ChunkKey, read: Read) {
+        if !read.span.is_valid() || (read.span.count > MOST_BLOCKS && !read.sums_only) {
+            return cx.refuse(receipt, Refusal::Denied);
+        }
+        if !cx.begin_waiting(size_of::<Waiting>()) {
+            return cx.refuse(receipt, Refusal::Busy);
+        }
+        self.must_confirm |= read.confirm;
+        let round = if read.confirm { self.round + 1 } else { 0 };
+        self.waiting.push_back(Waiting { receipt, key, read, arrived: cx.now, round, after: None });
+    }
+
+    pub fn confirmed(&mut self, replica: &Replica, from: NodeId, round: u64) {
+        if let Some(index) = replica.acting.iter().position(|node| *node == from) {
+            self.confirmed[index] = self.confirmed[index].max(round.min(self.round));
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, replica: &mut Replica, may_confirm: bool) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        if !replica.is_complete(cx) {
+            return self.drain(cx, |cx, receipt| cx.refuse(receipt, Refusal::Busy));
+        }
+        self.ask_to_confirm(cx, replica);
+        if replica.is_active(cx) {
+            self.start_ready(cx, replica, may_confirm);
+        }
+        let behind = self.waiting.iter().any(|read| read.after != Some(0));
+        if std::mem::take(&mut self.must_ask_commit) && behind && replica.primary() != cx.id {
+            cx.peers.expect(cx.now, replica.primary());
+            replica.tell_primary(cx, Follow::WantCommit);
+        }
+    }
+
+    fn ask_to_confirm(&mut self, cx: &mut Context, replica: &Replica) {
+        if std::mem::take(&mut self.must_confirm) {
+            self.round += 1;
+            for node in replica.other_members(cx) {
+                cx.peers.expect(cx.now, node);
+                replica.send(cx, node, Body::Confirm { round: self.round });
+            }
+        }
+    }
+
+    fn start_ready(&mut self, cx: &mut Context, replica: &Replica, may_confirm: bool) {
+        let others = replica.acting.iter().zip(self.confirmed).filter(|(node, _)| **node != cx.id);
+        let confirmed = others.map(|(_, round)| round).min().filter(|_| may_confirm).unwrap_or(0);
+        self.waiting.retain_mut(|waiting| {
+            let Waiting { receipt, key, read, arrived, .. } = *waiting;
+            let log = replica.log(cx);
+            let after = *waiting.after.get_or_insert_with(|| {
+                let entry = log.tail.iter().rev().find(|entry| entry.touches(key, read.span));
+                self.must_ask_commit |= entry.is_some();
+                entry.map_or(0, |entry| entry.position.sequence)
+            });
+            if after > log.commit.sequence || waiting.round > confirmed {
+                return true;
+            }
+            cx.end_waiting(size_of::<Waiting>());
+            let reader = Reader::Gateway { receipt, key, interval: replica.interval, arrived };
+            let want = if read.sums_only { Want::Sums } else { Want::Data };
+            cx.read(replica.id, reader, key, read.span, want);
+            false
+        });
+    }
+
+    /// Asks again for whatever is still awaited, and returns whether there is anything.
+    pub fn tick(&mut self) -> bool {
+        self.must_confirm |= self.waiting.iter().any(|read| read.round > 0);
+        self.must_ask_commit = !self.waiting.is_empty();
+        self.must_ask_commit
+    }
+
+    pub fn refuse_all(&mut self, cx: &mut Context) {
+        self.drain(cx, Context::refuse_as_stale);
+        *self = Self::default();
+    }
+
+    fn drain(&mut self, cx: &mut Context, refuse: impl Fn(&mut Context, Receipt)) {
+        for read in self.waiting.drain(..) {
+            cx.end_waiting(size_of::<Waiting>());
+            refuse(cx, read.receipt);
+        }
+    }
+}
+
+/// Answers with what the store found. Damaged blocks go without bytes, and are mended.
+pub(super) fn finish(
+    cx: &mut Context,
+    replica: &mut Replica,
+    receipt: Receipt,
+    key: ChunkKey,
+    blocks: Blocks,
+) {
+    if cx.map().deleted.contains(key.volume) {
+        return cx.refuse(receipt, Refusal::Denied);
+    }
+    if cx.store.version(key) == Position::UNSYNCED {
+        replica.distrust(cx);
+    }
+    if !replica.is_active(cx) {
+        return cx.refuse(receipt, Refusal::Busy);
+    }
+    replica.mend(cx, key, &blocks);
+    cx.reply(receipt, Outcome::Read(blocks));
+}

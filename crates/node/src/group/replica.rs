@@ -1,0 +1,185 @@
+//! This node's copy of a group's log, whatever its role.
+
+use std::collections::VecDeque;
+
+use ballast_map::{ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
+use ballast_store::{Log, NoSpace, Ticket};
+use ballast_wire::replica::{Body, Envelope, Follow, Lead, Report};
+use ballast_wire::{CopyState, Entry, Message, Op, Position};
+
+use crate::context::Context;
+use crate::repair::Work;
+
+pub(crate) struct Replica {
+    pub id: GroupId,
+    pub interval: Epoch,
+    pub acting: Members,
+    /// This process has known the copy to hold every acknowledged write, so the disk is not old.
+    pub witness: bool,
+    pub work: Work,
+    /// How far the log is known to be on the disk. It starts each interval at zero.
+    pub durable: u64,
+    journalling: VecDeque<(Ticket, u64)>,
+}
+
+impl Replica {
+    pub(super) fn new(cx: &Context, id: GroupId) -> Self {
+        let layout = cx.layout(id);
+        Self {
+            id,
+            interval: layout.interval,
+            acting: layout.acting.clone(),
+            witness: false,
+            work: Work::new(cx.now, id),
+            durable: 0,
+            journalling: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn enter_interval(&mut self, cx: &Context) {
+        let layout = cx.layout(self.id);
+        (self.interval, self.acting) = (layout.interval, layout.acting.clone());
+        self.forget_durable();
+        self.work.interrupt(self.is_member(cx));
+    }
+
+    pub fn primary(&self) -> NodeId {
+        self.acting[0]
+    }
+
+    pub fn is_member(&self, cx: &Context) -> bool {
+        self.acting.contains(&cx.id)
+    }
+
+    pub fn other_members(&self, cx: &Context) -> Members {
+        self.acting.iter().copied().filter(|node| *node != cx.id).collect()
+    }
+
+    pub fn log<'a>(&self, cx: &'a Context) -> &'a Log {
+        cx.store.log(self.id).expect("a group that we hold has a log")
+    }
+
+    pub fn last(&self, cx: &Context) -> Position {
+        self.log(cx).last()
+    }
+
+    pub fn is_complete(&self, cx: &Context) -> bool {
+        self.log(cx).state == CopyState::Complete
+    }
+
+    /// Peering ends by committing a no-op, so this is so once every member holds the same log.
+    pub fn is_active(&self, cx: &Context) -> bool {
+        let log = self.log(cx);
+        log.commit.interval == self.interval
+            && log.state == CopyState::Complete
+            && self.is_member(cx)
+    }
+
+    /// The version that a chunk will have once the tail is applied.
+    pub fn next_version(&self, cx: &Context, key: ChunkKey) -> Position {
+        let entries = self.log(cx).tail.iter().filter(|entry| entry.key == key);
+        entries.fold(cx.store.version(key), |version, entry| entry.version_after(version))
+    }
+
+    /// The entries of the tail after `sequence`.
+    pub fn entries_after(&self, cx: &Context, sequence: u64) -> Vec<Entry> {
+        let tail = self.log(cx).tail.iter();
+        tail.filter(|entry| entry.position.sequence > sequence).cloned().collect()
+    }
+
+    pub(super) fn report(&self, cx: &Context) -> Report {
+        let Log { state, commit, ref tail, .. } = *self.log(cx);
+        let tail = tail.iter().map(|entry| entry.position).collect();
+        Report { state, witness: self.witness, commit, tail }
+    }
+
+    pub fn send(&self, cx: &mut Context, to: NodeId, body: Body) {
+        let envelope = Envelope { group: self.id, interval: self.interval, body };
+        cx.out.push_back((Peer::Node(to), Message::Replica(envelope)));
+    }
+
+    pub fn lead(&self, cx: &mut Context, to: NodeId, lead: Lead) {
+        self.send(cx, to, Body::Lead(lead));
+    }
+
+    pub fn tell_primary(&self, cx: &mut Context, follow: Follow) {
+        self.send(cx, self.primary(), Body::Follow(follow));
+    }
+
+    /// Whether `entry`, from another node, is the next one and is intact.
+    pub fn accepts(&self, cx: &Context, entry: &Entry) -> bool {
+        let last = self.last(cx);
+        let in_group = || cx.map().group_of(entry.key) == self.id;
+        Some(entry.position.sequence) == last.sequence.checked_add(1)
+            && (last.interval..=self.interval).contains(&entry.position.interval)
+            && match &entry.op {
+                Op::Write(blocks) => in_group() && blocks.is_sealed(entry.key),
+                Op::Zero(span) => in_group() && span.is_valid(),
+                Op::Noop => true,
+            }
+    }
+
+    pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
+        let (key, sequence) = (entry.key, entry.position.sequence);
+        let ticket = cx.store.append(self.id, entry)?;
+        cx.space.taken(key);
+        self.durable_at(cx, ticket, sequence);
+        Ok(())
+    }
+
+    /// Once `ticket` is durable, so is the log up to `sequence`.
+    pub fn durable_at(&mut self, cx: &mut Context, ticket: Ticket, sequence: u64) {
+        self.journalling.push_back((ticket, sequence));
+        cx.stir_when_durable(ticket, self.id);
+    }
+
+    pub(super) fn note_durable(&mut self, cx: &Context) {
+        let durable = cx.store.durable();
+        while let Some((_, sequence)) =
+            self.journalling.pop_front_if(|(ticket, _)| *ticket <= durable)
+        {
+            self.durable = sequence;
+        }
+    }
+
+    pub(super) fn forget_durable(&mut self) {
+        self.durable = 0;
+        self.journalling.clear();
+    }
+
+    /// Applies the tail up to `sequence`, or as much of that as we have.
+    pub fn commit(&mut self, cx: &mut Context, sequence: u64) {
+        let log = cx.store.log(self.id).expect("a group that we hold has a log");
+        let sequence = sequence.min(log.last().sequence);
+        if sequence <= log.commit.sequence {
+            return;
+        }
+        for entry in log.tail.iter().take_while(|entry| entry.position.sequence <= sequence) {
+            self.work.note_applied(&mut cx.repairs, entry);
+            cx.must_purge |= cx.feed.map().deleted.contains(entry.key.volume);
+        }
+        cx.store.commit(self.id, sequence);
+        self.witness |= self.is_active(cx);
+    }
+
+    /// Someone knows `position` to be committed. If our log holds it, the logs agree up to there.
+    pub fn learn_commit(&mut self, cx: &mut Context, position: Position) {
+        let log = self.log(cx);
+        let index = position.sequence.checked_sub(log.commit.sequence + 1);
+        if index
+            .and_then(|index| log.tail.get(index as usize))
+            .is_some_and(|entry| entry.position == position)
+        {
+            self.commit(cx, position.sequence);
+        }
+    }
+
+    /// The copy has been shown to be wrong. It answers nothing more until it has been caught up.
+    pub fn distrust(&mut self, cx: &mut Context) {
+        if self.is_complete(cx) {
+            tracing::warn!(group = %self.id, "this copy is stale, and will be caught up");
+            self.witness = false;
+            cx.store.set_state(self.id, CopyState::Incomplete);
+        }
+    }
+}

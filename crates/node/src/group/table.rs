@@ -1,0 +1,131 @@
+//! The groups that a node holds, and which of them have something new to act on.
+
+use std::collections::BTreeMap;
+
+use ballast_map::{GroupId, NodeId, Peer};
+
+use super::{Group, Replica};
+use crate::context::Context;
+
+#[derive(Default)]
+pub(crate) struct Groups {
+    all: BTreeMap<GroupId, Slot>,
+    stirred: Vec<GroupId>,
+}
+
+struct Slot {
+    group: Box<Group>,
+    stirred: bool,
+}
+
+impl Slot {
+    fn stir(&mut self, stirred: &mut Vec<GroupId>) -> &mut Group {
+        if !std::mem::replace(&mut self.stirred, true) {
+            stirred.push(self.group.replica.id);
+        }
+        &mut self.group
+    }
+}
+
+impl Groups {
+    pub fn get(&self, id: GroupId) -> Option<&Group> {
+        self.all.get(&id).map(|slot| &*slot.group)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Group> {
+        self.all.values().map(|slot| &*slot.group)
+    }
+
+    /// The group, which will be advanced at the end of this turn.
+    pub fn stir(&mut self, id: GroupId) -> Option<&mut Group> {
+        self.all.get_mut(&id).map(|slot| slot.stir(&mut self.stirred))
+    }
+
+    /// The copy of a group that is known to be here.
+    pub fn replica(&mut self, id: GroupId) -> &mut Replica {
+        &mut self.all.get_mut(&id).expect("the group is held").group.replica
+    }
+
+    pub fn ensure(&mut self, cx: &mut Context, id: GroupId) {
+        if cx.map().group(id).is_some() && !self.all.contains_key(&id) {
+            self.all.insert(id, Slot { group: Box::new(Group::new(cx, id)), stirred: false });
+            self.stir(id);
+        }
+    }
+
+    /// Whether `node` is alive decides whom a primary waits for and teaches.
+    pub fn review_node(&mut self, cx: &mut Context, node: NodeId) {
+        for (id, slot) in &mut self.all {
+            if cx.layout(*id).involves(node) {
+                slot.stir(&mut self.stirred).follow_map(cx);
+            }
+        }
+    }
+
+    pub fn follow_scrub_round(&mut self, cx: &mut Context) {
+        if cx.repairs.scrub.begin(&mut cx.store, cx.feed.map().settings.scrub_round) {
+            for slot in self.all.values_mut().filter(|slot| slot.group.replica.is_member(cx)) {
+                slot.group.replica.work.scrub_now();
+            }
+        }
+    }
+
+    /// The store has split its logs. Each child is as much a witness as its parent was.
+    pub fn split(&mut self, cx: &mut Context, parent_bits: u8) {
+        let witnesses: Vec<_> = self
+            .iter()
+            .filter(|group| group.replica.witness)
+            .map(|group| group.replica.id)
+            .collect();
+        self.clear(cx);
+        for id in cx.store.groups().collect::<Vec<_>>() {
+            let mut group = Group::new(cx, id);
+            group.replica.witness = witnesses.contains(&GroupId(id.0 & ((1 << parent_bits) - 1)));
+            self.all.insert(id, Slot { group: Box::new(group), stirred: false });
+        }
+    }
+
+    pub fn clear(&mut self, cx: &mut Context) {
+        self.all.values_mut().for_each(|slot| slot.group.end_interval(cx));
+        *self = Self::default();
+    }
+
+    /// Returns whether any group had been stirred.
+    pub fn advance(&mut self, cx: &mut Context) -> bool {
+        let any = !self.stirred.is_empty();
+        for id in self.stirred.drain(..) {
+            let Some(slot) = self.all.get_mut(&id) else { continue };
+            slot.stirred = false;
+            slot.group.advance(cx);
+            if slot.group.is_released() {
+                cx.store.remove(id);
+                self.all.remove(&id);
+            }
+        }
+        cx.space.groups = self.all.len();
+        if cx.space.has_just_filled(&cx.store) {
+            self.warn_primaries(cx);
+        }
+        any
+    }
+
+    /// Returns whether anything is unfinished.
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
+        let mut busy = false;
+        for slot in self.all.values_mut() {
+            if slot.group.tick(cx) {
+                slot.stir(&mut self.stirred);
+                busy = true;
+            }
+        }
+        busy
+    }
+
+    fn warn_primaries(&self, cx: &mut Context) {
+        let mut primaries: Vec<_> = self.iter().map(|group| group.replica.primary()).collect();
+        primaries.sort_unstable();
+        primaries.dedup();
+        primaries.retain(|node| *node != cx.id);
+        primaries.into_iter().for_each(|node| cx.pong(Peer::Node(node), 0));
+    }
+}

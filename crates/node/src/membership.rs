@@ -1,0 +1,63 @@
+//! Keeps the node's groups in step with the map.
+
+use ballast_map::{Change, GroupId};
+use ballast_wire::MapNews;
+
+use crate::Node;
+
+impl Node {
+    pub(crate) fn begin_serving(&mut self) {
+        self.cx.repairs.scrub.skip_to(self.cx.feed.map().settings.scrub_round);
+        self.follow_map(&MapNews::Everything);
+    }
+
+    pub(crate) fn follow_map(&mut self, news: &MapNews) {
+        if self.session.is_ended(&self.cx) {
+            self.groups.clear(&mut self.cx);
+        }
+        if !self.session.is_serving() {
+            return;
+        }
+        match news {
+            MapNews::Everything => self.review_everything(),
+            MapNews::Delta(delta) => delta.changes.iter().for_each(|change| self.review(change)),
+        }
+        self.groups.follow_scrub_round(&mut self.cx);
+        self.cx.repairs.wake();
+        for (from, message) in self.held.take() {
+            self.route(from, message);
+        }
+    }
+
+    fn review(&mut self, change: &Change) {
+        match change {
+            Change::Group(id, _) => self.review_group(*id),
+            Change::Node(node, _) => self.groups.review_node(&mut self.cx, *node),
+            Change::DeleteVolume(_) => self.cx.must_purge = true,
+            _ => {}
+        }
+    }
+
+    fn review_everything(&mut self) {
+        let cx = &mut self.cx;
+        let bits = cx.map().group_bits();
+        if bits > cx.store.group_bits() {
+            let parents = cx.store.group_bits();
+            cx.store.split(bits);
+            self.groups.split(cx, parents);
+        }
+        cx.must_purge = true;
+        for id in (0..cx.map().groups.len() as u32).map(GroupId) {
+            self.review_group(id);
+        }
+    }
+
+    fn review_group(&mut self, id: GroupId) {
+        let cx = &mut self.cx;
+        if let Some(group) = self.groups.stir(id) {
+            group.follow_map(cx);
+        } else if cx.layout(id).involves(cx.id) || cx.store.log(id).is_some() {
+            self.groups.ensure(cx, id);
+        }
+    }
+}

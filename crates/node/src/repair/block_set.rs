@@ -1,0 +1,79 @@
+//! A set of the blocks of one chunk.
+
+use ballast_map::{CHUNK_BLOCKS, Span};
+
+const WORDS: usize = CHUNK_BLOCKS as usize / 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct BlockSet([u64; WORDS]);
+
+impl BlockSet {
+    pub fn contains(&self, block: u16) -> bool {
+        self.0[usize::from(block / 64)] >> (block % 64) & 1 == 1
+    }
+
+    pub fn len(&self) -> u64 {
+        self.0.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn with(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & other.0[word]))
+    }
+
+    /// The first run of consecutive blocks, cut off at `most`.
+    pub fn first_run(&self, most: u16) -> Option<Span> {
+        let (index, word) = self.0.iter().enumerate().find(|(_, word)| **word != 0)?;
+        let first = index as u16 * 64 + word.trailing_zeros() as u16;
+        let count = (first..CHUNK_BLOCKS)
+            .take(most.into())
+            .take_while(|block| self.contains(*block))
+            .count();
+        Some(Span { first, count: count as u16 })
+    }
+
+    pub fn runs(mut self, most: u16) -> impl Iterator<Item = Span> {
+        std::iter::from_fn(move || {
+            let run = self.first_run(most)?;
+            self = self.without(run.into());
+            Some(run)
+        })
+    }
+}
+
+impl FromIterator<u16> for BlockSet {
+    fn from_iter<I: IntoIterator<Item = u16>>(blocks: I) -> Self {
+        let mut set = Self::default();
+        blocks.into_iter().for_each(|block| set.0[usize::from(block / 64)] |= 1 << (block % 64));
+        set
+    }
+}
+
+impl From<Span> for BlockSet {
+    fn from(span: Span) -> Self {
+        span.blocks().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_cross_words_and_stop_at_the_limit() {
+        let set: BlockSet = [3, 62, 63, 64, 65, 1023].into_iter().collect();
+        let runs: Vec<_> = set.runs(3).map(|run| (run.first, run.count)).collect();
+        assert_eq!(runs, [(3, 1), (62, 3), (65, 1), (1023, 1)]);
+    }
+}

@@ -1,0 +1,375 @@
+//! Making one chunk right while the log goes on changing it.
+//!
+//! Entries are whole blocks, so one that is applied here makes its blocks right whatever they were:
+//! those are *fresh*, and we never fetch over them. Any other block has not changed since we began,
+//! and a source answers from that position or a later one. So what we fetch is right now, or will be
+//! once we have applied as much as the source had. A busy chunk is therefore never started again.
+
+use arrayvec::ArrayVec;
+use ballast_map::{BLOCK_SIZE, COPIES, ChunkKey, Members, NodeId, Span, Time};
+use ballast_store::Want;
+use ballast_wire::replica::Question;
+use ballast_wire::{Blocks, Checksum, Entry, MOST_BLOCKS, Position};
+
+use super::block_set::BlockSet;
+use super::scrub::Tally;
+use super::source::ANSWER_WITHIN;
+use crate::context::Context;
+
+const MOST_LOST: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// Become like a member, and take its version.
+    CatchUp,
+    /// Verify every block on the disk, and yield to the other two members where they agree.
+    Scrub,
+    /// Replace blocks that a read found damaged.
+    Mend,
+}
+
+pub(super) struct ChunkRepair {
+    pub key: ChunkKey,
+    pub purpose: Purpose,
+    /// Our commit point when we began.
+    pub since: Position,
+    fresh: BlockSet,
+    /// The chunk's true version, by the last entry applied since we began.
+    latest: Option<Position>,
+    /// Our checksums, and then the other members'.
+    ours: Option<Blocks>,
+    opinions: ArrayVec<Opinion, COPIES>,
+    compared: bool,
+    unverified: BlockSet,
+    needed: BlockSet,
+    /// What each source has said that it cannot supply.
+    lacks: ArrayVec<(NodeId, BlockSet), COPIES>,
+    pending: Vec<Pending>,
+    tally: Tally,
+}
+
+struct Opinion {
+    from: NodeId,
+    version: Position,
+    sums: Blocks,
+}
+
+struct Pending {
+    token: u64,
+    step: Step,
+    sent: Time,
+}
+
+/// One piece of I/O.
+#[derive(Clone, Copy)]
+pub(super) enum Step {
+    Read(Span, Want),
+    Ask(NodeId, Question),
+}
+
+/// How a repair ended.
+#[derive(PartialEq)]
+pub(super) enum Ending {
+    Done,
+    /// The other members agree on another version, so we have missed an entry.
+    Stale,
+}
+
+impl ChunkRepair {
+    pub fn new(key: ChunkKey, purpose: Purpose, since: Position) -> Self {
+        Self {
+            key,
+            purpose,
+            since,
+            fresh: BlockSet::default(),
+            latest: None,
+            ours: None,
+            opinions: ArrayVec::new(),
+            compared: purpose == Purpose::Mend,
+            unverified: BlockSet::default(),
+            needed: BlockSet::default(),
+            lacks: ArrayVec::new(),
+            pending: Vec::new(),
+            tally: Tally::default(),
+        }
+    }
+
+    pub fn need_damaged(&mut self, blocks: &Blocks) {
+        self.needed = self.needed.with(where_sum(blocks, |sum| sum == Checksum::DAMAGED));
+    }
+
+    pub fn note_applied(&mut self, entry: &Entry, span: Span) {
+        self.fresh = self.fresh.with(span.into());
+        self.latest = Some(entry.version_after(entry.previous));
+    }
+
+    /// The sources that we are waiting for; nothing stands for our own disk.
+    pub fn awaited(&self) -> impl Iterator<Item = Option<NodeId>> {
+        self.pending.iter().map(|pending| match pending.step {
+            Step::Ask(node, _) => Some(node),
+            Step::Read(..) => None,
+        })
+    }
+
+    pub fn awaits(&self, token: u64) -> bool {
+        self.pending.iter().any(|pending| pending.token == token)
+    }
+
+    /// Forgets questions that have gone unanswered, and returns whom they were put to.
+    pub fn expire(&mut self, now: Time) -> Vec<NodeId> {
+        let late = |pending: &mut Pending| {
+            matches!(pending.step, Step::Ask(..)) && now - pending.sent >= ANSWER_WITHIN
+        };
+        let expired = self.pending.extract_if(.., late);
+        expired
+            .filter_map(
+                |pending| if let Step::Ask(node, _) = pending.step { Some(node) } else { None },
+            )
+            .collect()
+    }
+
+    /// What to do next, given the members that could be asked, best first.
+    pub fn next_step(&self, sources: &Members, piece: u16) -> Option<Step> {
+        let key = self.key;
+        if self.compared {
+            let open = self.needed.without(self.fresh).without(self.in_flight());
+            return sources.iter().find_map(|&node| {
+                let span = open.without(self.lacked_by(node)).first_run(piece)?;
+                Some(Step::Ask(node, Question::Data { key, span }))
+            });
+        }
+        if let Some(span) = self.unverified.without(self.in_flight()).first_run(piece) {
+            return Some(Step::Read(span, Want::Verified));
+        }
+        if !self.pending.is_empty() {
+            return None;
+        }
+        match self.ours {
+            None => Some(Step::Read(Span::WHOLE, Want::Sums)),
+            Some(_) => {
+                self.unconsulted(sources).map(|node| Step::Ask(node, Question::Sums { key }))
+            }
+        }
+    }
+
+    pub fn started(&mut self, now: Time, token: u64, step: Step) {
+        self.pending.push(Pending { token, step, sent: now });
+    }
+
+    pub fn handle_read(&mut self, token: u64, blocks: Blocks) {
+        let Some(Step::Read(span, want)) = self.take(token) else { return };
+        self.need_damaged(&blocks);
+        if want == Want::Verified {
+            self.unverified = self.unverified.without(span.into());
+            return;
+        }
+        if self.purpose == Purpose::Scrub {
+            self.unverified = where_sum(&blocks, Checksum::has_bytes);
+            self.tally.checked = self.unverified.with(self.needed).len();
+        }
+        self.ours = Some(blocks);
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        cx: &mut Context,
+        token: u64,
+        version: Position,
+        blocks: Blocks,
+    ) {
+        match self.take(token) {
+            Some(Step::Ask(from, Question::Sums { .. })) if blocks.span() == Span::WHOLE => {
+                if version == Position::UNSYNCED && self.purpose == Purpose::CatchUp {
+                    self.lacks.retain(|(node, _)| *node != from);
+                    self.lacks.push((from, Span::WHOLE.into()));
+                } else {
+                    self.opinions.push(Opinion {
+                        from,
+                        version,
+                        sums: Blocks { data: Default::default(), ..blocks },
+                    });
+                }
+            }
+            Some(Step::Ask(from, Question::Data { span, .. }))
+                if blocks.span() == span && blocks.verify(self.key) =>
+            {
+                let damaged = where_sum(&blocks, |sum| sum == Checksum::DAMAGED);
+                cx.repairs.bytes_copied += blocks.data.len() as u64;
+                self.install(cx, BlockSet::from(span).without(damaged), |run| blocks.slice(run));
+                let lacked = self.lacked_by(from).with(damaged);
+                self.lacks.retain(|(node, _)| *node != from);
+                self.lacks.push((from, lacked));
+            }
+            _ => {}
+        }
+    }
+
+    /// Does what needs no I/O. `caught_up` says that we have applied as much as any source had.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        members: &Members,
+        caught_up: bool,
+    ) -> Option<Ending> {
+        let sources: Members =
+            members.iter().copied().filter(|node| cx.map().is_alive(*node)).collect();
+        if !self.pending.is_empty() || (sources.is_empty() && self.purpose == Purpose::CatchUp) {
+            return None;
+        }
+        if !self.compared {
+            let consulted = self.unconsulted(&sources).is_none();
+            if self.ours.is_none() || !self.unverified.is_empty() || !consulted {
+                return None;
+            }
+            self.compare(cx)?;
+        }
+        let missing = self.needed.without(self.fresh);
+        let nowhere =
+            sources.iter().fold(missing, |blocks, node| blocks.and(self.lacked_by(*node)));
+        if missing != nowhere || !caught_up {
+            return None;
+        }
+        if sources.len() == members.len() {
+            self.give_up(cx, nowhere);
+        }
+        self.finish(cx, nowhere)
+    }
+
+    fn unconsulted(&self, sources: &Members) -> Option<NodeId> {
+        let enough = self.purpose == Purpose::CatchUp && !self.opinions.is_empty();
+        let is_new = |node: &NodeId| {
+            self.lacked_by(*node).is_empty()
+                && self.opinions.iter().all(|opinion| opinion.from != *node)
+        };
+        sources.iter().copied().find(is_new).filter(|_| !enough)
+    }
+
+    fn compare(&mut self, cx: &mut Context) -> Option<()> {
+        let ours = self.ours.as_ref()?;
+        let differs = |theirs: &Blocks| -> BlockSet {
+            let pairs = (0..).zip(ours.sums.iter().zip(&theirs.sums));
+            pairs.filter(|(_, (ours, theirs))| ours != theirs).map(|(block, _)| block).collect()
+        };
+        let (wrong, holes) = match (self.purpose, &self.opinions[..]) {
+            (Purpose::CatchUp, []) => return None,
+            (Purpose::CatchUp, [theirs, ..]) => {
+                (differs(&theirs.sums), where_sum(&theirs.sums, |sum| sum == Checksum::HOLE))
+            }
+            (_, [a, b]) => {
+                let pairs = (0..).zip(a.sums.sums.iter().zip(&b.sums.sums));
+                let agreed = pairs
+                    .filter(|(_, (a, b))| a == b && **a != Checksum::DAMAGED)
+                    .map(|(block, _)| block);
+                let holes = where_sum(&a.sums, |sum| sum == Checksum::HOLE)
+                    .and(where_sum(&b.sums, |sum| sum == Checksum::HOLE));
+                (differs(&a.sums).and(agreed.collect()), holes)
+            }
+            _ => Default::default(),
+        };
+        self.needed = self.needed.with(wrong).without(self.fresh);
+        self.tally.corrupt = self.needed.len();
+        self.compared = true;
+        self.install(cx, holes, |run| Blocks::filled(run, Checksum::HOLE));
+        Some(())
+    }
+
+    /// Writes those of `offered` that we still need.
+    fn install(&mut self, cx: &mut Context, offered: BlockSet, blocks: impl Fn(Span) -> Blocks) {
+        let wanted = offered.and(self.needed).without(self.fresh);
+        if wanted.is_empty() || cx.map().deleted.contains(self.key.volume) {
+            return;
+        }
+        // Marked first, so that a crash half-way leaves a chunk that no version describes.
+        if self.purpose == Purpose::CatchUp && !self.relabel(cx, Position::UNSYNCED) {
+            return;
+        }
+        if cx.store.version(self.key) != Position::ZERO {
+            for run in wanted.runs(MOST_BLOCKS) {
+                cx.store.patch(self.key, blocks(run));
+                run.blocks().for_each(|block| _ = cx.repairs.lost.remove(&(self.key, block)));
+            }
+        }
+        self.needed = self.needed.without(wanted);
+    }
+
+    fn give_up(&self, cx: &mut Context, blocks: BlockSet) {
+        for block in blocks.runs(1).map(|run| run.first) {
+            if cx.repairs.lost.len() < MOST_LOST && cx.repairs.lost.insert((self.key, block)) {
+                let (volume, offset) = (self.key.volume, self.key.offset_of(block));
+                tracing::error!(%volume, offset, bytes = BLOCK_SIZE, "no good copy is left");
+            }
+        }
+    }
+
+    fn finish(&mut self, cx: &mut Context, nowhere: BlockSet) -> Option<Ending> {
+        match self.purpose {
+            Purpose::CatchUp => {
+                // What we hold there is old. It must read as damaged, not as the answer.
+                self.install(cx, nowhere, |run| Blocks::filled(run, Checksum::DAMAGED));
+                let version = self.latest.unwrap_or(self.opinions[0].version);
+                let done = self.needed.without(self.fresh).is_empty() && self.relabel(cx, version);
+                cx.repairs.chunks_caught_up += u64::from(done);
+                done.then_some(Ending::Done)
+            }
+            Purpose::Scrub => {
+                self.tally.repaired = self.tally.corrupt - nowhere.len();
+                cx.repairs.scrub.add(self.tally);
+                Some(if self.is_outvoted(cx) { Ending::Stale } else { Ending::Done })
+            }
+            Purpose::Mend => Some(Ending::Done),
+        }
+    }
+
+    fn is_outvoted(&self, cx: &Context) -> bool {
+        let ours = cx.store.version(self.key);
+        let differs = matches!(&self.opinions[..], [a, b] if a.version == b.version && a.version != ours && a.version != Position::UNSYNCED);
+        ours == Position::UNSYNCED || (differs && self.latest.is_none())
+    }
+
+    /// Returns false if that needs a slot and there is none for repair.
+    fn relabel(&self, cx: &mut Context, version: Position) -> bool {
+        let ours = cx.store.version(self.key);
+        ours == version
+            || ((ours != Position::ZERO || cx.space.can_repair(&cx.store))
+                && cx.store.set_version(self.key, version).is_ok())
+    }
+
+    /// Whether fetching would be wasted, for want of a slot to put the blocks in.
+    pub fn lacks_slot(&self, cx: &Context) -> bool {
+        self.purpose == Purpose::CatchUp
+            && self.compared
+            && cx.store.version(self.key) == Position::ZERO
+            && !cx.space.can_repair(&cx.store)
+    }
+
+    fn take(&mut self, token: u64) -> Option<Step> {
+        let index = self.pending.iter().position(|pending| pending.token == token)?;
+        Some(self.pending.swap_remove(index).step)
+    }
+
+    fn in_flight(&self) -> BlockSet {
+        let spans = self.pending.iter().filter_map(|pending| match pending.step {
+            Step::Read(span, Want::Verified) | Step::Ask(_, Question::Data { span, .. }) => {
+                Some(span)
+            }
+            _ => None,
+        });
+        spans.flat_map(Span::blocks).collect()
+    }
+
+    fn lacked_by(&self, node: NodeId) -> BlockSet {
+        self.lacks
+            .iter()
+            .find(|(source, _)| *source == node)
+            .map(|(_, blocks)| *blocks)
+            .unwrap_or_default()
+    }
+}
+
+fn where_sum(blocks: &Blocks, test: impl Fn(Checksum) -> bool) -> BlockSet {
+    (blocks.first..)
+        .zip(&blocks.sums)
+        .filter(|(_, sum)| test(**sum))
+        .map(|(block, _)| block)
+        .collect()
+}

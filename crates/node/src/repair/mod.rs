@@ -1,0 +1,50 @@
+//! Making copies right: catch-up, scrub, and the mending of single blocks, by one mechanism.
+//!
+//! A `survey` walks a group's chunks beside another member's and picks those that need a look. A
+//! `chunk` repair compares checksums and fetches the blocks that differ, from a `source`. All of it
+//! runs when `schedule` and the pacer allow, most urgent first.
+
+mod block_set;
+mod chunk;
+mod schedule;
+mod scrub;
+mod source;
+mod survey;
+mod work;
+
+use std::collections::BTreeSet;
+
+use ballast_map::{CHUNK_SIZE, ChunkKey, Time};
+
+pub(crate) use self::schedule::schedule;
+use self::scrub::Scrub;
+use self::source::Errands;
+pub(crate) use self::source::{Errand, handle_ask};
+pub(crate) use self::work::{Work, handle_answer, handle_read};
+use crate::group::Groups;
+
+/// What the repairs of all of a node's groups share.
+#[derive(Default)]
+pub(crate) struct Repairs {
+    /// When the scheduler should next run.
+    pub due: Time,
+    pub errands: Errands,
+    pub scrub: Scrub,
+    /// Blocks that no member could supply.
+    pub lost: BTreeSet<(ChunkKey, u16)>,
+    pub bytes_copied: u64,
+    chunks_caught_up: u64,
+}
+
+impl Repairs {
+    pub fn wake(&mut self) {
+        self.due = Time(0);
+    }
+
+    /// Supposes that the chunks to come will differ as much as those so far.
+    pub fn bytes_to_copy(&self, groups: &Groups) -> u64 {
+        let each = self.bytes_copied.checked_div(self.chunks_caught_up).unwrap_or(CHUNK_SIZE);
+        groups.iter().map(|group| group.replica.work.chunks_to_catch_up()).sum::<u64>()
+            * each.min(CHUNK_SIZE)
+    }
+}

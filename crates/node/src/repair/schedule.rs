@@ -1,0 +1,84 @@
+//! Which background work a node does next: the most urgent, as far as the pacer allows.
+
+use ballast_map::{NodeId, Time};
+use ballast_wire::replica::Urgency;
+use smallvec::SmallVec;
+
+use super::source;
+use crate::context::Context;
+use crate::group::Groups;
+
+/// Few chunks at a time from each of several groups, so that many sources share the work.
+const CHUNKS_OF_A_GROUP: usize = 2;
+const MOST_CHUNKS: usize = 16;
+/// Fetching stops while the disk has this much to write.
+const MOST_BACKLOG: usize = 4 << 20;
+
+/// What this node's repairs are waiting for.
+#[derive(Default)]
+pub(super) struct Load {
+    pub chunks: usize,
+    pieces: usize,
+    sources: SmallVec<[NodeId; 32]>,
+}
+
+impl Load {
+    pub fn add(&mut self, source: Option<NodeId>) {
+        self.pieces += 1;
+        self.sources.extend(source);
+    }
+
+    pub fn on(&self, node: NodeId) -> usize {
+        self.sources.iter().filter(|source| **source == node).count()
+    }
+
+    pub fn has_room_for_chunk(&self, in_group: usize) -> bool {
+        in_group < CHUNKS_OF_A_GROUP && self.chunks < MOST_CHUNKS
+    }
+}
+
+/// Returns whether it ran.
+pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
+    if cx.now < cx.repairs.due {
+        return false;
+    }
+    let mut queue: Vec<_> = groups
+        .iter()
+        .filter(|group| !group.replica.work.is_idle())
+        .map(|group| (group.replica.urgency(cx), group.replica.id))
+        .collect();
+    queue.sort_unstable();
+
+    let mut load = Load::default();
+    for (_, id) in &queue {
+        if groups.replica(*id).settle_repairs(cx, &mut load) {
+            groups.stir(*id);
+        }
+    }
+    // Less urgent work stops where it stands, and leaves its room to the rest.
+    if cx.map().settings.emergency
+        || queue.first().is_some_and(|(urgency, _)| *urgency == Urgency::OneCopy)
+    {
+        queue.retain(|(urgency, _)| *urgency == Urgency::OneCopy);
+    }
+    let mut load = Load::default();
+    queue.iter().for_each(|(_, id)| groups.replica(*id).work.count(&mut load));
+
+    loop {
+        let served = source::serve_one(groups, cx);
+        let may_start = cx.now >= cx.pacer.ready_at()
+            && load.pieces < cx.pacer.window()
+            && cx.store.backlog() < MOST_BACKLOG;
+        let stepped = may_start
+            && queue
+                .iter()
+                .any(|(urgency, id)| groups.replica(*id).step_survey(cx, &mut load, *urgency));
+        if !served && !stepped {
+            break;
+        }
+    }
+    let has_work = !queue.is_empty() || !cx.repairs.errands.is_empty();
+    let ready = cx.pacer.ready_at();
+    cx.repairs.due = if has_work && ready > cx.now { ready } else { Time::NEVER };
+    true
+}

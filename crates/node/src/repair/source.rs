@@ -1,0 +1,120 @@
+//! Answering another node's repair, as slowly as our own tenants require.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Span, Time};
+use ballast_store::Want;
+use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
+use ballast_wire::{Blocks, Checksum, MOST_BLOCKS, Position};
+
+use crate::context::Context;
+use crate::group::{Groups, Reader, Replica};
+
+/// How long the asker waits before it tries again, perhaps elsewhere.
+pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const CHUNKS_IN_PAGE: usize = 1024;
+const MOST_QUEUED: usize = 4096;
+
+/// Reads that other nodes have asked for, most urgent first and then in order of arrival.
+#[derive(Default)]
+pub(crate) struct Errands {
+    queued: BTreeMap<(Urgency, u64), Errand>,
+    reading: usize,
+}
+
+pub(crate) struct Errand {
+    group: GroupId,
+    interval: Epoch,
+    from: NodeId,
+    token: u64,
+    key: ChunkKey,
+    span: Span,
+    want: Want,
+    arrived: Time,
+}
+
+pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, ask: Ask) {
+    replica.learn_commit(cx, ask.since);
+    if !can_answer(cx, replica) || replica.log(cx).commit < ask.since {
+        return;
+    }
+    let (key, span, want) = match ask.question {
+        Question::List { after } => {
+            let versions: Vec<_> =
+                cx.store.chunks(replica.id, after).take(CHUNKS_IN_PAGE).collect();
+            let more = versions.len() == CHUNKS_IN_PAGE;
+            return answer(cx, replica, from, ask.token, Finding::Chunks { versions, more });
+        }
+        Question::Sums { key } => (key, Span::WHOLE, Want::Sums),
+        Question::Data { key, span } if span.is_valid() && span.count <= MOST_BLOCKS => {
+            (key, span, Want::Data)
+        }
+        Question::Data { .. } => return,
+    };
+    if cx.map().group_of(key) == replica.id && cx.repairs.errands.queued.len() < MOST_QUEUED {
+        let (group, interval, token) = (replica.id, replica.interval, ask.token);
+        let place = (ask.urgency, cx.token());
+        let errand = Errand { group, interval, from, token, key, span, want, arrived: cx.now };
+        cx.repairs.errands.queued.insert(place, errand);
+        cx.repairs.wake();
+    }
+}
+
+/// Starts the next read if it is time to, and returns whether it did.
+pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> bool {
+    let errands = &mut cx.repairs.errands;
+    let may_start = cx.now >= cx.pacer.ready_at() && errands.reading < cx.pacer.window();
+    let Some(next) =
+        errands.queued.first_entry().filter(|next| may_start || next.key().0 == Urgency::Now)
+    else {
+        return false;
+    };
+    let errand = next.remove();
+    let current =
+        groups.get(errand.group).is_some_and(|group| group.replica.interval == errand.interval);
+    if current && cx.now - errand.arrived < ANSWER_WITHIN {
+        let Errand { group, key, span, want, .. } = errand;
+        errands.reading += 1;
+        cx.pacer.charge(cx.now, if want == Want::Data { span.count } else { 1 });
+        cx.read(group, Reader::Peer(errand), key, span, want);
+    }
+    true
+}
+
+impl Errands {
+    pub fn is_empty(&self) -> bool {
+        self.queued.is_empty()
+    }
+
+    pub fn finished(&mut self) {
+        self.reading -= 1;
+    }
+}
+
+impl Errand {
+    pub fn finish(self, cx: &mut Context, replica: &mut Replica, mut blocks: Blocks) {
+        cx.repairs.errands.finished();
+        cx.repairs.wake();
+        if replica.interval != self.interval || !can_answer(cx, replica) {
+            return;
+        }
+        let version = cx.store.version(self.key);
+        if version == Position::UNSYNCED {
+            blocks = Blocks::filled(self.span, Checksum::DAMAGED);
+        } else if !cx.repairs.lost.contains(&(self.key, self.span.first)) {
+            replica.mend(cx, self.key, &blocks);
+        }
+        answer(cx, replica, self.from, self.token, Finding::Blocks { version, blocks });
+    }
+}
+
+/// A complete copy is right as of its commit point, whether or not the group is active.
+fn can_answer(cx: &Context, replica: &Replica) -> bool {
+    replica.is_member(cx) && replica.is_complete(cx)
+}
+
+fn answer(cx: &mut Context, replica: &Replica, to: NodeId, token: u64, finding: Finding) {
+    let commit = replica.log(cx).commit;
+    replica.send(cx, to, Body::Answer(Answer { token, commit, finding }));
+}

@@ -1,0 +1,61 @@
+//! Walking a group's chunks beside another member's, a page at a time, in both directions: a chunk
+//! that only we have was trimmed or deleted while we were away.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ballast_map::{ChunkKey, GroupId, Time};
+use ballast_wire::Position;
+
+use super::chunk::Purpose;
+use crate::context::Context;
+
+pub(super) struct Survey {
+    pub purpose: Purpose,
+    /// The chunks that need a look and have not had one.
+    pub todo: VecDeque<ChunkKey>,
+    pub page: Page,
+    /// The token of the request for the next page, and when it was sent.
+    pub asked: Option<(u64, Time)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Page {
+    After(Option<ChunkKey>),
+    End,
+}
+
+impl Survey {
+    pub fn new(purpose: Purpose) -> Self {
+        Self { purpose, todo: VecDeque::new(), page: Page::After(None), asked: None }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.page == Page::End && self.todo.is_empty()
+    }
+
+    /// A version names a chunk's contents, so catch-up looks only where versions differ. Rot keeps
+    /// its version, so a scrub looks at everything.
+    pub fn compare(
+        &mut self,
+        cx: &Context,
+        group: GroupId,
+        theirs: Vec<(ChunkKey, Position)>,
+        more: bool,
+    ) {
+        let Page::After(after) = self.page else { return };
+        let end = theirs.last().map(|(key, _)| *key).filter(|_| more);
+        let mut chunks: BTreeMap<_, _> = theirs.into_iter().collect();
+        for (key, _) in
+            cx.store.chunks(group, after).take_while(|(key, _)| end.is_none_or(|end| *key <= end))
+        {
+            chunks.entry(key).or_insert(Position::ZERO);
+        }
+        let wanted = chunks.into_iter().filter(|&(key, theirs)| {
+            let differs = || cx.store.version(key) != theirs || theirs == Position::UNSYNCED;
+            cx.map().group_of(key) == group && (self.purpose == Purpose::Scrub || differs())
+        });
+        self.todo.extend(wanted.map(|(key, _)| key));
+        self.page = end.map_or(Page::End, |end| Page::After(Some(end)));
+        self.asked = None;
+    }
+}

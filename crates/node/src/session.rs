@@ -1,0 +1,226 @@
+//! The node's life as the monitor sees it: booting, heartbeats and leaving.
+//!
+//! A node answers nothing until it holds a map that names its new incarnation. Every group that it
+//! acts in has begun an interval by then, so nothing that it said or forgot in an earlier life counts.
+
+use std::mem::take;
+use std::time::Duration;
+
+use ballast_map::{GroupId, Time};
+use ballast_store::Ticket;
+use ballast_wire::client::PassKey;
+use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, ToNode};
+use ballast_wire::{CopyState, Message, Position, Requests};
+
+use crate::Config;
+use crate::context::Context;
+use crate::group::Groups;
+
+const HEARTBEAT: Duration = Duration::from_millis(250);
+/// Statuses are sent as they change. This mends the loss of one.
+const FULL_REPORT: Duration = Duration::from_secs(3);
+const LOST_BLOCKS_REPORTED: usize = 16;
+
+pub(crate) struct Session {
+    config: Config,
+    stage: Stage,
+    leaving: bool,
+    rejection: Option<String>,
+    inquiry: u64,
+    /// The leader's term, and whether the disk was faulty, at the last heartbeat.
+    last_told: (Option<u64>, bool),
+    next_heartbeat: Time,
+    next_report: Time,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Booting,
+    /// Waiting for the map that names the incarnation.
+    Welcomed(PassKey, DiskAge),
+    /// Waiting for the incarnation, and what we now know about the disk, to be durable.
+    Recording(PassKey, Ticket),
+    Serving(PassKey),
+    Ended,
+}
+
+impl Session {
+    pub fn new(config: Config) -> Self {
+        Self {
+            config,
+            stage: Stage::Booting,
+            leaving: false,
+            rejection: None,
+            inquiry: 0,
+            last_told: (None, false),
+            next_heartbeat: Time(0),
+            next_report: Time(0),
+        }
+    }
+
+    /// Present while the node serves.
+    pub fn key(&self) -> Option<PassKey> {
+        let Stage::Serving(key) = self.stage else { return None };
+        Some(key)
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.key().is_some()
+    }
+
+    pub fn rejection(&self) -> Option<&str> {
+        self.rejection.as_deref()
+    }
+
+    pub fn next_heartbeat(&self) -> Time {
+        self.next_heartbeat
+    }
+
+    pub fn leave(&mut self) {
+        self.leaving = true;
+    }
+
+    /// Ends the session if the map names a later incarnation of this node, or no longer names it.
+    pub fn is_ended(&mut self, cx: &Context) -> bool {
+        let reason = match (self.stage, cx.map().nodes.get(&cx.id)) {
+            (Stage::Ended, _) => return true,
+            (Stage::Booting, _) | (Stage::Welcomed(..), None) => return false,
+            (_, Some(info)) if info.incarnation <= cx.incarnation => return false,
+            (_, Some(_)) => "another process has started as this node",
+            (_, None) => "this node has been removed from the cluster",
+        };
+        (self.stage, self.rejection) = (Stage::Ended, Some(reason.into()));
+        true
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, message: ToNode) {
+        match message {
+            ToNode::Welcome { nonce, incarnation, disk, key } if self.awaits(nonce) => {
+                cx.incarnation = incarnation;
+                self.stage = Stage::Welcomed(key, disk);
+            }
+            ToNode::Rejected { nonce, reason } if self.awaits(nonce) => {
+                self.rejection = Some(reason)
+            }
+            ToNode::Welcome { .. } | ToNode::Rejected { .. } => {}
+            ToNode::Inquire { inquiry } => (self.inquiry, self.next_heartbeat) = (inquiry, cx.now),
+            ToNode::ReportGroups => self.next_report = cx.now,
+        }
+    }
+
+    /// Returns true as the node begins to serve.
+    pub fn advance(&mut self, cx: &mut Context) -> bool {
+        let named = |cx: &Context| cx.map().nodes.get(&cx.id).map(|info| info.incarnation);
+        match self.stage {
+            Stage::Welcomed(key, age) if named(cx) == Some(cx.incarnation) => {
+                self.stage = Stage::Recording(key, record_boot(cx, age));
+            }
+            Stage::Recording(key, ticket) if cx.store.durable() >= ticket => {
+                tracing::info!(incarnation = %cx.incarnation, "serving");
+                (self.stage, self.next_heartbeat) = (Stage::Serving(key), cx.now);
+                return true;
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Returns whether anything is unfinished.
+    pub fn tick(&mut self, cx: &mut Context, groups: &Groups) -> bool {
+        if self.leaving && self.is_serving() {
+            tell(cx, FromNode::Leaving { incarnation: cx.incarnation });
+        }
+        self.flush(cx, groups);
+        self.leaving
+    }
+
+    /// Sends what is due, and what the groups have had to say in this turn.
+    pub fn flush(&mut self, cx: &mut Context, groups: &Groups) {
+        let told = (cx.feed.term(), cx.store.is_faulty());
+        if told != self.last_told {
+            (self.last_told, self.next_heartbeat, self.next_report) = (told, cx.now, cx.now);
+        }
+        if cx.now >= self.next_heartbeat {
+            self.next_heartbeat = cx.now + HEARTBEAT;
+            match self.stage {
+                Stage::Booting => tell(cx, FromNode::Boot(self.boot(cx))),
+                Stage::Ended => {}
+                _ => tell(cx, FromNode::Heartbeat(self.heartbeat(cx, groups))),
+            }
+        }
+        if cx.now >= self.next_report {
+            self.next_report = cx.now + FULL_REPORT;
+            cx.news.statuses = groups.iter().filter_map(|group| group.status()).collect();
+        }
+        let news = take(&mut cx.news);
+        tell_any(cx, FromNode::Complaints, news.complaints);
+        tell_any(cx, FromNode::Groups, news.statuses);
+        tell_any(cx, FromNode::Promote, news.promotions);
+    }
+
+    fn awaits(&self, nonce: u64) -> bool {
+        matches!(self.stage, Stage::Booting) && nonce == self.config.nonce
+    }
+
+    fn boot(&self, cx: &Context) -> Boot {
+        let Config { name, host, rack, address, nonce, .. } = self.config.clone();
+        Boot {
+            nonce,
+            inquiry: self.inquiry,
+            name,
+            host,
+            rack,
+            address,
+            disk: cx.store.label().disk,
+            capacity_chunks: cx.store.capacity_chunks(),
+            mark: cx.store.mark(),
+            damaged: cx.store.was_damaged(),
+        }
+    }
+
+    fn heartbeat(&self, cx: &Context, groups: &Groups) -> Heartbeat {
+        Heartbeat {
+            incarnation: cx.incarnation,
+            inquiry: self.inquiry,
+            mark: cx.store.mark(),
+            used_chunks: cx.store.capacity_chunks() - cx.store.free_chunks(),
+            faulty: cx.store.is_faulty(),
+            bytes_copied: cx.repairs.bytes_copied,
+            bytes_to_copy: cx.repairs.bytes_to_copy(groups),
+            scrub: cx.repairs.scrub.status(groups),
+            lost_blocks: cx.repairs.lost.iter().copied().take(LOST_BLOCKS_REPORTED).collect(),
+        }
+    }
+}
+
+/// The incarnation goes last. A crash before it leaves the disk's mark low, and so the monitor
+/// gives the same judgement again.
+fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
+    let bits = cx.map().group_bits();
+    if bits > cx.store.group_bits() {
+        cx.store.split(bits);
+    }
+    if age != DiskAge::Current {
+        tracing::warn!(?age, "this disk's copies must be caught up before they are used");
+        for group in (0..cx.map().groups.len() as u32).map(GroupId) {
+            match cx.store.log(group).map(|log| log.state) {
+                Some(CopyState::Complete) => drop(cx.store.set_state(group, CopyState::Incomplete)),
+                None if cx.layout(group).acting.contains(&cx.id) => {
+                    cx.store.reset(group, CopyState::Blank, Position::ZERO, Requests::default());
+                }
+                _ => {}
+            }
+        }
+    }
+    cx.store.set_incarnation(cx.incarnation)
+}
+
+fn tell(cx: &mut Context, message: FromNode) {
+    cx.out.push_back((cx.feed.monitor(), Message::FromNode(message)));
+}
+
+fn tell_any<T>(cx: &mut Context, kind: fn(Vec<T>) -> FromNode, items: Vec<T>) {
+    if !items.is_empty() {
+        tell(cx, kind(items));
+    }
+}
