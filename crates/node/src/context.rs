@@ -191,7 +191,7 @@ impl Context {
             }
         }
         self.space.expire(self.now);
-        self.pacer.tick(self.now);
+        self.pacer.tick();
         self.repairs.scrub.tick(&mut self.store);
         if self.must_purge {
             let deleted = &self.feed.map().deleted;

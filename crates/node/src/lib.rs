@@ -29,6 +29,7 @@ use ballast_wire::{Machine, Message};
 use crate::context::{Context, Receipt};
 use crate::group::Groups;
 use crate::held::Held;
+use crate::pacing::Gate;
 use crate::session::Session;
 
 /// How often timers are checked while anything is unfinished. An idle node wakes only to send its
@@ -51,6 +52,7 @@ pub struct Node {
     session: Session,
     groups: Groups,
     held: Held,
+    gate: Gate,
     next_tick: Time,
 }
 
@@ -61,12 +63,13 @@ impl Node {
             session: Session::new(config),
             groups: Groups::default(),
             held: Held::default(),
+            gate: Gate::default(),
             next_tick: Time(0),
         }
     }
 
     pub fn poll_io(&mut self, now: Time) -> Option<Io> {
-        let io = self.cx.store.poll_io()?;
+        let io = self.gate.poll(&mut self.cx.store, self.cx.pacer.depth(now))?;
         self.cx.health.io_started(now, &io);
         Some(io)
     }
@@ -74,6 +77,7 @@ impl Node {
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) {
         self.cx.now = now;
         self.cx.health.io_finished(now, id);
+        self.gate.finished(id);
         self.cx.store.handle_io(id, result);
     }
 

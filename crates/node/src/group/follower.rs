@@ -142,6 +142,9 @@ impl Follower {
         if entry.position.sequence <= replica.last(cx).sequence {
             return;
         }
+        if entry.request.is_some() && self.stage == Stage::Backup {
+            cx.pacer.note_tenant(cx.now);
+        }
         if !replica.accepts(cx, &entry) {
             if self.gap == Gap::None {
                 self.gap = Gap::Found;

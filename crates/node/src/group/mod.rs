@@ -146,7 +146,7 @@ impl Group {
                 if interval == replica.interval =>
             {
                 read::finish(cx, replica, receipt, key, blocks);
-                cx.pacer.observe(cx.now - arrived);
+                cx.pacer.observe(cx.now, cx.now - arrived);
             }
             (Reader::Merge { token }, Role::Primary(primary)) => {
                 primary.merge_read(cx, replica, token, blocks)

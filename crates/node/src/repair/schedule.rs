@@ -11,6 +11,7 @@ use crate::group::Groups;
 /// Few chunks at a time from each of several groups, so that many sources share the work.
 const CHUNKS_OF_A_GROUP: usize = 2;
 const MOST_CHUNKS: usize = 16;
+const MOST_PIECES: usize = 16;
 /// Fetching stops while the disk has this much to write.
 const MOST_BACKLOG: usize = 4 << 20;
 
@@ -66,8 +67,8 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
 
     loop {
         let served = source::serve_one(groups, cx);
-        let may_start = cx.now >= cx.pacer.ready_at()
-            && load.pieces < cx.pacer.window()
+        let may_start = cx.pacer.is_ready(cx.now)
+            && load.pieces < MOST_PIECES
             && cx.store.backlog() < MOST_BACKLOG;
         let stepped = may_start
             && queue

@@ -64,7 +64,7 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
 /// Starts the next read if it is time to, and returns whether it did.
 pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> bool {
     let errands = &mut cx.repairs.errands;
-    let may_start = cx.now >= cx.pacer.ready_at() && errands.reading < cx.pacer.window();
+    let may_start = cx.pacer.is_ready(cx.now) && errands.reading <= cx.pacer.depth(cx.now);
     let Some(next) =
         errands.queued.first_entry().filter(|next| may_start || next.key().0 == Urgency::Now)
     else {

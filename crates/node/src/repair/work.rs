@@ -265,7 +265,7 @@ impl Replica {
         let next = self.work.chunks.iter().enumerate().find_map(|(index, chunk)| {
             let in_turn = (chunk.purpose == Purpose::Mend) == (urgency == Urgency::Now)
                 && !chunk.lacks_slot(cx);
-            Some((index, in_turn.then(|| chunk.next_step(&sources, cx.pacer.piece()))??))
+            Some((index, in_turn.then(|| chunk.next_step(&sources, cx.pacer.piece(cx.now)))??))
         });
         let Some((index, step)) = next else { return false };
         let ChunkRepair { key, since, .. } = self.work.chunks[index];

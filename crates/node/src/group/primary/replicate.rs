@@ -201,7 +201,7 @@ impl Primary {
             bytes += entry.bytes;
             if let Some(receipt) = entry.receipt {
                 cx.reply(receipt, Outcome::Written(entry.position));
-                cx.pacer.observe(cx.now - entry.arrived);
+                cx.pacer.observe(cx.now, cx.now - entry.arrived);
             }
         }
         for stream in self.streams() {
