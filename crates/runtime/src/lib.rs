@@ -6,6 +6,8 @@
 //! so batching needs no timer.
 
 mod clock;
+mod disk;
+pub mod fault;
 mod mailbox;
 mod net;
 mod reactor;
@@ -13,6 +15,7 @@ mod signal;
 pub mod trust;
 
 pub use clock::now;
+pub use disk::{Disk, DiskError, DiskQueue};
 pub use mailbox::{Mailbox, Sender, Waker};
 pub use mio::Interest;
 pub use reactor::{Reactor, ReactorConfig, ReactorError, Ready};

@@ -20,6 +20,7 @@ use crate::{Keyring, Mailbox, Sender, Waker};
 const FIRST_HOST_TOKEN: usize = 1 << 62;
 const WAKER: Token = Token(usize::MAX - 1);
 const ALARM: Token = Token(usize::MAX - 2);
+const DISK: Token = Token(usize::MAX - 3);
 
 const EVENTS_AT_ONCE: usize = 1024;
 /// A thread that wakes this long after its deadline was paused or starved.
@@ -108,6 +109,11 @@ impl Reactor {
         self.poll.registry().deregister(&mut SourceFd(&fd.as_raw_fd()))
     }
 
+    /// Ends the wait whenever a disk's descriptor becomes readable.
+    pub(crate) fn wake_on(&self, fd: BorrowedFd) -> io::Result<()> {
+        self.poll.registry().register(&mut SourceFd(&fd.as_raw_fd()), DISK, Interest::READABLE)
+    }
+
     /// Sleeps until there is an input, or until `deadline` or the machine's own timeout. Hands the
     /// machine what its links have brought, and returns the time at which to advance it.
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
@@ -157,6 +163,7 @@ impl Reactor {
             match event.token() {
                 WAKER => self.waker.handle_wake(),
                 ALARM => self.alarm.handle_ring(),
+                DISK => {}
                 Token(link @ ..FIRST_HOST_TOKEN) => self.links.handle_event(link, event),
                 Token(host) => {
                     let token = (host - FIRST_HOST_TOKEN) as u64;

@@ -67,7 +67,7 @@ pub struct Handshake {
 /// Who answered.
 pub struct Greeting {
     peer: Peer,
-    serial: u64,
+    identity: Identity,
 }
 
 impl Handshake {
@@ -113,7 +113,7 @@ impl Handshake {
     }
 
     pub fn into_link(self, greeting: Greeting) -> Link {
-        Link::new(greeting.peer, greeting.serial, self.stream, self.tls)
+        Link::new(greeting.peer, greeting.identity, self.stream, self.tls)
     }
 
     fn exchange_hellos(&mut self, keyring: &Keyring) -> Result<Option<Greeting>, HandshakeError> {
@@ -131,7 +131,7 @@ impl Handshake {
             other => other?,
         };
         let hello = Hello::decode(&self.heard)?;
-        Ok(Some(Greeting { peer: as_peer(hello.lane)?, serial: identity.serial }))
+        Ok(Some(Greeting { peer: as_peer(hello.lane)?, identity }))
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -4,10 +4,12 @@ use std::io::{self, BufRead, ErrorKind, Read, Write};
 
 use ballast_map::Peer;
 use ballast_wire::Message;
+use ballast_wire::control::{FromGateway, FromNode};
 use ballast_wire::frame::FrameError;
 use mio::net::TcpStream;
 
 use super::assembler::Assembler;
+use crate::trust::Identity;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
@@ -19,6 +21,8 @@ pub enum LinkError {
     Tls(#[from] rustls::Error),
     #[error(transparent)]
     Frame(#[from] FrameError),
+    #[error("it calls itself {0:?}, which is not the name in its certificate")]
+    Impostor(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +33,7 @@ pub enum Direction {
 
 pub struct Link {
     pub peer: Peer,
-    /// Of the peer's certificate.
-    pub serial: u64,
+    pub identity: Identity,
     pub direction: Direction,
     pub stream: TcpStream,
     tls: rustls::Connection,
@@ -39,13 +42,13 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(peer: Peer, serial: u64, stream: TcpStream, mut tls: rustls::Connection) -> Self {
+    pub fn new(peer: Peer, identity: Identity, stream: TcpStream, mut tls: rustls::Connection) -> Self {
         let direction = match tls {
             rustls::Connection::Client(_) => Direction::Dialled,
             rustls::Connection::Server(_) => Direction::Accepted,
         };
         tls.set_buffer_limit(None);
-        Self { peer, serial, direction, stream, tls, assembler: Assembler::default(), backlog: 0 }
+        Self { peer, identity, direction, stream, tls, assembler: Assembler::default(), backlog: 0 }
     }
 
     /// Reads once, into `scratch`, and says how many bytes came.
@@ -82,7 +85,12 @@ impl Link {
             };
             let len = plain.len();
             while let Some(message) = self.assembler.next(&mut plain)? {
-                deliver(message);
+                match claimed_name(&message) {
+                    Some(name) if name != self.identity.name => {
+                        return Err(LinkError::Impostor(name.to_owned()));
+                    }
+                    _ => deliver(message),
+                }
             }
             reader.consume(len);
         }
@@ -109,5 +117,15 @@ impl Link {
     /// Bytes that the socket has not yet taken.
     pub fn backlog(&self) -> usize {
         self.backlog
+    }
+}
+
+/// Machines know a peer by number. Where one also gives its name, on which grants of volumes rest,
+/// the link vouches for that too.
+fn claimed_name(message: &Message) -> Option<&str> {
+    match message {
+        Message::FromNode(FromNode::Boot(boot)) => Some(&boot.name),
+        Message::FromGateway(FromGateway::Boot { name, .. }) => Some(name),
+        _ => None,
     }
 }

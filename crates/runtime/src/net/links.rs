@@ -231,7 +231,7 @@ impl Links {
             tracing::warn!(%peer, %error, "cannot watch a new link");
             return self.handle_failed_dial(peer, FIRST_BACKOFF);
         }
-        let serial = link.serial;
+        let serial = link.identity.serial;
         let key = self.open.insert(Open { link, since: now, is_unread: true, is_ending: false });
         self.unread.push_back(key);
         let route = self.routes.entry(peer).or_default();
@@ -252,7 +252,7 @@ impl Links {
             return;
         }
         let revoked =
-            self.open.iter().filter(|(_, open)| self.keyring.is_revoked(open.link.serial));
+            self.open.iter().filter(|(_, open)| self.keyring.is_revoked(open.link.identity.serial));
         for (key, peer) in revoked.map(|(key, open)| (key, open.link.peer)).collect::<Vec<_>>() {
             tracing::warn!(%peer, "link closed: the peer's credential has been revoked");
             self.close(key);
@@ -263,7 +263,7 @@ impl Links {
         let peer = self.open[key].link.peer;
         match error {
             LinkError::Closed | LinkError::Io(_) => tracing::debug!(%peer, %error, "link lost"),
-            LinkError::Tls(_) | LinkError::Frame(_) => tracing::warn!(%peer, %error, "link closed"),
+            _ => tracing::warn!(%peer, %error, "link closed"),
         }
         self.close(key);
     }

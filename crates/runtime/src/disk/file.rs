@@ -1,0 +1,157 @@
+//! Opening a disk, and blocking access to it.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use ballast_map::BLOCK_SIZE;
+use ballast_store::device::{Device, IoOp, IoResult, aligned_zeroes};
+use bytes::Bytes;
+use rustix::fs::{FallocateFlags, fallocate, fstatfs};
+use rustix::io::Errno;
+
+use super::operation::Operation;
+
+/// A killed process holds its lock until its last write has landed, which is just what we need.
+const WAIT_FOR_LOCK: Duration = Duration::from_secs(2);
+const ZEROES_AT_ONCE: usize = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error("cannot open the disk {path}: {cause}")]
+    Open { path: PathBuf, cause: io::Error },
+    #[error("the disk {0} is in use by another process, or mounted")]
+    InUse(PathBuf),
+    #[error("{0} is neither a file nor a block device")]
+    NotADisk(PathBuf),
+    #[error("cannot reserve space for the disk {path} (a sparse disk needs none): {cause}")]
+    Preallocate { path: PathBuf, cause: io::Error },
+}
+
+/// What lies beneath, as far as that changes how to drive it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Medium {
+    /// A file in memory, which cannot be slow.
+    Memory,
+    BlockDevice,
+    /// A file on ext4 or XFS, whose direct I/O declines to start rather than wait.
+    Extents,
+    /// Any other file, FUSE's included, where even starting an operation may block.
+    Other,
+}
+
+pub struct Disk {
+    pub(super) file: File,
+    pub(super) medium: Medium,
+    pub(super) is_direct: bool,
+    path: PathBuf,
+    size: u64,
+    is_sparse: bool,
+}
+
+impl Disk {
+    /// Takes the disk for this process alone, and changes nothing on it.
+    pub fn open(path: &Path, is_sparse: bool) -> Result<Self, DiskError> {
+        let failed = |cause| DiskError::Open { path: path.to_owned(), cause };
+        let kind = fs::metadata(path).map_err(failed)?.file_type();
+        if !kind.is_file() && !kind.is_block_device() {
+            return Err(DiskError::NotADisk(path.to_owned()));
+        }
+        let give_up_at = Instant::now() + WAIT_FOR_LOCK;
+        let mut file = loop {
+            match open_exclusively(path, kind.is_block_device()).map_err(failed)? {
+                Some(file) => break file,
+                None if Instant::now() < give_up_at => thread::sleep(Duration::from_millis(10)),
+                None => return Err(DiskError::InUse(path.to_owned())),
+            }
+        };
+        let size = file.seek(SeekFrom::End(0)).map_err(failed)?;
+        let size = size - size % BLOCK_SIZE as u64;
+        let medium = medium_of(&file).map_err(failed)?;
+        let is_direct = medium != Medium::Memory && make_direct(&file);
+        Ok(Self { file, medium, is_direct, path: path.to_owned(), size, is_sparse })
+    }
+
+    /// Fills a file's holes, unless it is to be sparse, so that no later write can lack space.
+    pub fn preallocate(&self) -> Result<(), DiskError> {
+        let failed = |cause| DiskError::Preallocate { path: self.path.clone(), cause };
+        let allocated = self.file.metadata().map_err(failed)?.blocks() * 512;
+        if self.is_sparse || self.medium == Medium::BlockDevice || allocated >= self.size {
+            return Ok(());
+        }
+        match fallocate(&self.file, FallocateFlags::empty(), 0, self.size) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Err(errno) => Err(failed(errno.into())),
+        }
+    }
+
+    fn run(&self, op: IoOp) -> IoResult {
+        Operation::new(op, self.is_direct).run(&self.file)
+    }
+}
+
+impl Device for Disk {
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes> {
+        self.run(IoOp::Read { offset, len })
+    }
+
+    fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let parts = vec![Bytes::copy_from_slice(data)];
+        self.run(IoOp::Write { offset, parts, durable: false }).map(drop)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.run(IoOp::Flush).map(drop)
+    }
+
+    /// The first durable write to an unwritten extent must also commit the file system's journal.
+    fn prepare(&mut self, offset: u64, len: u64) -> io::Result<()> {
+        if self.is_sparse || self.medium != Medium::Extents {
+            return Ok(());
+        }
+        let zeroes = aligned_zeroes(ZEROES_AT_ONCE).freeze();
+        (0..len).step_by(ZEROES_AT_ONCE).try_for_each(|done| {
+            let parts = vec![zeroes.slice(..(len - done).min(ZEROES_AT_ONCE as u64) as usize)];
+            self.run(IoOp::Write { offset: offset + done, parts, durable: false }).map(drop)
+        })
+    }
+}
+
+/// Gives nothing if somebody else has the disk.
+fn open_exclusively(path: &Path, is_device: bool) -> io::Result<Option<File>> {
+    let flags = if is_device { libc::O_EXCL } else { 0 };
+    let file = match File::options().read(true).write(true).custom_flags(flags).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => return Ok(None),
+        other => other?,
+    };
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+fn medium_of(file: &File) -> io::Result<Medium> {
+    if file.metadata()?.file_type().is_block_device() {
+        return Ok(Medium::BlockDevice);
+    }
+    Ok(match fstatfs(file)?.f_type {
+        libc::TMPFS_MAGIC => Medium::Memory,
+        libc::EXT4_SUPER_MAGIC | libc::XFS_SUPER_MAGIC => Medium::Extents,
+        _ => Medium::Other,
+    })
+}
+
+/// Durability does not rest on this, so a file system that refuses is merely slower.
+fn make_direct(file: &File) -> bool {
+    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT)
+        .inspect_err(|error| tracing::warn!(%error, "no direct I/O on this file system"))
+        .is_ok()
+}

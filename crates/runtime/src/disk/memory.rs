@@ -1,0 +1,60 @@
+//! A file in memory is read and written on the spot. That takes about a microsecond for a block,
+//! and handing it to another thread, as io_uring would, takes many times more.
+
+use std::collections::VecDeque;
+use std::fs::File;
+
+use ballast_store::device::{Io, IoClass, IoId, IoResult};
+
+use super::Engine;
+use super::operation::{Operation, len_of};
+
+/// How much work that nobody waits for is done in one kick.
+const UNHURRIED_BYTES: usize = 256 << 10;
+
+pub struct Memory {
+    file: File,
+    unhurried: VecDeque<Io>,
+    done: VecDeque<(IoId, IoResult)>,
+}
+
+impl Memory {
+    pub fn new(file: File) -> Self {
+        Self { file, unhurried: VecDeque::new(), done: VecDeque::new() }
+    }
+
+    fn run(&mut self, io: Io) {
+        self.done.push_back((io.id, Operation::new(io.op, false).run(&self.file)));
+    }
+}
+
+impl Engine for Memory {
+    fn name(&self) -> &'static str {
+        "memory"
+    }
+
+    fn push(&mut self, io: Io) {
+        match io.class {
+            IoClass::Journal | IoClass::Read => self.run(io),
+            IoClass::Apply | IoClass::Background => self.unhurried.push_back(io),
+        }
+    }
+
+    fn kick(&mut self) {
+        let mut bytes = 0;
+        while bytes < UNHURRIED_BYTES
+            && let Some(io) = self.unhurried.pop_front()
+        {
+            bytes += len_of(&io.op);
+            self.run(io);
+        }
+    }
+
+    fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
+        self.done.pop_front()
+    }
+
+    fn is_pending(&self) -> bool {
+        !self.unhurried.is_empty() || !self.done.is_empty()
+    }
+}

@@ -1,0 +1,33 @@
+//! A node's disk: a block device or one file, with direct I/O.
+//!
+//! A [`Disk`] blocks, and serves for formatting and recovery. It then becomes a [`DiskQueue`], which
+//! never does: a node with a hung disk must go on answering, or it could not say what is wrong.
+
+mod file;
+mod memory;
+mod operation;
+mod pool;
+mod queue;
+mod ring;
+
+pub use file::{Disk, DiskError};
+pub use queue::DiskQueue;
+
+use ballast_store::device::{Io, IoId, IoResult};
+
+/// One way of running operations.
+trait Engine: Send {
+    fn name(&self) -> &'static str;
+
+    fn push(&mut self, io: Io);
+
+    /// Starts what has been pushed.
+    fn kick(&mut self);
+
+    fn poll_completion(&mut self) -> Option<(IoId, IoResult)>;
+
+    /// Whether another kick is due although nothing will announce it.
+    fn is_pending(&self) -> bool {
+        false
+    }
+}

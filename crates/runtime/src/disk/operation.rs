@@ -1,0 +1,86 @@
+//! A store's operation, with its memory laid out for the kernel.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice};
+
+use ballast_store::device::{IoOp, IoResult, aligned, is_aligned};
+use bytes::{Bytes, BytesMut};
+use rustix::io::{ReadWriteFlags, pread, pwritev2, retry_on_intr};
+
+const MOST_PARTS: usize = libc::UIO_MAXIOV as usize;
+
+pub enum Operation {
+    /// `buffer` is empty, with room for `len` bytes.
+    Read { offset: u64, len: usize, buffer: BytesMut },
+    Write { offset: u64, parts: Vec<Bytes>, flags: ReadWriteFlags },
+    Flush,
+}
+
+impl Operation {
+    pub fn new(op: IoOp, is_direct: bool) -> Self {
+        match op {
+            IoOp::Read { offset, len } => Self::Read { offset, len, buffer: aligned(len) },
+            IoOp::Write { offset, mut parts, durable } => {
+                if parts.len() > MOST_PARTS || is_direct && !parts.iter().all(|p| is_aligned(p)) {
+                    parts = vec![gather(&parts)];
+                }
+                let flags = if durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
+                Self::Write { offset, parts, flags }
+            }
+            IoOp::Flush => Self::Flush,
+        }
+    }
+
+    /// Blocks until it is done.
+    pub fn run(mut self, file: &File) -> IoResult {
+        let transferred = retry_on_intr(|| match &mut self {
+            Self::Read { offset, len, buffer } => {
+                let room = &mut buffer.spare_capacity_mut()[..*len];
+                pread(file, room, *offset).map(|(filled, _)| filled.len())
+            }
+            Self::Write { offset, parts, flags } => {
+                let slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+                pwritev2(file, &slices, *offset, *flags)
+            }
+            Self::Flush => rustix::fs::fdatasync(file).map(|()| 0),
+        })?;
+        // SAFETY: the count is the kernel's, for this operation.
+        unsafe { self.finish(transferred) }
+    }
+
+    /// A short transfer is an error: within a disk's bounds, only a fault can cause one.
+    ///
+    /// # Safety
+    /// If this is a read, the first `transferred` bytes of its buffer's room have been filled.
+    pub unsafe fn finish(self, transferred: usize) -> IoResult {
+        match self {
+            Self::Read { len, mut buffer, .. } if transferred == len => {
+                // SAFETY: the caller says that they are filled.
+                unsafe { buffer.set_len(len) };
+                Ok(buffer.freeze())
+            }
+            Self::Write { parts, .. } if transferred == total_len(&parts) => Ok(Bytes::new()),
+            Self::Flush => Ok(Bytes::new()),
+            _ => Err(io::Error::new(ErrorKind::UnexpectedEof, "the disk transferred too few bytes")),
+        }
+    }
+}
+
+/// How many bytes an operation moves.
+pub fn len_of(op: &IoOp) -> usize {
+    match op {
+        IoOp::Read { len, .. } => *len,
+        IoOp::Write { parts, .. } => total_len(parts),
+        IoOp::Flush => 0,
+    }
+}
+
+fn total_len(parts: &[Bytes]) -> usize {
+    parts.iter().map(Bytes::len).sum()
+}
+
+fn gather(parts: &[Bytes]) -> Bytes {
+    let mut whole = aligned(total_len(parts));
+    parts.iter().for_each(|part| whole.extend_from_slice(part));
+    whole.freeze()
+}

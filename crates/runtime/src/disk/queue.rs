@@ -1,0 +1,79 @@
+//! Operations on their way to a disk and back, by whichever engine suits it.
+
+use ballast_map::Time;
+use ballast_store::device::{Io, IoId, IoResult};
+
+use super::Engine;
+use super::file::{Disk, Medium};
+use super::memory::Memory;
+use super::operation::len_of;
+use super::pool::Pool;
+use super::ring::Ring;
+use crate::Reactor;
+use crate::fault::Injector;
+
+/// A completion ends the reactor's wait, or is announced by [`DiskQueue::poll_timeout`].
+pub struct DiskQueue {
+    engine: Box<dyn Engine>,
+    injector: Option<Injector>,
+}
+
+impl DiskQueue {
+    pub fn new(disk: Disk, reactor: &Reactor, injector: Option<Injector>) -> Self {
+        let engine: Box<dyn Engine> = if disk.medium == Medium::Memory {
+            Box::new(Memory::new(disk.file))
+        } else {
+            match Ring::new(&disk, reactor) {
+                Ok(ring) => Box::new(ring),
+                Err(error) => {
+                    tracing::info!(%error, "io_uring is not available, so threads will do");
+                    Box::new(Pool::new(disk.file, disk.is_direct, reactor))
+                }
+            }
+        };
+        Self { engine, injector }
+    }
+
+    /// For the log.
+    pub fn engine(&self) -> &'static str {
+        self.engine.name()
+    }
+
+    pub fn push(&mut self, now: Time, io: Io) {
+        match &mut self.injector {
+            Some(injector) => {
+                injector.hold(now, len_of(&io.op), io);
+                self.release(now);
+            }
+            None => self.engine.push(io),
+        }
+    }
+
+    /// Starts what has been pushed. Call it in every turn.
+    pub fn kick(&mut self, now: Time) {
+        self.release(now);
+        self.engine.kick();
+    }
+
+    pub fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
+        let Some(injector) = &mut self.injector else { return self.engine.poll_completion() };
+        injector.poll_failure().or_else(|| {
+            let (id, result) = self.engine.poll_completion()?;
+            Some((id, result.map(|bytes| injector.garble(bytes))))
+        })
+    }
+
+    /// When to take another turn, if nothing else causes one.
+    pub fn poll_timeout(&self) -> Time {
+        if self.engine.is_pending() {
+            return Time(0);
+        }
+        self.injector.as_ref().map_or(Time::NEVER, Injector::poll_timeout)
+    }
+
+    fn release(&mut self, now: Time) {
+        while let Some(io) = self.injector.as_mut().and_then(|injector| injector.release(now)) {
+            self.engine.push(io);
+        }
+    }
+}
