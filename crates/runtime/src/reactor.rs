@@ -110,7 +110,7 @@ impl Reactor {
     }
 
     /// Ends the wait whenever a disk's descriptor becomes readable.
-    pub(crate) fn wake_on(&self, fd: BorrowedFd) -> io::Result<()> {
+    pub(crate) fn wake_on(&self, fd: &impl AsRawFd) -> io::Result<()> {
         self.poll.registry().register(&mut SourceFd(&fd.as_raw_fd()), DISK, Interest::READABLE)
     }
 

@@ -17,7 +17,7 @@ pub trait Machine {
     fn handle_message(&mut self, now: Time, from: Peer, message: Message);
 
     /// The link to `peer` was closed, reset or refused, and messages on it may be lost. A silent
-    /// peer causes no such call. The next message for `peer` dials again.
+    /// peer causes this only after seconds, if ever. The next message for `peer` dials again.
     fn handle_disconnect(&mut self, now: Time, peer: Peer);
 
     /// Ends a batch of inputs and runs the timers that are due.

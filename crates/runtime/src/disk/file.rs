@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use ballast_map::BLOCK_SIZE;
 use ballast_store::device::{Device, IoOp, IoResult, aligned_zeroes};
 use bytes::Bytes;
-use rustix::fs::{FallocateFlags, fallocate, fstatfs};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatfs};
 use rustix::io::Errno;
 
 use super::operation::Operation;
@@ -73,6 +73,15 @@ impl Disk {
         let medium = medium_of(&file).map_err(failed)?;
         let is_direct = medium != Medium::Memory && make_direct(&file);
         Ok(Self { file, medium, is_direct, path: path.to_owned(), size, is_sparse })
+    }
+
+    /// Another handle, under the same lock, that reads what the medium holds: after a failed
+    /// write, a cache may say otherwise.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        if !self.is_direct {
+            fadvise(&self.file, 0, None, Advice::DontNeed)?;
+        }
+        Ok(Self { file: self.file.try_clone()?, path: self.path.clone(), ..*self })
     }
 
     /// Fills a file's holes, unless it is to be sparse, so that no later write can lack space.

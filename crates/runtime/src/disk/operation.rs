@@ -11,8 +11,16 @@ const MOST_PARTS: usize = libc::UIO_MAXIOV as usize;
 
 pub enum Operation {
     /// `buffer` is empty, with room for `len` bytes.
-    Read { offset: u64, len: usize, buffer: BytesMut },
-    Write { offset: u64, parts: Vec<Bytes>, flags: ReadWriteFlags },
+    Read {
+        offset: u64,
+        len: usize,
+        buffer: BytesMut,
+    },
+    Write {
+        offset: u64,
+        parts: Vec<Bytes>,
+        flags: ReadWriteFlags,
+    },
     Flush,
 }
 
@@ -61,7 +69,9 @@ impl Operation {
             }
             Self::Write { parts, .. } if transferred == total_len(&parts) => Ok(Bytes::new()),
             Self::Flush => Ok(Bytes::new()),
-            _ => Err(io::Error::new(ErrorKind::UnexpectedEof, "the disk transferred too few bytes")),
+            _ => {
+                Err(io::Error::new(ErrorKind::UnexpectedEof, "the disk transferred too few bytes"))
+            }
         }
     }
 }

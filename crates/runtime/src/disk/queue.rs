@@ -16,6 +16,7 @@ use crate::fault::Injector;
 pub struct DiskQueue {
     engine: Box<dyn Engine>,
     injector: Option<Injector>,
+    in_flight: usize,
 }
 
 impl DiskQueue {
@@ -31,7 +32,7 @@ impl DiskQueue {
                 }
             }
         };
-        Self { engine, injector }
+        Self { engine, injector, in_flight: 0 }
     }
 
     /// For the log.
@@ -40,6 +41,7 @@ impl DiskQueue {
     }
 
     pub fn push(&mut self, now: Time, io: Io) {
+        self.in_flight += 1;
         match &mut self.injector {
             Some(injector) => {
                 injector.hold(now, len_of(&io.op), io);
@@ -56,11 +58,19 @@ impl DiskQueue {
     }
 
     pub fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
-        let Some(injector) = &mut self.injector else { return self.engine.poll_completion() };
-        injector.poll_failure().or_else(|| {
-            let (id, result) = self.engine.poll_completion()?;
-            Some((id, result.map(|bytes| injector.garble(bytes))))
-        })
+        let completion = match &mut self.injector {
+            None => self.engine.poll_completion(),
+            Some(injector) => injector.poll_failure().or_else(|| {
+                let (id, result) = self.engine.poll_completion()?;
+                Some((id, result.map(|bytes| injector.garble(bytes))))
+            }),
+        };
+        completion.inspect(|_| self.in_flight -= 1)
+    }
+
+    /// Every operation has completed, and its result has been taken.
+    pub fn is_idle(&self) -> bool {
+        self.in_flight == 0
     }
 
     /// When to take another turn, if nothing else causes one.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::mem;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsRawFd;
 
 use ballast_store::device::{Io, IoId, IoResult};
 use io_uring::squeue::{Entry, Flags};
@@ -49,10 +49,11 @@ impl Ring {
             return Err(io::ErrorKind::Unsupported.into());
         }
         ring.submit()?;
-        reactor.wake_on(ring.as_fd())?;
+        reactor.wake_on(&ring)?;
         // io_uring first tries each operation on the submitting thread. Unless the medium is known
         // to decline rather than wait, that could hang us with the disk.
-        let declines = disk.is_direct && matches!(disk.medium, Medium::BlockDevice | Medium::Extents);
+        let declines =
+            disk.is_direct && matches!(disk.medium, Medium::BlockDevice | Medium::Extents);
         Ok(Self {
             ring,
             file: disk.file.try_clone()?,

@@ -53,7 +53,8 @@ impl Faults {
     /// How long a limited disk is busy with an operation.
     pub fn service_time(&self, bytes: usize) -> Duration {
         let at = |amount: f64, rate: f64| if rate > 0.0 { amount / rate } else { 0.0 };
-        let seconds = at(bytes as f64, self.bytes_per_second).max(at(1.0, self.operations_per_second));
+        let seconds =
+            at(bytes as f64, self.bytes_per_second).max(at(1.0, self.operations_per_second));
         Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
     }
 }

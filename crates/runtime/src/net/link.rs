@@ -42,7 +42,12 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(peer: Peer, identity: Identity, stream: TcpStream, mut tls: rustls::Connection) -> Self {
+    pub fn new(
+        peer: Peer,
+        identity: Identity,
+        stream: TcpStream,
+        mut tls: rustls::Connection,
+    ) -> Self {
         let direction = match tls {
             rustls::Connection::Client(_) => Direction::Dialled,
             rustls::Connection::Server(_) => Direction::Accepted,

@@ -1,0 +1,131 @@
+//! The node daemon: claims a disk, and runs a node on it.
+
+mod claim;
+mod revival;
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use ballast_map::{Peer, Time};
+use ballast_node::Node;
+use ballast_runtime::fault::Injector;
+use ballast_runtime::trust::Credential;
+use ballast_runtime::{Disk, DiskQueue, Keyring, Reactor, ReactorConfig, StopSignal, now};
+use ballast_wire::Machine;
+
+use self::claim::claim;
+use self::revival::Revival;
+use crate::config::NodeConfig;
+
+/// How long a node that was told to stop waits to be relieved. There may be nobody to relieve it.
+const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
+
+pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
+    let keyring = Keyring::new(Credential::load(&config.credential)?)?;
+    let identity = keyring.identity();
+    let Some(Peer::Node(id)) = identity.peer(0) else {
+        bail!("{} is the credential of {identity}, not of a node", config.credential.display());
+    };
+    let mut disk = Disk::open(&config.disk, config.sparse)?;
+    let reactor = Reactor::new(ReactorConfig {
+        keyring: keyring.clone(),
+        source: Some(config.listen.ip()),
+        listen: Some(config.listen),
+        lane: 0,
+    })?;
+    let store = claim(&mut disk, identity.cluster, id, force)
+        .with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
+
+    let injector = config.faults.as_ref().map(|socket| Injector::listen(socket, reactor.waker()));
+    let injector = injector.transpose().context("cannot start the fault injector")?;
+    let revival = Revival::new(disk.try_clone()?, store.label(), &reactor);
+    let disk = DiskQueue::new(disk, &reactor, injector);
+    tracing::info!(disk = %config.disk.display(), engine = disk.engine(), "store opened");
+    let node_config = ballast_node::Config {
+        name: identity.name,
+        host: config.host.clone(),
+        rack: config.rack.clone(),
+        address: reactor.address().unwrap_or(config.listen),
+        monitors: config.monitors.clone(),
+        nonce: rand::random(),
+    };
+    let node = Node::new(node_config.clone(), store);
+    NodeDaemon { node, node_config, reactor, disk, revival, keyring }.serve()
+}
+
+struct NodeDaemon {
+    node: Node,
+    node_config: ballast_node::Config,
+    reactor: Reactor,
+    disk: DiskQueue,
+    revival: Revival,
+    keyring: Keyring,
+}
+
+impl NodeDaemon {
+    fn serve(mut self) -> anyhow::Result<()> {
+        let stop = StopSignal::install(self.reactor.waker())?;
+        while !stop.is_raised() {
+            self.turn(self.revival.poll_timeout())?;
+            if self.node.store().is_faulty() {
+                self.revive();
+            }
+            if let Some(reason) = self.node.rejection() {
+                bail!("the monitors will not have this node: {reason}");
+            }
+        }
+        tracing::info!("handing over");
+        let give_up_at = now() + HAND_OVER_LIMIT;
+        self.node.leave(now());
+        self.turn(Time(0))?;
+        while !self.node.has_left() && now() < give_up_at {
+            self.turn(give_up_at)?;
+        }
+        tracing::info!(relieved = self.node.has_left(), "stopping");
+        Ok(())
+    }
+
+    /// Starts the node's next life, as a restart would, once the disk can be recovered afresh.
+    fn revive(&mut self) {
+        if let Some(store) = self.revival.poll_store(now(), self.disk.is_idle()) {
+            self.node_config.nonce = rand::random();
+            self.node = Node::new(self.node_config.clone(), store);
+        }
+    }
+
+    fn turn(&mut self, deadline: Time) -> io::Result<()> {
+        let epoch = self.node.map().epoch;
+        let mut now = self.reactor.wait(&mut self.node, deadline.min(self.disk.poll_timeout()))?;
+        self.collect(now);
+        loop {
+            self.node.advance(now);
+            while let Some(io) = self.node.poll_io(now) {
+                if !self.revival.has_the_disk() {
+                    self.disk.push(now, io);
+                }
+            }
+            // What the disk finishes at once is answered in the same turn.
+            now = ballast_runtime::now();
+            if !self.collect(now) {
+                break;
+            }
+        }
+        self.reactor.transmit(&mut self.node);
+        self.disk.kick(now);
+        if self.node.map().epoch != epoch {
+            self.keyring.set_revoked(self.node.map().settings.revoked.iter().copied());
+        }
+        Ok(())
+    }
+
+    /// Hands the node what the disk has finished, and says whether there was any.
+    fn collect(&mut self, now: Time) -> bool {
+        let mut any = false;
+        while let Some((id, result)) = self.disk.poll_completion() {
+            self.node.handle_io(now, id, result);
+            any = true;
+        }
+        any
+    }
+}

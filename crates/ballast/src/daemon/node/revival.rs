@@ -1,0 +1,99 @@
+//! Brings back a disk whose errors have stopped, with no operator.
+//!
+//! A failed write is never retried into a success. The store is instead recovered from what the
+//! disk really holds, exactly as after a crash. That is done on another thread, while the faulty
+//! node goes on telling the monitors why it is out.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use ballast_map::Time;
+use ballast_runtime::{Disk, Mailbox, Reactor, Sender};
+use ballast_store::{Label, Store};
+
+use super::claim::claim;
+
+const FIRST_WAIT: Duration = Duration::from_secs(5);
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
+/// A disk that has lasted this long starts again from the first wait.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
+
+enum Stage {
+    Serving {
+        since: Time,
+    },
+    Resting {
+        until: Time,
+    },
+    /// No write of the old store may land on top of the new one's.
+    Draining,
+    Recovering,
+}
+
+pub struct Revival {
+    disk: Arc<Disk>,
+    label: Label,
+    stage: Stage,
+    wait: Duration,
+    sender: Sender<anyhow::Result<Store>>,
+    recovered: Mailbox<anyhow::Result<Store>>,
+}
+
+impl Revival {
+    pub fn new(disk: Disk, label: Label, reactor: &Reactor) -> Self {
+        let (sender, recovered) = reactor.mailbox();
+        let stage = Stage::Serving { since: Time(0) };
+        Self { disk: Arc::new(disk), label, stage, wait: FIRST_WAIT, sender, recovered }
+    }
+
+    /// From when this is first true, the old store must not touch the disk.
+    pub fn has_the_disk(&self) -> bool {
+        !matches!(self.stage, Stage::Serving { .. })
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        match self.stage {
+            Stage::Resting { until } => until,
+            _ => Time::NEVER,
+        }
+    }
+
+    /// Call in every turn in which the store is faulty. In the end it gives a new one.
+    pub fn poll_store(&mut self, now: Time, is_disk_idle: bool) -> Option<Store> {
+        match self.stage {
+            Stage::Serving { since } => {
+                if now - since > FORGIVEN_AFTER {
+                    self.wait = FIRST_WAIT;
+                }
+                self.rest(now, "the disk has failed a write");
+            }
+            Stage::Resting { until } if now < until => {}
+            Stage::Resting { .. } | Stage::Draining if is_disk_idle => self.recover(),
+            Stage::Resting { .. } | Stage::Draining => self.stage = Stage::Draining,
+            Stage::Recovering => match self.recovered.take()? {
+                Ok(store) => {
+                    tracing::info!("the disk has been recovered");
+                    self.stage = Stage::Serving { since: now };
+                    return Some(store);
+                }
+                Err(error) => self.rest(now, &format!("cannot recover the disk: {error:#}")),
+            },
+        }
+        None
+    }
+
+    fn rest(&mut self, now: Time, why: &str) {
+        tracing::error!("{why}; it will be tried again in {:?}", self.wait);
+        self.stage = Stage::Resting { until: now + self.wait };
+        self.wait = LONGEST_WAIT.min(2 * self.wait);
+    }
+
+    fn recover(&mut self) {
+        let (disk, sender) = (self.disk.clone(), self.sender.clone());
+        let Label { cluster, node, .. } = self.label;
+        let recover = move || claim(&mut disk.try_clone()?, cluster, node, false);
+        thread::spawn(move || drop(sender.send(recover())));
+        self.stage = Stage::Recovering;
+    }
+}

@@ -1,0 +1,5 @@
+//! The runtime against real sockets and files.
+
+mod disks;
+mod host;
+mod links;
