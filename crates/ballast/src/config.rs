@@ -5,11 +5,43 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use ballast_map::MonitorId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+/// Where monitors and nodes listen unless told otherwise.
+pub const PORT: u16 = 7400;
+pub const CREDENTIAL_LIFETIME: Duration = Duration::from_secs(5 * 365 * 24 * 3600);
+
+/// A daemon's address, and what is served on the ports after it. Only the admin API must be there:
+/// that lets one address stand for a monitor.
+#[derive(Clone, Copy)]
+pub struct Ports(pub SocketAddr);
+
+impl Ports {
+    pub fn cluster(self) -> SocketAddr {
+        self.0
+    }
+
+    pub fn admin(self) -> SocketAddr {
+        self.plus(1)
+    }
+
+    pub fn metrics(self) -> SocketAddr {
+        self.plus(2)
+    }
+
+    pub fn dashboard(self) -> SocketAddr {
+        self.plus(3)
+    }
+
+    fn plus(self, ports: u16) -> SocketAddr {
+        SocketAddr::new(self.0.ip(), self.0.port().wrapping_add(ports))
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -51,12 +83,11 @@ pub struct NodeConfig {
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 pub struct MonitorConfig {
     pub credential: PathBuf,
-    /// The monitor listens here, and connects from the same IP address.
+    /// The monitor listens here, serves the admin API on the next port, and connects from the
+    /// same IP address.
     pub listen: SocketAddr,
     /// The directory that holds all that the monitor stores.
     pub state: PathBuf,
-    /// Where the admin API is served.
-    pub admin: SocketAddr,
     /// Where the dashboard is served without a credential. Must be a loopback address.
     pub dashboard: Option<SocketAddr>,
     /// The cluster's signing key. Without it, this monitor cannot admit members or renew credentials.
@@ -119,6 +150,15 @@ pub enum FailureDomain {
     #[default]
     Host,
     Rack,
+}
+
+impl From<FailureDomain> for ballast_map::FailureDomain {
+    fn from(domain: FailureDomain) -> Self {
+        match domain {
+            FailureDomain::Host => Self::Host,
+            FailureDomain::Rack => Self::Rack,
+        }
+    }
 }
 
 /// Where to find the monitors at start-up. After that the map says where they are.

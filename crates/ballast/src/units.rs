@@ -1,4 +1,4 @@
-//! Sizes as people write and read them.
+//! Sizes, times and counts as people write and read them.
 
 const SUFFIXES: [char; 5] = ['K', 'M', 'G', 'T', 'P'];
 
@@ -26,6 +26,18 @@ pub fn show_size(bytes: u64) -> String {
         _ if bytes.is_multiple_of(unit) => format!("{} {}iB", bytes / unit, SUFFIXES[power - 1]),
         _ => format!("{:.1} {}iB", bytes as f64 / unit as f64, SUFFIXES[power - 1]),
     }
+}
+
+pub fn show_seconds(seconds: u64) -> String {
+    match seconds {
+        0..120 => format!("{seconds} s"),
+        120..7200 => format!("{} min", seconds / 60),
+        _ => format!("{} h", seconds / 3600),
+    }
+}
+
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
 #[cfg(test)]

@@ -1,8 +1,20 @@
 //! The command tree. Each command lives in a module of its own.
 
-use std::path::PathBuf;
+mod node;
+mod output;
+mod settings;
+mod status;
+mod volume;
+mod wait;
 
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+
+use crate::api::Client;
+use crate::cluster_dir::ClusterDir;
 use crate::daemon::Daemon;
+use crate::local::{self, UpArgs};
 
 /// A replicated block store that stays fast when disks go slow
 #[derive(clap::Parser)]
@@ -16,17 +28,60 @@ pub struct Cli {
 
 /// What every command takes.
 #[derive(clap::Args)]
+#[command(next_help_heading = "Options of every command")]
 pub struct Options {
     /// The directory that `up` or `init` made
     #[arg(long, global = true, env = "BALLAST_CLUSTER", value_name = "DIR")]
     pub cluster: Option<PathBuf>,
+    /// The credential to show, instead of the directory's admin credential
+    #[arg(long, global = true, env = "BALLAST_CREDENTIAL", value_name = "FILE")]
+    pub credential: Option<PathBuf>,
     /// Print one JSON value and nothing else
     #[arg(long, global = true)]
     pub json: bool,
 }
 
+impl Options {
+    fn cluster(&self) -> anyhow::Result<&Path> {
+        self.cluster.as_deref().context("which cluster? Pass --cluster DIR, or set BALLAST_CLUSTER")
+    }
+
+    pub fn client(&self) -> anyhow::Result<Client> {
+        ClusterDir::new(self.cluster()?).client(self.credential.as_deref())
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Run a whole cluster on this machine
+    Up(UpArgs),
+    /// Say what is wrong, whom it affects and what to do
+    Status {
+        /// Show progress, and return only when every group is clean
+        #[arg(long)]
+        wait: bool,
+    },
+    /// List recent verdicts, failovers and orders
+    Events {
+        /// Go on printing them as they happen
+        #[arg(long, short)]
+        follow: bool,
+    },
+    /// Make, change and inspect volumes
+    #[command(subcommand)]
+    Volume(volume::Volume),
+    /// Inspect, drain and remove nodes
+    #[command(subcommand)]
+    Node(node::Node),
+    /// Show or change the cluster's settings
+    #[command(subcommand)]
+    Config(settings::Config),
+    /// Verify every copy of every block now, and repair what is damaged
+    Scrub {
+        /// Show progress, and report what was found
+        #[arg(long)]
+        wait: bool,
+    },
     /// Run one monitor, node or gateway
     #[command(subcommand)]
     Daemon(Daemon),
@@ -34,7 +89,15 @@ enum Command {
 
 impl Cli {
     pub fn run(self) -> anyhow::Result<()> {
+        let options = &self.options;
         match self.command {
+            Command::Up(args) => local::up(&args),
+            Command::Status { wait } => status::status(options, wait),
+            Command::Events { follow } => status::events(options, follow),
+            Command::Volume(command) => command.run(options),
+            Command::Node(command) => command.run(options),
+            Command::Config(command) => command.run(options),
+            Command::Scrub { wait } => status::scrub(options, wait),
             Command::Daemon(daemon) => daemon.run(),
         }
     }

@@ -1,0 +1,158 @@
+//! The API's client. Any monitor can answer, and a request takes effect once, so the client does
+//! not work out which monitors are well: it asks one, soon asks the next too, and takes the first
+//! answer. A monitor that is paused or cut off costs [`STAGGER`].
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::http::header::{CONTENT_TYPE, HOST};
+use axum::http::{Method, Request, StatusCode};
+use ballast_runtime::trust::ANY_MONITOR;
+use http_body_util::{BodyExt, Full};
+use hyper_util::rt::TokioIo;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::ClientConfig;
+
+use super::KEY_HEADER;
+use super::error::Problem;
+use crate::config::Ports;
+
+const STAGGER: Duration = Duration::from_millis(200);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// A change may or may not take effect later.
+    #[error("no quorum: a majority of the monitors must be up, caught up and in touch{0}")]
+    NoQuorum(String),
+    #[error("{0}")]
+    Refused(String),
+    /// The request makes sense, but not as the cluster stands.
+    #[error("{0}")]
+    Conflict(String),
+    #[error("the monitor's answer makes no sense: {0}")]
+    Malformed(#[from] serde_json::Error),
+}
+
+pub struct Client {
+    runtime: Runtime,
+    tls: TlsConnector,
+    monitors: Vec<SocketAddr>,
+}
+
+impl Client {
+    pub fn new(
+        tls: Arc<ClientConfig>,
+        monitors: impl IntoIterator<Item = SocketAddr>,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+            tls: tls.into(),
+            monitors: monitors.into_iter().map(|address| Ports(address).admin()).collect(),
+        })
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, ClientError> {
+        Ok(serde_json::from_slice(&self.send(Method::GET, path, Vec::new())?)?)
+    }
+
+    pub fn post<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        Ok(serde_json::from_slice(&self.send(Method::POST, path, serde_json::to_vec(body)?)?)?)
+    }
+
+    /// A `post` whose answer says nothing but that it is done.
+    pub fn order(&self, path: &[&str], body: &impl Serialize) -> Result<(), ClientError> {
+        self.post::<serde::de::IgnoredAny>(path, body).map(drop)
+    }
+
+    pub fn send(&self, method: Method, path: &[&str], body: Vec<u8>) -> Result<Bytes, ClientError> {
+        let request = Request::builder()
+            .method(method)
+            .uri(uri(path))
+            .header(HOST, ANY_MONITOR)
+            .header(CONTENT_TYPE, "application/json")
+            .header(KEY_HEADER, rand::random::<u64>())
+            .body(Full::from(body));
+        self.runtime.block_on(self.race(request.map_err(|e| ClientError::Refused(e.to_string()))?))
+    }
+
+    async fn race(&self, request: Request<Full<Bytes>>) -> Result<Bytes, ClientError> {
+        let deadline = Instant::now() + GIVE_UP_AFTER;
+        let mut troubles = vec!["no answer".to_owned(); self.monitors.len()];
+        let mut attempts = JoinSet::new();
+        let attempt = |index: usize, delay| {
+            let exchange = exchange(self.tls.clone(), self.monitors[index], request.clone());
+            async move {
+                sleep(delay).await;
+                (index, exchange.await)
+            }
+        };
+        for index in 0..self.monitors.len() {
+            attempts.spawn(attempt(index, STAGGER * index as u32));
+        }
+        loop {
+            let (index, outcome) = tokio::select! {
+                Some(Ok(finished)) = attempts.join_next() => finished,
+                () = sleep_until(deadline) => break,
+            };
+            troubles[index] = match outcome {
+                Ok((StatusCode::OK, body)) => return Ok(body),
+                Ok((StatusCode::SERVICE_UNAVAILABLE, _)) => "up, but without a quorum".into(),
+                Ok((status, body)) => return Err(refusal(status, &body)),
+                Err(error) => error.to_string(),
+            };
+            attempts.spawn(attempt(index, RETRY_AFTER));
+        }
+        let lines = self.monitors.iter().zip(troubles);
+        Err(ClientError::NoQuorum(
+            lines.map(|(at, trouble)| format!("\n  {at}: {trouble}")).collect(),
+        ))
+    }
+}
+
+async fn exchange(
+    tls: TlsConnector,
+    monitor: SocketAddr,
+    request: Request<Full<Bytes>>,
+) -> anyhow::Result<(StatusCode, Bytes)> {
+    let stream = TcpStream::connect(monitor).await?;
+    stream.set_nodelay(true)?;
+    let stream = tls.connect(ANY_MONITOR.try_into()?, stream).await?;
+    let (mut sender, connection) =
+        hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    let answer = async move {
+        let response = sender.send_request(request).await?;
+        anyhow::Ok((response.status(), response.collect().await?.to_bytes()))
+    };
+    tokio::join!(answer, connection).0
+}
+
+fn refusal(status: StatusCode, body: &[u8]) -> ClientError {
+    match serde_json::from_slice::<Problem>(body) {
+        Ok(problem) if status == StatusCode::CONFLICT => ClientError::Conflict(problem.error),
+        Ok(problem) => ClientError::Refused(problem.error),
+        Err(_) => ClientError::Refused(format!("{status} {}", String::from_utf8_lossy(body))),
+    }
+}
+
+/// Each part is escaped, so that no name can reach another path.
+fn uri(path: &[&str]) -> String {
+    const SPECIAL: AsciiSet = NON_ALPHANUMERIC.remove(b'-');
+    path.iter().fold("/v1".to_owned(), |uri, part| {
+        format!("{uri}/{}", utf8_percent_encode(part, &SPECIAL))
+    })
+}

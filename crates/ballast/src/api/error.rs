@@ -1,0 +1,42 @@
+//! How the API says no.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use ballast_monitor::admin;
+use ballast_runtime::trust::TrustError;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    #[error(transparent)]
+    Monitor(#[from] admin::Error),
+    #[error("{0}")]
+    Unidentified(String),
+    #[error("a {0} credential may not do this")]
+    Forbidden(&'static str),
+    #[error(transparent)]
+    Trust(#[from] TrustError),
+}
+
+/// The body of every answer that is not a success. Only after 503 is it worth trying again.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    pub error: String,
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        use admin::Error::*;
+        let status = match &self {
+            Self::Monitor(NoQuorum) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Monitor(NotFound(_)) => StatusCode::NOT_FOUND,
+            Self::Monitor(Exists(_) | Refused(_)) => StatusCode::CONFLICT,
+            Self::Monitor(Invalid(_)) | Self::Trust(_) => StatusCode::BAD_REQUEST,
+            Self::Monitor(BadToken) | Self::Unidentified(_) => StatusCode::UNAUTHORIZED,
+            Self::Forbidden(_) => StatusCode::FORBIDDEN,
+        };
+        (status, Json(Problem { error: self.to_string() })).into_response()
+    }
+}

@@ -1,0 +1,151 @@
+//! The API's paths. Each turns into one request to the monitor.
+
+use std::sync::Arc;
+
+use axum::extract::Path;
+use axum::{Json, Router};
+use ballast_monitor::admin::*;
+use serde::{Deserialize, Serialize};
+use utoipa::openapi::{self, ContentBuilder, Ref, ResponseBuilder};
+use utoipa::{OpenApi, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::Problem;
+use super::server::Api;
+use super::session::{Answer, Session};
+
+/// Served by every monitor, on the port after its own, over TLS with a client certificate. Any
+/// monitor answers any request, and never from stale state. Send `Idempotency-Key: NUMBER` with a
+/// change, and it takes effect once however often it is retried.
+#[derive(OpenApi)]
+#[openapi(info(title = "Ballast admin API", version = "1"), components(schemas(Problem)))]
+struct Description;
+
+fn all() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(status))
+        .routes(routes!(events))
+        .routes(routes!(list_volumes, create_volumes))
+        .routes(routes!(volume, change_volume))
+        .routes(routes!(locate))
+        .routes(routes!(change_node))
+        .routes(routes!(ok_to_stop))
+        .routes(routes!(settings, set))
+        .routes(routes!(scrub))
+        .routes(routes!(backup))
+}
+
+pub fn router() -> Router<Arc<Api>> {
+    all().into()
+}
+
+pub fn openapi() -> openapi::OpenApi {
+    let mut description = all().into_openapi();
+    let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
+    let failure =
+        ResponseBuilder::new().description("A failure").content("application/json", problem);
+    let failure = failure.build();
+    let paths = description.paths.paths.values_mut();
+    for operation in
+        paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.delete]).flatten()
+    {
+        operation.responses.responses.insert("default".into(), failure.clone().into());
+    }
+    description
+}
+
+/// The state of the whole cluster
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
+async fn status(session: Session) -> Answer {
+    session.query(Query::Status).await
+}
+
+/// Recent verdicts, failovers and orders whose numbers are above `after`, oldest first
+#[utoipa::path(get, path = "/v1/events/{after}", responses((status = OK, body = Vec<Event>)))]
+async fn events(session: Session, Path(after): Path<u64>) -> Answer {
+    session.query(Query::Events { after }).await
+}
+
+/// Every volume, in name order
+#[utoipa::path(get, path = "/v1/volumes", responses((status = OK, body = Vec<VolumeSummary>)))]
+async fn list_volumes(session: Session) -> Answer {
+    session.query(Query::Volumes).await
+}
+
+/// Create thin volumes: all of them, or none
+#[utoipa::path(post, path = "/v1/volumes", responses((status = OK)))]
+async fn create_volumes(session: Session, Json(volumes): Json<Vec<NewVolume>>) -> Answer {
+    session.order(Order::CreateVolumes(volumes)).await
+}
+
+/// One volume, and where it is open
+#[utoipa::path(get, path = "/v1/volumes/{name}", responses((status = OK, body = VolumeDetail)))]
+async fn volume(session: Session, Path(name): Path<String>) -> Answer {
+    session.query(Query::Volume { name }).await
+}
+
+/// Delete, resize, share, limit or grant a volume
+#[utoipa::path(post, path = "/v1/volumes/{name}", responses((status = OK)))]
+async fn change_volume(
+    session: Session,
+    Path(name): Path<String>,
+    Json(order): Json<VolumeOrder>,
+) -> Answer {
+    session.order(Order::Volume { name, order }).await
+}
+
+/// The nodes that hold one byte of a volume
+#[utoipa::path(get, path = "/v1/volumes/{name}/{offset}", responses((status = OK, body = Location)))]
+async fn locate(session: Session, Path((name, offset)): Path<(String, u64)>) -> Answer {
+    session.query(Query::Locate { name, offset }).await
+}
+
+/// Drain, reweight, sideline, remove or give up on a node
+#[utoipa::path(post, path = "/v1/nodes/{name}", responses((status = OK)))]
+async fn change_node(
+    session: Session,
+    Path(name): Path<String>,
+    Json(order): Json<NodeOrder>,
+) -> Answer {
+    session.order(Order::Node { name, order }).await
+}
+
+/// Whether these nodes, named with commas between them, can stop together
+#[utoipa::path(get, path = "/v1/ok-to-stop/{names}", responses((status = OK, body = StopAdvice)))]
+async fn ok_to_stop(session: Session, Path(names): Path<String>) -> Answer {
+    session.query(Query::OkToStop { nodes: names.split(',').map(String::from).collect() }).await
+}
+
+/// The cluster's settings
+#[utoipa::path(get, path = "/v1/settings", responses((status = OK, body = Settings)))]
+async fn settings(session: Session) -> Answer {
+    session.query(Query::Settings).await
+}
+
+/// Change one setting
+#[utoipa::path(post, path = "/v1/settings", responses((status = OK)))]
+async fn set(session: Session, Json(setting): Json<Setting>) -> Answer {
+    session.order(Order::Set(setting)).await
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ScrubRound {
+    pub round: u64,
+}
+
+/// Start verifying every copy; `scrub` in the status follows the round
+#[utoipa::path(post, path = "/v1/scrub", responses((status = OK, body = ScrubRound)))]
+async fn scrub(session: Session) -> Answer {
+    session.order(Order::Scrub).await
+}
+
+/// The monitors' whole state, secrets included
+#[utoipa::path(
+    get,
+    path = "/v1/backup",
+    responses((status = OK, body = Vec<u8>, content_type = "application/octet-stream"))
+)]
+async fn backup(session: Session) -> Answer {
+    session.query(Query::Backup).await
+}

@@ -1,0 +1,81 @@
+//! Who is asking, and whether they may. No handler reaches the monitor except through a [`Session`].
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use ballast_monitor::admin::{self, Key, Order, Query, Reply, Request};
+use ballast_runtime::trust::Role;
+use serde_json::json;
+
+use super::KEY_HEADER;
+use super::error::ApiError;
+use super::routes::ScrubRound;
+use super::server::{Api, Caller};
+
+pub type Answer = Result<Response, ApiError>;
+
+pub struct Session {
+    api: Arc<Api>,
+    role: Role,
+    key: Key,
+}
+
+impl FromRequestParts<Arc<Api>> for Session {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        let caller: &Caller = parts.extensions.get().expect("every connection has a caller");
+        Ok(Self { api: api.clone(), role: caller.role(&api.keyring, parts)?, key: key_of(parts)? })
+    }
+}
+
+fn key_of(parts: &Parts) -> Result<Key, ApiError> {
+    let Some(header) = parts.headers.get(KEY_HEADER) else { return Ok(Key(rand::random())) };
+    let key = header.to_str().ok().and_then(|text| text.parse().ok());
+    Ok(Key(key.ok_or(admin::Error::Invalid(format!("{KEY_HEADER} must be a 64-bit number")))?))
+}
+
+fn may(role: Role, request: &Request) -> bool {
+    match (role, request) {
+        (Role::Admin, _) => true,
+        (Role::ReadOnly, Request::Query(query)) => *query != Query::Backup,
+        _ => false,
+    }
+}
+
+impl Session {
+    async fn ask(&self, key: Key, request: Request) -> Result<Reply, ApiError> {
+        if !may(self.role, &request) {
+            return Err(ApiError::Forbidden(self.role.as_str()));
+        }
+        Ok((self.api.ask)(key, request).await?)
+    }
+
+    /// Under a key of its own: a caller who could name another's key could share in its answer.
+    pub async fn query(&self, query: Query) -> Answer {
+        self.ask(Key(rand::random()), Request::Query(query)).await.map(respond)
+    }
+
+    pub async fn order(&self, order: Order) -> Answer {
+        self.ask(self.key, Request::Order(order)).await.map(respond)
+    }
+}
+
+fn respond(reply: Reply) -> Response {
+    match reply {
+        Reply::Done | Reply::Number(_) => Json(json!({})).into_response(),
+        Reply::Status(status) => Json(status).into_response(),
+        Reply::Volumes(volumes) => Json(volumes).into_response(),
+        Reply::Volume(volume) => Json(volume).into_response(),
+        Reply::Locate(location) => Json(location).into_response(),
+        Reply::OkToStop(advice) => Json(advice).into_response(),
+        Reply::Settings(settings) => Json(settings).into_response(),
+        Reply::Events(events) => Json(events).into_response(),
+        Reply::Members(members) => Json(members).into_response(),
+        Reply::Backup(bytes) => bytes.into_response(),
+        Reply::ScrubRound(round) => Json(ScrubRound { round }).into_response(),
+    }
+}

@@ -1,0 +1,60 @@
+//! `ballast config`: the settings of the whole cluster.
+
+use std::time::Duration;
+
+use ballast_monitor::admin::{Setting, Settings};
+use clap::builder::BoolishValueParser;
+
+use super::Options;
+use super::output::{fields, word};
+use crate::config::FailureDomain;
+
+#[derive(clap::Subcommand)]
+pub enum Config {
+    /// Show every setting
+    #[command(visible_alias = "get")]
+    Show,
+    /// Change one setting
+    #[command(subcommand)]
+    Set(Set),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Set {
+    /// How long a node may be down or sidelined before its copies are rebuilt elsewhere
+    RebuildAfter {
+        /// Such as 10s or 5min
+        #[arg(value_parser = humantime::parse_duration)]
+        time: Duration,
+    },
+    /// Whether slow nodes are sidelined and reads steered round them
+    Isolation {
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = BoolishValueParser::new())]
+        on: bool,
+    },
+    /// What no two copies of a group may share; changing it moves data
+    FailureDomain { domain: FailureDomain },
+}
+
+impl Config {
+    pub fn run(self, options: &Options) -> anyhow::Result<()> {
+        let client = options.client()?;
+        if let Self::Set(set) = self {
+            let setting = match set {
+                Set::RebuildAfter { time } => Setting::RebuildAfter(time),
+                Set::Isolation { on } => Setting::Isolation(on),
+                Set::FailureDomain { domain } => Setting::FailureDomain(domain.into()),
+            };
+            client.order(&["settings"], &setting)?;
+        }
+        options.show(&client.get(&["settings"])?, describe)
+    }
+}
+
+fn describe(settings: &Settings) -> String {
+    fields(&[
+        ("rebuild-after", humantime::format_duration(settings.rebuild_after).to_string()),
+        ("isolation", if settings.isolation { "on" } else { "off" }.into()),
+        ("failure-domain", word(settings.failure_domain)),
+    ])
+}

@@ -1,0 +1,131 @@
+//! `status`, `events` and `scrub`: the cluster as a whole.
+
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
+
+use ballast_monitor::admin::{Event, NodeCondition, RepairProgress, ScrubProgress, Status};
+
+use super::Options;
+use super::output::{fields, word};
+use super::wait::{self, Progress};
+use crate::api::{Client, ScrubRound};
+use crate::diagnosis::{Finding, diagnose};
+use crate::units::{count, show_seconds, show_size};
+
+pub fn status(options: &Options, wait: bool) -> anyhow::Result<()> {
+    let client = options.client()?;
+    let status = if wait { wait::until_clean(&client)? } else { client.get(&["status"])? };
+    options.show(&status, |status| verdict(&diagnose(status)) + "\n" + &summary(status))
+}
+
+pub fn verdict(findings: &[Finding]) -> String {
+    let Some(worst) = findings.first() else {
+        return "Healthy: all data is served, and has three copies.\n".into();
+    };
+    let headline = if worst.urgent { "Needs attention now." } else { "Serving, but not whole." };
+    findings.iter().fold(format!("{headline}\n"), |mut text, finding| {
+        text += &format!("\n{} {}\n", if finding.urgent { "!" } else { "-" }, finding.what);
+        for line in [&finding.effect, &finding.advice].into_iter().filter(|line| !line.is_empty()) {
+            text += &format!("  {line}\n");
+        }
+        text
+    })
+}
+
+pub fn summary(status: &Status) -> String {
+    let nodes = |state| status.nodes.iter().filter(|node| node.state == state).count();
+    let monitors = status.monitors.iter().map(|it| format!("{} ({})", it.name, word(it.state)));
+    let open: u32 = status.gateways.iter().map(|gateway| gateway.open_volumes).sum();
+    let gateways = count(status.gateways.iter().filter(|gateway| gateway.up).count(), "gateway");
+    let (used, capacity) = (show_size(status.used_bytes), show_size(status.capacity_bytes));
+    let groups = status.groups;
+    let mut lines = vec![
+        ("monitors", monitors.collect::<Vec<_>>().join(", ")),
+        (
+            "nodes",
+            tally(&[
+                (nodes(NodeCondition::Up), "up"),
+                (nodes(NodeCondition::Sidelined), "sidelined"),
+                (nodes(NodeCondition::Down), "down"),
+                (status.nodes.iter().filter(|node| node.draining).count(), "draining"),
+            ]),
+        ),
+        (
+            "groups",
+            format!("{}: ", groups.total)
+                + &tally(&[
+                    (groups.clean as usize, "clean"),
+                    (groups.degraded as usize, "degraded"),
+                    (groups.one_copy as usize, "with one copy"),
+                    (groups.stalled as usize, "stalled"),
+                    (groups.moving as usize, "moving"),
+                ]),
+        ),
+        ("volumes", format!("{}, {open} open on {gateways}", status.volumes)),
+        ("space", format!("{used} of {capacity} used, counting every copy")),
+    ];
+    lines.extend((groups.moving > 0).then(|| ("repair", describe_repair(&status.repair))));
+    lines.extend((status.scrub.nodes_left > 0).then(|| ("scrub", describe_scrub(&status.scrub))));
+    fields(&lines)
+}
+
+/// The first count, and those of the others that are not zero.
+fn tally(counts: &[(usize, &str)]) -> String {
+    let shown = counts.iter().enumerate().filter(|(index, (number, _))| *index == 0 || *number > 0);
+    shown.map(|(_, (number, what))| format!("{number} {what}")).collect::<Vec<_>>().join(", ")
+}
+
+pub fn describe_repair(repair: &RepairProgress) -> String {
+    let (done, all) = (repair.bytes_done, repair.bytes_done + repair.bytes_left);
+    let left = repair.seconds_left.map(|left| format!(", {} left", show_seconds(left)));
+    let rate = show_size(repair.bytes_per_second);
+    format!("{} of {} at {rate}/s{}", show_size(done), show_size(all), left.unwrap_or_default())
+}
+
+fn describe_scrub(scrub: &ScrubProgress) -> String {
+    let ScrubProgress { checked, corrupt, repaired, .. } = scrub;
+    format!("{checked} copies of blocks checked, {corrupt} corrupt, {repaired} repaired")
+}
+
+pub fn scrub(options: &Options, wait: bool) -> anyhow::Result<()> {
+    let client = options.client()?;
+    let started: ScrubRound = client.post(&["scrub"], &())?;
+    if !wait {
+        return options
+            .show(&started, |_| "Scrubbing. `ballast status` shows how far it is.".into());
+    }
+    let status = wait::follow(&client, |Status { scrub, nodes, .. }| {
+        (scrub.round < started.round || scrub.nodes_left > 0).then(|| Progress {
+            done: (nodes.len() as u64).saturating_sub(scrub.nodes_left.into()),
+            total: nodes.len() as u64,
+            message: describe_scrub(scrub),
+        })
+    })?;
+    options.show(&status.scrub, describe_scrub)
+}
+
+pub fn events_after(client: &Client, number: u64) -> anyhow::Result<Vec<Event>> {
+    Ok(client.get(&["events", &number.to_string()])?)
+}
+
+pub fn events(options: &Options, follow: bool) -> anyhow::Result<()> {
+    let client = options.client()?;
+    let mut events = events_after(&client, 0)?;
+    let mut last = 0;
+    loop {
+        options.show(&events, |events| events.iter().map(describe_event).collect())?;
+        last = events.drain(..).next_back().map_or(last, |event| event.number);
+        if !follow {
+            return Ok(());
+        }
+        while events.is_empty() {
+            thread::sleep(Duration::from_millis(250));
+            events = events_after(&client, last)?;
+        }
+    }
+}
+
+pub fn describe_event(event: &Event) -> String {
+    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(event.unix_ms));
+    format!("{time}  {:10}  {:10}  {}\n", word(event.kind), event.subject, event.detail)
+}

@@ -1,0 +1,216 @@
+//! `ballast volume`.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use ballast_monitor::admin::{Location, NewVolume, VolumeDetail, VolumeOrder, VolumeSummary};
+use ballast_wire::control::Limits;
+
+use super::Options;
+use super::output::{confirm, fields, names_or, table};
+use crate::api::{Client, ClientError};
+use crate::units::{count, parse_size, show_size};
+
+/// Each batch is one entry in the monitors' log.
+const CREATED_AT_ONCE: usize = 1000;
+
+#[derive(clap::Subcommand)]
+pub enum Volume {
+    /// Make thin volumes
+    Create(Create),
+    /// List every volume
+    List,
+    /// Show one volume, and where it is open
+    Info { name: String },
+    /// Make a volume larger, even while it is open
+    Resize {
+        name: String,
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// Delete a volume and free its space
+    Delete {
+        name: String,
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Name the nodes that hold one byte of a volume
+    Locate {
+        name: String,
+        #[arg(value_parser = parse_size)]
+        offset: u64,
+    },
+    /// Let several gateways open a volume at once, as live migration needs
+    Share { name: String },
+    /// Let only one gateway open a volume again
+    Unshare { name: String },
+    /// Limit a volume's rate, even while it is open; 0 lifts a limit
+    Limit(Limit),
+    /// Say which gateways may open a volume
+    Grant {
+        name: String,
+        #[arg(required_unless_present_any = ["all", "none"])]
+        gateways: Vec<String>,
+        /// Every gateway, as for a new volume
+        #[arg(long, conflicts_with_all = ["gateways", "none"])]
+        all: bool,
+        /// No gateway
+        #[arg(long, conflicts_with = "gateways")]
+        none: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Create {
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+    /// In bytes, or with K, M, G or T
+    #[arg(long, value_parser = parse_size)]
+    size: u64,
+    /// Let several gateways open it at once
+    #[arg(long)]
+    shared: bool,
+    /// Make this many, named NAME-0, NAME-1 and so on
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    count: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct Limit {
+    name: String,
+    /// Operations a second
+    #[arg(long)]
+    iops: Option<u64>,
+    /// Bytes a second
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    bandwidth: Option<u64>,
+    /// How much unused allowance the volume may save up, such as 2s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    burst: Option<Duration>,
+}
+
+impl Volume {
+    pub fn run(self, options: &Options) -> anyhow::Result<()> {
+        let client = options.client()?;
+        let order = |name: &str, order: VolumeOrder, outcome: &str| {
+            order_patiently(&client, name, &order)?;
+            options.done(format!("{name} {outcome}."))
+        };
+        match self {
+            Self::Create(create) => {
+                let volumes = create.volumes();
+                for batch in volumes.chunks(CREATED_AT_ONCE) {
+                    client.order(&["volumes"], &batch)?;
+                }
+                let size = show_size(create.size);
+                options.done(format!("Created {} of {size}.", count(volumes.len(), "volume")))
+            }
+            Self::List => options.show::<Vec<_>>(&client.get(&["volumes"])?, |all| list(all)),
+            Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),
+            Self::Resize { name, size } => {
+                order(&name, VolumeOrder::Resize(size), &format!("now holds {}", show_size(size)))
+            }
+            Self::Delete { name, yes } => {
+                confirm(yes, &format!("Deleting {name} destroys its data for good."), &name)?;
+                order(&name, VolumeOrder::Delete, "is deleted")
+            }
+            Self::Locate { name, offset } => {
+                options.show(&client.get(&["volumes", &name, &offset.to_string()])?, locate)
+            }
+            Self::Share { name } => order(&name, VolumeOrder::Share(true), "is shared"),
+            Self::Unshare { name } => order(&name, VolumeOrder::Share(false), "is not shared"),
+            Self::Limit(limit) => {
+                let present: VolumeDetail = client.get(&["volumes", &limit.name])?;
+                let limits = limit.applied_to(present.limits);
+                order(&limit.name, VolumeOrder::Limit(limits), &format!("has {}", show(limits)))
+            }
+            Self::Grant { name, gateways, all, .. } => {
+                let gateways = (!all).then_some(gateways);
+                let outcome = format!("opens on {}", grantees(&gateways));
+                order(&name, VolumeOrder::Grant(gateways), &outcome)
+            }
+        }
+    }
+}
+
+/// A gateway takes a moment to detach a volume whose last client has just left.
+fn order_patiently(client: &Client, name: &str, order: &VolumeOrder) -> Result<(), ClientError> {
+    let deadline = Instant::now() + Duration::from_secs(2);
+    loop {
+        match client.order(&["volumes", name], order) {
+            Err(ClientError::Conflict(_)) if Instant::now() < deadline => {
+                thread::sleep(Duration::from_millis(200));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+impl Create {
+    fn volumes(&self) -> Vec<NewVolume> {
+        let names = self.names.iter().flat_map(|name| match self.count {
+            None => vec![name.clone()],
+            Some(count) => (0..count).map(|index| format!("{name}-{index}")).collect(),
+        });
+        names.map(|name| NewVolume { name, size: self.size, shared: self.shared }).collect()
+    }
+}
+
+impl Limit {
+    fn applied_to(&self, present: Limits) -> Limits {
+        let burst =
+            if present == Limits::default() { Duration::from_secs(1) } else { present.burst };
+        Limits {
+            operations_per_second: self.iops.unwrap_or(present.operations_per_second),
+            bytes_per_second: self.bandwidth.unwrap_or(present.bytes_per_second),
+            burst: self.burst.unwrap_or(burst),
+        }
+    }
+}
+
+fn list(volumes: &[VolumeSummary]) -> String {
+    let row = |volume: &VolumeSummary| {
+        let VolumeSummary { name, size, shared, open } = volume;
+        [name.clone(), show_size(*size), yes_or_no(*shared), yes_or_no(*open)]
+    };
+    table(["NAME", "SIZE", "SHARED", "OPEN"], volumes.iter().map(row))
+}
+
+fn describe(volume: &VolumeDetail) -> String {
+    fields(&[
+        ("name", volume.name.clone()),
+        ("size", format!("{} ({} bytes)", show_size(volume.size), volume.size)),
+        ("shared", yes_or_no(volume.shared)),
+        ("limits", show(volume.limits)),
+        ("granted to", grantees(&volume.granted_to)),
+        ("open on", names_or(&volume.open_on, "no gateway")),
+    ])
+}
+
+fn locate(location: &Location) -> String {
+    fields(&[
+        ("group", location.group.to_string()),
+        ("acting", location.acting.join(", ")),
+        ("home", location.home.join(", ")),
+        ("learners", names_or(&location.learners, "none")),
+    ])
+}
+
+fn grantees(gateways: &Option<Vec<String>>) -> String {
+    gateways.as_ref().map_or("any gateway".into(), |names| names_or(names, "no gateway"))
+}
+
+fn show(limits: Limits) -> String {
+    let rates = match (limits.operations_per_second, limits.bytes_per_second) {
+        (0, 0) => return "no limit".into(),
+        (operations, 0) => format!("{operations} operations"),
+        (0, bytes) => show_size(bytes),
+        (operations, bytes) => format!("{operations} operations and {}", show_size(bytes)),
+    };
+    format!("{rates} a second, with bursts of {}", humantime::format_duration(limits.burst))
+}
+
+fn yes_or_no(answer: bool) -> String {
+    if answer { "yes" } else { "no" }.into()
+}

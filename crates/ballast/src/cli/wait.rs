@@ -1,0 +1,53 @@
+//! `--wait`: follow the status, with a progress bar on a terminal.
+
+use std::thread;
+use std::time::Duration;
+
+use ballast_monitor::admin::Status;
+use indicatif::{ProgressBar, ProgressStyle};
+
+use super::status::describe_repair;
+use crate::api::Client;
+
+const POLL: Duration = Duration::from_millis(200);
+
+pub struct Progress {
+    pub done: u64,
+    pub total: u64,
+    pub message: String,
+}
+
+/// Returns the first status for which `progress` has nothing more to report.
+pub fn follow(
+    client: &Client,
+    mut progress: impl FnMut(&Status) -> Option<Progress>,
+) -> anyhow::Result<Status> {
+    let style = ProgressStyle::with_template("{bar:30} {percent:>3}%  {wide_msg}")?;
+    let bar = ProgressBar::new(1).with_style(style);
+    loop {
+        let status: Status = client.get(&["status"])?;
+        let Some(Progress { done, total, message }) = progress(&status) else {
+            bar.finish_and_clear();
+            return Ok(status);
+        };
+        bar.set_length(total.max(1));
+        bar.set_position(done);
+        bar.set_message(message);
+        thread::sleep(POLL);
+    }
+}
+
+pub fn until_clean(client: &Client) -> anyhow::Result<Status> {
+    follow(client, |status| {
+        let (groups, repair) = (status.groups, status.repair);
+        (groups.total == 0 || groups.clean < groups.total).then(|| Progress {
+            done: repair.bytes_done,
+            total: repair.bytes_done + repair.bytes_left,
+            message: format!(
+                "{} groups to go; {}",
+                groups.total - groups.clean,
+                describe_repair(&repair)
+            ),
+        })
+    })
+}

@@ -1,0 +1,79 @@
+//! The directory that `--cluster` names: where the monitors are, and a credential to show them.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use ballast_map::ClusterId;
+use ballast_runtime::Keyring;
+use ballast_runtime::trust::{Authority, Credential, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::api::Client;
+use crate::config::{self, Monitors};
+use crate::files;
+
+pub struct ClusterDir(PathBuf);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ClientConfig {
+    monitors: Monitors,
+}
+
+impl ClusterDir {
+    pub fn new(path: &Path) -> Self {
+        Self(path.to_owned())
+    }
+
+    pub fn credential_path(&self, name: &str) -> PathBuf {
+        self.0.join("credentials").join(format!("{name}.pem"))
+    }
+
+    pub fn authority_path(&self) -> PathBuf {
+        self.credential_path("authority")
+    }
+
+    /// Loads the cluster's authority, or makes a new cluster's, and the first admin credential.
+    pub fn authority(&self) -> anyhow::Result<Authority> {
+        if !self.authority_path().exists() {
+            let authority = Authority::generate(ClusterId(rand::random()))?;
+            files::replace_secret(&self.authority_path(), &authority.to_pem())?;
+        }
+        let authority = Authority::from_pem(&files::read(&self.authority_path())?)?;
+        self.provide_credential(&authority, Role::Admin, 0, "admin")?;
+        Ok(authority)
+    }
+
+    /// Leaves a credential that is already there, which may have been renewed.
+    pub fn provide_credential(
+        &self,
+        authority: &Authority,
+        role: Role,
+        number: u64,
+        name: &str,
+    ) -> anyhow::Result<()> {
+        let path = self.credential_path(name);
+        if !path.exists() {
+            let credential = authority.issue(role, number, name, config::CREDENTIAL_LIFETIME)?;
+            files::replace_secret(&path, &credential.to_pem())?;
+        }
+        Ok(())
+    }
+
+    pub fn monitors(&self) -> anyhow::Result<Monitors> {
+        let config: ClientConfig = config::load(&self.0.join("client.toml"))
+            .with_context(|| format!("{} is not a cluster's directory", self.0.display()))?;
+        Ok(config.monitors)
+    }
+
+    pub fn set_monitors(&self, monitors: Monitors) -> anyhow::Result<()> {
+        files::replace(&self.0.join("client.toml"), &toml::to_string(&ClientConfig { monitors })?)
+    }
+
+    /// A client that shows `credential`, or else the directory's admin credential.
+    pub fn client(&self, credential: Option<&Path>) -> anyhow::Result<Client> {
+        let monitors = self.monitors()?;
+        let credential = Credential::load(credential.unwrap_or(&self.credential_path("admin")))?;
+        Client::new(Keyring::new(credential)?.client_config(), monitors.into_values())
+    }
+}

@@ -1,0 +1,170 @@
+//! What is wrong with a cluster, whom it affects and what to do, in plain words. The worst is first.
+
+use ballast_monitor::admin::{MonitorState, NodeCondition, NodeStatus, Status};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::units::{count, show_seconds};
+
+const NEARLY_FULL_PERCENT: u64 = 85;
+const MOST_NAMES: usize = 5;
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Finding {
+    /// Tenants notice it now, or one more fault could lose data.
+    pub urgent: bool,
+    pub what: String,
+    pub effect: String,
+    pub advice: String,
+}
+
+fn finding(what: String, effect: impl Into<String>, advice: impl Into<String>) -> Finding {
+    Finding { urgent: false, what, effect: effect.into(), advice: advice.into() }
+}
+
+fn urgent(what: String, effect: impl Into<String>, advice: impl Into<String>) -> Finding {
+    Finding { urgent: true, ..finding(what, effect, advice) }
+}
+
+pub fn diagnose(status: &Status) -> Vec<Finding> {
+    let checks = [lost_blocks, stalled, one_copy, down, sidelined, degraded, full, monitors];
+    let mut findings: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
+    findings.extend(status.warnings.iter().map(|warning| finding(warning.clone(), "", "")));
+    findings.sort_by_key(|finding| !finding.urgent);
+    findings
+}
+
+fn lost_blocks(status: &Status) -> Option<Finding> {
+    let places =
+        status.lost_blocks.iter().map(|at| format!("{} at offset {}", at.volume, at.offset));
+    Some(urgent(
+        format!("No good copy is left of these blocks: {}.", list(places)?),
+        "Reading them gives an I/O error. Every other block is served.",
+        "Tell the volumes' owners. Writing a block anew, or trimming it, clears the error.",
+    ))
+}
+
+fn stalled(status: &Status) -> Option<Finding> {
+    if status.groups.total == 0 {
+        return Some(urgent(
+            "The cluster has no groups yet.".into(),
+            "No volume can be read or written.",
+            "Start nodes in at least three failure domains.",
+        ));
+    }
+    Some(urgent(
+        format!("{} not taking writes.", groups_are(status.groups.stalled)?),
+        format!("Requests to {} wait.", share(status, status.groups.stalled)),
+        "Bring back the nodes that are down. A group with one good copy makes a second by itself.",
+    ))
+}
+
+fn one_copy(status: &Status) -> Option<Finding> {
+    Some(urgent(
+        format!("{} down to one copy or none.", groups_are(status.groups.one_copy)?),
+        format!("One more failure could lose {}.", share(status, status.groups.one_copy)),
+        "Stop no node. These groups are repaired before all others.",
+    ))
+}
+
+fn degraded(status: &Status) -> Option<Finding> {
+    let groups = status.groups.degraded.saturating_sub(status.groups.one_copy);
+    Some(finding(
+        format!("{} on two copies.", groups_are(groups)?),
+        format!("A second failure could stall {}.", share(status, groups)),
+        "Ask `ballast node ok-to-stop` before you stop a node.",
+    ))
+}
+
+fn down(status: &Status) -> Option<Finding> {
+    Some(finding(
+        format!("Down: {}.", nodes_that_are(status, NodeCondition::Down)?),
+        "Other nodes serve the data, which is rebuilt elsewhere after `rebuild-after`.",
+        "Restart it, on a blank disk if need be. If it is gone for good: `ballast node remove`.",
+    ))
+}
+
+fn sidelined(status: &Status) -> Option<Finding> {
+    Some(finding(
+        format!("Sidelined: {}.", nodes_that_are(status, NodeCondition::Sidelined)?),
+        "Tenants do not wait for it. It returns by itself once it is well.",
+        "See why with `ballast node explain`. If it recurs, drain the node and replace its disk.",
+    ))
+}
+
+fn full(status: &Status) -> Option<Finding> {
+    let percent = |node: &NodeStatus| node.used_bytes * 100 / node.capacity_bytes.max(1);
+    let nodes = status.nodes.iter().filter(|node| percent(node) >= NEARLY_FULL_PERCENT);
+    let nodes = nodes.map(|node| format!("{} ({}%)", node.name, percent(node)));
+    Some(finding(
+        format!("Nearly full: {}.", list(nodes)?),
+        "When a disk is full, first writes to thin volumes get ENOSPC. Overwrites and reads go on.",
+        "Add nodes, or trim or delete volumes.",
+    ))
+}
+
+fn monitors(status: &Status) -> Option<Finding> {
+    use MonitorState::{CatchingUp, Down};
+    let absent = status.monitors.iter().filter(|it| matches!(it.state, Down | CatchingUp));
+    Some(finding(
+        format!("Monitors that are not voting: {}.", list(absent.map(|it| it.name.clone()))?),
+        "None yet. Without a majority, open volumes go on but no failed node is replaced.",
+        "Restart any that is down. One that is catching up needs most of the others to be up.",
+    ))
+}
+
+fn nodes_that_are(status: &Status, condition: NodeCondition) -> Option<String> {
+    list(status.nodes.iter().filter(|node| node.state == condition).map(|node| {
+        let reason = node.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+        let time = show_seconds(node.seconds_in_state);
+        format!("{} ({}, {}, for {time}{reason})", node.name, node.host, node.rack)
+    }))
+}
+
+fn groups_are(groups: u32) -> Option<String> {
+    let verb = if groups == 1 { "is" } else { "are" };
+    (groups > 0).then(|| format!("{} {verb}", count(groups as usize, "group")))
+}
+
+/// Every volume is spread over all the groups, so trouble in a few touches a little of each.
+fn share(status: &Status, groups: u32) -> String {
+    let percent = 100.0 * f64::from(groups) / f64::from(status.groups.total);
+    format!("about {percent:.*}% of each volume", if percent < 1.0 { 2 } else { 0 })
+}
+
+fn list(mut items: impl Iterator<Item = String>) -> Option<String> {
+    let first: Vec<_> = items.by_ref().take(MOST_NAMES).collect();
+    match items.count() {
+        0 => (!first.is_empty()).then(|| first.join(", ")),
+        more => Some(format!("{} and {more} more", first.join(", "))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_monitor::admin::{GroupCounts, LostBlock};
+
+    use super::*;
+
+    fn with_groups(groups: GroupCounts) -> Status {
+        Status { groups: GroupCounts { total: 200, ..groups }, ..Status::default() }
+    }
+
+    #[test]
+    fn a_healthy_cluster_has_no_findings() {
+        let status = with_groups(GroupCounts { clean: 200, ..GroupCounts::default() });
+        assert!(diagnose(&status).is_empty());
+    }
+
+    #[test]
+    fn the_worst_comes_first_and_long_lists_are_cut() {
+        let mut status =
+            with_groups(GroupCounts { degraded: 50, stalled: 1, ..Default::default() });
+        status.lost_blocks = vec![LostBlock { volume: "db".into(), offset: 4096 }; 7];
+        let findings = diagnose(&status);
+        assert!(findings[0].what.ends_with("db at offset 4096 and 2 more."));
+        assert_eq!(findings[1].what, "1 group is not taking writes.");
+        assert_eq!(findings[1].effect, "Requests to about 0.50% of each volume wait.");
+        assert_eq!(findings[2].effect, "A second failure could stall about 25% of each volume.");
+    }
+}

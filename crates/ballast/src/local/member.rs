@@ -1,0 +1,238 @@
+//! One process of a local cluster: its files, and its entry in `cluster.json`.
+
+use std::fs::{self, OpenOptions};
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use ballast_map::MonitorId;
+use ballast_runtime::trust::{self, Authority};
+use serde::Serialize;
+
+use super::plan::{Disk, Plan};
+use crate::cluster_dir::ClusterDir;
+use crate::config::{
+    FailureDomain, GatewayConfig, LogConfig, MonitorConfig, Monitors, NodeConfig, Ports,
+};
+use crate::files;
+
+const LONGEST_SOCKET_PATH: usize = 107;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Monitor,
+    Node,
+    Gateway,
+}
+
+#[derive(Clone, Copy)]
+pub struct Member<'a> {
+    plan: &'a Plan,
+    pub role: Role,
+    index: u32,
+}
+
+#[derive(Serialize)]
+pub struct Entry {
+    role: Role,
+    name: String,
+    pid: u32,
+    argv: Vec<String>,
+    host: IpAddr,
+    metrics: String,
+    #[serde(flatten)]
+    details: serde_json::Value,
+}
+
+impl Plan {
+    pub fn cluster_dir(&self) -> ClusterDir {
+        ClusterDir::new(&self.dir)
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Member<'_>> {
+        [Role::Monitor, Role::Node, Role::Gateway].into_iter().flat_map(|role| self.all(role))
+    }
+
+    pub fn all(&self, role: Role) -> impl Iterator<Item = Member<'_>> {
+        let count = match role {
+            Role::Monitor => self.monitors,
+            Role::Node => self.disks.len() as u32,
+            Role::Gateway => self.gateways,
+        };
+        (0..count).map(move |index| Member { plan: self, role, index })
+    }
+
+    pub fn monitor_addresses(&self) -> Monitors {
+        let address = |monitor: Member| (MonitorId(monitor.number()), monitor.ports().cluster());
+        self.all(Role::Monitor).map(address).collect()
+    }
+}
+
+impl Member<'_> {
+    fn role_name(&self) -> &'static str {
+        ["monitor", "node", "gateway"][self.role as usize]
+    }
+
+    pub fn name(&self) -> String {
+        format!("{}-{}", self.role_name(), self.index)
+    }
+
+    /// Monitors are numbered from one.
+    pub fn number(&self) -> u64 {
+        u64::from(self.index) + u64::from(self.role == Role::Monitor)
+    }
+
+    pub fn ports(&self) -> Ports {
+        self.plan.layout.ports(self.role, self.index)
+    }
+
+    pub fn nbd(&self) -> SocketAddr {
+        self.plan.layout.nbd(self.index)
+    }
+
+    pub fn listens_on(&self) -> Vec<SocketAddr> {
+        let ports = self.ports();
+        match self.role {
+            Role::Monitor => {
+                vec![ports.cluster(), ports.admin(), ports.metrics(), ports.dashboard()]
+            }
+            Role::Node => vec![ports.cluster(), ports.metrics()],
+            Role::Gateway => vec![self.nbd(), ports.metrics()],
+        }
+    }
+
+    fn path(&self, directory: &str, extension: &str) -> PathBuf {
+        self.plan.dir.join(directory).join(self.name()).with_extension(extension)
+    }
+
+    fn socket(&self, extension: &str) -> Option<PathBuf> {
+        Some(self.path("", extension)).filter(|path| path.as_os_str().len() <= LONGEST_SOCKET_PATH)
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.path("logs", "log")
+    }
+
+    fn credential(&self) -> PathBuf {
+        self.plan.cluster_dir().credential_path(&self.name())
+    }
+
+    pub fn disk(&self) -> PathBuf {
+        match &self.plan.disks[self.index as usize] {
+            Disk::Given { path } => path.clone(),
+            Disk::Created { .. } => self.path("", "disk"),
+        }
+    }
+
+    /// What follows the program's name in `argv`.
+    pub fn arguments(&self) -> [String; 3] {
+        let config = self.path("config", "toml").display().to_string();
+        ["daemon".into(), self.role_name().into(), config]
+    }
+
+    /// Makes this node's disk file, if that is ours to do and nothing is in its place. A disk that
+    /// is there is not touched: it may be hung.
+    pub fn create_disk(&self) -> anyhow::Result<()> {
+        let (Disk::Created { size }, path) = (&self.plan.disks[self.index as usize], self.disk())
+        else {
+            return Ok(());
+        };
+        if fs::symlink_metadata(&path).is_ok() {
+            return Ok(());
+        }
+        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
+        file.and_then(|file| file.set_len(*size))
+            .with_context(|| format!("cannot create {}", path.display()))
+    }
+
+    pub fn write_files(&self, authority: &Authority) -> anyhow::Result<()> {
+        let (role, config) = match self.role {
+            Role::Monitor => (trust::Role::Monitor, toml::to_string(&self.monitor_config())),
+            Role::Node => (trust::Role::Node, toml::to_string(&self.node_config())),
+            Role::Gateway => (trust::Role::Gateway, toml::to_string(&self.gateway_config())),
+        };
+        self.plan.cluster_dir().provide_credential(authority, role, self.number(), &self.name())?;
+        let config = format!("# Written anew by each `ballast up`.\n{}", config?);
+        files::replace(&self.path("config", "toml"), &config)
+    }
+
+    fn log_config(&self) -> LogConfig {
+        LogConfig { file: Some(self.log()), ..LogConfig::default() }
+    }
+
+    fn monitor_config(&self) -> MonitorConfig {
+        MonitorConfig {
+            credential: self.credential(),
+            listen: self.ports().cluster(),
+            state: self.path("", ""),
+            dashboard: Some(self.ports().dashboard()),
+            authority: Some(self.plan.cluster_dir().authority_path()),
+            failure_domain: self.plan.racks.map_or(FailureDomain::Host, |_| FailureDomain::Rack),
+            founding_nodes: self.plan.disks.len(),
+            metrics: Some(self.ports().metrics()),
+            monitors: self.plan.monitor_addresses(),
+            log: self.log_config(),
+        }
+    }
+
+    fn node_config(&self) -> NodeConfig {
+        NodeConfig {
+            credential: self.credential(),
+            listen: self.ports().cluster(),
+            disk: self.disk(),
+            sparse: self.plan.sparse,
+            host: format!("host-{}", self.index),
+            rack: format!("rack-{}", self.index % self.plan.racks.unwrap_or(1)),
+            faults: self.plan.faults.then(|| self.path("", "faults")),
+            metrics: Some(self.ports().metrics()),
+            monitors: self.plan.monitor_addresses(),
+            log: self.log_config(),
+        }
+    }
+
+    fn gateway_config(&self) -> GatewayConfig {
+        GatewayConfig {
+            credential: self.credential(),
+            address: Some(self.ports().cluster().ip()),
+            nbd: Some(self.nbd()),
+            nbd_tls: None,
+            nbd_insecure: false,
+            nbd_socket: self.socket("sock"),
+            vhost: self.socket("vhost"),
+            lanes: self.plan.lanes,
+            metrics: Some(self.ports().metrics()),
+            monitors: self.plan.monitor_addresses(),
+            log: self.log_config(),
+        }
+    }
+
+    pub fn entry(&self, program: &str, pid: u32) -> Entry {
+        let details = match self.role {
+            Role::Monitor => serde_json::json!({
+                "state": self.monitor_config().state,
+                "admin": format!("https://{}", self.ports().admin()),
+                "dashboard": format!("http://{}", self.ports().dashboard()),
+            }),
+            Role::Node => {
+                let NodeConfig { disk, rack, faults, .. } = self.node_config();
+                serde_json::json!({ "disk": disk, "rack": rack, "faults": faults })
+            }
+            Role::Gateway => serde_json::json!({
+                "nbd": format!("nbd://{}", self.nbd()),
+                "nbd_socket": self.socket("sock"),
+                "vhost": self.socket("vhost"),
+            }),
+        };
+        Entry {
+            role: self.role,
+            name: self.name(),
+            pid,
+            argv: [program.to_owned()].into_iter().chain(self.arguments()).collect(),
+            host: self.ports().cluster().ip(),
+            metrics: format!("http://{}/metrics", self.ports().metrics()),
+            details,
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! What a local cluster is made of. It is kept in the cluster's directory, so that running `up`
+//! again needs no arguments; those that are given can add to the cluster, but never shrink it.
+
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::value_parser;
+use serde::{Deserialize, Serialize};
+
+use super::layout::Layout;
+use crate::units::parse_size;
+use crate::{config, files};
+
+const FILE: &str = "plan.toml";
+const MOST_NODES: usize = 9_999;
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// Where the cluster keeps its disks, state, credentials and logs
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// How many nodes to run [default: 6, or one for each --disk]
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// How many monitors to run [default: 3]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=9))]
+    monitors: Option<u32>,
+    /// How many gateways to run [default: 1]
+    #[arg(long, value_parser = value_parser!(u32).range(0..=1000))]
+    gateways: Option<u32>,
+    #[command(flatten)]
+    pub disks: DiskArgs,
+    /// Allocate disk files only as they are written
+    #[arg(long)]
+    sparse: bool,
+    /// Deal the nodes into this many racks, and keep each group's copies in different ones
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    racks: Option<u32>,
+    /// The first gateway's NBD port [default: 10809]
+    #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..=64_000))]
+    nbd_port: Option<u16>,
+    /// Choose addresses and ports that no other local cluster uses; cluster.json lists them
+    #[arg(long)]
+    any_ports: bool,
+    /// How many threads of each gateway serve volumes
+    #[arg(long, value_parser = value_parser!(u8).range(1..))]
+    lanes: Option<u8>,
+    /// Put a fault injector beneath each node's store
+    #[arg(long)]
+    faults: bool,
+}
+
+#[derive(clap::Args)]
+pub struct DiskArgs {
+    /// The size of each disk file that is created [default: 4G]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    disk_size: Option<u64>,
+    /// An existing file or block device, used at its present size; each makes one node
+    #[arg(long = "disk", value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Format disks even if they hold foreign data, or another cluster's
+    #[arg(long)]
+    pub force: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Plan {
+    #[serde(skip)]
+    pub dir: PathBuf,
+    /// The cluster has served before, so a member that cannot start is no reason to give up.
+    pub founded: bool,
+    pub monitors: u32,
+    pub gateways: u32,
+    pub racks: Option<u32>,
+    pub lanes: Option<u8>,
+    pub sparse: bool,
+    pub faults: bool,
+    disk_size: u64,
+    pub layout: Layout,
+    /// One for each node.
+    pub disks: Vec<Disk>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Disk {
+    Given { path: PathBuf },
+    Created { size: u64 },
+}
+
+impl Plan {
+    pub fn load(dir: &Path) -> anyhow::Result<Option<Self>> {
+        if !dir.join(FILE).exists() {
+            return Ok(None);
+        }
+        Ok(Some(Self { dir: dir.to_owned(), ..config::load(&dir.join(FILE))? }))
+    }
+
+    pub fn save(&self) -> anyhow::Result<()> {
+        files::replace(&self.dir.join(FILE), &toml::to_string(self)?)
+    }
+
+    pub fn from_args(dir: &Path, args: &UpArgs) -> anyhow::Result<Self> {
+        let mut plan = match Self::load(dir)? {
+            Some(plan) => plan,
+            None => Self::empty(dir, args)?,
+        };
+        ensure!(
+            args.monitors.is_none_or(|monitors| monitors == plan.monitors),
+            "the cluster in {} was made with {} monitors",
+            dir.display(),
+            plan.monitors
+        );
+        plan.gateways = plan.gateways.max(args.gateways.unwrap_or(0));
+        plan.lanes = args.lanes.or(plan.lanes);
+        plan.sparse |= args.sparse;
+        plan.faults |= args.faults;
+        plan.layout.nbd_port = args.nbd_port.unwrap_or(plan.layout.nbd_port);
+        plan.disk_size = args.disks.disk_size.unwrap_or(plan.disk_size);
+
+        let given = args.disks.given()?;
+        let fewest = if plan.disks.is_empty() && given.is_empty() { 6 } else { 0 };
+        let nodes = if given.is_empty() { args.nodes.unwrap_or(fewest) } else { given.len() };
+        plan.grow_to(nodes)?;
+        plan.disks[..given.len()].clone_from_slice(&given);
+        plan.check_failure_domains()?;
+        Ok(plan)
+    }
+
+    fn empty(dir: &Path, args: &UpArgs) -> anyhow::Result<Self> {
+        Ok(Self {
+            dir: dir.to_owned(),
+            founded: false,
+            monitors: args.monitors.unwrap_or(3),
+            gateways: args.gateways.unwrap_or(1),
+            racks: args.racks,
+            lanes: None,
+            sparse: false,
+            faults: false,
+            disk_size: 4 << 30,
+            layout: if args.any_ports { Layout::unused()? } else { Layout::STANDARD },
+            disks: Vec::new(),
+        })
+    }
+
+    /// Adds a node for each disk given, or else one on a new file.
+    pub fn add_nodes(&mut self, args: &DiskArgs) -> anyhow::Result<()> {
+        let (before, given) = (self.disks.len(), args.given()?);
+        self.disk_size = args.disk_size.unwrap_or(self.disk_size);
+        self.grow_to(before + given.len().max(1))?;
+        self.disks[before..before + given.len()].clone_from_slice(&given);
+        Ok(())
+    }
+
+    fn grow_to(&mut self, nodes: usize) -> anyhow::Result<()> {
+        ensure!(nodes <= MOST_NODES, "one machine runs at most {MOST_NODES} nodes");
+        self.disks.resize(nodes.max(self.disks.len()), Disk::Created { size: self.disk_size });
+        Ok(())
+    }
+
+    fn check_failure_domains(&self) -> anyhow::Result<()> {
+        let domains = self.disks.len().min(self.racks.map_or(usize::MAX, |racks| racks as usize));
+        ensure!(
+            domains >= ballast_map::COPIES,
+            "too few failure domains: three copies need three, and this cluster would have {domains}"
+        );
+        Ok(())
+    }
+}
+
+impl DiskArgs {
+    fn given(&self) -> anyhow::Result<Vec<Disk>> {
+        let absolute = |path| Ok(Disk::Given { path: path::absolute(path).context("--disk")? });
+        self.paths.iter().map(absolute).collect()
+    }
+}

@@ -1,0 +1,202 @@
+//! `ballast up`: start every member, wait until they serve, say so, and stay until told to stop.
+
+use std::fs::{self, File};
+use std::path::{self, Path};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Context, bail, ensure};
+use ballast_monitor::admin::Status;
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use super::member::{Member, Role};
+use super::plan::{DiskArgs, Plan, UpArgs};
+use super::preflight;
+use super::process::{self, Pids};
+use super::readiness::{self, Progress};
+use crate::api::Client;
+use crate::daemon::raise_file_limit;
+
+const POLL: Duration = Duration::from_millis(50);
+
+enum News {
+    Stop,
+    ChildEnded,
+    Serving,
+}
+
+pub fn up(args: &UpArgs) -> anyhow::Result<()> {
+    let dir = path::absolute(&args.dir).context("--dir")?;
+    fs::create_dir_all(dir.join("logs"))
+        .with_context(|| format!("cannot make {}", dir.display()))?;
+    let lock = File::create(dir.join("up.lock"))?;
+    let locked = preflight::patiently(|| lock.try_lock());
+    ensure!(locked.is_ok(), "the cluster in {} is already running", dir.display());
+    _ = fs::remove_file(dir.join("cluster.json"));
+
+    let mut plan = Plan::from_args(&dir, args)?;
+    plan.layout.claim();
+    raise_file_limit();
+    // What a killed `up` left behind.
+    process::stop_all(&plan);
+    plan.members().try_for_each(preflight::check_ports)?;
+    let outcome = run(&mut plan, args.disks.force);
+    // Nodes may have been added meanwhile.
+    process::stop_all(&Plan::load(&dir).ok().flatten().filter(|it| it.founded).unwrap_or(plan));
+    _ = fs::remove_file(dir.join("cluster.json"));
+    outcome
+}
+
+fn run(plan: &mut Plan, force: bool) -> anyhow::Result<()> {
+    let (tell, news) = mpsc::channel();
+    forward_signals(tell.clone())?;
+    let members: Vec<_> = plan.members().collect();
+    prepare(plan, &members, if plan.founded { &[] } else { &members }, force)?;
+    let pids = start(&members, force)?;
+    let client = plan.cluster_dir().client(None)?;
+    let (nodes, founded) = (plan.disks.len(), plan.founded);
+    let gateways: Vec<_> = plan.all(Role::Gateway).map(|gateway| gateway.nbd()).collect();
+    thread::spawn(move || {
+        wait_for_groups(&client, nodes, founded);
+        while !gateways.iter().copied().all(readiness::greets) {
+            thread::sleep(POLL);
+        }
+        tell.send(News::Serving)
+    });
+    watch(plan, &pids, &news)
+}
+
+/// Writes the members' files, once the disks of those that are `new` have been found fit.
+fn prepare(plan: &Plan, members: &[Member], new: &[Member], force: bool) -> anyhow::Result<()> {
+    let authority = plan.cluster_dir().authority()?;
+    let is_node = |member: &&Member| member.role == Role::Node;
+    members.iter().filter(is_node).try_for_each(Member::create_disk)?;
+    preflight::check_disks(new.iter().filter(is_node), authority.cluster(), force)?;
+    plan.save()?;
+    plan.cluster_dir().set_monitors(plan.monitor_addresses())?;
+    members.iter().try_for_each(|member| member.write_files(&authority))
+}
+
+fn start(members: &[Member], force: bool) -> anyhow::Result<Pids> {
+    let start = |member: &Member| {
+        Ok((member.name(), process::start(*member, force && member.role == Role::Node)?))
+    };
+    members.iter().map(start).collect()
+}
+
+fn forward_signals(tell: Sender<News>) -> anyhow::Result<()> {
+    let mut signals = Signals::new([SIGINT, SIGTERM, SIGCHLD])?;
+    thread::spawn(move || {
+        let news = |signal| if signal == SIGCHLD { News::ChildEnded } else { News::Stop };
+        signals.forever().try_for_each(|signal| tell.send(news(signal)))
+    });
+    Ok(())
+}
+
+fn wait_for_groups(client: &Client, nodes: usize, founded: bool) {
+    let (mut last, mut changed, mut reported) =
+        (Progress::default(), Instant::now(), Instant::now());
+    while !last.is_enough(nodes, founded, changed.elapsed()) {
+        thread::sleep(POLL * (1 + nodes as u32 / 100));
+        let status = client.get::<Status>(&["status"]);
+        let now = status.as_ref().map(Progress::of).unwrap_or_default();
+        if now != last {
+            (last, changed) = (now, Instant::now());
+        }
+        if reported.elapsed() > Duration::from_secs(5) {
+            reported = Instant::now();
+            let Progress { nodes_up, groups, stalled, .. } = now;
+            match status {
+                Ok(_) => eprintln!(
+                    "waiting: {nodes_up} of {nodes} nodes up, {} of {groups} groups active",
+                    groups - stalled
+                ),
+                Err(error) => eprintln!("waiting: {error}"),
+            }
+        }
+    }
+}
+
+fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<()> {
+    let mut serving = false;
+    loop {
+        match news.recv()? {
+            News::Stop => return Ok(()),
+            News::Serving => {
+                (serving, plan.founded) = (true, true);
+                plan.save()?;
+                process::publish(plan, pids)?;
+                // Whoever was reading may have gone, which is no reason to stop a cluster.
+                _ = std::io::Write::write_all(&mut std::io::stdout(), welcome(plan).as_bytes());
+            }
+            News::ChildEnded => {
+                while let Some((pid, status)) = process::reap() {
+                    let is_it = |member: &Member| pids.get(&member.name()) == Some(&pid);
+                    let Some(member) = plan.members().find(is_it) else { continue };
+                    let words =
+                        format!("{}: {}", member.name(), process::last_words(member, status));
+                    if !serving && (!plan.founded || member.role == Role::Gateway) {
+                        bail!(words);
+                    }
+                    _ = std::io::Write::write_all(
+                        &mut std::io::stderr(),
+                        (words + "\n").as_bytes(),
+                    );
+                }
+            }
+        }
+    }
+}
+
+fn welcome(plan: &Plan) -> String {
+    let program = env::args().next().unwrap_or_default();
+    let (dir, nodes, nbd) = (plan.dir.display(), plan.disks.len(), plan.layout.nbd(0));
+    let dashboard = plan.layout.ports(Role::Monitor, 0).dashboard();
+    format!(
+        "Ballast is serving, on {nodes} nodes. Ctrl-C stops it. In another terminal, try:
+
+    export BALLAST_CLUSTER={dir}
+    {program} volume create disk0 --size 1G
+    qemu-io -f raw nbd://{nbd}/disk0 -c 'write -P 7 0 1M' -c 'read -P 7 0 1M'
+    {program} status
+    {program} bench
+
+The dashboard is at http://{dashboard}/ and the logs are in {dir}/logs.
+"
+    )
+}
+
+/// Adds nodes to a running local cluster, and returns their names once they are up.
+pub fn add_node(dir: &Path, args: &DiskArgs) -> anyhow::Result<Vec<String>> {
+    let dir = path::absolute(dir)?;
+    let turn = File::open(&dir)?;
+    turn.lock()?;
+    let mut plan =
+        Plan::load(&dir)?.context("not a local cluster: elsewhere, use `ballast join`")?;
+    let client = plan.cluster_dir().client(None)?;
+    client.get::<Status>(&["status"])?;
+
+    let before = plan.disks.len();
+    plan.add_nodes(args)?;
+    let new: Vec<_> = plan.all(Role::Node).skip(before).collect();
+    prepare(&plan, &new, &new, args.force)?;
+    let pids = start(&new, args.force)?;
+    loop {
+        if let Some((pid, status)) = process::reap() {
+            let node =
+                new.iter().find(|node| pids[&node.name()] == pid).context("a stray child")?;
+            bail!("{}: {}", node.name(), process::last_words(*node, status));
+        }
+        let status: Status = client.get(&["status"])?;
+        if status.nodes.iter().filter(|node| pids.contains_key(&node.name)).count() == new.len() {
+            break;
+        }
+        thread::sleep(POLL);
+    }
+    let mut everyone = process::published(&plan)?;
+    everyone.extend(process::running(&plan));
+    process::publish(&plan, &everyone)?;
+    Ok(new.iter().map(Member::name).collect())
+}
