@@ -1,5 +1,6 @@
 //! The command tree. Each command lives in a module of its own.
 
+mod bench;
 mod node;
 mod output;
 mod settings;
@@ -82,6 +83,8 @@ enum Command {
         #[arg(long)]
         wait: bool,
     },
+    /// Measure latency under load, checking every answer
+    Bench(Box<bench::Bench>),
     /// Run one monitor, node or gateway
     #[command(subcommand)]
     Daemon(Daemon),
@@ -98,6 +101,7 @@ impl Cli {
             Command::Node(command) => command.run(options),
             Command::Config(command) => command.run(options),
             Command::Scrub { wait } => status::scrub(options, wait),
+            Command::Bench(bench) => bench.run(options),
             Command::Daemon(daemon) => daemon.run(),
         }
     }

@@ -100,7 +100,7 @@ impl Cluster {
     fn mount(&self, program: &Path, file: &Path, served: &Path) -> Result<()> {
         let (mount, log) = (file.with_extension("mount"), file.with_extension("log"));
         fs::create_dir(&mount)?;
-        let mut server = self.family.spawn(Command::new(program).arg(file).arg(mount), &log)?;
+        let mut server = self.spawn(Command::new(program).arg(file).arg(mount), &log)?;
         let deadline = Instant::now() + START_LIMIT;
         while !served.exists() {
             if server.exits_within(POLL / 10)? || Instant::now() > deadline {

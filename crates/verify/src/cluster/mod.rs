@@ -10,6 +10,7 @@ mod commands;
 mod disk;
 mod network;
 mod process;
+mod script;
 
 use std::fs;
 use std::io;
@@ -25,8 +26,11 @@ use serde::Deserialize;
 pub use commands::{Groups, Member, Scrub, Status, output_of};
 pub use disk::{Backup, Injector, send_order};
 use network::Network;
+pub use process::Usage;
 use process::{Family, Handle};
+pub use script::Action;
 
+const ANNOUNCEMENT: &str = "cluster.json";
 const START_LIMIT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
 
@@ -44,7 +48,7 @@ pub enum Error {
     Timeout { what: String, last: String },
     #[error("the cluster has no {0}")]
     Missing(String),
-    #[error("cutting links needs a network namespace, and so root")]
+    #[error("links can be cut only in a throwaway cluster, and only by root")]
     Unprivileged,
 }
 
@@ -82,11 +86,12 @@ impl Options {
 
     /// Returns once the cluster serves I/O.
     pub fn start(self) -> Result<Cluster> {
+        crate::allow_many_files();
         let network = Network::enter()?;
         fs::create_dir_all(&self.scratch)?;
         let root = tempfile::Builder::new().prefix("ballast-").tempdir_in(&self.scratch)?.keep();
         let cluster = Cluster {
-            family: Family::found(&root)?,
+            family: Some(Family::found(&root)?),
             dir: root.join("cluster"),
             root,
             options: self,
@@ -132,11 +137,30 @@ pub struct Cluster {
     root: PathBuf,
     dir: PathBuf,
     running: Mutex<Running>,
-    family: Family,
+    /// Missing if the cluster is someone else's.
+    family: Option<Family>,
     network: Network,
 }
 
 impl Cluster {
+    /// Joins a cluster that is already running, and leaves it running when dropped. Only commands
+    /// work on one that `ballast up` did not start.
+    pub fn attach(program: &Path, dir: &Path) -> Result<Self> {
+        crate::allow_many_files();
+        let cluster = Self {
+            options: Options::new(program),
+            root: dir.into(),
+            dir: dir.into(),
+            running: Mutex::default(),
+            family: None,
+            network: Network::Borrowed,
+        };
+        if dir.join(ANNOUNCEMENT).exists() {
+            cluster.find_processes()?;
+        }
+        Ok(cluster)
+    }
+
     /// What `--cluster` takes.
     pub fn dir(&self) -> &Path {
         &self.dir
@@ -173,9 +197,9 @@ impl Cluster {
     /// Runs `ballast up`, which after [`Cluster::down`] or [`Cluster::kill_all`] brings back the
     /// same cluster.
     pub fn up(&self) -> Result<()> {
-        let announcement = self.dir.join("cluster.json");
+        let announcement = self.dir.join(ANNOUNCEMENT);
         let _ = fs::remove_file(&announcement);
-        let mut up = self.family.spawn(&mut self.up_command(), &self.log_path("up"))?;
+        let mut up = self.spawn(&mut self.up_command(), &self.log_path("up"))?;
         let deadline = Instant::now() + START_LIMIT;
         while !announcement.exists() {
             if up.exits_within(POLL)? {
@@ -185,11 +209,20 @@ impl Cluster {
                 return Err(Error::Timeout { what: "`ballast up`".into(), last: self.log("up") });
             }
         }
-        let Announcement { processes } = serde_json::from_slice(&fs::read(announcement)?)?;
+        self.running().up = Some(up);
+        self.find_processes()
+    }
+
+    fn find_processes(&self) -> Result<()> {
+        let announcement = fs::read(self.dir.join(ANNOUNCEMENT))?;
+        let Announcement { processes } = serde_json::from_slice(&announcement)?;
         let processes = processes.into_iter().map(|p| Handle::of(p.pid).map(|handle| (p, handle)));
-        let processes = processes.collect::<io::Result<_>>()?;
-        *self.running() = Running { up: Some(up), processes };
+        self.running().processes = processes.collect::<io::Result<_>>()?;
         Ok(())
+    }
+
+    fn spawn(&self, command: &mut Command, log: &Path) -> io::Result<Handle> {
+        Handle::spawn(command, log, self.family.as_ref())
     }
 
     fn up_command(&self) -> Command {
@@ -253,56 +286,10 @@ impl Cluster {
         self.with_process(name, |process, handle| {
             handle.end(Signal::KILL)?;
             let mut command = Command::new(&process.argv[0]);
-            *handle = self.family.spawn(command.args(&process.argv[1..]), &self.log_path(name))?;
+            *handle = self.spawn(command.args(&process.argv[1..]), &self.log_path(name))?;
             process.pid = handle.pid();
             Ok(())
         })
-    }
-
-    /// Whether links can be cut here.
-    pub fn can_cut(&self) -> bool {
-        self.network.is_private()
-    }
-
-    /// Silently drops the packets that `from` sends to `to`. The other direction stays open.
-    pub fn cut_one_way(&self, from: &str, to: &str) -> Result<()> {
-        self.network.drop_packets(&[(self.process(from)?.host, self.process(to)?.host)], 100)
-    }
-
-    /// Silently drops everything between the two sides.
-    pub fn cut(&self, side: &[impl AsRef<str>], other: &[impl AsRef<str>]) -> Result<()> {
-        self.lose(side, other, 100)
-    }
-
-    /// Drops a share of the packets between the two sides, in each direction.
-    pub fn lose(
-        &self,
-        side: &[impl AsRef<str>],
-        other: &[impl AsRef<str>],
-        percent: u8,
-    ) -> Result<()> {
-        let mut pairs = Vec::new();
-        for one in side {
-            for two in other {
-                let (a, b) = (self.process(one.as_ref())?.host, self.process(two.as_ref())?.host);
-                pairs.extend([(a.clone(), b.clone()), (b, a)]);
-            }
-        }
-        self.network.drop_packets(&pairs, percent)
-    }
-
-    /// Every process but this one.
-    pub fn others(&self, name: &str) -> Vec<String> {
-        self.processes().into_iter().map(|p| p.name).filter(|other| other != name).collect()
-    }
-
-    /// Cuts a process off from all the others. NBD clients still reach an isolated gateway.
-    pub fn isolate(&self, name: &str) -> Result<()> {
-        self.cut(&[name], &self.others(name))
-    }
-
-    pub fn heal_links(&self) -> Result<()> {
-        self.network.heal()
     }
 
     /// Copies the logs to a folder that outlives the cluster.
@@ -338,6 +325,9 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        if self.family.is_none() {
+            return;
+        }
         if thread::panicking()
             && let Ok(kept) = self.save_logs()
         {

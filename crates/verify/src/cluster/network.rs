@@ -6,13 +6,63 @@ use std::process::Command;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::commands::output_of;
-use super::{Error, Result};
+use super::{Cluster, Error, Result};
 
 /// Packets are dropped as they arrive: a sender would be told of a drop on the way out.
 const CHAIN: &str =
     "add table ip cuts; add chain ip cuts input { type filter hook input priority 0; };";
 
+impl Cluster {
+    /// Whether links can be cut here.
+    pub fn can_cut(&self) -> bool {
+        self.network.is_private()
+    }
+
+    /// Silently drops the packets that `from` sends to `to`. The other direction stays open.
+    pub fn cut_one_way(&self, from: &str, to: &str) -> Result<()> {
+        self.network.drop_packets(&[(self.process(from)?.host, self.process(to)?.host)], 100)
+    }
+
+    /// Silently drops everything between the two sides.
+    pub fn cut(&self, side: &[impl AsRef<str>], other: &[impl AsRef<str>]) -> Result<()> {
+        self.lose(side, other, 100)
+    }
+
+    /// Drops a share of the packets between the two sides, in each direction.
+    pub fn lose(
+        &self,
+        side: &[impl AsRef<str>],
+        other: &[impl AsRef<str>],
+        percent: u8,
+    ) -> Result<()> {
+        let mut pairs = Vec::new();
+        for one in side {
+            for two in other {
+                let (a, b) = (self.process(one.as_ref())?.host, self.process(two.as_ref())?.host);
+                pairs.extend([(a.clone(), b.clone()), (b, a)]);
+            }
+        }
+        self.network.drop_packets(&pairs, percent)
+    }
+
+    /// Every process but this one.
+    pub fn others(&self, name: &str) -> Vec<String> {
+        self.processes().into_iter().map(|p| p.name).filter(|other| other != name).collect()
+    }
+
+    /// Cuts a process off from all the others. NBD clients still reach an isolated gateway.
+    pub fn isolate(&self, name: &str) -> Result<()> {
+        self.cut(&[name], &self.others(name))
+    }
+
+    pub fn heal_links(&self) -> Result<()> {
+        self.network.heal()
+    }
+}
+
 pub enum Network {
+    /// Wherever a running cluster was found.
+    Borrowed,
     Private,
     /// The machine's own loopback, held by one cluster at a time.
     Shared {

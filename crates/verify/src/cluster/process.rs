@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
+use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 const EXIT_LIMIT: Duration = Duration::from_secs(60);
@@ -31,14 +32,6 @@ impl Family {
         let janitor = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
         Ok(Self { janitor })
     }
-
-    pub fn spawn(&self, command: &mut Command, log: &Path) -> io::Result<Handle> {
-        let log = File::options().create(true).append(true).open(log)?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = command.process_group(self.janitor.id() as i32).spawn()?;
-        let pid = child.id() as i32;
-        Ok(Handle { child: Some(child), ..Handle::of(pid)? })
-    }
 }
 
 impl Drop for Family {
@@ -51,13 +44,25 @@ impl Drop for Family {
 /// Holds a process by descriptor, so that a signal never reaches a later user of its pid.
 pub struct Handle {
     pid: i32,
-    fd: OwnedFd,
+    /// Missing if the process was already gone.
+    fd: Option<OwnedFd>,
     child: Option<Child>,
 }
 
 impl Handle {
+    pub fn spawn(command: &mut Command, log: &Path, family: Option<&Family>) -> io::Result<Self> {
+        let log = File::options().create(true).append(true).open(log)?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = command.process_group(family.map_or(0, |it| it.janitor.id() as i32)).spawn()?;
+        let pid = child.id() as i32;
+        Ok(Self { child: Some(child), ..Self::of(pid)? })
+    }
+
     pub fn of(pid: i32) -> io::Result<Self> {
-        let fd = pidfd_open(Pid::from_raw(pid).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
+        let fd = match pidfd_open(Pid::from_raw(pid).ok_or(Errno::INVAL)?, PidfdFlags::empty()) {
+            Err(Errno::SRCH) => None,
+            result => Some(result?),
+        };
         Ok(Self { pid, fd, child: None })
     }
 
@@ -66,7 +71,8 @@ impl Handle {
     }
 
     pub fn signal(&self, signal: Signal) -> io::Result<()> {
-        match pidfd_send_signal(&self.fd, signal) {
+        let Some(fd) = &self.fd else { return Ok(()) };
+        match pidfd_send_signal(fd, signal) {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
             Err(error) => Err(error.into()),
         }
@@ -81,14 +87,34 @@ impl Handle {
     }
 
     pub fn exits_within(&mut self, limit: Duration) -> io::Result<bool> {
+        let Some(fd) = &self.fd else { return Ok(true) };
         let limit = limit.try_into().map_err(io::Error::other)?;
-        let ready =
-            retry_on_intr(|| poll(&mut [PollFd::new(&self.fd, PollFlags::IN)], Some(&limit)))?;
+        let ready = retry_on_intr(|| poll(&mut [PollFd::new(fd, PollFlags::IN)], Some(&limit)))?;
         if ready > 0
             && let Some(child) = &mut self.child
         {
             child.wait()?;
         }
         Ok(ready > 0)
+    }
+}
+
+/// What a process has consumed, as the kernel counts it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu_seconds: f64,
+    pub resident_bytes: u64,
+}
+
+impl Usage {
+    pub fn of(pid: i32) -> Option<Self> {
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        // proc(5) numbers the fields from 1, and the name is the second.
+        let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+        Some(Self {
+            cpu_seconds: (field(14)? + field(15)?) as f64 / clock_ticks_per_second() as f64,
+            resident_bytes: field(24)? * page_size() as u64,
+        })
     }
 }

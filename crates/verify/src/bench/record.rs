@@ -1,0 +1,194 @@
+//! Every request's time, kept so that any window's percentiles are exact.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::Serialize;
+
+/// A request that takes longer than this is late.
+pub const LATE: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Read,
+    Write,
+    /// Writes that arrived together, until the last was acknowledged.
+    Batch,
+    /// The generator's own delay in taking up an arrival. It is part of every latency.
+    Lateness,
+}
+
+pub const REQUESTS: &[Kind] = &[Kind::Read, Kind::Write];
+
+/// Eight bytes, as a long run has a hundred million. It holds eleven hours and seven minutes.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    due_ticks: u32,
+    latency_ticks: u32,
+}
+
+const DUE_TICK: Duration = Duration::from_micros(10);
+const LATENCY_TICK: Duration = Duration::from_nanos(100);
+
+fn ticks(time: Duration, tick: Duration) -> u32 {
+    u32::try_from(time.as_nanos() as u64 / tick.as_nanos() as u64).unwrap_or(u32::MAX)
+}
+
+impl Sample {
+    pub(super) fn new(due: Duration, done: Duration) -> Self {
+        let latency_ticks = ticks(done.saturating_sub(due), LATENCY_TICK);
+        Self { due_ticks: ticks(due, DUE_TICK), latency_ticks }
+    }
+
+    fn done(self) -> Duration {
+        DUE_TICK * self.due_ticks + LATENCY_TICK * self.latency_ticks
+    }
+}
+
+/// Counted over a whole run.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Tally {
+    pub bytes: u64,
+    /// Reads that returned stale or damaged data.
+    pub wrong: u64,
+    pub errors: u64,
+    pub unanswered: u64,
+    /// Reads of data that another program had written.
+    pub unchecked: u64,
+}
+
+impl Tally {
+    pub fn failures(&self) -> u64 {
+        self.wrong + self.errors + self.unanswered
+    }
+
+    pub(super) fn add(&mut self, other: &Self) {
+        self.bytes += other.bytes;
+        self.wrong += other.wrong;
+        self.errors += other.errors;
+        self.unanswered += other.unanswered;
+        self.unchecked += other.unchecked;
+    }
+}
+
+/// What happened to one volume.
+#[derive(Default)]
+pub struct Trace {
+    /// By kind. In order of arrival once the run has ended.
+    samples: [Vec<Sample>; 4],
+    pub tally: Tally,
+    /// The first thing that went wrong.
+    pub complaint: Option<String>,
+}
+
+impl Trace {
+    pub(super) fn push(&mut self, kind: Kind, sample: Sample) {
+        self.samples[kind as usize].push(sample);
+    }
+
+    pub(super) fn complain(&mut self, what: impl FnOnce() -> String) {
+        self.complaint.get_or_insert_with(what);
+    }
+
+    pub(super) fn absorb(&mut self, other: Self) {
+        for (own, more) in self.samples.iter_mut().zip(other.samples) {
+            own.extend(more);
+            own.sort_by_key(|sample| sample.due_ticks);
+        }
+        self.tally.add(&other.tally);
+        self.complaint = self.complaint.take().or(other.complaint);
+    }
+
+    /// Over the requests that were due in `window`, whenever they were answered.
+    pub fn figures(&self, kinds: &[Kind], window: &Range<Duration>) -> Figures {
+        Figures::of(self.due_in(kinds, window))
+    }
+
+    fn due_in(&self, kinds: &[Kind], window: &Range<Duration>) -> impl Iterator<Item = Sample> {
+        let bounds = [window.start, window.end].map(|time| ticks(time, DUE_TICK));
+        kinds.iter().flat_map(move |kind| {
+            let samples = &self.samples[*kind as usize];
+            let [start, end] = bounds.map(|at| samples.partition_point(|it| it.due_ticks < at));
+            samples[start..end.max(start)].iter().copied()
+        })
+    }
+}
+
+pub struct Record {
+    /// When arrivals stopped.
+    pub duration: Duration,
+    pub volumes: Vec<(String, Trace)>,
+}
+
+impl Record {
+    /// As [`Trace::figures`], for the whole fleet.
+    pub fn figures(&self, kinds: &[Kind], window: &Range<Duration>) -> Figures {
+        Figures::of(self.volumes.iter().flat_map(|(_, trace)| trace.due_in(kinds, window)))
+    }
+
+    /// How many requests were answered during `window`, whenever they were due.
+    pub fn answered_in(&self, window: &Range<Duration>) -> usize {
+        let so_far = Duration::ZERO..window.end;
+        let samples = self.volumes.iter().flat_map(|(_, trace)| trace.due_in(REQUESTS, &so_far));
+        samples.filter(|sample| window.contains(&sample.done())).count()
+    }
+
+    pub fn tally(&self) -> Tally {
+        let mut sum = Tally::default();
+        self.volumes.iter().for_each(|(_, trace)| sum.add(&trace.tally));
+        sum
+    }
+
+    pub fn complaints(&self) -> Vec<String> {
+        let named = |(name, trace): &(String, Trace)| {
+            trace.complaint.as_ref().map(|what| format!("{name}: {what}"))
+        };
+        self.volumes.iter().filter_map(named).take(10).collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Figures {
+    pub count: usize,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    /// The longest stall.
+    pub max_ms: f64,
+    /// The share that took longer than [`LATE`].
+    pub late_share: f64,
+}
+
+impl Figures {
+    pub(super) fn of(samples: impl Iterator<Item = Sample>) -> Self {
+        let mut latencies: Vec<_> = samples.map(|sample| sample.latency_ticks).collect();
+        let count = latencies.len();
+        if count == 0 {
+            return Self::default();
+        }
+        let late = latencies.iter().filter(|it| **it > ticks(LATE, LATENCY_TICK)).count();
+        let [p50_ms, p99_ms, p999_ms, max_ms] = [500, 990, 999, 1000].map(|thousandths| {
+            let rank = (count * thousandths).div_ceil(1000) - 1;
+            (LATENCY_TICK * *latencies.select_nth_unstable(rank).1).as_nanos() as f64 / 1e6
+        });
+        Self { count, p50_ms, p99_ms, p999_ms, max_ms, late_share: late as f64 / count as f64 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_freeze_counts_against_every_request_that_was_due_during_it() {
+        let ms = Duration::from_millis;
+        let mut trace = Trace::default();
+        for due in 0..4000 {
+            let done = if (1000..2000).contains(&due) { 2001 } else { due + 1 };
+            trace.push(Kind::Read, Sample::new(ms(due), ms(done)));
+        }
+        let figures = trace.figures(REQUESTS, &(ms(0)..ms(4000)));
+        assert_eq!((figures.p50_ms, figures.p99_ms, figures.max_ms), (1.0, 961.0, 1001.0));
+        assert_eq!(trace.figures(REQUESTS, &(ms(2000)..ms(3000))).max_ms, 1.0);
+    }
+}

@@ -1,0 +1,216 @@
+//! An NBD client that never blocks once it is open, and keeps any number of requests in flight.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use rustix::io::Errno;
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+use slab::Slab;
+
+const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
+const FIXED_NEWSTYLE_NO_ZEROES: u32 = 3;
+const OPTION_GO: u32 = 7;
+const REPLY_ACK: u32 = 1;
+const REPLY_INFO: u32 = 3;
+const REPLY_ERROR: u32 = 1 << 31;
+const REQUEST_MAGIC: u32 = 0x2560_9513;
+const REPLY_MAGIC: u32 = 0x6744_6698;
+const REPLY_HEADER: usize = 16;
+
+/// Long enough for a gateway to take a volume over from one that has died.
+const OPEN_LIMIT: Duration = Duration::from_secs(60);
+/// The input buffer starts small, as there may be thousands, and grows to this while it fills.
+const AMPLE_INPUT: usize = 256 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("write nbd://HOST[:PORT]/VOLUME or nbd+unix:///VOLUME?socket=PATH")]
+    Uri,
+    #[error("the server refused it: {0}")]
+    Refused(String),
+    #[error("the server closed the connection")]
+    Closed,
+    #[error("the server does not speak NBD")]
+    Protocol,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Command {
+    Read = 0,
+    Write = 1,
+    Trim = 4,
+    WriteZeroes = 6,
+}
+
+/// The bytes read, which for other commands are none, or the server's error number.
+pub type Reply<'a> = Result<&'a [u8], u32>;
+
+/// Each request carries a `T`, which comes back with its reply.
+pub struct Connection<T> {
+    socket: OwnedFd,
+    size: u64,
+    output: Vec<u8>,
+    sent: usize,
+    input: Vec<u8>,
+    received: usize,
+    /// By cookie, with the length of the data that the reply brings.
+    in_flight: Slab<(usize, T)>,
+}
+
+impl<T> Connection<T> {
+    pub fn open(uri: &str) -> Result<Self, Error> {
+        let (socket, export) = dial(uri)?;
+        set_socket_timeout(&socket, Timeout::Recv, Some(OPEN_LIMIT)).map_err(io::Error::from)?;
+        let mut socket = File::from(socket);
+        let size = negotiate(&mut socket, export)?;
+        let (output, input, in_flight) = (Vec::new(), vec![0; 8192], Slab::new());
+        Ok(Self { socket: socket.into(), size, output, sent: 0, input, received: 0, in_flight })
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    /// How many bytes the socket has yet to take.
+    pub fn unsent(&self) -> usize {
+        self.output.len() - self.sent
+    }
+
+    /// Queues a request. Returns the room for a write's data, which the caller fills.
+    pub fn submit(&mut self, command: Command, offset: u64, length: u32, tag: T) -> &mut [u8] {
+        let length_for = |wanted| if command == wanted { length as usize } else { 0 };
+        let cookie = self.in_flight.insert((length_for(Command::Read), tag)) as u64;
+        self.output.extend(REQUEST_MAGIC.to_be_bytes());
+        self.output.extend((command as u32).to_be_bytes());
+        self.output.extend(cookie.to_be_bytes());
+        self.output.extend(offset.to_be_bytes());
+        self.output.extend(length.to_be_bytes());
+        let start = self.output.len();
+        self.output.resize(start + length_for(Command::Write), 0);
+        &mut self.output[start..]
+    }
+
+    /// Sends as much as the socket takes.
+    pub fn send(&mut self) -> Result<(), Error> {
+        if self.unsent() > 0 {
+            let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+            self.sent += unless_busy(send(&self.socket, &self.output[self.sent..], flags))?;
+        }
+        if self.sent >= self.unsent() {
+            self.output.drain(..std::mem::take(&mut self.sent));
+        }
+        Ok(())
+    }
+
+    /// Reads from the socket once, and hands over each reply that is now whole.
+    pub fn receive(&mut self, mut handle: impl FnMut(T, Reply)) -> Result<(), Error> {
+        let room = &mut self.input[self.received..];
+        self.received += match recv(&self.socket, room, RecvFlags::DONTWAIT) {
+            Ok((0, _)) => return Err(Error::Closed),
+            result => unless_busy(result.map(|(count, _)| count))?,
+        };
+        let mut wanted = match self.received == self.input.len() {
+            true => AMPLE_INPUT.min(2 * self.received),
+            false => 0,
+        };
+        let mut rest = &self.input[..self.received];
+        while let Some((header, body)) = rest.split_at_checked(REPLY_HEADER) {
+            let (error, cookie) = (number(&header[4..8]) as u32, number(&header[8..]) as usize);
+            let known = self.in_flight.get(cookie);
+            let known = known.filter(|_| header[..4] == REPLY_MAGIC.to_be_bytes());
+            let expected = known.ok_or(Error::Protocol)?.0;
+            let length = if error == 0 { expected } else { 0 };
+            let Some((data, after)) = body.split_at_checked(length) else {
+                wanted = wanted.max(REPLY_HEADER + length);
+                break;
+            };
+            handle(self.in_flight.remove(cookie).1, if error == 0 { Ok(data) } else { Err(error) });
+            rest = after;
+        }
+        let left = rest.len();
+        self.input.copy_within(self.received - left..self.received, 0);
+        self.received = left;
+        self.input.resize(self.input.len().max(wanted), 0);
+        Ok(())
+    }
+
+    /// Closes the connection, and returns the requests that were never answered.
+    pub fn abandon(self) -> impl Iterator<Item = T> {
+        self.in_flight.into_iter().map(|(_, (_, tag))| tag)
+    }
+}
+
+impl<T> AsFd for Connection<T> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// The volume that a URI names.
+pub fn export_name(uri: &str) -> &str {
+    let path = uri.splitn(4, '/').nth(3).unwrap_or_default();
+    path.split('?').next().unwrap_or_default()
+}
+
+fn dial(uri: &str) -> Result<(OwnedFd, &str), Error> {
+    if uri.starts_with("nbd+unix://") {
+        let (_, path) = uri.split_once("?socket=").ok_or(Error::Uri)?;
+        return Ok((UnixStream::connect(path)?.into(), export_name(uri)));
+    }
+    let host = uri.strip_prefix("nbd://").and_then(|it| it.split('/').next()).ok_or(Error::Uri)?;
+    let has_port = host.contains(':') && !host.ends_with(']');
+    let stream = TcpStream::connect(if has_port { host.into() } else { format!("{host}:10809") })?;
+    stream.set_nodelay(true)?;
+    Ok((stream.into(), export_name(uri)))
+}
+
+/// Returns the export's size.
+fn negotiate(socket: &mut File, export: &str) -> Result<u64, Error> {
+    if take(socket, GREETING.len() + 2)?[..GREETING.len()] != *GREETING {
+        return Err(Error::Protocol);
+    }
+    let length = export.len() as u32;
+    let mut request = [&FIXED_NEWSTYLE_NO_ZEROES.to_be_bytes()[..], b"IHAVEOPT"].concat();
+    request.extend([OPTION_GO, length + 6, length].iter().flat_map(|word| word.to_be_bytes()));
+    request.extend(export.bytes().chain([0, 0]));
+    socket.write_all(&request)?;
+    let mut size = None;
+    loop {
+        let header = take(socket, 20)?;
+        let length = u16::try_from(number(&header[16..])).map_err(|_| Error::Protocol)?;
+        let body = take(socket, length.into())?;
+        match number(&header[12..16]) as u32 {
+            REPLY_ACK => return size.ok_or(Error::Protocol),
+            REPLY_INFO if body.starts_with(&[0, 0]) => size = body.get(2..10).map(number),
+            REPLY_ERROR.. => return Err(Error::Refused(String::from_utf8_lossy(&body).into())),
+            _ => {}
+        }
+    }
+}
+
+fn take(socket: &mut File, length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length];
+    socket.read_exact(&mut bytes).map(|()| bytes)
+}
+
+fn number(big_endian: &[u8]) -> u64 {
+    big_endian.iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
+}
+
+fn unless_busy(result: Result<usize, Errno>) -> io::Result<usize> {
+    match result {
+        Err(Errno::AGAIN | Errno::INTR) => Ok(0),
+        result => Ok(result?),
+    }
+}
