@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use ballast_map::BLOCK_SIZE;
 use ballast_store::device::{Device, IoOp, IoResult, aligned_zeroes};
 use bytes::Bytes;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatfs};
+use rustix::fs::{
+    Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_getfl, fcntl_setfl, fstatfs,
+};
 use rustix::io::Errno;
 
 use super::operation::Operation;
@@ -37,9 +39,9 @@ pub(super) enum Medium {
     /// A file in memory, which cannot be slow.
     Memory,
     BlockDevice,
-    /// A file on ext4 or XFS, whose direct I/O declines to start rather than wait.
+    /// A file on ext4 or XFS, where space that is reserved is not yet ready to be written.
     Extents,
-    /// Any other file, FUSE's included, where even starting an operation may block.
+    /// Any other file, such as one of FUSE's.
     Other,
 }
 
@@ -71,6 +73,8 @@ impl Disk {
         let size = file.seek(SeekFrom::End(0)).map_err(failed)?;
         let size = size - size % BLOCK_SIZE as u64;
         let medium = medium_of(&file).map_err(failed)?;
+        // Only the owner may spare reads the upkeep of access times; it costs others little.
+        _ = fcntl_setfl(&file, OFlags::NOATIME);
         let is_direct = medium != Medium::Memory && make_direct(&file);
         Ok(Self { file, medium, is_direct, path: path.to_owned(), size, is_sparse })
     }
@@ -160,7 +164,8 @@ fn medium_of(file: &File) -> io::Result<Medium> {
 
 /// Durability does not rest on this, so a file system that refuses is merely slower.
 fn make_direct(file: &File) -> bool {
-    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT)
+    fcntl_getfl(file)
+        .and_then(|flags| fcntl_setfl(file, flags | OFlags::DIRECT))
         .inspect_err(|error| tracing::warn!(%error, "no direct I/O on this file system"))
         .is_ok()
 }

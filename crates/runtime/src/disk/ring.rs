@@ -50,10 +50,9 @@ impl Ring {
         }
         ring.submit()?;
         reactor.wake_on(&ring)?;
-        // io_uring first tries each operation on the submitting thread. Unless the medium is known
-        // to decline rather than wait, that could hang us with the disk.
-        let declines =
-            disk.is_direct && matches!(disk.medium, Medium::BlockDevice | Medium::Extents);
+        // io_uring first tries each operation on the submitting thread. A block device declines
+        // rather than wait. A file system, even ext4, would hang us along with its disk.
+        let declines = disk.is_direct && disk.medium == Medium::BlockDevice;
         Ok(Self {
             ring,
             file: disk.file.try_clone()?,
