@@ -1,6 +1,6 @@
 //! The three daemons: each reads one file, and runs its role's machine on real sockets and disks.
 
-mod gateway;
+pub mod gateway;
 mod monitor;
 mod node;
 

@@ -12,13 +12,15 @@ use super::budget;
 /// waits long behind a neighbour's large one.
 pub const TURN_BYTES: usize = 256 << 10;
 pub const TURN_REQUESTS: usize = 128;
+/// How many of the reactor's tokens each guest has.
+pub const TOKENS: u64 = 2;
 
 /// An error from any method ends the connection.
 pub trait Guest: Send {
-    /// Asks for events under `token`.
+    /// Asks for events under `token`, the first of its [`TOKENS`].
     fn register(&mut self, reactor: &Reactor, token: u64) -> io::Result<()>;
 
-    fn deregister(&mut self, reactor: &Reactor);
+    fn dismiss(self: Box<Self>, reactor: &Reactor);
 
     fn handle_ready(&mut self, ready: Ready) -> io::Result<()>;
 
@@ -55,7 +57,7 @@ pub enum Pulled {
     All,
     /// It has more, and wants another turn.
     Turn,
-    /// There is no room for its next request.
+    /// It waits for room for its next request, or for one to be answered.
     Blocked,
     /// It will send no more, and is closed once it is drained.
     Last,

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::budget;
-use super::guest::{Guest, Intake, Pulled};
+use super::guest::{Guest, Intake, Pulled, TOKENS};
 
 /// Work that another thread wants done on the lane.
 pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
@@ -87,6 +87,8 @@ impl Lane {
                 order(&mut self, now);
             }
             self.each(now, |lane| &mut lane.to_pull, Self::pull);
+            // Leases are checked here, by a time later than the arrival of every request.
+            let now = ballast_runtime::now();
             self.gateway.advance(now);
             self.stirred = false;
             self.reactor.transmit(&mut self.gateway);
@@ -127,7 +129,7 @@ impl Lane {
         if let Some(size) = resized {
             guest.resize(size);
         }
-        let registered = guest.register(&self.reactor, client.0);
+        let registered = guest.register(&self.reactor, client.0 * TOKENS);
         tracing::debug!(volume, client = client.0, "guest connected");
         self.seats
             .insert(client, Seat { guest, volume, held: 0, pulled: Pulled::All, dirty: false });
@@ -155,7 +157,7 @@ impl Lane {
 
     fn take_readiness(&mut self, now: Time) {
         while let Some(ready) = self.reactor.poll_ready() {
-            let client = ClientId(ready.token);
+            let client = ClientId(ready.token / TOKENS);
             match self.seats.get_mut(&client).map(|seat| seat.guest.handle_ready(ready)) {
                 Some(Ok(())) => self.wake(client),
                 Some(Err(error)) => self.fail(now, client, &error),
@@ -200,7 +202,7 @@ impl Lane {
     fn flush(&mut self, now: Time, client: ClientId) -> io::Result<()> {
         let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
         seat.dirty = false;
-        if seat.guest.flush(&self.reactor, client.0)? {
+        if seat.guest.flush(&self.reactor, client.0 * TOKENS)? {
             seat.mark_dirty(client, &mut self.to_flush);
         }
         let before = seat.count(&mut self.held);
@@ -284,11 +286,11 @@ impl Lane {
 
     /// Says whether the lane knew the client.
     fn forget(&mut self, client: ClientId) -> bool {
-        let Some(mut seat) = self.seats.remove(&client) else {
+        let Some(seat) = self.seats.remove(&client) else {
             return self.reservations.remove(&client).is_some();
         };
         tracing::debug!(volume = seat.volume, client = client.0, "guest disconnected");
-        seat.guest.deregister(&self.reactor);
+        seat.guest.dismiss(&self.reactor);
         self.held -= seat.held;
         true
     }

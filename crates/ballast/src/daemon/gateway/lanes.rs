@@ -115,10 +115,8 @@ impl Lanes {
     /// The lane that holds the volume, or else the one with the fewest volumes.
     async fn choose(&self, volume: &str) -> &Door {
         let volume = volume.to_owned();
-        let rank = move |lane: &mut Lane, _| {
-            let holds = lane.gateway.volumes().any(|(name, _)| name == volume);
-            (!holds, lane.gateway.volumes().count())
-        };
+        let rank =
+            move |lane: &mut Lane, _| (!lane.gateway.holds(&volume), lane.gateway.volume_count());
         let ranks = self.ask_all(rank).await;
         &self.doors[(0..ranks.len()).min_by_key(|&lane| ranks[lane]).unwrap_or(0)]
     }

@@ -34,7 +34,7 @@ const BACKLOG: u32 = 4096;
 const STEP_LIMIT: Duration = Duration::from_secs(30);
 /// Finds a client whose machine has vanished, which would otherwise keep its volume in use.
 const KEEPALIVE: Duration = Duration::from_secs(5);
-const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 pub struct Lobby {
     tcp: Option<TcpListener>,

@@ -6,12 +6,14 @@
 //! and back with no hand-off.
 
 mod budget;
+pub mod exports;
 mod guest;
 mod lane;
 mod lanes;
 mod lobby;
 mod nbd;
 mod stream;
+mod vhost;
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use ballast_runtime::trust::{Credential, Keyring};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::GatewayConfig;
+use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
 
@@ -38,10 +41,12 @@ async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
     // Listen first. Lanes that boot end their predecessors, which must not happen to a gateway that
     // is still running when a second is started by mistake.
     let lobby = Lobby::bind(config)?;
+    let exports = config.vhost.as_deref().map(Exports::bind).transpose()?;
     let count = config.lanes.unwrap_or_else(|| default_lanes(cores()));
     let lanes = Arc::new(Lanes::start(config, &keyring, count)?);
     tokio::select! {
         () = lobby.serve(&lanes) => {}
+        () = Exports::serve_if_any(exports, &lanes) => {}
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }

@@ -153,7 +153,7 @@ impl Guest for Connection {
         reactor.register(self.stream.as_fd(), token, Interest::READABLE)
     }
 
-    fn deregister(&mut self, reactor: &Reactor) {
+    fn dismiss(self: Box<Self>, reactor: &Reactor) {
         let _ = reactor.deregister(self.stream.as_fd());
     }
 

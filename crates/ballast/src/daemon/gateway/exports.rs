@@ -1,0 +1,162 @@
+//! The sockets on which volumes are served over vhost-user-blk.
+//!
+//! The protocol has no way to name a volume, so each has its own socket, `NAME.sock`, in one
+//! directory. The sockets' names are the only record: a gateway that starts listens again on those
+//! that it finds, and guests reconnect to them. A volume is open only while a guest is connected.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use ballast_vhost::Device;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use super::lanes::Lanes;
+use super::lobby::{ACCEPT_RETRY, listen_unix};
+use super::vhost::Connection;
+
+const CONTROL: &str = "control";
+const SUFFIX: &str = ".sock";
+const MOST_ORDER_BYTES: u64 = 4096;
+const ORDER_LIMIT: Duration = Duration::from_secs(15);
+
+/// One line of JSON on the control socket. The answer is another: the exports, or an error.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Add(String),
+    Remove(String),
+    List,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Export {
+    pub volume: String,
+    pub socket: PathBuf,
+}
+
+/// Gives an order to the gateway that serves `directory`.
+pub fn order(directory: &Path, order: &Order) -> anyhow::Result<Vec<Export>> {
+    let mut socket = std::os::unix::net::UnixStream::connect(directory.join(CONTROL))
+        .with_context(|| format!("no gateway serves vhost-user-blk in {}", directory.display()))?;
+    socket.set_read_timeout(Some(ORDER_LIMIT))?;
+    writeln!(socket, "{}", serde_json::to_string(order)?)?;
+    let mut answer = String::new();
+    BufReader::new(socket).read_line(&mut answer).context("the gateway did not answer")?;
+    serde_json::from_str::<Result<_, String>>(&answer)?.map_err(|error| anyhow!(error))
+}
+
+pub(super) struct Exports {
+    directory: PathBuf,
+    control: UnixListener,
+    listening: BTreeMap<String, AbortHandle>,
+}
+
+impl Exports {
+    pub fn bind(directory: &Path) -> anyhow::Result<Self> {
+        fs::create_dir_all(directory)
+            .with_context(|| format!("cannot make {}", directory.display()))?;
+        let control = listen_unix(&directory.join(CONTROL))?;
+        Ok(Self { directory: directory.to_owned(), control, listening: BTreeMap::new() })
+    }
+
+    /// Never returns.
+    pub async fn serve_if_any(exports: Option<Self>, lanes: &Arc<Lanes>) {
+        match exports {
+            Some(exports) => exports.serve(lanes).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    async fn serve(mut self, lanes: &Arc<Lanes>) {
+        let found = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        let names: Vec<_> =
+            found.filter_map(|entry| entry.file_name().into_string().ok()).collect();
+        for volume in names.iter().filter_map(|name| name.strip_suffix(SUFFIX)) {
+            if let Err(error) = self.listen(volume, lanes) {
+                tracing::warn!(volume, "{error:#}");
+            }
+        }
+        loop {
+            let socket = accept(&self.control).await;
+            if let Ok(Err(error)) = timeout(ORDER_LIMIT, self.converse(socket, lanes)).await {
+                tracing::debug!("a vhost order went wrong: {error:#}");
+            }
+        }
+    }
+
+    async fn converse(&mut self, mut socket: UnixStream, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
+        let mut line = String::new();
+        tokio::io::BufReader::new((&mut socket).take(MOST_ORDER_BYTES))
+            .read_line(&mut line)
+            .await?;
+        let result = self.obey(serde_json::from_str(&line)?, lanes).await;
+        let export = |volume: &String| Export { volume: volume.clone(), socket: self.path(volume) };
+        let exports = result.map(|()| self.listening.keys().map(export).collect::<Vec<_>>());
+        let answer = serde_json::to_string(&exports.map_err(|error| format!("{error:#}")))?;
+        Ok(socket.write_all(format!("{answer}\n").as_bytes()).await?)
+    }
+
+    async fn obey(&mut self, order: Order, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
+        match order {
+            Order::Add(volume) if !self.listening.contains_key(&volume) => {
+                let described = lanes.describe(volume.clone()).await;
+                described.with_context(|| format!("cannot export {volume:?}"))?;
+                self.listen(&volume, lanes)
+            }
+            Order::Remove(volume) => {
+                let task = self.listening.remove(&volume);
+                task.with_context(|| format!("{volume:?} is not exported"))?.abort();
+                Ok(fs::remove_file(self.path(&volume))?)
+            }
+            Order::Add(_) | Order::List => Ok(()),
+        }
+    }
+
+    fn listen(&mut self, volume: &str, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
+        ensure!(!volume.contains('/'), "{volume:?} cannot be the name of a socket");
+        let listener = listen_unix(&self.path(volume))?;
+        let task = tokio::spawn(admit_guests(listener, volume.to_owned(), Arc::clone(lanes)));
+        self.listening.insert(volume.to_owned(), task.abort_handle());
+        Ok(())
+    }
+
+    fn path(&self, volume: &str) -> PathBuf {
+        self.directory.join(format!("{volume}{SUFFIX}"))
+    }
+}
+
+async fn admit_guests(listener: UnixListener, volume: String, lanes: Arc<Lanes>) {
+    loop {
+        let socket = accept(&listener).await;
+        let admit = async {
+            let socket = socket.as_fd().try_clone_to_owned()?;
+            let claim = lanes.open(volume.clone()).await?;
+            let device = Device::new(socket, volume.clone(), claim.size);
+            claim.seat(Connection::new(device));
+            anyhow::Ok(())
+        };
+        if let Err(error) = admit.await {
+            // The protocol has no way to tell the front end why.
+            tracing::warn!(volume, "refused a vhost-user-blk guest: {error}");
+        }
+    }
+}
+
+async fn accept(listener: &UnixListener) -> UnixStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) => tracing::warn!("cannot accept a connection: {error}"),
+        }
+        sleep(ACCEPT_RETRY).await;
+    }
+}

@@ -1,0 +1,119 @@
+//! A vhost-user-blk connection on its lane: rings to gateway, and gateway to rings.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::thread;
+
+use ballast_gateway::{Answer, Command, CommandError};
+use ballast_runtime::{Interest, Reactor, Ready};
+use ballast_vhost::{ControlError, Device, Taken, Watch};
+
+use super::guest::{Guest, Intake, Pulled, TOKENS, TURN_BYTES, TURN_REQUESTS};
+use super::stream::{FarEnd, far_end};
+
+/// Control messages map and unmap memory, so fewer of them make a turn.
+const TURN_MESSAGES: usize = 8;
+/// The guest's first token is for its socket, and this one for all its queues.
+const KICKS: u64 = 1;
+
+pub struct Connection {
+    device: Device,
+    /// There may be control messages.
+    readable: bool,
+}
+
+impl Connection {
+    pub fn new(device: Device) -> Self {
+        Self { device, readable: true }
+    }
+
+    fn handle_messages(&mut self) -> io::Result<()> {
+        self.readable |= self.device.has_drained_a_queue();
+        for _ in 0..TURN_MESSAGES {
+            self.readable = self.readable
+                && self.device.handle_message().map_err(|error| match error {
+                    ControlError::Io(error) => error,
+                    other => io::Error::other(other),
+                })?;
+        }
+        Ok(())
+    }
+}
+
+impl Guest for Connection {
+    fn register(&mut self, reactor: &Reactor, token: u64) -> io::Result<()> {
+        reactor.register(self.device.as_fd(), token, Interest::READABLE)
+    }
+
+    fn dismiss(mut self: Box<Self>, reactor: &Reactor) {
+        let _ = reactor.deregister(self.device.as_fd());
+        self.device.unwatch();
+        while let Some(Watch::Add(kick) | Watch::Remove(kick)) = self.device.poll_watch() {
+            let _ = reactor.deregister(kick.as_fd());
+        }
+        // Unmapping a large guest's memory takes long, the more so if this was its last user.
+        let _ = thread::Builder::new().spawn(move || drop(self));
+    }
+
+    fn handle_ready(&mut self, ready: Ready) -> io::Result<()> {
+        if ready.token % TOKENS == KICKS {
+            return Ok(());
+        }
+        self.readable = true;
+        if ready.hung_up { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
+    }
+
+    fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled> {
+        self.handle_messages()?;
+        let before = self.held();
+        for _ in 0..TURN_REQUESTS {
+            let held = self.held();
+            if held - before >= TURN_BYTES {
+                break;
+            }
+            match self.device.take(|cost| intake.admits(held, cost)) {
+                Taken::Command(tag, command) => intake.submit(tag, command),
+                Taken::Answered => {}
+                _ if self.readable || self.device.has_drained_a_queue() => break,
+                Taken::Blocked => return Ok(Pulled::Blocked),
+                Taken::Nothing if self.device.is_stopping() => return Ok(Pulled::Blocked),
+                Taken::Nothing => return Ok(Pulled::All),
+            }
+        }
+        Ok(Pulled::Turn)
+    }
+
+    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) -> Option<Command> {
+        self.device.complete(tag, result);
+        None
+    }
+
+    fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool> {
+        self.device.announce();
+        while let Some(watch) = self.device.poll_watch() {
+            match watch {
+                Watch::Add(kick) => {
+                    reactor.register(kick.as_fd(), token + KICKS, Interest::READABLE)?
+                }
+                Watch::Remove(kick) => reactor.deregister(kick.as_fd())?,
+            }
+        }
+        Ok(false)
+    }
+
+    fn resize(&mut self, size: u64) {
+        self.device.resize(size);
+    }
+
+    fn held(&self) -> usize {
+        self.device.held()
+    }
+
+    fn is_drained(&self) -> bool {
+        self.device.is_drained()
+    }
+
+    fn has_hung_up(&self) -> bool {
+        far_end(&self.device) != FarEnd::Open
+    }
+}

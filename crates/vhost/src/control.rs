@@ -1,0 +1,286 @@
+//! What a front end says over the control socket, and what it is told.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, TryGetError};
+
+use crate::block;
+use crate::device::{Device, Watch};
+use crate::in_flight::InFlight;
+use crate::memory::{self, MOST_REGIONS, Region};
+use crate::message::{self, IS_REPLY, Message, VERSION, kind};
+use crate::queue::Queue;
+use crate::ring::MOST_RING_SIZE;
+use crate::shrink::Tolerant;
+
+/// A queue's number is one byte in some messages. QEMU asks for one queue for each processor.
+const MOST_QUEUES: u16 = 256;
+const MOST_CONFIGURATION_BYTES: usize = 256;
+
+pub mod feature {
+    pub const LOG_DIRTY: u64 = 1 << 26;
+    pub const INDIRECT: u64 = 1 << 28;
+    pub const NOTIFY_BY_INDEX: u64 = 1 << 29;
+    pub const PROTOCOL: u64 = 1 << 30;
+    pub const MODERN: u64 = 1 << 32;
+    pub const ALL: u64 = LOG_DIRTY | INDIRECT | NOTIFY_BY_INDEX | PROTOCOL | MODERN;
+}
+
+const PROTOCOL_FEATURES: u64 = {
+    let (queues, shared_log, reply_ack, back_channel) = (1 << 0, 1 << 1, 1 << 3, 1 << 5);
+    let (configuration, in_flight, memory_slots) = (1 << 9, 1 << 12, 1 << 15);
+    queues | shared_log | reply_ack | back_channel | configuration | in_flight | memory_slots
+};
+
+/// The connection must be closed.
+#[derive(Debug, thiserror::Error)]
+pub enum ControlError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("a vhost-user message is cut short")]
+    Short(#[from] TryGetError),
+    #[error("vhost-user message {0} is not supported")]
+    Unsupported(u32),
+    #[error("a vhost-user message has no descriptor: is the guest's memory shared?")]
+    NoFile,
+    #[error("the front end has asked for {0}")]
+    Invalid(&'static str),
+}
+
+use ControlError::{Invalid, NoFile};
+
+enum Reply {
+    /// An acknowledgement, if the front end asked for one.
+    Done,
+    Body(Vec<u8>),
+    File(Vec<u8>, OwnedFd),
+    /// When the queue has drained.
+    Later,
+}
+
+fn number(value: u64) -> Reply {
+    Reply::Body(value.to_ne_bytes().to_vec())
+}
+
+impl Device {
+    /// Acts on one message. Returns false if there is none, or if it must wait for a queue to drain.
+    pub fn handle_message(&mut self) -> Result<bool, ControlError> {
+        let _tolerant = Tolerant::begin();
+        if !self.finish_stopping()? {
+            return Ok(false);
+        }
+        let Some(message) = self.inbox.receive(&self.socket)? else { return Ok(false) };
+        let (kind, needs_reply) = (message.kind, message.needs_reply);
+        match self.obey(message)? {
+            Reply::Done if needs_reply => self.reply(kind, &[0; 8], None)?,
+            Reply::Done | Reply::Later => {}
+            Reply::Body(body) => self.reply(kind, &body, None)?,
+            Reply::File(body, file) => self.reply(kind, &body, Some(&file))?,
+        }
+        Ok(true)
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.is_some()
+    }
+
+    /// Whether [`Device::handle_message`] has work that no event on the socket will announce.
+    pub fn has_drained_a_queue(&self) -> bool {
+        self.stopping.is_some_and(|queue| self.queues[queue].is_drained())
+    }
+
+    pub fn resize(&mut self, size: u64) {
+        self.size = size;
+        self.announce_size();
+    }
+
+    fn obey(&mut self, message: Message) -> Result<Reply, ControlError> {
+        let (body, mut files) = (&mut &message.body[..], message.files.into_iter());
+        let mut file = || files.next().ok_or(NoFile);
+        match message.kind {
+            kind::GET_FEATURES => return Ok(number(feature::ALL | block::FEATURES)),
+            kind::GET_PROTOCOL_FEATURES => return Ok(number(PROTOCOL_FEATURES)),
+            kind::GET_QUEUE_NUM => return Ok(number(MOST_QUEUES.into())),
+            kind::GET_MAX_MEM_SLOTS => return Ok(number(MOST_REGIONS as u64)),
+            kind::GET_CONFIG => return self.get_configuration(body),
+            kind::GET_INFLIGHT_FD => return create_in_flight(body),
+            kind::GET_VRING_BASE => return self.begin_stopping(body.try_get_u32_ne()?),
+            kind::SET_LOG_BASE => return self.set_log(body, file()?),
+            kind::SET_OWNER | kind::SET_PROTOCOL_FEATURES | kind::SET_VRING_ERR => {}
+            kind::SET_FEATURES => self.set_features(body.try_get_u64_ne()?),
+            kind::SET_BACKEND_REQ_FD => self.back_channel = Some(file()?),
+            kind::SET_INFLIGHT_FD => {
+                let (len, offset, _, queue_size) = read_in_flight(body)?;
+                self.in_flight = InFlight::open(file()?, offset, len, queue_size)?;
+            }
+            kind::SET_MEM_TABLE => {
+                self.memory.clear();
+                let (regions, _padding) = (body.try_get_u32_ne()?, body.try_get_u32_ne()?);
+                for _ in 0..regions {
+                    self.memory.add(read_region(body)?, file()?)?;
+                }
+            }
+            kind::ADD_MEM_REG => self.memory.add(read_padded_region(body)?, file()?)?,
+            kind::REM_MEM_REG => self.memory.remove(read_padded_region(body)?)?,
+            kind::SET_VRING_KICK => self.start_queue(body.try_get_u64_ne()? as u8, file()?)?,
+            kind::SET_VRING_CALL => self.set_call(body.try_get_u64_ne()? as u8, file().ok())?,
+            kind @ (kind::SET_VRING_NUM
+            | kind::SET_VRING_ADDR
+            | kind::SET_VRING_BASE
+            | kind::SET_VRING_ENABLE) => {
+                describe_queue(self.queue(body.try_get_u32_ne()?)?, kind, body)?
+            }
+            other => return Err(ControlError::Unsupported(other)),
+        }
+        Ok(Reply::Done)
+    }
+
+    fn set_features(&mut self, features: u64) {
+        self.features = features;
+        self.memory.logging = features & feature::LOG_DIRTY != 0;
+    }
+
+    fn set_log(&mut self, body: &mut &[u8], file: OwnedFd) -> Result<Reply, ControlError> {
+        let (len, offset) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?);
+        self.memory.log = (len > 0).then(|| memory::map(file, offset, len)).transpose()?;
+        Ok(number(0))
+    }
+
+    fn get_configuration(&self, body: &mut &[u8]) -> Result<Reply, ControlError> {
+        let (offset, len) = (body.try_get_u32_ne()?, body.try_get_u32_ne()?);
+        let mut space = block::configuration(self.size, MOST_QUEUES);
+        space.resize(MOST_CONFIGURATION_BYTES, 0);
+        let wanted = space.get(offset as usize..offset as usize + len as usize);
+        let header = [offset, len, 0].map(u32::to_ne_bytes);
+        Ok(Reply::Body([header.as_flattened(), wanted.ok_or(Invalid("too much"))?].concat()))
+    }
+
+    fn queue(&mut self, index: u32) -> Result<&mut Queue, ControlError> {
+        if index >= MOST_QUEUES.into() {
+            return Err(Invalid("too many queues"));
+        }
+        self.queues.resize_with(self.queues.len().max(index as usize + 1), Queue::default);
+        Ok(&mut self.queues[index as usize])
+    }
+
+    fn start_queue(&mut self, index: u8, kick: OwnedFd) -> Result<(), ControlError> {
+        let kick = Arc::new(kick);
+        let old = self.queue(index.into())?.kick.replace(kick.clone());
+        self.watches.extend(old.map(Watch::Remove).into_iter().chain([Watch::Add(kick)]));
+        let (index, features) = (usize::from(index), self.features);
+        let queue = &mut self.queues[index];
+        if queue.layout.size == 0 {
+            return Err(Invalid("a queue with no size"));
+        }
+        queue.enabled |= features & feature::PROTOCOL == 0;
+        if queue.ring.is_none() {
+            let by_index = features & feature::NOTIFY_BY_INDEX != 0;
+            // The guest chose the addresses, so bad ones are no reason to drop the front end.
+            match queue.start(by_index, &self.memory, self.in_flight.of(index)) {
+                Ok(()) => queue.interrupt(),
+                Err(error) => self.halt(index, error),
+            }
+        }
+        if index == 0 {
+            // The volume may have grown while the gateway was down.
+            self.announce_size();
+        }
+        Ok(())
+    }
+
+    fn set_call(&mut self, index: u8, call: Option<OwnedFd>) -> Result<(), ControlError> {
+        if let Some(call) = &call {
+            rustix::io::ioctl_fionbio(call, true).map_err(io::Error::from)?;
+        }
+        let queue = self.queue(index.into())?;
+        queue.call = call;
+        // A previous life may have died between answering and interrupting.
+        if queue.ring.is_some() {
+            queue.interrupt();
+        }
+        Ok(())
+    }
+
+    fn begin_stopping(&mut self, index: u32) -> Result<Reply, ControlError> {
+        let kick = self.queue(index)?.kick.take();
+        self.watches.extend(kick.map(Watch::Remove));
+        self.stopping = Some(index as usize);
+        Ok(Reply::Later)
+    }
+
+    /// Returns false while a queue is still draining.
+    fn finish_stopping(&mut self) -> Result<bool, ControlError> {
+        if let Some(index) = self.stopping.take_if(|index| self.queues[*index].is_drained()) {
+            let base = self.queues[index].stop(&self.memory);
+            let body = [index as u32, base.into()].map(u32::to_ne_bytes);
+            self.reply(kind::GET_VRING_BASE, body.as_flattened(), None)?;
+        }
+        Ok(self.stopping.is_none())
+    }
+
+    fn announce_size(&self) {
+        if let Some(channel) = &self.back_channel {
+            // If it is full, the front end has announcements enough. If it is closed, so is the rest.
+            let _ = message::send(channel, kind::CONFIG_CHANGED, VERSION, &[], None);
+        }
+    }
+
+    fn reply(&self, kind: u32, body: &[u8], file: Option<&OwnedFd>) -> io::Result<()> {
+        message::send(&self.socket, kind, VERSION | IS_REPLY, body, file.map(AsFd::as_fd))
+    }
+}
+
+/// A ring that is running keeps the layout that it started with.
+fn describe_queue(queue: &mut Queue, kind: u32, body: &mut &[u8]) -> Result<(), ControlError> {
+    let value = body.try_get_u32_ne()?;
+    match kind {
+        kind::SET_VRING_NUM if value.is_power_of_two() && value <= MOST_RING_SIZE.into() => {
+            queue.layout.size = value as u16;
+        }
+        kind::SET_VRING_NUM => return Err(Invalid("a ring that is not a power of two up to 1024")),
+        kind::SET_VRING_BASE => queue.base = value as u16,
+        kind::SET_VRING_ENABLE => queue.enabled = value != 0,
+        _ => {
+            queue.layout.table = body.try_get_u64_ne()?;
+            queue.layout.used = body.try_get_u64_ne()?;
+            queue.layout.available = body.try_get_u64_ne()?;
+        }
+    }
+    Ok(())
+}
+
+fn read_region(body: &mut &[u8]) -> Result<Region, TryGetError> {
+    Ok(Region {
+        guest: body.try_get_u64_ne()?,
+        size: body.try_get_u64_ne()?,
+        front_end: body.try_get_u64_ne()?,
+        file_offset: body.try_get_u64_ne()?,
+    })
+}
+
+fn read_padded_region(body: &mut &[u8]) -> Result<Region, TryGetError> {
+    body.try_get_u64_ne()?;
+    read_region(body)
+}
+
+/// The region's length and offset, and the number and size of the queues.
+fn read_in_flight(body: &mut &[u8]) -> Result<(u64, u64, u16, u16), ControlError> {
+    let (len, offset) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?);
+    let (queues, queue_size) = (body.try_get_u16_ne()?, body.try_get_u16_ne()?);
+    if queues > MOST_QUEUES || queue_size > MOST_RING_SIZE {
+        return Err(Invalid("too many queues, or too large"));
+    }
+    Ok((len, offset, queues, queue_size))
+}
+
+fn create_in_flight(body: &mut &[u8]) -> Result<Reply, ControlError> {
+    let (_, _, queues, queue_size) = read_in_flight(body)?;
+    let (file, len) = InFlight::create(queues, queue_size)?;
+    let mut reply = [len, 0].map(u64::to_ne_bytes).concat();
+    reply.put_u16_ne(queues);
+    reply.put_u16_ne(queue_size);
+    reply.put_u32_ne(0);
+    Ok(Reply::File(reply, file))
+}

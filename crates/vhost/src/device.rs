@@ -1,0 +1,208 @@
+//! One connection from a front end, and the path of a request from its rings and back.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+
+use ballast_gateway::{Answer, Command, CommandError};
+use slab::Slab;
+
+use crate::block::{self, Request, Status};
+use crate::in_flight::InFlight;
+use crate::memory::Memory;
+use crate::message::Inbox;
+use crate::queue::Queue;
+use crate::ring::{Buffers, Chain, RingError};
+use crate::shrink::Tolerant;
+
+pub struct Device {
+    pub(crate) name: String,
+    pub(crate) size: u64,
+    pub(crate) socket: OwnedFd,
+    pub(crate) inbox: Inbox,
+    /// Carries our messages to the front end.
+    pub(crate) back_channel: Option<OwnedFd>,
+    pub(crate) features: u64,
+    pub(crate) memory: Memory,
+    pub(crate) in_flight: InFlight,
+    pub(crate) queues: Vec<Queue>,
+    /// A queue that must drain before the front end is told that it has stopped.
+    pub(crate) stopping: Option<usize>,
+    pub(crate) watches: VecDeque<Watch>,
+    next_queue: usize,
+    pending: Slab<Pending>,
+    held: usize,
+}
+
+/// A change to the descriptors whose readiness means that there may be requests. They are never
+/// read, so the watch must be edge-triggered. It must be removed before the descriptor is dropped,
+/// since the front end's copy would keep it alive.
+pub enum Watch {
+    Add(Arc<OwnedFd>),
+    Remove(Arc<OwnedFd>),
+}
+
+#[derive(Debug)]
+pub enum Taken {
+    /// To be answered through [`Device::complete`], with this tag.
+    Command(u64, Command),
+    /// A request was answered on the spot, perhaps with an error.
+    Answered,
+    /// The next request was not admitted, and stays in its ring.
+    Blocked,
+    /// The rings are empty, and the guest will kick.
+    Nothing,
+}
+
+struct Pending {
+    queue: usize,
+    head: u16,
+    /// Where a read's data goes.
+    writable: Buffers,
+    /// Where the status goes, unless the chain is so malformed that it has no such place.
+    status: Option<u64>,
+    room: u64,
+    cost: usize,
+}
+
+impl Device {
+    /// Serves the volume `name` to the front end that has connected on `socket`.
+    pub fn new(socket: OwnedFd, name: String, size: u64) -> Self {
+        Self {
+            name,
+            size,
+            socket,
+            inbox: Inbox::default(),
+            back_channel: None,
+            features: 0,
+            memory: Memory::default(),
+            in_flight: InFlight::default(),
+            queues: Vec::new(),
+            stopping: None,
+            watches: VecDeque::new(),
+            next_queue: 0,
+            pending: Slab::new(),
+            held: 0,
+        }
+    }
+
+    /// Takes the next request, from each queue in turn, if `admits` allows its cost in bytes.
+    pub fn take(&mut self, admits: impl Fn(usize) -> bool) -> Taken {
+        let _tolerant = Tolerant::begin();
+        for _ in 0..self.queues.len() {
+            let queue = self.next_queue % self.queues.len();
+            match self.take_from(queue, &admits) {
+                // A large request keeps its turn, or small ones on other queues would starve it.
+                Ok(Taken::Blocked) => return Taken::Blocked,
+                Ok(Taken::Nothing) => self.next_queue = queue + 1,
+                Ok(taken) => {
+                    self.next_queue = queue + 1;
+                    return taken;
+                }
+                Err(error) => self.halt(queue, error),
+            }
+        }
+        Taken::Nothing
+    }
+
+    pub fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
+        let _tolerant = Tolerant::begin();
+        let mut pending = self.pending.remove(tag as usize);
+        self.held -= pending.cost;
+        self.queues[pending.queue].outstanding -= 1;
+        let result = match result {
+            Ok(Answer::Read(data)) => block::put_data(&data, &mut pending.writable, &self.memory),
+            Ok(_) => Ok(()),
+            Err(_) => Err(Status::Failed),
+        };
+        self.give_back(&pending, result);
+    }
+
+    /// Interrupts the guest for what has been answered. Call it once for a batch.
+    pub fn announce(&mut self) {
+        let _tolerant = Tolerant::begin();
+        self.queues.iter_mut().for_each(|queue| queue.announce(&self.memory));
+    }
+
+    pub fn poll_watch(&mut self) -> Option<Watch> {
+        self.watches.pop_front()
+    }
+
+    /// Asks, through [`Device::poll_watch`], for every watch to be removed.
+    pub fn unwatch(&mut self) {
+        let kicks = self.queues.iter_mut().filter_map(|queue| queue.kick.take());
+        self.watches.extend(kicks.map(Watch::Remove));
+    }
+
+    /// The cost of the requests that are under way.
+    pub fn held(&self) -> usize {
+        self.held
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    fn take_from(
+        &mut self,
+        index: usize,
+        admits: impl Fn(usize) -> bool,
+    ) -> Result<Taken, RingError> {
+        let (queue, memory) = (&mut self.queues[index], &self.memory);
+        let is_open = queue.enabled && !queue.broken && self.stopping != Some(index);
+        let is_served = is_open || queue.is_owing();
+        let Some(ring) = queue.ring.as_mut().filter(|_| is_served) else {
+            return Ok(Taken::Nothing);
+        };
+        let Some(head) = ring.peek(memory)? else { return Ok(Taken::Nothing) };
+        let Chain { mut readable, mut writable } = ring.chain(head, memory)?;
+        let status = writable.pop();
+        let request = Request::parse(&mut readable, writable.len, memory);
+        let request = request.and_then(|request| status.and(Some(request)).ok_or(Status::Failed));
+        let cost = request.map_or(0, Request::cost);
+        if !admits(cost) {
+            return Ok(Taken::Blocked);
+        }
+        ring.take(head, self.in_flight.of(index));
+        let mut pending =
+            Pending { queue: index, head, room: writable.len, writable, status, cost };
+        let result = match request.and_then(|request| request.command(&mut readable, memory)) {
+            Ok(Some(command)) => {
+                queue.outstanding += 1;
+                self.held += cost;
+                return Ok(Taken::Command(self.pending.insert(pending) as u64, command));
+            }
+            Ok(None) if matches!(request, Ok(Request::GetSerial)) => {
+                block::put_serial(&self.name, &mut pending.writable, memory)
+            }
+            result => result.map(|_| ()),
+        };
+        self.give_back(&pending, result);
+        Ok(Taken::Answered)
+    }
+
+    fn give_back(&mut self, pending: &Pending, result: Result<(), Status>) {
+        let status = [result.err().unwrap_or(Status::Done) as u8];
+        let has_status = pending.status.is_some_and(|at| self.memory.write(at, &status).is_ok());
+        let written = (pending.room - pending.writable.len) as u32 + u32::from(has_status);
+        let ring =
+            self.queues[pending.queue].ring.as_mut().expect("a queue drains before it stops");
+        let record = self.in_flight.of(pending.queue);
+        if let Err(error) = ring.give_back(pending.head, written, &self.memory, record) {
+            self.halt(pending.queue, error);
+        }
+    }
+
+    pub(crate) fn halt(&mut self, queue: usize, error: RingError) {
+        if !std::mem::replace(&mut self.queues[queue].broken, true) {
+            tracing::warn!(volume = self.name, queue, "halting a guest's queue: {error}");
+        }
+    }
+}
+
+impl AsFd for Device {
+    /// The control socket. When it is readable, call [`Device::handle_message`].
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}

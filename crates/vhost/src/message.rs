@@ -1,0 +1,128 @@
+//! The control socket's framing: a header, a short body, and descriptors passed beside them.
+
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::mem::{self, MaybeUninit};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use bytes::Buf;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags,
+};
+
+const HEADER_LEN: usize = 12;
+const MOST_BODY_BYTES: usize = 4096;
+const MOST_FILES: usize = 8;
+
+pub const VERSION: u32 = 1;
+pub const IS_REPLY: u32 = 1 << 2;
+const NEEDS_REPLY: u32 = 1 << 3;
+
+pub mod kind {
+    pub const GET_FEATURES: u32 = 1;
+    pub const SET_FEATURES: u32 = 2;
+    pub const SET_OWNER: u32 = 3;
+    pub const SET_MEM_TABLE: u32 = 5;
+    pub const SET_LOG_BASE: u32 = 6;
+    pub const SET_VRING_NUM: u32 = 8;
+    pub const SET_VRING_ADDR: u32 = 9;
+    pub const SET_VRING_BASE: u32 = 10;
+    pub const GET_VRING_BASE: u32 = 11;
+    pub const SET_VRING_KICK: u32 = 12;
+    pub const SET_VRING_CALL: u32 = 13;
+    pub const SET_VRING_ERR: u32 = 14;
+    pub const GET_PROTOCOL_FEATURES: u32 = 15;
+    pub const SET_PROTOCOL_FEATURES: u32 = 16;
+    pub const GET_QUEUE_NUM: u32 = 17;
+    pub const SET_VRING_ENABLE: u32 = 18;
+    pub const SET_BACKEND_REQ_FD: u32 = 21;
+    pub const GET_CONFIG: u32 = 24;
+    pub const GET_INFLIGHT_FD: u32 = 31;
+    pub const SET_INFLIGHT_FD: u32 = 32;
+    pub const GET_MAX_MEM_SLOTS: u32 = 36;
+    pub const ADD_MEM_REG: u32 = 37;
+    pub const REM_MEM_REG: u32 = 38;
+
+    /// The one message that goes the other way, on a socket of its own.
+    pub const CONFIG_CHANGED: u32 = 2;
+}
+
+pub struct Message {
+    pub kind: u32,
+    pub needs_reply: bool,
+    pub body: Vec<u8>,
+    pub files: Vec<OwnedFd>,
+}
+
+/// Gathers one message. It never reads past its end, so descriptors go with the right one.
+#[derive(Default)]
+pub struct Inbox {
+    bytes: Vec<u8>,
+    files: Vec<OwnedFd>,
+}
+
+impl Inbox {
+    /// Returns nothing if the socket would block first.
+    pub fn receive(&mut self, socket: impl AsFd) -> io::Result<Option<Message>> {
+        loop {
+            let body_len = self.bytes.get(8..HEADER_LEN).map_or(0, |mut len| len.get_u32_ne());
+            if body_len as usize > MOST_BODY_BYTES || self.files.len() > MOST_FILES {
+                return Err(io::Error::new(ErrorKind::InvalidData, "a message is too large"));
+            }
+            let missing = HEADER_LEN + body_len as usize - self.bytes.len();
+            if missing == 0 {
+                return Ok(Some(self.take()));
+            }
+            match self.read(socket.as_fd(), missing) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+                Err(error) => return Err(error),
+                Ok(0) => return Err(ErrorKind::ConnectionReset.into()),
+                Ok(_) => {}
+            }
+        }
+    }
+
+    fn read(&mut self, socket: BorrowedFd, most: usize) -> io::Result<usize> {
+        let mut bytes = vec![0; most];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
+        let mut beside = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+        let places = &mut [IoSliceMut::new(&mut bytes)];
+        let len = rustix::net::recvmsg(socket, places, &mut beside, flags)?.bytes;
+        self.bytes.extend_from_slice(&bytes[..len]);
+        for passed in beside.drain() {
+            if let RecvAncillaryMessage::ScmRights(files) = passed {
+                self.files.extend(files);
+            }
+        }
+        Ok(len)
+    }
+
+    fn take(&mut self) -> Message {
+        let Self { mut bytes, files } = mem::take(self);
+        let body = bytes.split_off(HEADER_LEN);
+        let mut header = &bytes[..];
+        let (kind, flags) = (header.get_u32_ne(), header.get_u32_ne());
+        Message { kind, needs_reply: flags & NEEDS_REPLY != 0, body, files }
+    }
+}
+
+/// Fails rather than wait: a peer that lets a socket fill with messages this short is broken.
+pub fn send(
+    socket: impl AsFd,
+    kind: u32,
+    flags: u32,
+    body: &[u8],
+    file: Option<BorrowedFd>,
+) -> io::Result<()> {
+    let header = [kind, flags, body.len() as u32].map(u32::to_ne_bytes);
+    let bytes = [header.as_flattened(), body].concat();
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut beside = SendAncillaryBuffer::new(&mut space);
+    if file.is_some() {
+        beside.push(SendAncillaryMessage::ScmRights(file.as_slice()));
+    }
+    let how = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+    let sent = rustix::net::sendmsg(socket, &[IoSlice::new(&bytes)], &mut beside, how)?;
+    if sent == bytes.len() { Ok(()) } else { Err(ErrorKind::WriteZero.into()) }
+}

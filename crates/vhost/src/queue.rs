@@ -1,0 +1,77 @@
+//! One of a device's queues: what the front end has said of it, and its ring while it runs.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use crate::in_flight::Record;
+use crate::memory::Memory;
+use crate::ring::{Layout, Ring, RingError};
+
+#[derive(Default)]
+pub struct Queue {
+    /// In the front end's addresses.
+    pub layout: Layout,
+    pub base: u16,
+    pub enabled: bool,
+    /// The guest signals this when it has offered requests.
+    pub kick: Option<Arc<OwnedFd>>,
+    /// Signalling this interrupts the guest.
+    pub call: Option<OwnedFd>,
+    pub ring: Option<Ring>,
+    /// The guest has broken the ring, and is not served from it until it resets the device.
+    pub broken: bool,
+    /// Requests that the gateway has yet to answer.
+    pub outstanding: usize,
+}
+
+impl Queue {
+    pub fn start(
+        &mut self,
+        by_index: bool,
+        memory: &Memory,
+        record: Record,
+    ) -> Result<(), RingError> {
+        let layout = Layout {
+            size: self.layout.size,
+            table: memory.translate(self.layout.table)?,
+            available: memory.translate(self.layout.available)?,
+            used: memory.translate(self.layout.used)?,
+        };
+        self.ring = Some(Ring::start(layout, by_index, self.base, memory, record)?);
+        self.broken = false;
+        Ok(())
+    }
+
+    /// Whether it has requests from a previous life to do, which stopping does not excuse.
+    pub fn is_owing(&self) -> bool {
+        !self.broken && self.ring.as_ref().is_some_and(Ring::is_owing)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.outstanding == 0 && !self.is_owing()
+    }
+
+    /// Returns the place in the available ring to go on from.
+    pub fn stop(&mut self, memory: &Memory) -> u16 {
+        assert!(self.is_drained());
+        self.announce(memory);
+        if let Some(ring) = self.ring.take() {
+            self.base = ring.base();
+        }
+        self.base
+    }
+
+    /// Interrupts the guest if it is waiting for something that has been handed back.
+    pub fn announce(&mut self, memory: &Memory) {
+        if self.ring.as_mut().is_some_and(|ring| ring.wants_interrupt(memory)) {
+            self.interrupt();
+        }
+    }
+
+    pub fn interrupt(&self) {
+        if let Some(call) = &self.call {
+            // It fails only if interrupts are already waiting, or the front end has gone.
+            let _ = rustix::io::write(call, &1u64.to_ne_bytes());
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! A split virtqueue: the table of descriptors, the guest's available ring and our used ring.
+
+use std::sync::atomic::{Ordering, fence};
+
+use bytes::Buf;
+use smallvec::SmallVec;
+
+use crate::in_flight::Record;
+use crate::memory::{BadAddress, Memory};
+
+pub const MOST_RING_SIZE: u16 = 1024;
+pub const DESCRIPTOR_LEN: u64 = 16;
+/// Ends a chain that loops.
+const MOST_DESCRIPTORS: usize = 1024;
+
+pub const NEXT: u16 = 1;
+pub const WRITABLE: u16 = 2;
+pub const INDIRECT: u16 = 4;
+const NO_INTERRUPT: u16 = 1;
+
+/// The ring cannot be followed any further.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RingError {
+    #[error(transparent)]
+    Address(#[from] BadAddress),
+    #[error("the guest has offered more requests than the ring holds")]
+    Overrun,
+    #[error("a descriptor's number is beyond its table")]
+    Index,
+    #[error("a chain of descriptors loops, nests, or has a readable one after a writable one")]
+    Shape,
+}
+
+/// The guest's addresses of a ring's three parts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Layout {
+    pub size: u16,
+    pub table: u64,
+    pub available: u64,
+    pub used: u64,
+}
+
+pub struct Ring {
+    layout: Layout,
+    /// Each side says at which index it next wants to be told.
+    by_index: bool,
+    next_available: u16,
+    next_used: u16,
+    /// The used index when the guest was last considered for an interrupt.
+    announced: u16,
+    /// Chains that a previous life took and did not return.
+    owed: Vec<u16>,
+}
+
+impl Ring {
+    pub fn start(
+        layout: Layout,
+        by_index: bool,
+        base: u16,
+        memory: &Memory,
+        record: Record,
+    ) -> Result<Self, RingError> {
+        let size = usize::from(layout.size);
+        memory.check(layout.table, size * DESCRIPTOR_LEN as usize)?;
+        memory.check(layout.available, 4 + 2 * size + if by_index { 2 } else { 0 })?;
+        memory.check(layout.used, 4 + 8 * size + if by_index { 2 } else { 0 })?;
+        let next_used = memory.load(layout.used + 2)?;
+        let owed = record.recover(next_used);
+        let next_available =
+            if owed.is_empty() { base } else { next_used.wrapping_add(owed.len() as u16) };
+        Ok(Self { layout, by_index, next_available, next_used, announced: next_used, owed })
+    }
+
+    /// Where a successor should go on from.
+    pub fn base(&self) -> u16 {
+        self.next_available
+    }
+
+    pub fn is_owing(&self) -> bool {
+        !self.owed.is_empty()
+    }
+
+    /// The head of the next chain. If there is none, the guest has been asked to kick.
+    pub fn peek(&self, memory: &Memory) -> Result<Option<u16>, RingError> {
+        let Layout { size, available, used, .. } = self.layout;
+        if let Some(&head) = self.owed.last() {
+            return if head < size { Ok(Some(head)) } else { Err(RingError::Index) };
+        }
+        let mut offered = memory.load(available + 2)?;
+        if offered == self.next_available && self.by_index {
+            memory.store(used + 4 + 8 * u64::from(size), self.next_available)?;
+            fence(Ordering::SeqCst);
+            offered = memory.load(available + 2)?;
+        }
+        if offered == self.next_available {
+            return Ok(None);
+        }
+        let is_within = |index: u16| index.wrapping_sub(self.next_used) <= size;
+        if !is_within(offered) || !is_within(self.next_available.wrapping_add(1)) {
+            return Err(RingError::Overrun);
+        }
+        let head = memory.load(available + 4 + 2 * u64::from(self.next_available % size))?;
+        if head < size { Ok(Some(head)) } else { Err(RingError::Index) }
+    }
+
+    /// Takes the chain that [`Ring::peek`] showed.
+    pub fn take(&mut self, head: u16, record: Record) {
+        if self.owed.pop().is_none() {
+            record.take(head);
+            self.next_available = self.next_available.wrapping_add(1);
+        }
+    }
+
+    pub fn chain(&self, head: u16, memory: &Memory) -> Result<Chain, RingError> {
+        let mut chain = Chain::default();
+        let (mut table, mut table_size) = (self.layout.table, u32::from(self.layout.size));
+        let (mut index, mut is_indirect) = (head, false);
+        for _ in 0..MOST_DESCRIPTORS {
+            if u32::from(index) >= table_size {
+                return Err(RingError::Index);
+            }
+            let mut bytes = [0; DESCRIPTOR_LEN as usize];
+            memory.read(table + u64::from(index) * DESCRIPTOR_LEN, &mut bytes)?;
+            let mut bytes = &bytes[..];
+            let (address, len, flags) =
+                (bytes.get_u64_le(), bytes.get_u32_le(), bytes.get_u16_le());
+            memory.check(address, len as usize)?;
+            if flags & INDIRECT != 0 && !is_indirect {
+                (table, table_size) = (address, len / DESCRIPTOR_LEN as u32);
+                (index, is_indirect) = (0, true);
+                continue;
+            }
+            match flags & (WRITABLE | INDIRECT) {
+                WRITABLE => chain.writable.push(address, len),
+                0 if chain.writable.len == 0 => chain.readable.push(address, len),
+                _ => return Err(RingError::Shape),
+            }
+            if flags & NEXT == 0 {
+                return Ok(chain);
+            }
+            index = bytes.get_u16_le();
+        }
+        Err(RingError::Shape)
+    }
+
+    /// Hands a chain back, with how many of its bytes were written.
+    pub fn give_back(
+        &mut self,
+        head: u16,
+        written: u32,
+        memory: &Memory,
+        record: Record,
+    ) -> Result<(), RingError> {
+        let Layout { size, used, .. } = self.layout;
+        let element = [head.into(), written].map(u32::to_le_bytes);
+        record.begin_return(head, self.next_used);
+        memory.write(used + 4 + 8 * u64::from(self.next_used % size), element.as_flattened())?;
+        self.next_used = self.next_used.wrapping_add(1);
+        memory.store(used + 2, self.next_used)?;
+        record.end_return(head);
+        Ok(())
+    }
+
+    /// Whether the guest wants an interrupt for what was handed back since the last call.
+    pub fn wants_interrupt(&mut self, memory: &Memory) -> bool {
+        let returned = self.next_used.wrapping_sub(self.announced);
+        self.announced = self.next_used;
+        if returned == 0 {
+            return false;
+        }
+        fence(Ordering::SeqCst);
+        let Layout { size, available, .. } = self.layout;
+        if self.by_index {
+            let wanted = memory.load(available + 4 + 2 * u64::from(size));
+            wanted.is_ok_and(|at| self.next_used.wrapping_sub(at).wrapping_sub(1) < returned)
+        } else {
+            memory.load(available).is_ok_and(|flags| flags & NO_INTERRUPT == 0)
+        }
+    }
+}
+
+/// A private copy of a request's descriptors, which the guest can no longer change.
+#[derive(Debug, Default)]
+pub struct Chain {
+    pub readable: Buffers,
+    pub writable: Buffers,
+}
+
+/// Pieces of the guest's memory, used up from the front as if they were one.
+#[derive(Debug, Default)]
+pub struct Buffers {
+    pieces: SmallVec<[(u64, u32); 2]>,
+    first: usize,
+    pub len: u64,
+}
+
+impl Buffers {
+    fn push(&mut self, address: u64, len: u32) {
+        if len > 0 {
+            self.pieces.push((address, len));
+            self.len += u64::from(len);
+        }
+    }
+
+    /// Takes off the last byte, and gives its address.
+    pub fn pop(&mut self) -> Option<u64> {
+        let (address, len) = self.pieces.pop()?;
+        self.len -= u64::from(len);
+        self.push(address, len - 1);
+        Some(address + u64::from(len - 1))
+    }
+
+    pub fn read(&mut self, memory: &Memory, mut into: &mut [u8]) -> Result<(), BadAddress> {
+        while !into.is_empty() {
+            let (address, len) = self.next(into.len())?;
+            memory.read(address, &mut into[..len])?;
+            into = &mut into[len..];
+        }
+        Ok(())
+    }
+
+    pub fn write(&mut self, memory: &Memory, mut bytes: &[u8]) -> Result<(), BadAddress> {
+        while !bytes.is_empty() {
+            let (address, len) = self.next(bytes.len())?;
+            memory.write(address, &bytes[..len])?;
+            bytes = &bytes[len..];
+        }
+        Ok(())
+    }
+
+    fn next(&mut self, most: usize) -> Result<(u64, usize), BadAddress> {
+        let (address, len) = *self.pieces.get(self.first).ok_or(BadAddress)?;
+        let part = most.min(len as usize);
+        self.pieces[self.first] = (address + part as u64, len - part as u32);
+        self.first += usize::from(part == len as usize);
+        self.len -= part as u64;
+        Ok((address, part))
+    }
+}
