@@ -5,6 +5,7 @@ mod node;
 mod output;
 mod settings;
 mod status;
+mod vhost;
 mod volume;
 mod wait;
 
@@ -71,6 +72,8 @@ enum Command {
     /// Make, change and inspect volumes
     #[command(subcommand)]
     Volume(volume::Volume),
+    /// Serve volumes to this machine's VMs over vhost-user-blk
+    Vhost(vhost::Vhost),
     /// Inspect, drain and remove nodes
     #[command(subcommand)]
     Node(node::Node),
@@ -98,6 +101,7 @@ impl Cli {
             Command::Status { wait } => status::status(options, wait),
             Command::Events { follow } => status::events(options, follow),
             Command::Volume(command) => command.run(options),
+            Command::Vhost(command) => command.run(options),
             Command::Node(command) => command.run(options),
             Command::Config(command) => command.run(options),
             Command::Scrub { wait } => status::scrub(options, wait),

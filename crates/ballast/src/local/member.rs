@@ -108,7 +108,9 @@ impl Member<'_> {
     }
 
     fn socket(&self, extension: &str) -> Option<PathBuf> {
-        Some(self.path("", extension)).filter(|path| path.as_os_str().len() <= LONGEST_SOCKET_PATH)
+        // A directory of sockets needs room for at least its own control socket.
+        let fits = |path: &PathBuf| path.join("control").as_os_str().len() <= LONGEST_SOCKET_PATH;
+        Some(self.path("", extension)).filter(fits)
     }
 
     pub fn log(&self) -> PathBuf {
