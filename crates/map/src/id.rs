@@ -76,6 +76,24 @@ pub enum Peer {
     Gateway(GatewayId),
 }
 
+impl From<MonitorId> for Peer {
+    fn from(id: MonitorId) -> Self {
+        Self::Monitor(id)
+    }
+}
+
+impl From<NodeId> for Peer {
+    fn from(id: NodeId) -> Self {
+        Self::Node(id)
+    }
+}
+
+impl From<GatewayId> for Peer {
+    fn from(id: GatewayId) -> Self {
+        Self::Gateway(id)
+    }
+}
+
 impl fmt::Display for Peer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -1,1 +1,13 @@
-//! The seeded simulator.
+//! The seeded simulator: the real gateway, node, store and monitor, in one thread, under any fault.
+//!
+//! - [`world`] is the cluster, with everything that can be done to it.
+//! - [`check`] has the invariants, which hold in every run.
+//! - [`seed`] draws a whole run, faults and all, from one number.
+//! - [`load`] drives a cluster open-loop and times each request, to compare policies.
+//!
+//! `docs/simulator.md` has the fault model, and how to replay a seed.
+
+pub mod check;
+pub mod load;
+pub mod seed;
+pub mod world;

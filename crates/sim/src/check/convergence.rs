@@ -1,0 +1,120 @@
+//! Once the faults have stopped, the replicas become identical and no space is left in use.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::time::Duration;
+
+use ballast_map::{ChunkKey, GroupId, NodeId, Span};
+use ballast_store::{Store, Want};
+use ballast_wire::Position;
+
+use super::disks::Autopsy;
+use super::maps::Shown;
+use crate::world::{Cluster, seconds, terse};
+
+/// How long a clean, idle cluster may take to apply its tails and free what it no longer needs.
+const TIDYING: Duration = seconds(120);
+
+impl Cluster {
+    /// For a clean cluster with no requests under way. It runs until the cluster is at rest.
+    pub fn check_convergence(&mut self) {
+        if !self.run_until(TIDYING, |cluster| cluster.untidiness().is_none()) {
+            panic!(
+                "no convergence: {}\n{}",
+                self.untidiness().unwrap_or_default(),
+                self.describe()
+            );
+        }
+        let mut first_copies = BTreeMap::new();
+        for node in self.nodes().collect::<Vec<_>>() {
+            self.audit(node);
+            for (key, sums) in self.checksums(node) {
+                let (other, theirs) = first_copies.entry(key).or_insert((node, sums.clone()));
+                assert!(!sums.is_damaged(), "node {node} still has damage in {}", terse(&key));
+                assert!(
+                    *theirs == sums,
+                    "replicas differ: nodes {other} and {node} on {}",
+                    terse(&key)
+                );
+            }
+        }
+    }
+
+    /// Each group that is not clean, and what its members hold.
+    pub fn describe(&self) -> String {
+        let (map, mut text) = (self.map(), String::new());
+        let states: Vec<_> =
+            self.nodes().map(|node| (node, map.state_of(node), self.is_up(node))).collect();
+        _ = writeln!(
+            text,
+            "epoch {}, leader {:?}, nodes {}",
+            map.epoch,
+            self.leader(),
+            terse(&states)
+        );
+        for (id, group) in map.all_groups().take(64) {
+            _ = writeln!(text, "group {id} is {}", Shown(group));
+            for (node, machine) in self.nodes().filter_map(|node| Some((node, self.node(node)?))) {
+                let Some(log) = machine.store().log(id) else { continue };
+                let (epoch, active) = (machine.map().epoch, machine.is_active(id));
+                let held = terse(&(log.state, log.commit, log.last()));
+                _ = writeln!(text, "  node {node} at epoch {epoch}: active {active}, {held}");
+            }
+        }
+        text
+    }
+
+    fn untidiness(&self) -> Option<String> {
+        if !self.is_clean() {
+            return Some("a group is not clean".into());
+        }
+        let mut stores = self.nodes().filter_map(|id| Some((id, self.node(id)?.store())));
+        let leak =
+            stores.find_map(|(id, store)| Some(format!("node {id} {}", self.leak(id, store)?)));
+        leak.or_else(|| self.map().all_groups().find_map(|(id, _)| self.disagreement(id)))
+    }
+
+    fn leak(&self, node: NodeId, store: &Store) -> Option<String> {
+        let map = self.map();
+        let mut used = 0;
+        for id in store.groups().filter(|_| map.nodes.contains_key(&node)) {
+            if !map.group(id).is_some_and(|group| group.acting.contains(&node)) {
+                return Some(format!("keeps group {id}"));
+            }
+            if store.log(id).is_some_and(|log| !log.tail.is_empty()) {
+                return Some(format!("has a tail in group {id}"));
+            }
+            if store.chunks(id, None).any(|(key, _)| map.deleted.contains(key.volume)) {
+                return Some(format!("keeps a deleted volume in group {id}"));
+            }
+            used += store.chunks(id, None).count() as u32;
+        }
+        let lost = store.capacity_chunks() - store.free_chunks() - used;
+        (lost > 0 && map.nodes.contains_key(&node)).then(|| format!("has lost {lost} slots"))
+    }
+
+    fn disagreement(&self, id: GroupId) -> Option<String> {
+        let summary = |node: &NodeId| -> Option<(Position, Vec<(ChunkKey, Position)>)> {
+            let store = self.node(*node)?.store();
+            Some((store.log(id)?.commit, store.chunks(id, None).collect()))
+        };
+        let summaries: Vec<_> = self.map().group(id)?.acting.iter().map(summary).collect();
+        let agree = summaries.windows(2).all(|pair| pair[0] == pair[1]);
+        (!agree).then(|| format!("the members of group {id} hold {}", terse(&summaries)))
+    }
+
+    /// Of each chunk that the node should hold, verified against the bytes on its disk.
+    fn checksums(&mut self, node: NodeId) -> Vec<(ChunkKey, ballast_wire::Blocks)> {
+        let mut autopsy = Autopsy::of(self, node);
+        let map = self.map();
+        let own = map.all_groups().filter(|(_, group)| group.acting.contains(&node));
+        let mut keys = Vec::new();
+        for (id, _) in own {
+            let last = autopsy.store.log(id).expect("a member has a log").last();
+            autopsy.store.commit(id, last.sequence);
+            keys.extend(autopsy.store.chunks(id, None).map(|(key, _)| key));
+        }
+        keys.retain(|key| !map.deleted.contains(key.volume));
+        keys.into_iter().map(|key| (key, autopsy.read(key, Span::WHOLE, Want::Verified))).collect()
+    }
+}

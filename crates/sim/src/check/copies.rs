@@ -1,0 +1,97 @@
+//! Every member of a group's acting set holds every write that the group has acknowledged.
+//!
+//! This compares positions in the logs, which is cheap enough to do at every step. The acting set
+//! is the latest that any monitor has committed, whether or not its members have heard of it.
+
+use ballast_map::{ChunkKey, Map, NodeId, Peer};
+use ballast_store::Store;
+use ballast_wire::client::{Action, Outcome, Write};
+use ballast_wire::control::{FromGateway, ToGateway};
+use ballast_wire::{CopyState, Message, Position};
+
+use crate::world::{Cluster, terse};
+
+/// Called as each message is sent.
+pub(crate) fn message(
+    cluster: &mut Cluster,
+    from: Peer,
+    to: Peer,
+    message: &Message,
+) -> Option<()> {
+    let ledger = &mut cluster.ledger;
+    match message {
+        Message::Request(request) => match &request.action {
+            Action::Read(_) | Action::Write { write: Write::Fence, .. } => {}
+            Action::Write { .. } => {
+                ledger.sent.insert((from, request.incarnation, request.number), request.key);
+            }
+        },
+        Message::Reply(reply) => {
+            let Outcome::Written(position) = reply.outcome else { return None };
+            let key = ledger.sent.remove(&(to, reply.incarnation, reply.number))?;
+            let highest = ledger.acknowledged.entry(key).or_default();
+            *highest = position.max(*highest);
+            check_members(cluster, key, position);
+        }
+        Message::FromGateway(FromGateway::Attach { incarnation, token, name }) => {
+            ledger.attaching.insert((from, *incarnation, *token), name.clone());
+        }
+        Message::ToGateway(ToGateway::Attached { incarnation, token, result: Ok(grant) }) => {
+            let name = ledger.attaching.remove(&(to, *incarnation, *token))?;
+            ledger.volumes.insert(name, grant.volume);
+        }
+        _ => {}
+    }
+    Some(())
+}
+
+pub(super) fn after_map(cluster: &Cluster, old: &Map) {
+    for (key, position) in &cluster.ledger.acknowledged {
+        if old.group(old.group_of(*key)) != cluster.map().group(cluster.map().group_of(*key)) {
+            check_members(cluster, *key, *position);
+        }
+    }
+}
+
+/// Called as a node starts.
+pub(crate) fn recovered(cluster: &Cluster, node: NodeId) {
+    check_store(cluster, node, cluster.node(node).expect("it is up").store());
+}
+
+pub(super) fn check_store(cluster: &Cluster, node: NodeId, store: &Store) {
+    for (key, position) in &cluster.ledger.acknowledged {
+        if members(cluster, *key).any(|member| member == node) {
+            check_member(node, store, *key, *position);
+        }
+    }
+}
+
+/// Those who must hold the chunk.
+pub(super) fn members(cluster: &Cluster, key: ChunkKey) -> impl Iterator<Item = NodeId> {
+    let map = cluster.map();
+    let group = map.group(map.group_of(key)).filter(|_| !map.deleted.contains(key.volume));
+    let acting = group.into_iter().flat_map(|group| group.acting.iter().copied());
+    acting.filter(|node| !cluster.ledger.is_excused(*node))
+}
+
+/// Acting sets have at least two members, so this also checks that there are two copies.
+fn check_members(cluster: &Cluster, key: ChunkKey, position: Position) {
+    for member in members(cluster, key) {
+        if let Some(node) = cluster.node(member) {
+            check_member(member, node.store(), key, position);
+        }
+    }
+}
+
+fn check_member(node: NodeId, store: &Store, key: ChunkKey, position: Position) {
+    let group = key.group(store.group_bits());
+    let held = store.log(group).map(|log| (log.state, log.last()));
+    assert!(
+        held.is_some_and(|(state, last)| {
+            state == CopyState::Complete && last >= position && last.sequence >= position.sequence
+        }),
+        "an acting member lacks an acknowledged write: group {group} acknowledged {}, node {node} has {}",
+        terse(&position),
+        terse(&held),
+    );
+}

@@ -1,0 +1,102 @@
+//! An acting member's disk holds every acknowledged write, even if the power fails right now.
+//!
+//! A copy of the disk loses its power and is recovered, and its blocks are compared with what the
+//! guests were told. That trusts nothing that the node keeps in memory, and no position or version.
+
+use ballast_history::Stamp;
+use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, ChunkKey, NodeId, Span, Time};
+use ballast_store::testing::SimDisk;
+use ballast_store::{ReadId, Store, Want};
+use ballast_wire::{Blocks, Op};
+
+use super::sector::{self, BLOCK_SECTORS};
+use super::{Intent, Request, copies};
+use crate::world::{Cluster, Image};
+
+/// A store, recovered from a copy of a node's disk.
+pub(super) struct Autopsy {
+    pub store: Store,
+    disk: SimDisk,
+}
+
+impl Autopsy {
+    pub fn of(cluster: &mut Cluster, node: NodeId) -> Self {
+        let Image::Node(mut disk) = cluster.image(node) else { unreachable!("it is a node") };
+        let store = Store::open(&mut disk, &cluster.spec.store);
+        Self {
+            store: store.unwrap_or_else(|error| panic!("node {node} cannot recover: {error}")),
+            disk,
+        }
+    }
+
+    /// Applied blocks only.
+    pub fn read(&mut self, key: ChunkKey, span: Span, want: Want) -> Blocks {
+        self.store.read(ReadId(0), key, span, want);
+        loop {
+            if let Some((_, blocks)) = self.store.poll_read() {
+                return blocks;
+            }
+            let io = self.store.poll_io().expect("a read that is not done has work to do");
+            let id = io.id;
+            self.disk.submit(io);
+            self.store.handle_io(id, self.disk.complete(id));
+        }
+    }
+
+    /// The block's stamps once the whole tail is applied, or nothing if it is damaged.
+    fn latest(&mut self, key: ChunkKey, block: u16) -> Option<Vec<Stamp>> {
+        let span = Span::block(block);
+        let log = self.store.log(key.group(self.store.group_bits()));
+        let last = log.and_then(|log| log.tail.iter().rfind(|entry| entry.touches(key, span)));
+        let blocks = match last.map(|entry| &entry.op) {
+            Some(Op::Write(blocks)) => blocks.clone(),
+            Some(_) => Blocks::default(),
+            None => Some(self.read(key, span, Want::Data)).filter(|it| !it.is_damaged())?,
+        };
+        let found = blocks.iter().find(|(at, sum, _)| *at == block && sum.has_bytes());
+        let bytes = found.map_or(&[0; BLOCK_SIZE][..], |(.., bytes)| bytes);
+        let first = key.offset_of(block) / BLOCK_SIZE as u64 * BLOCK_SECTORS;
+        Some(sector::stamps(first, bytes).collect())
+    }
+}
+
+impl Cluster {
+    /// Checks one node's disk, unless it has been tampered with.
+    pub fn audit(&mut self, node: NodeId) {
+        if self.ledger.is_excused(node) {
+            return;
+        }
+        let mut autopsy = Autopsy::of(self, node);
+        assert!(!autopsy.store.was_damaged(), "a power cut damaged node {node}");
+        copies::check_store(self, node, &autopsy.store);
+        for ((volume, block), requests) in self.history.by_block(Intent::Write) {
+            let Some(id) = self.ledger.volume(volume) else { continue };
+            let key = ChunkKey::at(id, block * BLOCK_SIZE as u64);
+            if !copies::members(self, key).any(|member| member == node) {
+                continue;
+            }
+            let place = format_args!("block {block} of {volume} on node {node}");
+            let Some(stamps) = autopsy.latest(key, (block % u64::from(CHUNK_BLOCKS)) as u16) else {
+                // A copy may have been made from a damaged one, while the good one was away.
+                assert!(self.ledger.any_excused(), "an acting member has a damaged block: {place}");
+                continue;
+            };
+            for (stamp, sector) in stamps.into_iter().zip(block * BLOCK_SECTORS..) {
+                if let Some(lost) = overwritten(&requests, sector, stamp) {
+                    panic!(
+                        "an acting member lacks acknowledged data: {place} has #{}, not {lost}",
+                        stamp.0
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// An acknowledged write that began after every write that could have left `stamp` had ended.
+fn overwritten<'a>(requests: &[&'a Request], sector: u64, stamp: Stamp) -> Option<&'a Request> {
+    let writes = requests.iter().filter(|it| it.stamp().is_some() && it.sectors.contains(&sector));
+    let sources = writes.clone().filter(|it| it.stamp() == Some(stamp));
+    let ended = sources.map(|it| it.answer.map_or(Time::NEVER, |(end, _)| end)).max();
+    writes.copied().find(|it| it.done().is_some() && Some(it.start) > ended)
+}

@@ -1,0 +1,240 @@
+//! Everything that guests asked and were told, and the check that each block was linearizable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ballast_gateway::{Answer, Command, CommandError, Segment};
+use ballast_history::{Kind, Op, Outcome, Stamp, Violation, check_block};
+use ballast_map::Time;
+
+use super::sector::{self, BLOCK_SECTORS, SECTOR_SIZE};
+use crate::world::Connection;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestNumber(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    Read,
+    /// Its sectors get the request's number as their stamp.
+    Write,
+    Zero,
+}
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub number: RequestNumber,
+    pub connection: Connection,
+    pub intent: Intent,
+    pub sectors: Range<u64>,
+    pub start: Time,
+    pub answer: Option<(Time, Result<(), CommandError>)>,
+    /// What a read saw in each sector.
+    pub seen: Vec<Stamp>,
+}
+
+struct Session {
+    volume: Arc<str>,
+    opened: Time,
+    /// When the first connection opened that none of this one's writes may land behind.
+    fenced: Time,
+}
+
+#[derive(Default)]
+pub struct History {
+    sessions: Vec<Session>,
+    requests: Vec<Request>,
+}
+
+/// The requests that touched each block that matters.
+pub(super) type Blocks<'a> = BTreeMap<(&'a str, u64), Vec<&'a Request>>;
+
+impl Request {
+    /// What it leaves in its sectors, if it changes them.
+    pub fn stamp(&self) -> Option<Stamp> {
+        match self.intent {
+            Intent::Read => None,
+            Intent::Write => Some(Stamp(self.number.0)),
+            Intent::Zero => Some(Stamp::ZEROES),
+        }
+    }
+
+    /// When it succeeded, if it did.
+    pub fn done(&self) -> Option<Time> {
+        self.answer.and_then(|(end, result)| result.ok().map(|()| end))
+    }
+
+    pub fn blocks(&self) -> Range<u64> {
+        self.sectors.start / BLOCK_SECTORS..self.sectors.end.div_ceil(BLOCK_SECTORS)
+    }
+}
+
+impl History {
+    pub fn request(&self, number: RequestNumber) -> &Request {
+        &self.requests[number.0 as usize - 1]
+    }
+
+    pub fn requests(&self) -> &[Request] {
+        &self.requests
+    }
+
+    /// Panics unless every block was linearizable, and no gateway wrote behind its successor.
+    pub fn check(&self) {
+        for ((volume, block), requests) in self.by_block(Intent::Read) {
+            let ops: Vec<Op> = requests.iter().map(|request| self.op(request, block)).collect();
+            if let Err(violation) = check_block(&ops) {
+                let (Violation::NotLinearizable(at) | Violation::Undecided(at)) = violation;
+                let near = &requests[at.saturating_sub(12)..requests.len().min(at + 4)];
+                let near: Vec<String> = near.iter().map(|request| request.timed()).collect();
+                let (culprit, near) = (requests[at], near.join("\n"));
+                panic!(
+                    "not linearizable: block {block} of {volume}: {violation}, {culprit}\n{near}"
+                );
+            }
+            self.check_successors(&requests);
+        }
+    }
+
+    pub(crate) fn connect(&mut self, volume: Arc<str>) -> Connection {
+        self.sessions.push(Session { volume, opened: Time::NEVER, fenced: Time::NEVER });
+        Connection(self.sessions.len() - 1)
+    }
+
+    pub(crate) fn opened(&mut self, now: Time, connection: Connection) {
+        self.sessions[connection.0].opened = now;
+    }
+
+    /// No write of `connection` may land behind a request of one that opens from now on.
+    pub(crate) fn fence(&mut self, now: Time, connection: Connection) {
+        let fenced = &mut self.sessions[connection.0].fenced;
+        *fenced = Time(now.0 - 1).min(*fenced);
+    }
+
+    pub(crate) fn begin(
+        &mut self,
+        start: Time,
+        connection: Connection,
+        intent: Intent,
+        sectors: Range<u64>,
+    ) -> (RequestNumber, Command) {
+        let number = RequestNumber(self.requests.len() as u64 + 1);
+        let offset = sectors.start * SECTOR_SIZE as u64;
+        let len = (sectors.end - sectors.start) * SECTOR_SIZE as u64;
+        let command = match intent {
+            Intent::Read => Command::Read { offset, len: len as u32 },
+            Intent::Zero => Command::Zero { offset, len },
+            Intent::Write => {
+                Command::Write { offset, data: sector::fill(Stamp(number.0), sectors.clone()) }
+            }
+        };
+        let (answer, seen) = Default::default();
+        self.requests.push(Request { number, connection, intent, sectors, start, answer, seen });
+        (number, command)
+    }
+
+    pub(crate) fn finish(
+        &mut self,
+        now: Time,
+        number: RequestNumber,
+        result: Result<Answer, CommandError>,
+    ) {
+        let request = &mut self.requests[number.0 as usize - 1];
+        assert!(request.answer.is_none(), "a second answer to {request}");
+        if let Ok(Answer::Read(segments)) = &result {
+            for segment in segments {
+                let next = request.sectors.start + request.seen.len() as u64;
+                match segment {
+                    Segment::Data(data) => request.seen.extend(sector::stamps(next, data)),
+                    Segment::Hole(len) => {
+                        request.seen.resize(
+                            request.seen.len() + *len as usize / SECTOR_SIZE,
+                            Stamp::ZEROES,
+                        );
+                    }
+                }
+            }
+            assert_eq!(request.seen.len(), request.sectors.clone().count(), "a short read");
+        }
+        request.answer = Some((now, result.map(drop)));
+    }
+
+    /// The blocks that some request with this intent touched.
+    pub(super) fn by_block(&self, intent: Intent) -> Blocks<'_> {
+        let volume = |request: &Request| &*self.sessions[request.connection.0].volume;
+        let chosen = self.requests.iter().filter(|request| request.intent == intent);
+        let keys: BTreeSet<_> =
+            chosen.flat_map(|it| it.blocks().map(|block| (volume(it), block))).collect();
+        let mut blocks: Blocks = keys.into_iter().map(|key| (key, Vec::new())).collect();
+        for request in &self.requests {
+            let (volume, Range { start, end }) = (volume(request), request.blocks());
+            blocks.range_mut((volume, start)..(volume, end)).for_each(|(_, all)| all.push(request));
+        }
+        blocks
+    }
+
+    fn op(&self, request: &Request, block: u64) -> Op {
+        let session = &self.sessions[request.connection.0];
+        let base = block * BLOCK_SECTORS;
+        let within = |sector: u64| sector.saturating_sub(base).min(BLOCK_SECTORS) as usize;
+        let seen = |at: usize| {
+            let index = (base + at as u64).checked_sub(request.sectors.start);
+            index.and_then(|index| request.seen.get(index as usize)).copied().unwrap_or_default()
+        };
+        Op {
+            connected: session.opened.0,
+            start: request.start.0,
+            sectors: within(request.sectors.start)..within(request.sectors.end),
+            kind: request
+                .stamp()
+                .map_or_else(|| Kind::Read(std::array::from_fn(seen)), Kind::Write),
+            outcome: match request.answer {
+                Some((end, Ok(()))) => Outcome::Done(end.0),
+                Some((end, Err(_))) => Outcome::Failed(end.0),
+                None => Outcome::Unknown { fenced: session.fenced.0 },
+            },
+        }
+    }
+
+    /// Such a write would be linearizable, but the volume's new owner does not expect it.
+    fn check_successors(&self, requests: &[&Request]) {
+        let session = |request: &Request| &self.sessions[request.connection.0];
+        let writes = requests.iter().filter(|it| it.stamp().is_some() && it.done().is_some());
+        for write in writes.filter(|write| write.start > session(write).fenced) {
+            let mut successors =
+                requests.iter().filter(|it| session(it).opened > session(write).fenced);
+            if let Some(earlier) =
+                successors.find(|it| it.done().is_some_and(|end| end < write.start))
+            {
+                panic!("an ended gateway wrote behind its successor: {write}, after {earlier}");
+            }
+        }
+    }
+}
+
+impl Request {
+    fn timed(&self) -> String {
+        let seconds = |time: Time| (time - Time(0)).as_secs_f64();
+        let end = self.answer.map_or(f64::INFINITY, |(end, _)| seconds(end));
+        format!("  {:.6} to {end:.6}: {self}", seconds(self.start))
+    }
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { number, connection, intent, sectors, .. } = self;
+        write!(f, "#{} on {connection:?}: {intent:?} {sectors:?}", number.0)?;
+        let runs = self.seen.chunk_by(PartialEq::eq);
+        match self.answer {
+            None => Ok(()),
+            Some((_, Err(error))) => write!(f, " failed: {error}"),
+            Some((_, Ok(()))) if self.seen.is_empty() => write!(f, " done"),
+            Some((_, Ok(()))) => {
+                let runs: Vec<_> =
+                    runs.map(|run| format!("{} of #{}", run.len(), run[0].0)).collect();
+                write!(f, " saw {}", runs.join(", "))
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! No two monitors ever hold different maps for one epoch, and acting sets keep their shape.
+
+use std::hash::{BuildHasher, Hash, Hasher};
+
+use ballast_map::{Group, GroupId, Map, MonitorId};
+use rustc_hash::FxBuildHasher;
+
+use super::copies;
+use crate::world::{Cluster, terse};
+
+/// Called after each turn of a monitor.
+pub(crate) fn monitor_map(cluster: &mut Cluster, id: MonitorId) {
+    let epoch = cluster.monitor(id).expect("it is up").map().epoch;
+    if cluster.ledger.seen.insert(id, epoch) == Some(epoch) {
+        return;
+    }
+    let map = cluster.monitor(id).expect("it is up").map();
+    let (own, newer) = (digest(map), (epoch > cluster.map().epoch).then(|| map.clone()));
+    let agreed = *cluster.ledger.epochs.entry(epoch).or_insert(own);
+    assert!(own == agreed, "monitor {id} has a map of its own for epoch {epoch}");
+    if let Some(map) = newer {
+        adopt(cluster, map);
+    }
+}
+
+fn adopt(cluster: &mut Cluster, map: Map) {
+    let old = std::mem::replace(&mut cluster.ledger.map, map);
+    let (now, map) = (cluster.now(), &cluster.ledger.map);
+    let epoch = map.epoch;
+    for (id, node) in map.nodes.iter().filter(|(id, node)| old.nodes.get(id) != Some(node)) {
+        let (state, incarnation) = (node.state, node.incarnation);
+        cluster
+            .trace
+            .note(now, format_args!("epoch {epoch}: node {id} is {state:?} as {incarnation}"));
+    }
+    for (id, group) in map.all_groups().filter(|(id, group)| old.group(*id) != Some(group)) {
+        cluster.trace.note(now, format_args!("epoch {epoch}: group {id} is {}", Shown(group)));
+        check_shape(id, group, old.group(id));
+    }
+    copies::after_map(cluster, &old);
+}
+
+fn check_shape(id: GroupId, group: &Group, before: Option<&Group>) {
+    let acting = &group.acting;
+    let distinct = acting.iter().enumerate().all(|(at, node)| !acting[..at].contains(node));
+    assert!(acting.len() >= 2 && distinct, "group {id} has the acting set {acting:?}");
+    assert!(
+        before.is_none_or(|it| it.interval < group.interval || it.acting == *acting),
+        "group {id} changed its acting set within an interval"
+    );
+}
+
+fn digest(map: &Map) -> u64 {
+    let mut hasher = FxBuildHasher.build_hasher();
+    for group in &map.groups {
+        (&group.home, &group.acting, group.interval).hash(&mut hasher);
+        group.learners.iter().for_each(|it| (it.node, it.wanted).hash(&mut hasher));
+    }
+    map.nodes.iter().for_each(|(id, it)| (id, it.incarnation, it.state as u8).hash(&mut hasher));
+    map.gateways.hash(&mut hasher);
+    hasher.finish()
+}
+
+pub(super) struct Shown<'a>(pub &'a Group);
+
+impl std::fmt::Display for Shown<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Group { home, acting, learners, interval } = self.0;
+        write!(f, "{} since {interval}, home {}", terse(acting), terse(home))?;
+        learners.iter().try_for_each(|learner| {
+            let role = if learner.wanted { "learner" } else { "on probation" };
+            write!(f, ", {role} {}", learner.node)
+        })
+    }
+}

@@ -1,0 +1,74 @@
+//! One checker for each invariant. Each panics on a violation, and says what it saw.
+//!
+//! | invariant | checker | when |
+//! | --- | --- | --- |
+//! | the monitors agree on every epoch | [`maps`] | on each turn of a monitor |
+//! | every acting member has every acknowledged entry, and there are two | [`copies`] | on each acknowledgement, map and recovery |
+//! | and its disk would still have the data after a power cut | [`disks`] | at random, and at the end |
+//! | each block is linearizable, and no read sees garbage | [`history`] | at the end |
+//! | a healed cluster converges | [`convergence`] | at the end |
+
+mod convergence;
+mod copies;
+mod disks;
+mod history;
+mod maps;
+mod sector;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ballast_map::{ChunkKey, Epoch, Incarnation, Map, MonitorId, NodeId, Peer, VolumeId};
+use ballast_wire::Position;
+use rustc_hash::FxHashMap;
+
+pub(crate) use copies::{message, recovered};
+pub use history::{History, Intent, Request, RequestNumber};
+pub(crate) use maps::monitor_map;
+pub use sector::{BLOCK_SECTORS, CHUNK_SECTORS};
+
+/// What the checkers have learnt by watching the whole cluster.
+#[derive(Default)]
+pub(crate) struct Ledger {
+    map: Map,
+    /// The digest of each epoch's map.
+    epochs: FxHashMap<Epoch, u64>,
+    /// The epoch at which each monitor was last checked.
+    seen: BTreeMap<MonitorId, Epoch>,
+    /// Writes that were sent to a node and not yet acknowledged.
+    sent: FxHashMap<(Peer, Incarnation, u64), ChunkKey>,
+    /// For each chunk, a position that every acting member must have reached.
+    acknowledged: BTreeMap<ChunkKey, Position>,
+    volumes: BTreeMap<String, VolumeId>,
+    /// The names that attachments under way asked for.
+    attaching: FxHashMap<(Peer, Incarnation, u64), String>,
+    /// Those whose disks were damaged or swapped, and which may therefore lack anything.
+    excused: BTreeSet<Peer>,
+}
+
+impl Ledger {
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    pub fn excuse(&mut self, peer: Peer) {
+        self.excused.insert(peer);
+    }
+
+    pub fn is_excused(&self, node: NodeId) -> bool {
+        self.excused.contains(&node.into())
+    }
+
+    pub fn any_excused(&self) -> bool {
+        self.excused.iter().any(|peer| matches!(peer, Peer::Node(_)))
+    }
+
+    /// It has been repaired, and is held to the invariants again.
+    pub fn trust(&mut self, peer: Peer) {
+        self.excused.remove(&peer);
+    }
+
+    /// Known once some gateway has attached it.
+    pub fn volume(&self, name: &str) -> Option<VolumeId> {
+        self.volumes.get(name).copied()
+    }
+}

@@ -1,0 +1,129 @@
+//! Faults that destroy data. In one round they all fall on one node and one monitor.
+//!
+//! That is the limit of what two copies can promise: with two damaged nodes, a group that is down
+//! to those two might have nothing left. The victims change once the cluster has healed.
+
+use ballast_map::{BLOCK_SIZE, NodeId, Peer};
+use ballast_store::testing::Mishap;
+
+use super::outage::Remedy;
+use crate::world::{Ailment, Cluster, Dice, Image};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Damage {
+    OldDisk,
+    EmptyDisk,
+    OldMonitor,
+    EmptyMonitor,
+    /// Anywhere that was ever written: data, checksums, index, journal or label.
+    FlippedBits,
+    LostWrite,
+    MisdirectedWrite,
+    ReadErrors,
+}
+
+struct Victim {
+    peer: Peer,
+    /// Its disk at earlier times.
+    images: Vec<Image>,
+}
+
+pub(super) struct Saboteur {
+    dice: Dice,
+    node: Option<Victim>,
+    /// A lone monitor has nobody to recover from.
+    monitor: Option<Victim>,
+}
+
+impl Damage {
+    pub const ALL: [Self; 8] = [
+        Self::OldDisk,
+        Self::EmptyDisk,
+        Self::OldMonitor,
+        Self::EmptyMonitor,
+        Self::FlippedBits,
+        Self::LostWrite,
+        Self::MisdirectedWrite,
+        Self::ReadErrors,
+    ];
+}
+
+impl Victim {
+    fn new(cluster: &mut Cluster, peer: Peer) -> Self {
+        Self { peer, images: vec![cluster.image(peer)] }
+    }
+
+    /// Half the time it only takes an image, for a later call to go back to.
+    fn roll_back(&mut self, cluster: &mut Cluster, dice: &mut Dice) -> Option<Remedy> {
+        if dice.chance(0.5) {
+            self.images.push(cluster.image(self.peer));
+            return None;
+        }
+        let latest = self.images.len() - 1;
+        let choice = if dice.chance(0.7) { latest } else { dice.below(latest + 1) };
+        self.replace_disk(cluster, Some(self.images[choice].clone()))
+    }
+
+    fn replace_disk(&self, cluster: &mut Cluster, image: Option<Image>) -> Option<Remedy> {
+        cluster.replace_disk(self.peer, image);
+        Some(Remedy::Start(vec![self.peer]))
+    }
+}
+
+impl Saboteur {
+    pub fn new(dice: Dice) -> Self {
+        Self { dice, node: None, monitor: None }
+    }
+
+    pub fn choose_victims(&mut self, cluster: &mut Cluster) {
+        let node = self.dice.pick_from(cluster.nodes());
+        self.node = node.map(|id| Victim::new(cluster, id.into()));
+        let monitor = self.dice.pick_from(cluster.monitors()).filter(|_| cluster.spec.monitors > 1);
+        self.monitor = monitor.map(|id| Victim::new(cluster, id.into()));
+    }
+
+    /// The node whose disk may be damaged in this round.
+    pub fn victim(&self) -> Option<NodeId> {
+        if let Peer::Node(id) = self.node.as_ref()?.peer { Some(id) } else { None }
+    }
+
+    pub fn inflict(&mut self, cluster: &mut Cluster, damage: Damage) -> Option<Remedy> {
+        let node = self.victim()?;
+        match damage {
+            Damage::OldDisk => return self.node.as_mut()?.roll_back(cluster, &mut self.dice),
+            Damage::OldMonitor => return self.monitor.as_mut()?.roll_back(cluster, &mut self.dice),
+            Damage::EmptyDisk => return self.node.as_ref()?.replace_disk(cluster, None),
+            Damage::EmptyMonitor => return self.monitor.as_ref()?.replace_disk(cluster, None),
+            Damage::FlippedBits => {
+                for _ in 0..self.dice.pick(&[1, 4, 30]) {
+                    let offset = self.written_block(cluster, node)?;
+                    let reach = self.dice.pick(&[64, BLOCK_SIZE as u64]);
+                    let bit = self.dice.among(0..=reach * 8 - 1);
+                    cluster.note(format_args!("flip bit {bit} at {offset} on node {node}"));
+                    cluster.tamper(node).flip_bit(offset, bit);
+                }
+            }
+            Damage::LostWrite => mishandle(cluster, node, Mishap::Lost),
+            Damage::MisdirectedWrite => {
+                let offset = self.written_block(cluster, node)?;
+                mishandle(cluster, node, Mishap::Misdirected(offset));
+            }
+            Damage::ReadErrors => {
+                cluster.tamper(node);
+                let reads = self.dice.pick(&[0.1, 1.0]);
+                cluster.afflict(node, Some(Ailment::Errors { reads, writes: 0.0 }));
+                return Some(Remedy::Cure(node));
+            }
+        }
+        None
+    }
+
+    fn written_block(&mut self, cluster: &Cluster, node: NodeId) -> Option<u64> {
+        self.dice.pick_from(cluster.disk(node).contents.written())
+    }
+}
+
+fn mishandle(cluster: &mut Cluster, node: NodeId, mishap: Mishap) {
+    cluster.note(format_args!("the next write of node {node} is {mishap:?}"));
+    cluster.tamper(node).mishandle_next_write(mishap);
+}

@@ -1,0 +1,143 @@
+//! The end of a round: the faults stop, and the cluster must put itself right.
+
+use std::time::Duration;
+
+use ballast_map::{NodeState, Peer};
+use ballast_monitor::admin::{NodeOrder, Order, Query, Reply, Request, VolumeOrder};
+
+use super::nemesis::Nemesis;
+use super::outage::Remedy;
+use super::workload::Workload;
+use crate::check::Intent;
+use crate::world::{
+    Cluster, Connection, ConnectionState, Notice, gateway, millis, name_of, seconds,
+};
+
+/// How long each step of healing may take, on disks that need 5 ms and links that need 2.
+const PATIENCE: Duration = seconds(60);
+
+pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut Nemesis) {
+    cluster.note(format_args!("the faults end"));
+    nemesis.end_round(cluster);
+    revive(cluster);
+    wait(cluster, "a request is left waiting", |cluster| {
+        cluster.waiting().next().is_none()
+            && cluster.live_connections().all(|it| is_open(cluster, it))
+    });
+    judge_answers(cluster, workload);
+    cluster.live_connections().collect::<Vec<_>>().into_iter().for_each(|it| cluster.hang_up(it));
+    workload.forget_guests();
+    read_back(cluster, workload);
+    // A probation may outlast any patience, and is no concern of this test.
+    readmit(cluster);
+    assert!(cluster.becomes_clean(PATIENCE), "no convergence: not clean\n{}", cluster.describe());
+    if let Some(victim) = nemesis.saboteur.victim().filter(|node| cluster.ledger.is_excused(*node))
+    {
+        scrub(cluster);
+        cluster.ledger.trust(victim.into());
+    }
+    cluster.check_convergence();
+    judge_answers(cluster, workload);
+}
+
+fn revive(cluster: &mut Cluster) {
+    for peer in cluster.peers().collect::<Vec<_>>() {
+        if let Peer::Node(node) = peer {
+            Remedy::Cure(node).apply(cluster);
+        }
+        cluster.start(peer);
+    }
+}
+
+/// Meanwhile nodes that exit are started again, as their supervisor would.
+fn wait(cluster: &mut Cluster, complaint: &str, mut done: impl FnMut(&Cluster) -> bool) {
+    let limit = cluster.now() + PATIENCE;
+    while !cluster.run_until(seconds(1), &mut done) {
+        if cluster.now() > limit {
+            let waiting: String = cluster.waiting().take(5).map(|it| format!("{it}\n")).collect();
+            panic!("no convergence: {complaint}\n{waiting}{}", cluster.describe());
+        }
+        revive(cluster);
+    }
+}
+
+fn judge_answers(cluster: &mut Cluster, workload: &mut Workload) {
+    while let Some(notice) = cluster.step(cluster.now()) {
+        if let Notice::Answered(number) = notice {
+            workload.answered(cluster, number);
+        }
+    }
+}
+
+fn is_open(cluster: &Cluster, connection: Connection) -> bool {
+    *cluster.state_of(connection) == ConnectionState::Open
+}
+
+/// Reads every block of every volume, and deletes those that were abandoned.
+fn read_back(cluster: &mut Cluster, workload: &Workload) {
+    let Reply::Volumes(volumes) = insist(cluster, Request::Query(Query::Volumes)) else {
+        panic!("not a list")
+    };
+    for name in volumes.into_iter().map(|volume| volume.name) {
+        let connection = open(cluster, &name);
+        for window in workload.windows() {
+            cluster.submit(connection, Intent::Read, window);
+        }
+        wait(cluster, "a final read is left waiting", |cluster| cluster.waiting().next().is_none());
+        assert!(is_open(cluster, connection), "a gateway was ended after the faults");
+        cluster.hang_up(connection);
+        if !workload.uses(&name) {
+            insist(cluster, Request::Order(Order::Volume { name, order: VolumeOrder::Delete }));
+        }
+    }
+}
+
+fn open(cluster: &mut Cluster, name: &str) -> Connection {
+    let limit = cluster.now() + PATIENCE;
+    loop {
+        let connection = cluster.connect(gateway(0), name);
+        wait(cluster, "a volume is left opening", |it| {
+            *it.state_of(connection) != ConnectionState::Opening
+        });
+        if is_open(cluster, connection) {
+            return connection;
+        }
+        let state = cluster.state_of(connection);
+        assert!(cluster.now() < limit, "no convergence: a volume cannot be opened: {state:?}");
+        cluster.run_for(millis(100));
+    }
+}
+
+fn insist(cluster: &mut Cluster, request: Request) -> Reply {
+    let limit = cluster.now() + PATIENCE;
+    loop {
+        match cluster.ask(request.clone()) {
+            Ok(reply) => return reply,
+            Err(error) => assert!(cluster.now() < limit, "no convergence: {error}: {request:?}"),
+        }
+        cluster.run_for(millis(100));
+    }
+}
+
+fn readmit(cluster: &mut Cluster) {
+    let nodes = cluster.map().nodes.iter();
+    let sidelined = nodes.filter(|(_, node)| node.state == NodeState::Sidelined);
+    for name in sidelined.map(|(id, _)| name_of(*id)).collect::<Vec<_>>() {
+        _ = cluster.ask(Request::Order(Order::Node { name, order: NodeOrder::Readmit }));
+    }
+}
+
+fn scrub(cluster: &mut Cluster) {
+    let Reply::ScrubRound(round) = insist(cluster, Request::Order(Order::Scrub)) else {
+        panic!("not a round")
+    };
+    let limit = cluster.now() + PATIENCE;
+    while !cluster.status().is_some_and(|it| it.scrub.round >= round && it.scrub.nodes_left == 0) {
+        assert!(
+            cluster.now() < limit,
+            "no convergence: a scrub never ends\n{}",
+            cluster.describe()
+        );
+        cluster.run_for(millis(100));
+    }
+}

@@ -1,0 +1,122 @@
+//! What a seed decides before its run begins.
+//!
+//! Most seeds leave out most faults and most sorts of request. A bug that needs three things to
+//! coincide turns up far sooner in a run that has only those three than in one that has everything.
+
+use std::time::Duration;
+
+use ballast_map::CHUNK_SIZE;
+
+use super::damage::Damage;
+use super::nemesis::Fault;
+use super::operator::Chore;
+use super::outage::Outage;
+use super::workload::Shape;
+use crate::world::{Cpu, Dice, DiskModel, Latency, Spec, micros, millis, seconds};
+
+#[derive(Clone, Debug)]
+pub struct Mix {
+    pub spec: Spec,
+    /// The disks have room for only a few chunks.
+    pub tight: bool,
+    pub rebuild_after: Duration,
+    pub rounds: u32,
+    pub round: Duration,
+
+    pub(super) faults: Vec<(Fault, u64)>,
+    pub fault_gap: Duration,
+    pub longest_fault: Duration,
+    pub most_at_once: usize,
+    /// The share of faults that wait for some message, and strike as it leaves.
+    pub ambushes: f64,
+
+    pub volumes: usize,
+    pub shared: f64,
+    pub chunks: u64,
+    /// How many blocks at the end of each chunk the guests use.
+    pub window: u64,
+    pub(super) shapes: Vec<(Shape, u64)>,
+    pub burst_gap: Duration,
+    pub longest_burst: u64,
+    /// The share of bursts before which a guest hangs up or moves.
+    pub churn: f64,
+}
+
+impl Mix {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let tight = dice.chance(0.1);
+        let round = dice.any_scale(seconds(1), seconds(16));
+        let longest_burst = dice.pick(&[2, 4, 8, 24]);
+        Self {
+            spec: draw_spec(dice, tight),
+            tight,
+            rebuild_after: dice.pick(&[millis(100), seconds(1), seconds(3), seconds(300)]),
+            rounds: dice.pick(&[1, 1, 1, 2]),
+            round,
+            faults: draw_faults(dice),
+            fault_gap: round / dice.pick(&[6, 12, 25, 50]),
+            longest_fault: dice.pick(&[millis(300), seconds(2), seconds(8), seconds(16)]),
+            most_at_once: dice.pick(&[1, 2, 2, 3, 3, 5, 8]),
+            ambushes: dice.pick(&[0.0, 0.3, 0.7]),
+            volumes: dice.pick(&[1, 1, 2, 3]),
+            shared: dice.pick(&[0.0, 0.0, 0.5, 1.0]),
+            chunks: dice.pick(if tight { &[4, 8, 12] } else { &[1, 2, 5] }),
+            window: dice.pick(&[1, 1, 2, 2, 4, 4, 12, 80]),
+            shapes: draw_shapes(dice),
+            burst_gap: round / dice.pick(&[100, 300, 600]) * longest_burst as u32 / 2,
+            longest_burst,
+            churn: dice.pick(&[0.0, 0.02, 0.2]),
+        }
+    }
+}
+
+fn draw_spec(dice: &mut Dice, tight: bool) -> Spec {
+    let latency = |dice: &mut Dice, least, most| {
+        let mean = dice.any_scale(least, most);
+        let usual = Latency { floor: mean / 4, spread: mean, ..Latency::default() };
+        usual.with_spikes(dice.pick(&[0.0, 0.01]), mean * 20)
+    };
+    let service = latency(dice, micros(40), millis(5));
+    let store = ballast_store::Config::tiny();
+    let chunks = if tight { dice.among(3..=8) } else { 64 };
+    let nodes = dice.pick(&[3, 4, 4, 5, 5, 6, 7]);
+    Spec {
+        seed: dice.any(),
+        monitors: dice.pick(&[1, 3, 3, 3, 5]),
+        nodes,
+        gateways: dice.pick(&[1, 2, 2, 3]),
+        racks: if nodes > 3 { dice.pick(&[0, 0, 0, 3, 4]) } else { 0 },
+        most_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
+        disk_bytes: 2 * store.journal_bytes + (chunks + 1) * CHUNK_SIZE,
+        store,
+        disk: DiskModel { read: service, write: service, ..DiskModel::default() },
+        save: latency(dice, micros(100), millis(8)),
+        link: latency(dice, micros(20), millis(2)),
+        cpu: Cpu { wake: latency(dice, micros(5), micros(320)), each_input: micros(2) },
+    }
+}
+
+fn draw_faults(dice: &mut Dice) -> Vec<(Fault, u64)> {
+    let outages = Outage::ALL.map(|(outage, weight)| (Fault::Outage(outage), weight));
+    let mut faults = some_of(dice, &outages);
+    if dice.chance(0.5) {
+        faults.extend(some_of(dice, &Damage::ALL.map(|damage| (Fault::Damage(damage), 2))));
+    }
+    if dice.chance(0.7) {
+        faults.extend(some_of(dice, &Chore::ALL.map(|chore| (Fault::Chore(chore), 2))));
+    }
+    faults
+}
+
+fn draw_shapes(dice: &mut Dice) -> Vec<(Shape, u64)> {
+    let mut shapes = some_of(dice, &Shape::ALL);
+    shapes.extend([(Shape::ReadBlock, 8), (Shape::WriteBlock, dice.pick(&[1, 8]))]);
+    shapes
+}
+
+fn some_of<T: Clone>(dice: &mut Dice, all: &[(T, u64)]) -> Vec<(T, u64)> {
+    let share = dice.pick(&[0.15, 0.3, 0.6, 1.0]);
+    let mut chosen: Vec<_> = all.iter().filter(|_| dice.chance(share)).cloned().collect();
+    chosen.iter_mut().for_each(|(_, weight)| *weight *= dice.among(1..=4));
+    chosen
+}

@@ -1,0 +1,77 @@
+//! One number decides a whole run: the cluster, the workload, which faults are in play, and when.
+//!
+//! A run is one or two rounds. In each, faults strike while guests work; then everything is put
+//! right, and the cluster must answer every request and converge.
+
+mod damage;
+mod heal;
+mod mix;
+mod nemesis;
+mod operator;
+mod outage;
+mod search;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::Time;
+
+use crate::world::{Cluster, Dice, Notice, Trace};
+pub use mix::Mix;
+use nemesis::Nemesis;
+pub use search::{Failure, Summary, search};
+use workload::Workload;
+
+/// What a run that passed did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The same for the same seed and code.
+    pub digest: u64,
+    pub simulated: Duration,
+    pub requests: usize,
+    /// How often each fault struck, and each kind of message was sent.
+    pub reached: BTreeMap<String, u64>,
+}
+
+/// Panics if the seed breaks an invariant.
+pub fn run(seed: u64, mut trace: Trace) -> Report {
+    let mut dice = Dice::new(seed);
+    let mix = Mix::draw(&mut dice);
+    trace.note(Time(0), format_args!("{mix:?}"));
+    let mut cluster = Cluster::new(mix.spec.clone(), trace);
+    cluster.settle();
+    let mut workload = Workload::new(&mut cluster, &mix, dice.fork());
+    let mut nemesis = Nemesis::new(&mut cluster, &mix, dice.fork());
+    for _ in 0..mix.rounds {
+        storm(&mut cluster, &mut workload, &mut nemesis, mix.round);
+        heal::heal(&mut cluster, &mut workload, &mut nemesis);
+    }
+    cluster.history.check();
+
+    let faults = nemesis.struck.iter().map(|(fault, count)| (format!("fault {fault:?}"), *count));
+    let kinds = cluster.traffic.by_kind.iter();
+    let messages = kinds.map(|(kind, tally)| (format!("message {kind}"), tally.messages));
+    Report {
+        digest: cluster.trace.digest(),
+        simulated: cluster.now() - Time(0),
+        requests: cluster.history.requests().len(),
+        reached: faults.chain(messages).collect(),
+    }
+}
+
+fn storm(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut Nemesis, length: Duration) {
+    let end = cluster.now() + length;
+    nemesis.begin_round(cluster);
+    while cluster.now() < end {
+        match cluster.step(workload.next_due().min(nemesis.next_due()).min(end)) {
+            Some(Notice::Sent { from, to }) => nemesis.spring(cluster, workload, from, to),
+            Some(Notice::Answered(number)) => workload.answered(cluster, number),
+            Some(Notice::Connection(connection)) => workload.changed(cluster, connection),
+            None => {
+                nemesis.act(cluster, workload);
+                workload.act(cluster);
+            }
+        }
+    }
+}

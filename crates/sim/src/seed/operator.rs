@@ -1,0 +1,85 @@
+//! An operator who gives orders in the thick of it, and never waits for the answer.
+
+use ballast_map::NodeId;
+use ballast_monitor::admin::{NodeOrder, Order, Request, Setting, VolumeOrder};
+
+use super::Mix;
+use super::workload::Workload;
+use crate::world::{Cluster, Dice, name_of};
+
+const MOST_NODES: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Chore {
+    Drain,
+    Undrain,
+    Reweight,
+    /// Groups split when there are enough nodes.
+    AddNode,
+    Sideline,
+    Readmit,
+    Scrub,
+    Share,
+    Unshare,
+    /// Deletes a volume, and makes another.
+    ReplaceVolume,
+}
+
+pub(super) struct Operator {
+    dice: Dice,
+    /// Those that an order may have taken out of service.
+    meddled_with: Vec<NodeId>,
+}
+
+impl Chore {
+    pub const ALL: [Self; 10] = [
+        Self::Drain,
+        Self::Undrain,
+        Self::Reweight,
+        Self::AddNode,
+        Self::Sideline,
+        Self::Readmit,
+        Self::Scrub,
+        Self::Share,
+        Self::Unshare,
+        Self::ReplaceVolume,
+    ];
+}
+
+impl Operator {
+    pub fn new(cluster: &mut Cluster, mix: &Mix, dice: Dice) -> Self {
+        cluster.order(Order::Set(Setting::RebuildAfter(mix.rebuild_after)));
+        Self { dice, meddled_with: Vec::new() }
+    }
+
+    pub fn perform(&mut self, cluster: &mut Cluster, workload: &mut Workload, chore: Chore) {
+        let node = self.dice.pick_from(cluster.nodes()).expect("there are nodes");
+        let earlier = self.dice.pick_from(self.meddled_with.iter().copied()).unwrap_or(node);
+        let about = |node, order| Order::Node { name: name_of(node), order };
+        let share = |name, shared| Order::Volume { name, order: VolumeOrder::Share(shared) };
+        let orders = match chore {
+            Chore::Drain => vec![about(node, NodeOrder::Drain)],
+            Chore::Undrain => vec![about(earlier, NodeOrder::Undrain)],
+            Chore::Reweight => vec![about(node, NodeOrder::Reweight(self.dice.pick(&[20, 100])))],
+            Chore::Sideline => vec![about(node, NodeOrder::Sideline)],
+            Chore::Readmit => vec![about(earlier, NodeOrder::Readmit)],
+            Chore::Scrub => vec![Order::Scrub],
+            Chore::Share => vec![share(workload.any_volume(), true)],
+            Chore::Unshare => vec![share(workload.any_volume(), false)],
+            Chore::ReplaceVolume => workload.replace_volume(cluster),
+            Chore::AddNode => {
+                if cluster.nodes().count() < MOST_NODES {
+                    cluster.add_node();
+                }
+                Vec::new()
+            }
+        };
+        if matches!(chore, Chore::Drain | Chore::Sideline) && !self.meddled_with.contains(&node) {
+            self.meddled_with.push(node);
+        }
+        let monitor = self.dice.pick_from(cluster.monitors()).expect("there are monitors");
+        for order in orders {
+            cluster.send_admin(monitor, Request::Order(order));
+        }
+    }
+}

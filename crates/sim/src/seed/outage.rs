@@ -1,0 +1,221 @@
+//! Faults that may cost time but never data, and so may come in any number and combination.
+
+use ballast_map::{NodeId, Peer};
+
+use super::nemesis::DELICATE;
+use crate::world::{Ailment, Cluster, Cpu, Cut, Dice, Latency, Port, Route, Weather};
+use crate::world::{micros, millis, seconds};
+
+/// How far a clock may run fast or slow, in parts in a million. Real ones are within 500.
+const MOST_DRIFT: u64 = 100_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Outage {
+    Kill,
+    PowerOff,
+    Pause,
+    Terminate,
+    /// Every process loses its power at once.
+    Blackout,
+    AllMonitorsDown,
+    Isolate,
+    /// A process can only send, or only hear.
+    OneWay,
+    /// Between two processes, one way or both.
+    CutPair,
+    /// A process reaches everyone but the monitors.
+    CutFromMonitors,
+    Partition,
+    /// Messages of one kind only.
+    CutKind,
+    ResetLink,
+    /// Loss, duplication and reordering on every link.
+    Storm,
+    BadPort,
+    Drift,
+    StarvedCpu,
+    SlowDisk,
+    WriteErrors,
+}
+
+pub(super) enum Remedy {
+    Start(Vec<Peer>),
+    /// Whether or not it is still up.
+    Restart(NodeId),
+    Resume(Peer),
+    Mend(Vec<Route>),
+    Calm,
+    Port(Peer),
+    Cpu(Peer),
+    Cure(NodeId),
+}
+
+impl Outage {
+    pub const ALL: [(Self, u64); 19] = [
+        (Self::Kill, 8),
+        (Self::PowerOff, 6),
+        (Self::Pause, 6),
+        (Self::Terminate, 1),
+        (Self::Blackout, 1),
+        (Self::AllMonitorsDown, 1),
+        (Self::Isolate, 4),
+        (Self::OneWay, 3),
+        (Self::CutPair, 4),
+        (Self::CutFromMonitors, 3),
+        (Self::Partition, 3),
+        (Self::CutKind, 4),
+        (Self::ResetLink, 2),
+        (Self::Storm, 5),
+        (Self::BadPort, 1),
+        (Self::Drift, 1),
+        (Self::StarvedCpu, 1),
+        (Self::SlowDisk, 4),
+        (Self::WriteErrors, 1),
+    ];
+
+    pub fn inflict(
+        self,
+        cluster: &mut Cluster,
+        one: Peer,
+        other: Peer,
+        dice: &mut Dice,
+    ) -> Option<Remedy> {
+        let node = if let Peer::Node(id) = one { Some(id) } else { None };
+        let monitors: Vec<Peer> = cluster.monitors().map(Peer::from).collect();
+        match self {
+            Self::Kill => stop(cluster, vec![one], Cluster::kill),
+            Self::PowerOff => stop(cluster, vec![one], Cluster::power_off),
+            Self::Blackout => stop(cluster, cluster.peers().collect(), Cluster::power_off),
+            Self::AllMonitorsDown => stop(cluster, monitors, Cluster::kill),
+            Self::Pause => {
+                cluster.pause(one);
+                Some(Remedy::Resume(one))
+            }
+            Self::Terminate => {
+                cluster.terminate(node?);
+                Some(Remedy::Restart(node?))
+            }
+            Self::Isolate => cut(cluster, dice, vec![Route::out_of(one), Route::towards(one)]),
+            Self::OneWay => {
+                let route = dice.pick(&[Route::out_of(one), Route::towards(one)]);
+                cut(cluster, dice, vec![route])
+            }
+            Self::CutPair => sever(cluster, dice, &[one], &[other]),
+            Self::CutFromMonitors => sever(cluster, dice, &[one], &monitors),
+            Self::Partition => {
+                let (near, far): (Vec<_>, Vec<_>) = cluster.peers().partition(|_| dice.chance(0.4));
+                sever(cluster, dice, &near, &far)
+            }
+            Self::CutKind => {
+                let route = dice.pick(&[Route::out_of(one), Route::towards(one), Route::default()]);
+                let route = route.only(dice.pick(&DELICATE));
+                cut(cluster, dice, vec![route])
+            }
+            Self::ResetLink => {
+                cluster.break_link(one, other);
+                None
+            }
+            Self::Storm => {
+                cluster.network.weather = storm(dice);
+                Some(Remedy::Calm)
+            }
+            Self::BadPort => {
+                *cluster.network.port(one) = bad_port(dice);
+                Some(Remedy::Port(one))
+            }
+            Self::Drift => {
+                cluster.drift(one, dice.among(0..=2 * MOST_DRIFT) as i32 - MOST_DRIFT as i32);
+                None
+            }
+            Self::StarvedCpu => {
+                let wake = Latency::around(dice.any_scale(millis(1), millis(128)));
+                *cluster.cpu(one) = Cpu { wake, each_input: micros(100) };
+                Some(Remedy::Cpu(one))
+            }
+            Self::SlowDisk => {
+                cluster.afflict(node?, Some(slowness(dice)));
+                Some(Remedy::Cure(node?))
+            }
+            Self::WriteErrors => {
+                let writes = dice.pick(&[0.02, 0.3, 1.0]);
+                cluster.afflict(node?, Some(Ailment::Errors { reads: 0.0, writes }));
+                Some(Remedy::Cure(node?))
+            }
+        }
+    }
+}
+
+impl Remedy {
+    pub fn apply(self, cluster: &mut Cluster) {
+        match self {
+            Self::Start(peers) => peers.into_iter().for_each(|peer| cluster.start(peer)),
+            Self::Restart(node) => {
+                cluster.kill(node);
+                cluster.start(node);
+            }
+            Self::Resume(peer) => cluster.resume(peer),
+            Self::Mend(routes) => routes.into_iter().for_each(|route| cluster.mend(route)),
+            Self::Calm => cluster.network.weather = Weather::default(),
+            Self::Port(peer) => *cluster.network.port(peer) = Port::default(),
+            Self::Cpu(peer) => *cluster.cpu(peer) = cluster.spec.cpu,
+            Self::Cure(node) => {
+                cluster.afflict(node, None);
+                // The daemon does this by itself, after a pause.
+                if cluster.node(node).is_some_and(|node| node.store().is_faulty()) {
+                    Self::Restart(node).apply(cluster);
+                }
+            }
+        }
+    }
+}
+
+fn stop(cluster: &mut Cluster, peers: Vec<Peer>, how: fn(&mut Cluster, Peer)) -> Option<Remedy> {
+    peers.iter().for_each(|peer| how(cluster, *peer));
+    Some(Remedy::Start(peers))
+}
+
+fn sever(cluster: &mut Cluster, dice: &mut Dice, near: &[Peer], far: &[Peer]) -> Option<Remedy> {
+    let (outward, inward) = dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+    let pairs = near.iter().flat_map(|near| far.iter().map(move |far| (*near, *far)));
+    let routes = pairs.filter(|(near, far)| near != far).flat_map(|(near, far)| {
+        [outward.then(|| Route::between(near, far)), inward.then(|| Route::between(far, near))]
+    });
+    cut(cluster, dice, routes.flatten().collect())
+}
+
+fn cut(cluster: &mut Cluster, dice: &mut Dice, routes: Vec<Route>) -> Option<Remedy> {
+    let cut = dice.pick(&[Cut::Drops, Cut::Holds]);
+    routes.iter().for_each(|route| cluster.cut(*route, cut));
+    Some(Remedy::Mend(routes))
+}
+
+fn storm(dice: &mut Dice) -> Weather {
+    let shares = [0.0, 0.01, 0.1, 0.3];
+    Weather {
+        lost: dice.pick(&shares),
+        duplicated: dice.pick(&shares),
+        straggling: dice.pick(&shares),
+        longest_delay: dice.pick(&[millis(2), millis(200), seconds(8)]),
+    }
+}
+
+fn bad_port(dice: &mut Dice) -> Port {
+    Port {
+        delay: dice.any_scale(micros(500), millis(64)),
+        packet_loss: dice.pick(&[0.0, 0.05]),
+        bytes_per_second: dice.pick(&[None, Some(4 << 20)]),
+    }
+}
+
+fn slowness(dice: &mut Dice) -> Ailment {
+    let delay = dice.any_scale(millis(4), millis(512));
+    dice.pick(&[
+        Ailment::Hang,
+        Ailment::Slow(delay),
+        Ailment::SlowReads(delay),
+        Ailment::SlowWrites(delay),
+        Ailment::Sometimes { share: 0.2, delay },
+        Ailment::StopAndGo { stop: delay, go: millis(50) },
+        Ailment::Throttled { bytes_per_second: 2 << 20 },
+    ])
+}

@@ -1,0 +1,252 @@
+//! Guests that fight over a few blocks, hang up, reconnect and move between gateways.
+//!
+//! They use a window of blocks at the end of each chunk, so a long request crosses into the next.
+
+use std::ops::Range;
+
+use ballast_gateway::CommandError;
+use ballast_map::{CHUNK_SIZE, Time};
+use ballast_monitor::admin::{NewVolume, Order, VolumeOrder};
+
+use super::Mix;
+use crate::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent, RequestNumber};
+use crate::world::{Agenda, Cluster, Connection, ConnectionState, Dice, gateway};
+
+/// To one volume, counting those to gateways that have lost it without knowing.
+const MOST_CONNECTIONS: usize = 4;
+/// On one connection. More would only make the history harder to decide.
+const MOST_OUTSTANDING: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Shape {
+    ReadBlock,
+    WriteBlock,
+    /// Any run of sectors, aligned or not.
+    ReadRun,
+    WriteRun,
+    ZeroRun,
+    WriteSectors,
+    ZeroBlock,
+    ZeroChunk,
+}
+
+struct Guest {
+    connection: Connection,
+    outstanding: usize,
+}
+
+struct Volume {
+    name: String,
+    guests: Vec<Guest>,
+}
+
+enum Task {
+    Burst,
+    Request { volume: usize, chunk: u64 },
+}
+
+pub(super) struct Workload {
+    mix: Mix,
+    dice: Dice,
+    volumes: Vec<Volume>,
+    made: usize,
+    tasks: Agenda<Task>,
+}
+
+impl Shape {
+    pub const ALL: [(Self, u64); 6] = [
+        (Self::ReadRun, 2),
+        (Self::WriteRun, 2),
+        (Self::ZeroRun, 1),
+        (Self::WriteSectors, 4),
+        (Self::ZeroBlock, 1),
+        (Self::ZeroChunk, 1),
+    ];
+}
+
+impl Workload {
+    pub fn new(cluster: &mut Cluster, mix: &Mix, dice: Dice) -> Self {
+        let (volumes, made, tasks) = Default::default();
+        let mut workload = Self { mix: mix.clone(), dice, volumes, made, tasks };
+        for _ in 0..mix.volumes {
+            let (volume, order) = workload.new_volume();
+            workload.volumes.push(volume);
+            cluster.order(order);
+        }
+        workload.tasks.add(cluster.now(), Task::Burst);
+        workload
+    }
+
+    pub fn next_due(&self) -> Time {
+        self.tasks.next_due()
+    }
+
+    pub fn act(&mut self, cluster: &mut Cluster) {
+        while let Some((_, task)) = self.tasks.pop(cluster.now()) {
+            match task {
+                Task::Burst => {
+                    let next = cluster.now() + self.dice.exponential(self.mix.burst_gap);
+                    self.tasks.add(next, Task::Burst);
+                    self.burst(cluster);
+                }
+                Task::Request { volume, chunk } => self.request(cluster, volume, chunk),
+            }
+        }
+    }
+
+    /// Some requests to one volume, the first at once and the rest within a few round trips.
+    pub fn burst(&mut self, cluster: &mut Cluster) {
+        let volume = self.dice.below(self.volumes.len());
+        self.manage_connections(cluster, volume);
+        let round_trip = 2 * self.mix.spec.link.spread + self.mix.spec.disk.write.spread;
+        let spread = round_trip * self.dice.pick(&[0, 1, 4, 16]);
+        let mut chunk = self.dice.among(0..=self.mix.chunks - 1);
+        self.request(cluster, volume, chunk);
+        for _ in 1..self.dice.among(1..=self.mix.longest_burst) {
+            if self.dice.chance(0.3) {
+                chunk = self.dice.among(0..=self.mix.chunks - 1);
+            }
+            self.tasks
+                .add(cluster.now() + self.dice.up_to(spread), Task::Request { volume, chunk });
+        }
+    }
+
+    /// No error may reach a guest, unless the disks are so small that they can fill.
+    pub fn answered(&mut self, cluster: &mut Cluster, number: RequestNumber) {
+        let request = cluster.history.request(number);
+        match request.answer {
+            Some((_, Err(CommandError::NoSpace)))
+                if self.mix.tight && request.intent == Intent::Write => {}
+            Some((_, Err(_))) => panic!("an error reached a guest: {request}"),
+            _ => {}
+        }
+        let mut guests = self.volumes.iter_mut().flat_map(|volume| &mut volume.guests);
+        if let Some(guest) = guests.find(|guest| guest.connection == request.connection) {
+            guest.outstanding -= 1;
+        }
+    }
+
+    /// A guest that has just connected is quick to look at what its predecessor left.
+    pub fn changed(&mut self, cluster: &mut Cluster, connection: Connection) {
+        let holds = |volume: &Volume| volume.guests.iter().any(|it| it.connection == connection);
+        let Some(volume) = self.volumes.iter().position(holds) else { return };
+        if cluster.has_room(connection) {
+            let chunk = self.dice.among(0..=self.mix.chunks - 1);
+            cluster.submit(connection, Intent::Read, self.window(chunk));
+            let guests = &mut self.volumes[volume].guests;
+            guests
+                .iter_mut()
+                .filter(|it| it.connection == connection)
+                .for_each(|it| it.outstanding += 1);
+        }
+    }
+
+    pub fn any_volume(&mut self) -> String {
+        let volume = self.dice.below(self.volumes.len());
+        self.volumes[volume].name.clone()
+    }
+
+    /// Abandons a volume, and returns the orders that delete it and make its successor.
+    pub fn replace_volume(&mut self, cluster: &mut Cluster) -> Vec<Order> {
+        let at = self.dice.below(self.volumes.len());
+        let (new, create) = self.new_volume();
+        let old = std::mem::replace(&mut self.volumes[at], new);
+        for Guest { connection, .. } in old.guests {
+            if cluster.is_running(cluster.gateway_of(connection)) {
+                cluster.hang_up(connection);
+            }
+        }
+        vec![create, Order::Volume { name: old.name, order: VolumeOrder::Delete }]
+    }
+
+    /// The sectors that guests use in and just after each chunk.
+    pub fn windows(&self) -> impl Iterator<Item = Range<u64>> {
+        (0..self.mix.chunks).map(|chunk| self.window(chunk))
+    }
+
+    /// For when every connection has been closed.
+    pub fn forget_guests(&mut self) {
+        self.volumes.iter_mut().for_each(|volume| volume.guests.clear());
+    }
+
+    pub fn uses(&self, name: &str) -> bool {
+        self.volumes.iter().any(|volume| volume.name == name)
+    }
+
+    fn new_volume(&mut self) -> (Volume, Order) {
+        self.made += 1;
+        let name = format!("volume-{}", self.made);
+        let (size, shared) = (self.mix.chunks * CHUNK_SIZE, self.dice.chance(self.mix.shared));
+        let order = Order::CreateVolumes(vec![NewVolume { name: name.clone(), size, shared }]);
+        (Volume { name, guests: Vec::new() }, order)
+    }
+
+    fn manage_connections(&mut self, cluster: &mut Cluster, volume: usize) {
+        let Volume { name, guests } = &mut self.volumes[volume];
+        if self.dice.chance(self.mix.churn)
+            && let Some(guest) = self.dice.pick_from(guests.iter())
+            && cluster.is_running(cluster.gateway_of(guest.connection))
+        {
+            cluster.hang_up(guest.connection);
+        }
+        let is_live = |state: &_| matches!(state, ConnectionState::Opening | ConnectionState::Open);
+        guests.retain(|guest| is_live(cluster.state_of(guest.connection)));
+        let is_served =
+            guests.iter().any(|it| it.outstanding == 0 && cluster.has_room(it.connection));
+        let eagerness = if guests.is_empty() {
+            1.0
+        } else if is_served {
+            0.05
+        } else {
+            0.3
+        };
+        let id = gateway(self.dice.below(self.mix.spec.gateways as usize) as u32);
+        let there = guests.iter().filter(|it| cluster.gateway_of(it.connection) == id).count();
+        if self.dice.chance(eagerness)
+            && guests.len() < MOST_CONNECTIONS
+            && there < 2
+            && cluster.is_running(id)
+        {
+            guests.push(Guest { connection: cluster.connect(id, name), outstanding: 0 });
+        }
+    }
+
+    fn request(&mut self, cluster: &mut Cluster, volume: usize, chunk: u64) {
+        let (intent, sectors) = self.draw_request(chunk);
+        let guests = self.volumes[volume].guests.iter_mut();
+        let ready = guests
+            .filter(|it| it.outstanding < MOST_OUTSTANDING && cluster.has_room(it.connection));
+        if let Some(guest) = self.dice.pick_from(ready) {
+            guest.outstanding += 1;
+            cluster.submit(guest.connection, intent, sectors);
+        }
+    }
+
+    fn draw_request(&mut self, chunk: u64) -> (Intent, Range<u64>) {
+        let window = self.window(chunk);
+        let block =
+            (chunk + 1) * CHUNK_SECTORS - self.dice.among(1..=self.mix.window) * BLOCK_SECTORS;
+        let block = block..block + BLOCK_SECTORS;
+        match self.dice.weighted(&self.mix.shapes).expect("some shape has weight") {
+            Shape::ReadBlock => (Intent::Read, block),
+            Shape::WriteBlock => (Intent::Write, block),
+            Shape::ZeroBlock => (Intent::Zero, block),
+            Shape::WriteSectors => (Intent::Write, self.run_within(block)),
+            Shape::ReadRun => (Intent::Read, self.run_within(window)),
+            Shape::WriteRun => (Intent::Write, self.run_within(window)),
+            Shape::ZeroRun => (Intent::Zero, self.run_within(window)),
+            Shape::ZeroChunk => (Intent::Zero, chunk * CHUNK_SECTORS..(chunk + 1) * CHUNK_SECTORS),
+        }
+    }
+
+    fn run_within(&mut self, range: Range<u64>) -> Range<u64> {
+        let [one, other] = [(); 2].map(|()| self.dice.among(range.start..=range.end - 1));
+        one.min(other)..one.max(other) + 1
+    }
+
+    fn window(&self, chunk: u64) -> Range<u64> {
+        let border = (chunk + 1) * CHUNK_SECTORS;
+        let end = (border + BLOCK_SECTORS).min(self.mix.chunks * CHUNK_SECTORS);
+        border - self.mix.window * BLOCK_SECTORS..end
+    }
+}

@@ -1,0 +1,115 @@
+//! The operator's side: requests to the monitors.
+
+use std::time::Duration;
+
+use ballast_map::{MonitorId, NodeId};
+use ballast_monitor::admin::{
+    Answer, Error, Key, NewVolume, NodeOrder, Order, Query, Reply, Request, Status, VolumeOrder,
+};
+
+use super::process::Input;
+use super::{Cluster, millis, name_of, seconds};
+
+/// Longer than a monitor takes to give up.
+const PATIENCE: Duration = seconds(10);
+/// How long a cluster with no faults may take to become clean.
+const SETTLING: Duration = seconds(600);
+
+impl Cluster {
+    /// Hands a request to one monitor, without waiting. See [`Cluster::answer`].
+    pub fn send_admin(&mut self, monitor: MonitorId, request: Request) -> Key {
+        if let Request::Order(order) = &request {
+            self.note_order(order);
+        }
+        let key = Key(self.dice.any());
+        self.give(monitor, Input::Admin(key, request));
+        key
+    }
+
+    pub fn answer(&mut self, key: Key) -> Option<Answer> {
+        self.answers.remove(&key)
+    }
+
+    /// Runs the cluster until a running monitor answers.
+    pub fn ask(&mut self, request: Request) -> Answer {
+        let candidates = self.leader().into_iter().chain(self.monitors());
+        let monitor = candidates.into_iter().find(|id| self.is_running(*id));
+        let key = self.send_admin(monitor.ok_or(Error::NoQuorum)?, request);
+        let _ = self.run_until(PATIENCE, |cluster| cluster.answers.contains_key(&key));
+        self.answer(key).unwrap_or(Err(Error::NoQuorum))
+    }
+
+    /// An order that must succeed.
+    pub fn order(&mut self, order: Order) -> Reply {
+        self.ask(Request::Order(order)).expect("the order is obeyed")
+    }
+
+    pub fn order_node(&mut self, node: NodeId, order: NodeOrder) {
+        self.order(Order::Node { name: name_of(node), order });
+    }
+
+    pub fn create_volume(&mut self, name: &str, size: u64, shared: bool) {
+        self.order(Order::CreateVolumes(vec![NewVolume { name: name.into(), size, shared }]));
+    }
+
+    /// Nothing without a quorum.
+    pub fn status(&mut self) -> Option<Status> {
+        match self.ask(Request::Query(Query::Status)) {
+            Ok(Reply::Status(status)) => Some(*status),
+            _ => None,
+        }
+    }
+
+    /// Every group is at home and active on all its members, by their own account.
+    pub fn is_clean(&self) -> bool {
+        let map = self.map();
+        let serves = |node, id, interval| {
+            self.node(node).is_some_and(|node| {
+                node.is_active(id) && node.map().group(id).is_some_and(|it| it.interval == interval)
+            })
+        };
+        !map.groups.is_empty()
+            && map.all_groups().all(|(id, group)| {
+                map.is_clean(group)
+                    && group.learners.is_empty()
+                    && group.acting.iter().all(|node| serves(*node, id, group.interval))
+            })
+    }
+
+    /// Whether the cluster became clean, and the monitors said so, within `patience`.
+    #[must_use]
+    pub fn becomes_clean(&mut self, patience: Duration) -> bool {
+        let limit = self.now + patience;
+        while self.run_until(limit - self.now, Self::is_clean) && self.now < limit {
+            let groups = self.status().map(|status| status.groups);
+            if groups.is_some_and(|groups| groups.clean == groups.total) && self.is_clean() {
+                return true;
+            }
+            self.run_for(millis(50));
+        }
+        false
+    }
+
+    /// Runs until the cluster is clean, as it must become.
+    pub fn settle(&mut self) {
+        assert!(
+            self.becomes_clean(SETTLING),
+            "the cluster never became clean:\n{}",
+            self.describe()
+        );
+    }
+
+    fn note_order(&mut self, order: &Order) {
+        self.trace.note(self.now, format_args!("order {order:?}"));
+        match order {
+            Order::CreateVolumes(volumes) => {
+                let shared = volumes.iter().filter(|volume| volume.shared);
+                self.guests.ever_shared.extend(shared.map(|volume| volume.name.clone()));
+            }
+            Order::Volume { name, order: VolumeOrder::Share(true) } => {
+                self.guests.ever_shared.insert(name.clone());
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The only source of chance. It uses no library arithmetic that could differ between machines.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Dice(fastrand::Rng);
+
+impl Dice {
+    pub fn new(seed: u64) -> Self {
+        Self(fastrand::Rng::with_seed(seed))
+    }
+
+    /// An independent stream, so that one part's draws do not shift another's.
+    pub fn fork(&mut self) -> Self {
+        Self(self.0.fork())
+    }
+
+    pub fn any(&mut self) -> u64 {
+        self.0.u64(..)
+    }
+
+    pub fn among(&mut self, range: RangeInclusive<u64>) -> u64 {
+        self.0.u64(range)
+    }
+
+    pub fn below(&mut self, bound: usize) -> usize {
+        self.0.u64(..bound as u64) as usize
+    }
+
+    pub fn chance(&mut self, share: f64) -> bool {
+        share > 0.0 && self.fraction() < share
+    }
+
+    pub fn fraction(&mut self) -> f64 {
+        (self.any() >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    pub fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.below(choices.len())].clone()
+    }
+
+    pub fn pick_from<T>(&mut self, choices: impl IntoIterator<Item = T>) -> Option<T> {
+        let mut choices: Vec<T> = choices.into_iter().collect();
+        (!choices.is_empty()).then(|| choices.swap_remove(self.below(choices.len())))
+    }
+
+    /// One of the choices, in proportion to its weight. Nothing if all weigh zero.
+    pub fn weighted<T: Clone>(&mut self, choices: &[(T, u64)]) -> Option<T> {
+        let total: u64 = choices.iter().map(|(_, weight)| weight).sum();
+        let mut left = self.among(0..=total.checked_sub(1)?);
+        let chosen = choices.iter().find(|(_, weight)| {
+            let found = left < *weight;
+            left = left.saturating_sub(*weight);
+            found
+        });
+        chosen.map(|(choice, _)| choice.clone())
+    }
+
+    pub fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_nanos(self.among(0..=most.as_nanos() as u64))
+    }
+
+    /// Each doubling within the range is as likely as any other.
+    pub fn any_scale(&mut self, least: Duration, most: Duration) -> Duration {
+        let doublings = (most.as_nanos() / least.as_nanos()).ilog2().max(1);
+        let low = least * (1 << self.below(doublings as usize));
+        (low + self.up_to(low)).min(most)
+    }
+
+    /// Exponential, to within a staircase: each step is half as likely as the one before.
+    pub fn exponential(&mut self, mean: Duration) -> Duration {
+        let steps = f64::from(self.any().leading_zeros()) + self.fraction();
+        Duration::from_nanos((mean.as_nanos() as f64 * steps / 1.5) as u64)
+    }
+}
+
+/// How long something takes: a floor, an exponential spread above it, and a rare spike.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Latency {
+    pub floor: Duration,
+    pub spread: Duration,
+    pub spike_share: f64,
+    pub spike: Duration,
+}
+
+impl Latency {
+    /// Seven tenths of the mean is fixed, and there are no spikes.
+    pub fn around(mean: Duration) -> Self {
+        Self { floor: mean * 7 / 10, spread: mean * 3 / 10, ..Self::default() }
+    }
+
+    pub fn with_spikes(self, spike_share: f64, spike: Duration) -> Self {
+        Self { spike_share, spike, ..self }
+    }
+
+    pub fn draw(&self, dice: &mut Dice) -> Duration {
+        let spike = if dice.chance(self.spike_share) { self.spike } else { Duration::ZERO };
+        self.floor + dice.exponential(self.spread) + spike
+    }
+}
+
+pub const fn micros(count: u64) -> Duration {
+    Duration::from_micros(count)
+}
+
+pub const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}

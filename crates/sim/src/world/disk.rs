@@ -1,0 +1,158 @@
+//! How long a disk takes, in health and in sickness. Its contents are the store's [`SimDisk`].
+
+use std::time::Duration;
+
+use ballast_map::Time;
+use ballast_store::device::{Io, IoId, IoOp};
+use ballast_store::testing::SimDisk;
+use bytes::Bytes;
+
+use super::dice::{Dice, Latency, micros};
+use super::pipe::Pipe;
+
+/// Operations queue for the limits, in order, and then take their service time side by side.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DiskModel {
+    pub read: Latency,
+    /// Flushes too.
+    pub write: Latency,
+    pub bytes_per_second: Option<u64>,
+    pub operations_per_second: Option<u64>,
+}
+
+impl DiskModel {
+    pub fn around(mean: Duration) -> Self {
+        let latency = Latency::around(mean);
+        Self { read: latency, write: latency, bytes_per_second: None, operations_per_second: None }
+    }
+}
+
+impl Default for DiskModel {
+    fn default() -> Self {
+        Self::around(micros(100))
+    }
+}
+
+/// The shapes that the fail-slow studies found.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ailment {
+    /// Every operation takes this much longer.
+    Slow(Duration),
+    SlowReads(Duration),
+    SlowWrites(Duration),
+    /// Every operation takes this many times as long.
+    Slower(f64),
+    /// The delay rises evenly from nothing.
+    Decay {
+        delay: Duration,
+        over: Duration,
+    },
+    Sometimes {
+        share: f64,
+        delay: Duration,
+    },
+    /// Slow for `bad`, then well for `good`, over and over.
+    Alternating {
+        delay: Duration,
+        bad: Duration,
+        good: Duration,
+    },
+    /// Nothing completes during each `stop`.
+    StopAndGo {
+        stop: Duration,
+        go: Duration,
+    },
+    Throttled {
+        bytes_per_second: u64,
+    },
+    /// Nothing completes until it is cured.
+    Hang,
+    /// These shares of the operations fail.
+    Errors {
+        reads: f64,
+        writes: f64,
+    },
+}
+
+pub struct Disk {
+    pub contents: SimDisk,
+    pub model: DiskModel,
+    /// With its onset.
+    ailment: Option<(Ailment, Time)>,
+    hung: Vec<IoId>,
+    bytes: Pipe,
+    operations: Pipe,
+}
+
+/// When an operation ends, and whether with an error.
+pub(super) struct Fate {
+    pub at: Time,
+    pub fails: bool,
+}
+
+impl Disk {
+    pub(super) fn new(contents: SimDisk, model: DiskModel) -> Self {
+        let (bytes, operations) = Default::default();
+        Self { contents, model, ailment: None, hung: Vec::new(), bytes, operations }
+    }
+
+    /// Returns the operations that were hung, and now complete.
+    pub(super) fn set_ailment(&mut self, now: Time, ailment: Option<Ailment>) -> Vec<IoId> {
+        self.ailment = ailment.map(|ailment| (ailment, now));
+        self.forget()
+    }
+
+    /// Empties the queues, as when the process that filled them is gone.
+    pub(super) fn forget(&mut self) -> Vec<IoId> {
+        (self.bytes, self.operations) = Default::default();
+        std::mem::take(&mut self.hung)
+    }
+
+    /// Nothing if it hangs.
+    pub(super) fn submit(&mut self, now: Time, io: Io, dice: &mut Dice) -> Option<Fate> {
+        let (id, is_read) = (io.id, matches!(io.op, IoOp::Read { .. }));
+        let len = match &io.op {
+            IoOp::Read { len, .. } => *len,
+            IoOp::Write { parts, .. } => parts.iter().map(Bytes::len).sum(),
+            IoOp::Flush => 0,
+        };
+        self.contents.submit(io);
+        let (mut bytes_per_second, mut fails) = (self.model.bytes_per_second, false);
+        match self.ailment.map(|(ailment, _)| ailment) {
+            Some(Ailment::Hang) => {
+                self.hung.push(id);
+                return None;
+            }
+            Some(Ailment::Throttled { bytes_per_second: rate }) => bytes_per_second = Some(rate),
+            Some(Ailment::Errors { reads, writes }) => {
+                fails = dice.chance(if is_read { reads } else { writes });
+            }
+            _ => {}
+        }
+        let admitted = self.operations.pass(now, 1, self.model.operations_per_second);
+        let start = admitted.max(self.bytes.pass(now, len, bytes_per_second));
+        let service = if is_read { self.model.read } else { self.model.write }.draw(dice);
+        let extra = self.ailment.map_or(Duration::ZERO, |(ailment, onset)| {
+            ailment.delay(start - onset, is_read, service, dice)
+        });
+        Some(Fate { at: start + service + extra, fails })
+    }
+}
+
+impl Ailment {
+    fn delay(self, age: Duration, is_read: bool, service: Duration, dice: &mut Dice) -> Duration {
+        let phase =
+            |period: Duration| Duration::from_nanos((age.as_nanos() % period.as_nanos()) as u64);
+        match self {
+            Self::Slow(delay) => delay,
+            Self::SlowReads(delay) if is_read => delay,
+            Self::SlowWrites(delay) if !is_read => delay,
+            Self::Slower(factor) => service.mul_f64(factor - 1.0),
+            Self::Decay { delay, over } => delay.mul_f64(age.div_duration_f64(over).min(1.0)),
+            Self::Sometimes { share, delay } if dice.chance(share) => delay,
+            Self::Alternating { delay, bad, good } if phase(bad + good) < bad => delay,
+            Self::StopAndGo { stop, go } => stop.saturating_sub(phase(stop + go)),
+            _ => Duration::ZERO,
+        }
+    }
+}

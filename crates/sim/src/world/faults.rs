@@ -1,0 +1,213 @@
+//! Starting processes, and everything that can befall one or its disk.
+
+use ballast_gateway::Gateway;
+use ballast_map::{ClusterId, DiskId, NodeId, Peer, Time};
+use ballast_monitor::{Monitor, Stored};
+use ballast_node::Node;
+use ballast_store::testing::SimDisk;
+use ballast_store::{Contents, Label, OpenError, Store};
+
+use super::clock::Clock;
+use super::process::{Input, Role};
+use super::{Ailment, Cluster, Cpu, Due, seconds};
+use crate::check;
+
+/// A copy of everything that a node or monitor stores.
+#[derive(Clone)]
+pub enum Image {
+    Node(SimDisk),
+    Monitor(Stored),
+}
+
+impl Cluster {
+    pub fn is_up(&self, peer: impl Into<Peer>) -> bool {
+        self.processes[&peer.into()].is_up()
+    }
+
+    pub fn is_running(&self, peer: impl Into<Peer>) -> bool {
+        let process = &self.processes[&peer.into()];
+        process.is_up() && !process.paused
+    }
+
+    /// Does nothing to a process that is up.
+    pub fn start(&mut self, peer: impl Into<Peer>) {
+        let peer = peer.into();
+        if self.is_up(peer) {
+            return;
+        }
+        self.trace.note(self.now, format_args!("start {peer}"));
+        let store = if let Peer::Node(id) = peer { Some(self.recover(id)) } else { None };
+        let (spec, dice) = (&self.spec, &mut self.dice);
+        let process = self.processes.get_mut(&peer).expect("it exists");
+        let local = Time(0) + dice.up_to(seconds(1000)) * dice.below(2) as u32;
+        (process.clock, process.powered) = (Clock::new(self.now, local), true);
+        match (&mut process.role, peer, store) {
+            (Role::Node { machine, .. }, Peer::Node(id), Some(store)) => {
+                *machine = Some(Box::new(Node::new(spec.node_config(id, dice), store)));
+            }
+            (Role::Monitor { machine, stored, .. }, Peer::Monitor(id), _) => {
+                let monitor = Monitor::new(spec.monitor_config(id, dice), stored.clone(), local);
+                *machine = Some(Box::new(monitor.expect("the monitor's state is sound")));
+            }
+            (Role::Gateway { machine }, Peer::Gateway(id), _) => {
+                *machine = Some(Box::new(Gateway::new(spec.gateway_config(id, dice))));
+            }
+            _ => unreachable!("a process has the role of its peer"),
+        }
+        self.wake(peer, self.now);
+        if let Peer::Node(id) = peer {
+            check::recovered(self, id);
+        }
+    }
+
+    /// The process dies. Its host closes its links, and its disk keeps what was in the cache.
+    pub fn kill(&mut self, peer: impl Into<Peer>) {
+        let peer = peer.into();
+        if self.is_up(peer) {
+            self.trace.note(self.now, format_args!("kill {peer}"));
+            for other in self.stop(peer) {
+                self.send_reset(other, peer);
+            }
+        }
+    }
+
+    /// The host falls silent, and its disk tears whatever was not durable.
+    pub fn power_off(&mut self, peer: impl Into<Peer>) {
+        let peer = peer.into();
+        self.trace.note(self.now, format_args!("power off {peer}"));
+        if let Peer::Node(id) = peer {
+            let seed = self.dice.any();
+            self.disk_mut(id).contents.power_cut(seed);
+        }
+        self.stop(peer);
+        self.process(peer).powered = false;
+    }
+
+    /// Asks a node to hand over and stop, as SIGTERM does.
+    pub fn terminate(&mut self, node: NodeId) {
+        self.trace.note(self.now, format_args!("terminate node {node}"));
+        self.process(node).leaving = self.is_up(node);
+        self.give(node, Input::Leave);
+    }
+
+    /// Its clock, links and disk go on.
+    pub fn pause(&mut self, peer: impl Into<Peer>) {
+        let peer = peer.into();
+        self.trace.note(self.now, format_args!("pause {peer}"));
+        self.process(peer).paused = self.is_up(peer);
+    }
+
+    pub fn resume(&mut self, peer: impl Into<Peer>) {
+        let peer = peer.into();
+        if std::mem::take(&mut self.process(peer).paused) {
+            self.trace.note(self.now, format_args!("resume {peer}"));
+            self.wake(peer, self.now);
+        }
+    }
+
+    /// Until it restarts, its clock gains this many parts in a million.
+    pub fn drift(&mut self, peer: impl Into<Peer>, parts: i32) {
+        let (peer, now) = (peer.into(), self.now);
+        self.trace.note(now, format_args!("the clock of {peer} gains {parts} parts in a million"));
+        self.process(peer).clock.drift(now, parts);
+        self.wake(peer, now);
+    }
+
+    pub fn cpu(&mut self, peer: impl Into<Peer>) -> &mut Cpu {
+        &mut self.process(peer).cpu
+    }
+
+    /// Nothing cures it.
+    pub fn afflict(&mut self, node: NodeId, ailment: Option<Ailment>) {
+        let (now, life) = (self.now, self.process(node).life);
+        self.trace.note(now, format_args!("the disk of node {node} suffers from {ailment:?}"));
+        for id in self.disk_mut(node).set_ailment(now, ailment) {
+            self.agenda.add(now, Due::Io { node, life, id, fails: false });
+        }
+    }
+
+    /// What a node's or monitor's disk would hold if the power failed now.
+    pub fn image(&mut self, peer: impl Into<Peer>) -> Image {
+        let seed = self.dice.any();
+        match &self.process(peer).role {
+            Role::Node { disk, .. } => {
+                let mut contents = disk.contents.clone();
+                contents.power_cut(seed);
+                Image::Node(contents)
+            }
+            Role::Monitor { stored, .. } => Image::Monitor(stored.clone()),
+            Role::Gateway { .. } => panic!("a gateway stores nothing"),
+        }
+    }
+
+    /// Kills the process and swaps its disk for an old image, or for an empty disk.
+    pub fn replace_disk(&mut self, peer: impl Into<Peer>, image: Option<Image>) {
+        let peer = peer.into();
+        self.kill(peer);
+        let age = if image.is_some() { "an old" } else { "an empty" };
+        self.trace.note(self.now, format_args!("{peer} gets {age} disk"));
+        self.ledger.excuse(peer);
+        let size = self.spec.disk_bytes;
+        match (&mut self.process(peer).role, image) {
+            (Role::Node { disk, .. }, Some(Image::Node(old))) => disk.contents = old,
+            (Role::Node { disk, .. }, None) => disk.contents = SimDisk::new(size),
+            (Role::Monitor { stored, .. }, Some(Image::Monitor(old))) => *stored = old,
+            (Role::Monitor { stored, .. }, None) => *stored = Stored::default(),
+            _ => panic!("that is not a disk for {peer}"),
+        }
+    }
+
+    /// A node's disk, to be damaged. The checkers no longer expect it to hold anything.
+    pub fn tamper(&mut self, node: NodeId) -> &mut SimDisk {
+        self.ledger.excuse(node.into());
+        &mut self.disk_mut(node).contents
+    }
+
+    /// Returns those who had a link to it.
+    fn stop(&mut self, peer: Peer) -> Vec<Peer> {
+        let dice = &mut self.dice;
+        let process = self.processes.get_mut(&peer).expect("it exists");
+        process.life += 1;
+        (process.paused, process.leaving) = (false, false);
+        process.inbox.clear();
+        match &mut process.role {
+            Role::Node { machine, disk } => {
+                *machine = None;
+                disk.contents.kill(|_| dice.chance(0.5));
+                disk.forget();
+            }
+            Role::Monitor { machine, stored, saving } => {
+                *machine = None;
+                saving
+                    .take()
+                    .filter(|_| dice.chance(0.5))
+                    .into_iter()
+                    .for_each(|it| stored.apply(it));
+            }
+            Role::Gateway { machine } => *machine = None,
+        }
+        if let Peer::Gateway(id) = peer {
+            self.drop_guests(id);
+        }
+        self.network.close(peer)
+    }
+
+    /// A disk that was damaged past opening is replaced, as an operator would.
+    fn recover(&mut self, node: NodeId) -> Store {
+        self.open_store(node).unwrap_or_else(|error| {
+            assert!(self.ledger.is_excused(node), "node {node} cannot open its disk: {error}");
+            self.replace_disk(node, None);
+            self.open_store(node).expect("an empty disk opens")
+        })
+    }
+
+    fn open_store(&mut self, node: NodeId) -> Result<Store, OpenError> {
+        let label = Label { cluster: ClusterId(1), node, disk: DiskId(self.dice.any()) };
+        let config = self.spec.store.clone();
+        let device = &mut self.disk_mut(node).contents;
+        if Store::inspect(device)? == Contents::Blank {
+            Store::format(device, label, &config)?;
+        }
+        Store::open(device, &config)
+    }
+}

@@ -1,0 +1,206 @@
+//! The guests' side: connections to gateways, and requests that go into the history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use ballast_gateway::{ClientId, Event, Gateway};
+use ballast_map::{GatewayId, Time};
+use ballast_wire::control::AttachError;
+
+use super::process::Role;
+use super::{Cluster, Notice};
+use crate::check::{Intent, Request, RequestNumber};
+
+/// One guest's use of one volume through one gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Connection(pub(crate) usize);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ConnectionState {
+    Opening,
+    Open,
+    Refused(AttachError),
+    /// By the guest, or by the gateway's death or end.
+    Closed,
+}
+
+struct Guest {
+    gateway: GatewayId,
+    client: ClientId,
+    volume: Arc<str>,
+    state: ConnectionState,
+    asked: Time,
+    opened: Time,
+    closed: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Guests {
+    all: Vec<Guest>,
+    live: BTreeMap<(GatewayId, ClientId), Connection>,
+    by_volume: BTreeMap<Arc<str>, Vec<Connection>>,
+    waiting: BTreeSet<RequestNumber>,
+    pub ever_shared: BTreeSet<String>,
+}
+
+impl Cluster {
+    /// Begins to open a volume on a gateway that is running.
+    pub fn connect(&mut self, gateway: GatewayId, volume: &str) -> Connection {
+        let client = self.call(gateway, |machine, now| machine.open(now, volume));
+        let volume = Arc::<str>::from(volume);
+        let connection = self.history.connect(volume.clone());
+        self.trace.note(
+            self.now,
+            format_args!("{connection:?} opens {volume} on gateway {}", gateway.number),
+        );
+        self.guests.live.insert((gateway, client), connection);
+        self.guests.by_volume.entry(volume.clone()).or_default().push(connection);
+        let (state, opened, closed) = (ConnectionState::Opening, Time::NEVER, Time::NEVER);
+        self.guests.all.push(Guest {
+            gateway,
+            client,
+            volume,
+            state,
+            asked: self.now,
+            opened,
+            closed,
+        });
+        connection
+    }
+
+    pub fn state_of(&self, connection: Connection) -> &ConnectionState {
+        &self.guests.all[connection.0].state
+    }
+
+    pub fn gateway_of(&self, connection: Connection) -> GatewayId {
+        self.guests.all[connection.0].gateway
+    }
+
+    /// Those that are open or opening.
+    pub fn live_connections(&self) -> impl Iterator<Item = Connection> {
+        self.guests.live.values().copied()
+    }
+
+    /// The requests whose guests still wait for an answer.
+    pub fn waiting(&self) -> impl Iterator<Item = &Request> {
+        self.guests.waiting.iter().map(|number| self.history.request(*number))
+    }
+
+    /// The guest hangs up, without waiting for its answers. The gateway must be running.
+    pub fn hang_up(&mut self, connection: Connection) {
+        let Guest { gateway, client, .. } = self.guests.all[connection.0];
+        if self.guests.live.get(&(gateway, client)) == Some(&connection) {
+            self.call(gateway, |machine, now| machine.close(now, client));
+            self.end_connection(connection, ConnectionState::Closed);
+        }
+    }
+
+    /// Whether the gateway would take a request from this connection now.
+    pub fn has_room(&self, connection: Connection) -> bool {
+        let guest = &self.guests.all[connection.0];
+        guest.state == ConnectionState::Open
+            && self.is_running(guest.gateway)
+            && self.gateway(guest.gateway).is_some_and(|machine| machine.has_room(guest.client))
+    }
+
+    /// Starts a request for a range of 512-byte sectors, on a connection that is open.
+    pub fn submit(
+        &mut self,
+        connection: Connection,
+        intent: Intent,
+        sectors: Range<u64>,
+    ) -> RequestNumber {
+        let Guest { gateway, client, .. } = self.guests.all[connection.0];
+        assert_eq!(*self.state_of(connection), ConnectionState::Open);
+        let (number, command) = self.history.begin(self.now, connection, intent, sectors);
+        self.trace.note(self.now, format_args!("{}", self.history.request(number)));
+        self.guests.waiting.insert(number);
+        self.call(gateway, |machine, now| machine.submit(now, client, number.0, command));
+        number
+    }
+
+    fn call<R>(&mut self, id: GatewayId, call: impl FnOnce(&mut Gateway, Time) -> R) -> R {
+        assert!(self.is_running(id), "a guest cannot reach a gateway that is not running");
+        self.wake(id.into(), self.now);
+        let now = self.now;
+        let process = self.process(id);
+        let Role::Gateway { machine: Some(machine) } = &mut process.role else { unreachable!() };
+        call(machine, process.clock.read(now))
+    }
+
+    pub(super) fn serve_guests(&mut self, id: GatewayId) {
+        while let Role::Gateway { machine: Some(machine) } = &mut self.process(id).role
+            && let Some(event) = machine.poll_event()
+        {
+            self.handle_event(id, event);
+        }
+    }
+
+    pub(super) fn drop_guests(&mut self, id: GatewayId) {
+        let own = self.guests.live.range((id, ClientId(0))..=(id, ClientId(u64::MAX)));
+        for connection in own.map(|(_, connection)| *connection).collect::<Vec<_>>() {
+            self.end_connection(connection, ConnectionState::Closed);
+        }
+    }
+
+    fn handle_event(&mut self, id: GatewayId, event: Event) -> Option<()> {
+        let of = |client| self.guests.live.get(&(id, client)).copied();
+        match event {
+            Event::Opened { client, result: Ok(_) } => self.open_connection(of(client)?),
+            Event::Opened { client, result: Err(error) } => {
+                self.end_connection(of(client)?, ConnectionState::Refused(error));
+            }
+            Event::Dropped { client } => self.end_connection(of(client)?, ConnectionState::Closed),
+            Event::Completed { client, tag, result } => {
+                of(client)?;
+                let number = RequestNumber(tag);
+                self.guests.waiting.remove(&number);
+                self.history.finish(self.now, number, result);
+                self.trace.note(self.now, format_args!("{}", self.history.request(number)));
+                self.notices.push_back(Notice::Answered(number));
+            }
+            Event::Resized { .. } | Event::Listed { .. } | Event::Described { .. } => {}
+        }
+        Some(())
+    }
+
+    fn open_connection(&mut self, connection: Connection) {
+        self.history.opened(self.now, connection);
+        let new = &self.guests.all[connection.0];
+        for other in &self.guests.by_volume[&new.volume] {
+            if self.supersedes(new, &self.guests.all[other.0]) {
+                self.history.fence(self.now, *other);
+            }
+        }
+        self.guests.all[connection.0].opened = self.now;
+        self.set_state(connection, ConnectionState::Open);
+    }
+
+    /// Whether it is promised that no write of `old` lands once `new` has been served.
+    fn supersedes(&self, new: &Guest, old: &Guest) -> bool {
+        let own = self.gateway(new.gateway).and_then(|it| it.map().gateways.get(&new.gateway));
+        if own.is_none() || own != self.map().gateways.get(&new.gateway) {
+            // The new connection's gateway has itself been ended, and is yet to find out.
+            false
+        } else if old.gateway == new.gateway {
+            old.closed < new.asked
+        } else {
+            old.opened < new.asked && !self.guests.ever_shared.contains(&*new.volume)
+        }
+    }
+
+    fn end_connection(&mut self, connection: Connection, state: ConnectionState) {
+        let guest = &mut self.guests.all[connection.0];
+        guest.closed = self.now;
+        self.guests.live.remove(&(guest.gateway, guest.client));
+        self.guests.waiting.retain(|number| self.history.request(*number).connection != connection);
+        self.set_state(connection, state);
+    }
+
+    fn set_state(&mut self, connection: Connection, state: ConnectionState) {
+        self.trace.note(self.now, format_args!("{connection:?} is {state:?}"));
+        self.guests.all[connection.0].state = state;
+        self.notices.push_back(Notice::Connection(connection));
+    }
+}

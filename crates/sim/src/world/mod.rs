@@ -1,0 +1,245 @@
+//! A whole cluster in one thread: the real state machines, with simulated disks, links and clocks.
+//!
+//! Time moves only from one due event to the next, and all chance comes from [`Spec::seed`], so a
+//! run replays exactly. The [checkers](crate::check) watch every run, and panic on a violation.
+
+mod admin;
+mod agenda;
+mod clock;
+mod dice;
+mod disk;
+mod faults;
+mod guests;
+mod kind;
+mod network;
+mod pipe;
+mod process;
+mod spec;
+mod trace;
+mod traffic;
+mod transport;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ballast_gateway::Gateway;
+use ballast_map::{GatewayId, Map, MonitorId, NodeId, Peer, Time};
+use ballast_monitor::Monitor;
+use ballast_monitor::admin::{Answer, Key, MonitorState};
+use ballast_node::Node;
+use ballast_store::device::IoId;
+
+pub(crate) use agenda::Agenda;
+pub use dice::{Dice, Latency, micros, millis, seconds};
+pub use disk::{Ailment, Disk, DiskModel};
+pub use faults::Image;
+pub use guests::{Connection, ConnectionState};
+pub use kind::kind_of;
+pub use network::{Cut, Network, Port, Route, Weather};
+pub use spec::{Cpu, Spec, gateway, name_of};
+pub(crate) use trace::terse;
+pub use trace::{Line, Trace};
+pub use traffic::{Tally, Traffic};
+
+use crate::check::{History, Ledger, RequestNumber};
+use guests::Guests;
+use process::{Process, Role};
+use transport::Parcel;
+
+pub struct Cluster {
+    pub network: Network,
+    pub traffic: Traffic,
+    pub trace: Trace,
+    pub history: History,
+    pub(crate) ledger: Ledger,
+    pub(crate) spec: Spec,
+    now: Time,
+    dice: Dice,
+    agenda: Agenda<Due>,
+    processes: BTreeMap<Peer, Process>,
+    guests: Guests,
+    /// Stopped by a cut that [holds](Cut::Holds).
+    held: Vec<Parcel>,
+    watched: Option<Route>,
+    answers: BTreeMap<Key, Answer>,
+    notices: VecDeque<Notice>,
+}
+
+/// Something that whoever drives the cluster may want to act on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// The connection has a new [`ConnectionState`].
+    Connection(Connection),
+    /// See [`History::request`].
+    Answered(RequestNumber),
+    /// The message that [`Cluster::watch`] waited for has just left.
+    Sent { from: Peer, to: Peer },
+}
+
+/// A process's `life` counts its starts, so that nothing of one life reaches the next.
+#[expect(clippy::large_enum_variant, reason = "most events are arrivals")]
+enum Due {
+    Turn(Peer),
+    Arrival(Parcel),
+    Reset { at: Peer, life: u64, by: Peer },
+    Io { node: NodeId, life: u64, id: IoId, fails: bool },
+    Saved { monitor: MonitorId, life: u64 },
+}
+
+impl Cluster {
+    /// Starts every process on an empty disk. See also [`Cluster::serving`].
+    pub fn new(spec: Spec, trace: Trace) -> Self {
+        let mut cluster = Self {
+            network: Network::new(spec.link),
+            traffic: Traffic::default(),
+            trace,
+            history: History::default(),
+            ledger: Ledger::default(),
+            now: Time(0),
+            dice: Dice::new(spec.seed),
+            agenda: Agenda::default(),
+            processes: BTreeMap::new(),
+            guests: Guests::default(),
+            held: Vec::new(),
+            watched: None,
+            answers: BTreeMap::new(),
+            notices: VecDeque::new(),
+            spec: spec.clone(),
+        };
+        (1..=spec.monitors).for_each(|id| cluster.add(MonitorId(id.into()).into()));
+        (0..spec.nodes).for_each(|id| cluster.add(NodeId(id).into()));
+        (0..spec.gateways).for_each(|number| cluster.add(gateway(number).into()));
+        cluster
+    }
+
+    /// A new cluster, run until every group is clean.
+    pub fn serving(spec: Spec) -> Self {
+        let mut cluster = Self::new(spec, Trace::default());
+        cluster.settle();
+        cluster
+    }
+
+    pub fn add_node(&mut self) -> NodeId {
+        let id = NodeId(self.nodes().count() as u32);
+        self.add(id.into());
+        id
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Adds a line to the trace.
+    pub fn note(&mut self, text: std::fmt::Arguments<'_>) {
+        self.trace.note(self.now, text);
+    }
+
+    /// Runs until the next notice, or if there is none by `limit`, until then.
+    pub fn step(&mut self, limit: Time) -> Option<Notice> {
+        while self.notices.is_empty() && self.next_event(limit) {}
+        self.notices.pop_front()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let limit = self.now + duration;
+        while self.next_event(limit) {}
+    }
+
+    /// Whether `done` came true within `patience`. It is asked every simulated millisecond.
+    #[must_use]
+    pub fn run_until(&mut self, patience: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let limit = self.now + patience;
+        while !done(self) {
+            if self.now >= limit {
+                return false;
+            }
+            self.run_for(millis(1).max(self.agenda.next_due().min(limit) - self.now));
+        }
+        true
+    }
+
+    /// The latest map that any monitor has committed.
+    pub fn map(&self) -> &Map {
+        self.ledger.map()
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.processes.keys().copied()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.peers().filter_map(|peer| if let Peer::Node(id) = peer { Some(id) } else { None })
+    }
+
+    pub fn monitors(&self) -> impl Iterator<Item = MonitorId> {
+        self.peers().map_while(|peer| if let Peer::Monitor(id) = peer { Some(id) } else { None })
+    }
+
+    /// Nothing while it is down.
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        match &self.processes.get(&id.into())?.role {
+            Role::Node { machine, .. } => machine.as_deref(),
+            _ => None,
+        }
+    }
+
+    pub fn monitor(&self, id: MonitorId) -> Option<&Monitor> {
+        match &self.processes.get(&id.into())?.role {
+            Role::Monitor { machine, .. } => machine.as_deref(),
+            _ => None,
+        }
+    }
+
+    pub fn gateway(&self, id: GatewayId) -> Option<&Gateway> {
+        match &self.processes.get(&id.into())?.role {
+            Role::Gateway { machine } => machine.as_deref(),
+            _ => None,
+        }
+    }
+
+    /// Of the monitors that think they lead, the one with the latest map.
+    pub fn leader(&self) -> Option<MonitorId> {
+        let monitors = self.monitors().filter_map(|id| Some((id, self.monitor(id)?)));
+        let leaders = monitors.filter(|(_, monitor)| monitor.state() == MonitorState::Leader);
+        leaders.max_by_key(|(_, monitor)| monitor.map().epoch).map(|(id, _)| id)
+    }
+
+    pub fn disk(&self, id: NodeId) -> &Disk {
+        match &self.processes[&id.into()].role {
+            Role::Node { disk, .. } => disk,
+            _ => unreachable!("a node's process is a node"),
+        }
+    }
+
+    pub fn disk_mut(&mut self, id: NodeId) -> &mut Disk {
+        match &mut self.process(id).role {
+            Role::Node { disk, .. } => disk,
+            _ => unreachable!("a node's process is a node"),
+        }
+    }
+
+    fn process(&mut self, peer: impl Into<Peer>) -> &mut Process {
+        self.processes.get_mut(&peer.into()).expect("the process is part of the cluster")
+    }
+
+    fn add(&mut self, peer: Peer) {
+        self.processes.insert(peer, Process::new(peer, &self.spec));
+        self.start(peer);
+    }
+
+    fn next_event(&mut self, limit: Time) -> bool {
+        let Some((time, due)) = self.agenda.pop(limit) else {
+            self.now = self.now.max(limit);
+            return false;
+        };
+        self.now = time;
+        match due {
+            Due::Turn(peer) => self.take_turn(peer),
+            Due::Arrival(parcel) => self.arrive(parcel),
+            Due::Reset { at, life, by } => self.reset_link(at, life, by),
+            Due::Io { node, life, id, fails } => self.finish_io(node, life, id, fails),
+            Due::Saved { monitor, life } => self.finish_save(monitor, life),
+        }
+        true
+    }
+}

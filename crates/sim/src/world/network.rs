@@ -1,0 +1,181 @@
+//! What happens to a message between two processes.
+//!
+//! In fair [`Weather`] a link behaves as TCP does: in order, once, and late rather than lost.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use ballast_map::{Peer, Time};
+use rustc_hash::FxHashMap;
+
+use super::dice::{Dice, Latency, micros, millis};
+use super::name_of;
+use super::pipe::Pipe;
+
+/// What one lost packet costs a TCP link.
+const RETRANSMISSION: Duration = millis(200);
+
+/// The shares of all messages that are mistreated in each way.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Weather {
+    pub lost: f64,
+    /// The copy straggles.
+    pub duplicated: f64,
+    /// Overtaken by later messages on its link.
+    pub straggling: f64,
+    /// How late a straggler may be.
+    pub longest_delay: Duration,
+}
+
+/// One process's attachment to the network. It affects both directions.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Port {
+    pub delay: Duration,
+    /// This share of messages is sent again after a timeout, and holds up those behind it.
+    pub packet_loss: f64,
+    pub bytes_per_second: Option<u64>,
+}
+
+/// What a cut does with the messages that meet it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    Drops,
+    /// They arrive when it heals, as on a connection that outlives the cut.
+    Holds,
+}
+
+/// Picks messages by sender, receiver and [kind](super::kind_of). What is left out matches all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Route {
+    pub from: Option<Peer>,
+    pub to: Option<Peer>,
+    pub kind: Option<&'static str>,
+}
+
+impl Route {
+    pub fn between(from: impl Into<Peer>, to: impl Into<Peer>) -> Self {
+        Self { from: Some(from.into()), to: Some(to.into()), kind: None }
+    }
+
+    pub fn out_of(from: impl Into<Peer>) -> Self {
+        Self { from: Some(from.into()), ..Self::default() }
+    }
+
+    pub fn towards(to: impl Into<Peer>) -> Self {
+        Self { to: Some(to.into()), ..Self::default() }
+    }
+
+    pub fn only(self, kind: &'static str) -> Self {
+        Self { kind: Some(kind), ..self }
+    }
+
+    pub fn matches(&self, from: Peer, to: Peer, kind: &str) -> bool {
+        self.from.is_none_or(|own| own == from)
+            && self.to.is_none_or(|own| own == to)
+            && self.kind.is_none_or(|own| own == kind)
+    }
+}
+
+#[derive(Default)]
+struct Socket {
+    port: Port,
+    sending: Pipe,
+    receiving: Pipe,
+    /// The open links, with when the last message sent on each arrives.
+    links: BTreeMap<Peer, Time>,
+}
+
+pub struct Network {
+    /// One way.
+    pub latency: Latency,
+    pub weather: Weather,
+    pub(super) cuts: BTreeMap<Route, Cut>,
+    sockets: FxHashMap<Peer, Socket>,
+}
+
+impl Network {
+    pub(super) fn new(latency: Latency) -> Self {
+        let (weather, cuts, sockets) = Default::default();
+        Self { latency, weather, cuts, sockets }
+    }
+
+    pub fn port(&mut self, peer: impl Into<Peer>) -> &mut Port {
+        &mut self.socket(peer.into()).port
+    }
+
+    pub(super) fn cut_on(&self, from: Peer, to: Peer, kind: &str) -> Option<Cut> {
+        self.cuts.iter().find(|(route, _)| route.matches(from, to, kind)).map(|(_, cut)| *cut)
+    }
+
+    pub(super) fn is_linked(&self, from: Peer, to: Peer) -> bool {
+        self.sockets.get(&from).is_some_and(|socket| socket.links.contains_key(&to))
+    }
+
+    /// `to` can now answer `from`, though it may have no address for it.
+    pub(super) fn accept(&mut self, from: Peer, to: Peer) {
+        self.socket(to).links.entry(from).or_default();
+    }
+
+    pub(super) fn unlink(&mut self, from: Peer, to: Peer) {
+        self.socket(from).links.remove(&to);
+    }
+
+    /// Closes a process's links, and says who was at their other ends.
+    pub(super) fn close(&mut self, peer: Peer) -> Vec<Peer> {
+        std::mem::take(&mut self.socket(peer).links).into_keys().collect()
+    }
+
+    /// When each copy of a message arrives.
+    pub(super) fn carry(
+        &mut self,
+        now: Time,
+        (from, to): (Peer, Peer),
+        bytes: usize,
+        dice: &mut Dice,
+    ) -> ArrayVec<Time, 2> {
+        let latency = self.latency.draw(dice);
+        let receiver = self.socket(to);
+        let received = receiver.receiving.pass(now, bytes, receiver.port.bytes_per_second);
+        let far_delay = receiver.port.draw(dice);
+        let sender = self.socket(from);
+        let sent = sender.sending.pass(now, bytes, sender.port.bytes_per_second);
+        let due = sent.max(received) + latency + far_delay + sender.port.draw(dice);
+        let last = sender.links.entry(to).or_default();
+        *last = due.max(*last);
+        let due = *last;
+        self.weather.mistreat(due, dice)
+    }
+
+    fn socket(&mut self, peer: Peer) -> &mut Socket {
+        self.sockets.entry(peer).or_default()
+    }
+}
+
+impl Port {
+    fn draw(&self, dice: &mut Dice) -> Duration {
+        self.delay + if dice.chance(self.packet_loss) { RETRANSMISSION } else { Duration::ZERO }
+    }
+}
+
+impl Weather {
+    fn mistreat(&self, due: Time, dice: &mut Dice) -> ArrayVec<Time, 2> {
+        let late = |dice: &mut Dice| due + dice.any_scale(micros(20), self.longest_delay);
+        let mut arrivals = ArrayVec::new();
+        if !dice.chance(self.lost) {
+            arrivals.push(if dice.chance(self.straggling) { late(dice) } else { due });
+        }
+        if dice.chance(self.duplicated) {
+            arrivals.push(late(dice));
+        }
+        arrivals
+    }
+}
+
+impl fmt::Display for Route {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [from, to] = [self.from, self.to].map(|end| end.map_or("anyone".into(), name_of));
+        write!(f, "{} from {from} to {to}", self.kind.unwrap_or("everything"))
+    }
+}

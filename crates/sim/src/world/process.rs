@@ -1,0 +1,228 @@
+//! One process's turn, as the real reactor takes it: inputs, [`Machine::advance`], outputs.
+
+use ballast_gateway::Gateway;
+use ballast_map::{MonitorId, NodeId, Peer, Time};
+use ballast_monitor::admin::{Key, Request};
+use ballast_monitor::{Monitor, Save, Stored};
+use ballast_node::Node;
+use ballast_store::device::{IoId, IoResult};
+use ballast_store::testing::SimDisk;
+use ballast_wire::{Machine, Message};
+
+use super::clock::Clock;
+use super::{Cluster, Cpu, Disk, Due, Spec};
+use crate::check;
+
+/// A machine that asks for this many turns in a row without waiting would burn a real core.
+const MOST_IDLE_TURNS: u32 = 20_000;
+
+pub(super) struct Process {
+    pub role: Role,
+    pub life: u64,
+    pub clock: Clock,
+    pub cpu: Cpu,
+    pub paused: bool,
+    /// It has been asked to hand over and stop.
+    pub leaving: bool,
+    /// A dead process on a live host refuses connections. Without power there is only silence.
+    pub powered: bool,
+    pub inbox: Vec<Input>,
+    next_turn: Time,
+    busy_until: Time,
+    idle_turns: u32,
+}
+
+/// The machine is missing while the process is down. Its disk stays.
+pub(super) enum Role {
+    Node { machine: Option<Box<Node>>, disk: Box<Disk> },
+    Monitor { machine: Option<Box<Monitor>>, stored: Stored, saving: Option<Save> },
+    Gateway { machine: Option<Box<Gateway>> },
+}
+
+pub(super) enum Input {
+    Message(Peer, Message),
+    Disconnect(Peer),
+    Io(IoId, IoResult),
+    Saved,
+    Admin(Key, Request),
+    Leave,
+}
+
+impl Process {
+    pub fn new(peer: Peer, spec: &Spec) -> Self {
+        let role = match peer {
+            Peer::Node(_) => {
+                let disk = Box::new(Disk::new(SimDisk::new(spec.disk_bytes), spec.disk));
+                Role::Node { machine: None, disk }
+            }
+            Peer::Monitor(_) => {
+                Role::Monitor { machine: None, stored: Stored::default(), saving: None }
+            }
+            Peer::Gateway(_) => Role::Gateway { machine: None },
+        };
+        Self {
+            role,
+            life: 0,
+            clock: Clock::new(Time(0), Time(0)),
+            cpu: spec.cpu,
+            paused: false,
+            leaving: false,
+            powered: true,
+            inbox: Vec::new(),
+            next_turn: Time::NEVER,
+            busy_until: Time(0),
+            idle_turns: 0,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        match &self.role {
+            Role::Node { machine, .. } => machine.is_some(),
+            Role::Monitor { machine, .. } => machine.is_some(),
+            Role::Gateway { machine } => machine.is_some(),
+        }
+    }
+}
+
+impl Role {
+    pub fn machine(&mut self) -> Option<&mut dyn Machine> {
+        match self {
+            Self::Node { machine, .. } => Some(machine.as_deref_mut()?),
+            Self::Monitor { machine, .. } => Some(machine.as_deref_mut()?),
+            Self::Gateway { machine } => Some(machine.as_deref_mut()?),
+        }
+    }
+
+    fn handle(&mut self, now: Time, input: Input) -> Option<()> {
+        match (self, input) {
+            (role, Input::Message(from, message)) => {
+                role.machine()?.handle_message(now, from, message);
+            }
+            (role, Input::Disconnect(peer)) => role.machine()?.handle_disconnect(now, peer),
+            (Self::Node { machine, .. }, Input::Io(id, result)) => {
+                machine.as_mut()?.handle_io(now, id, result);
+            }
+            (Self::Node { machine, .. }, Input::Leave) => machine.as_mut()?.leave(now),
+            (Self::Monitor { machine, .. }, Input::Saved) => machine.as_mut()?.handle_saved(now),
+            (Self::Monitor { machine, .. }, Input::Admin(key, request)) => {
+                machine.as_mut()?.handle_admin(now, key, request);
+            }
+            _ => unreachable!("each input goes to a role that takes it"),
+        }
+        Some(())
+    }
+}
+
+impl Cluster {
+    pub(super) fn give(&mut self, peer: impl Into<Peer>, input: Input) {
+        let peer = peer.into();
+        let process = self.process(peer);
+        if process.is_up() {
+            process.inbox.push(input);
+            if process.inbox.len() == 1 {
+                self.wake(peer, self.now);
+            }
+        }
+    }
+
+    /// Gives the process a turn soon after `time`, unless it has an earlier one.
+    pub(super) fn wake(&mut self, peer: Peer, time: Time) {
+        let process = self.processes.get_mut(&peer).expect("it exists");
+        if time >= process.next_turn {
+            return;
+        }
+        let turn =
+            time.max(self.now).max(process.busy_until) + process.cpu.wake.draw(&mut self.dice);
+        if turn < process.next_turn {
+            process.next_turn = turn;
+            self.agenda.add(turn, Due::Turn(peer));
+        }
+    }
+
+    pub(super) fn take_turn(&mut self, peer: Peer) {
+        let process = self.processes.get_mut(&peer).expect("it exists");
+        if process.next_turn != self.now {
+            return;
+        }
+        process.next_turn = Time::NEVER;
+        if process.paused || !process.is_up() {
+            return;
+        }
+        self.trace.turn(self.now, peer);
+        let local = process.clock.read(self.now);
+        let inputs = process.inbox.len() as u32;
+        process.busy_until = self.now + process.cpu.each_input * inputs;
+        for input in process.inbox.drain(..) {
+            process.role.handle(local, input);
+        }
+        process.role.machine().expect("it is up").advance(local);
+        match peer {
+            Peer::Node(id) => self.start_io(id, local),
+            Peer::Monitor(id) => self.serve_monitor(id),
+            Peer::Gateway(id) => self.serve_guests(id),
+        }
+        self.transmit(peer);
+        self.end_turn(peer, local, inputs);
+    }
+
+    fn end_turn(&mut self, peer: Peer, local: Time, inputs: u32) {
+        let process = self.process(peer);
+        let timeout = process.role.machine().expect("it is up").poll_timeout();
+        let is_idle = inputs == 0 && timeout <= local;
+        process.idle_turns = if is_idle { process.idle_turns + 1 } else { 0 };
+        assert!(process.idle_turns < MOST_IDLE_TURNS, "{peer} spins");
+        let (due, leaving) = (process.clock.when(timeout), process.leaving);
+        self.wake(peer, due);
+        if let Peer::Node(id) = peer
+            && let Some(node) = self.node(id)
+            && (leaving && node.has_left() || node.rejection().is_some())
+        {
+            let reason = node.rejection().unwrap_or("it has handed over").to_owned();
+            self.trace.note(self.now, format_args!("{peer} exits: {reason}"));
+            self.kill(peer);
+        }
+    }
+
+    fn start_io(&mut self, node: NodeId, local: Time) {
+        let Process { role, life, .. } = self.processes.get_mut(&node.into()).expect("it exists");
+        let Role::Node { machine: Some(machine), disk } = role else { return };
+        while let Some(io) = machine.poll_io(local) {
+            self.trace.io(self.now, node, &io);
+            let id = io.id;
+            if let Some(fate) = disk.submit(self.now, io, &mut self.dice) {
+                self.agenda.add(fate.at, Due::Io { node, life: *life, id, fails: fate.fails });
+            }
+        }
+    }
+
+    pub(super) fn finish_io(&mut self, node: NodeId, life: u64, id: IoId, fails: bool) {
+        if self.process(node).life == life {
+            let contents = &mut self.disk_mut(node).contents;
+            let result = if fails { contents.fail(id) } else { contents.complete(id) };
+            self.give(node, Input::Io(id, result));
+        }
+    }
+
+    fn serve_monitor(&mut self, monitor: MonitorId) {
+        let Process { role, life, .. } =
+            self.processes.get_mut(&monitor.into()).expect("it exists");
+        let Role::Monitor { machine: Some(machine), saving, .. } = role else { return };
+        if let Some(save) = machine.poll_save() {
+            assert!(saving.replace(save).is_none(), "one save at a time");
+            let done = self.now + self.spec.save.draw(&mut self.dice);
+            self.agenda.add(done, Due::Saved { monitor, life: *life });
+        }
+        self.answers.extend(std::iter::from_fn(|| machine.poll_admin()));
+        check::monitor_map(self, monitor);
+    }
+
+    pub(super) fn finish_save(&mut self, monitor: MonitorId, life: u64) {
+        let process = self.process(monitor);
+        if process.life == life
+            && let Role::Monitor { stored, saving, .. } = &mut process.role
+        {
+            stored.apply(saving.take().expect("a save was under way"));
+            self.give(monitor, Input::Saved);
+        }
+    }
+}

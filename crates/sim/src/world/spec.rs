@@ -1,0 +1,122 @@
+//! What a simulated cluster is made of, and how its processes are configured.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use ballast_map::{FailureDomain, GatewayId, MonitorId, NodeId, Peer};
+use ballast_monitor::Founding;
+use ballast_monitor::admin::MonitorInfo;
+
+use super::dice::{Dice, Latency, micros};
+use super::disk::DiskModel;
+
+#[derive(Clone, Debug)]
+pub struct Spec {
+    pub seed: u64,
+    pub monitors: u32,
+    pub nodes: u32,
+    pub gateways: u32,
+    /// Nodes are dealt round this many racks. With none, each is its own failure domain.
+    pub racks: u32,
+    /// This sets the number of groups.
+    pub most_copies_per_node: u32,
+    pub disk_bytes: u64,
+    pub store: ballast_store::Config,
+    pub disk: DiskModel,
+    /// How long a monitor's disk takes to save.
+    pub save: Latency,
+    /// One way.
+    pub link: Latency,
+    pub cpu: Cpu,
+}
+
+/// How a process is scheduled.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cpu {
+    /// From an input until the process runs. Whatever arrives meanwhile joins the batch.
+    pub wake: Latency,
+    /// How long each input keeps it from the next batch.
+    pub each_input: Duration,
+}
+
+impl Default for Spec {
+    fn default() -> Self {
+        let disk_bytes = 1 << 30;
+        Self {
+            seed: 0,
+            monitors: 3,
+            nodes: 6,
+            gateways: 1,
+            racks: 0,
+            most_copies_per_node: 32,
+            disk_bytes,
+            store: ballast_store::Config::for_disk(disk_bytes),
+            disk: DiskModel::default(),
+            save: Latency::around(micros(500)),
+            link: Latency::around(micros(50)),
+            cpu: Cpu { wake: Latency::around(micros(20)), each_input: micros(2) },
+        }
+    }
+}
+
+impl Spec {
+    pub(super) fn node_config(&self, id: NodeId, dice: &mut Dice) -> ballast_node::Config {
+        ballast_node::Config {
+            name: name_of(id),
+            host: format!("host-{id}"),
+            rack: format!("rack-{}", id.0.checked_rem(self.racks).unwrap_or(0)),
+            address: address_of(id.into()),
+            monitors: self.monitor_addresses(),
+            nonce: dice.any(),
+        }
+    }
+
+    pub(super) fn gateway_config(&self, id: GatewayId, dice: &mut Dice) -> ballast_gateway::Config {
+        let monitors = self.monitor_addresses();
+        ballast_gateway::Config { name: name_of(id), monitors, nonce: dice.any() }
+    }
+
+    pub(super) fn monitor_config(&self, id: MonitorId, dice: &mut Dice) -> ballast_monitor::Config {
+        let info = |(id, address)| (id, MonitorInfo { name: name_of(id), address });
+        let failure_domain = if self.racks > 0 { FailureDomain::Rack } else { FailureDomain::Host };
+        ballast_monitor::Config {
+            id,
+            monitors: self.monitor_addresses().into_iter().map(info).collect(),
+            seed: std::array::from_fn(|_| dice.any() as u8),
+            unix_ms_at_zero: 0,
+            founding: Founding {
+                expected_nodes: self.nodes,
+                failure_domain,
+                most_copies_per_node: self.most_copies_per_node,
+            },
+        }
+    }
+
+    fn monitor_addresses(&self) -> BTreeMap<MonitorId, SocketAddr> {
+        (1..=self.monitors.into()).map(MonitorId).map(|id| (id, address_of(id.into()))).collect()
+    }
+}
+
+/// The only lane of the gateway with this number.
+pub const fn gateway(number: u32) -> GatewayId {
+    GatewayId { number, lane: 0 }
+}
+
+/// The name by which the monitors and an operator know a process.
+pub fn name_of(peer: impl Into<Peer>) -> String {
+    match peer.into() {
+        Peer::Monitor(id) => format!("monitor-{id}"),
+        Peer::Node(id) => format!("node-{id}"),
+        Peer::Gateway(id) => format!("gateway-{}", id.number),
+    }
+}
+
+fn address_of(peer: Peer) -> SocketAddr {
+    let (role, number) = match peer {
+        Peer::Monitor(id) => (1, id.0 as u32),
+        Peer::Node(id) => (2, id.0),
+        Peer::Gateway(id) => (3, id.number),
+    };
+    (Ipv4Addr::from(127 << 24 | role << 16 | number), 7000).into()
+}

@@ -1,0 +1,55 @@
+//! Counts of messages and their bytes.
+
+use std::collections::BTreeMap;
+use std::ops::Add;
+
+use ballast_map::Peer;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+/// Take it, to count afresh.
+#[derive(Clone, Debug, Default)]
+pub struct Traffic {
+    pub by_kind: BTreeMap<&'static str, Tally>,
+    pub sent: BTreeMap<Peer, Tally>,
+    pub received: BTreeMap<Peer, Tally>,
+}
+
+impl Add for Tally {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { messages: self.messages + other.messages, bytes: self.bytes + other.bytes }
+    }
+}
+
+impl Tally {
+    fn count(&mut self, bytes: usize) {
+        *self = *self + Self { messages: 1, bytes: bytes as u64 };
+    }
+}
+
+impl Traffic {
+    pub fn total(&self) -> Tally {
+        self.by_kind.values().copied().fold(Tally::default(), Add::add)
+    }
+
+    /// Sent and received.
+    pub fn at(&self, peer: Peer) -> Tally {
+        let [sent, received] = [&self.sent, &self.received].map(|all| all.get(&peer).copied());
+        sent.unwrap_or_default() + received.unwrap_or_default()
+    }
+
+    pub(super) fn count_sent(&mut self, from: Peer, kind: &'static str, bytes: usize) {
+        self.by_kind.entry(kind).or_default().count(bytes);
+        self.sent.entry(from).or_default().count(bytes);
+    }
+
+    pub(super) fn count_received(&mut self, to: Peer, bytes: usize) {
+        self.received.entry(to).or_default().count(bytes);
+    }
+}

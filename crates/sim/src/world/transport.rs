@@ -1,0 +1,136 @@
+//! Carries messages from one process's outputs to another's inputs, through the real framing.
+
+use ballast_map::Peer;
+use ballast_wire::{Message, frame};
+
+use super::process::Input;
+use super::{Cluster, Cut, Due, Notice, Route, kind_of};
+use crate::check;
+
+#[derive(Clone)]
+pub(super) struct Parcel {
+    from: Peer,
+    /// The sender's.
+    life: u64,
+    to: Peer,
+    kind: &'static str,
+    bytes: usize,
+    message: Message,
+}
+
+impl Cluster {
+    /// Replaces any cut of the same route.
+    pub fn cut(&mut self, route: Route, cut: Cut) {
+        self.trace.note(self.now, format_args!("cut {route}"));
+        self.network.cuts.insert(route, cut);
+    }
+
+    pub fn mend(&mut self, route: Route) {
+        if self.network.cuts.remove(&route).is_some() {
+            self.trace.note(self.now, format_args!("mend {route}"));
+            for parcel in std::mem::take(&mut self.held) {
+                self.agenda.add(self.now, Due::Arrival(parcel));
+            }
+        }
+    }
+
+    /// Cuts the process off from all others, both ways.
+    pub fn isolate(&mut self, peer: impl Into<Peer> + Copy, cut: Cut) {
+        self.cut(Route::out_of(peer), cut);
+        self.cut(Route::towards(peer), cut);
+    }
+
+    pub fn mend_all(&mut self) {
+        let routes: Vec<Route> = self.network.cuts.keys().copied().collect();
+        routes.into_iter().for_each(|route| self.mend(route));
+    }
+
+    /// Both ends are told that their link broke.
+    pub fn break_link(&mut self, one: Peer, other: Peer) {
+        self.trace.note(self.now, format_args!("reset the link between {one} and {other}"));
+        self.send_reset(one, other);
+        self.send_reset(other, one);
+    }
+
+    /// Asks for one [`Notice::Sent`], in place of any that is still awaited.
+    pub fn watch(&mut self, route: Route) {
+        self.watched = Some(route);
+    }
+
+    pub(super) fn transmit(&mut self, from: Peer) {
+        loop {
+            let machine = self.process(from).role.machine().expect("it is up");
+            let Some((to, message)) = machine.poll_transmit() else { return };
+            if machine.address_of(to).is_some() || self.network.is_linked(from, to) {
+                self.send(from, to, message);
+            }
+        }
+    }
+
+    fn send(&mut self, from: Peer, to: Peer, message: Message) {
+        let kind = kind_of(&message);
+        let (message, bytes) = reframe(message);
+        self.traffic.count_sent(from, kind, bytes);
+        check::message(self, from, to, &message);
+        if self.watched.take_if(|route| route.matches(from, to, kind)).is_some() {
+            self.notices.push_back(Notice::Sent { from, to });
+        }
+        let parcel = Parcel { from, life: self.process(from).life, to, kind, bytes, message };
+        let arrivals = self.network.carry(self.now, (from, to), bytes, &mut self.dice);
+        let Some((last, others)) = arrivals.split_last() else { return self.lose(&parcel) };
+        others.iter().for_each(|time| self.agenda.add(*time, Due::Arrival(parcel.clone())));
+        self.agenda.add(*last, Due::Arrival(parcel));
+    }
+
+    pub(super) fn arrive(&mut self, parcel: Parcel) {
+        let Parcel { from, life, to, kind, bytes, .. } = parcel;
+        match self.network.cut_on(from, to, kind) {
+            Some(Cut::Holds) => return self.held.push(parcel),
+            Some(Cut::Drops) => return self.lose(&parcel),
+            None => {}
+        }
+        let receiver = self.process(to);
+        if !receiver.is_up() {
+            if receiver.powered {
+                self.send_reset(from, to);
+            }
+            return self.lose(&parcel);
+        }
+        // What a dead process left in its buffers may or may not get out.
+        if self.process(from).life != life && self.dice.chance(0.5) {
+            return self.lose(&parcel);
+        }
+        self.traffic.count_received(to, bytes);
+        self.trace.message(self.now, from, to, &parcel.message, true);
+        self.network.accept(from, to);
+        self.give(to, Input::Message(from, parcel.message));
+    }
+
+    fn lose(&mut self, parcel: &Parcel) {
+        self.trace.message(self.now, parcel.from, parcel.to, &parcel.message, false);
+    }
+
+    pub(super) fn send_reset(&mut self, at: Peer, by: Peer) {
+        let life = self.process(at).life;
+        let due = self.now + self.network.latency.draw(&mut self.dice);
+        self.agenda.add(due, Due::Reset { at, life, by });
+    }
+
+    pub(super) fn reset_link(&mut self, at: Peer, life: u64, by: Peer) {
+        let gets_through = self.network.cut_on(by, at, "").is_none();
+        if gets_through && self.process(at).life == life && self.network.is_linked(at, by) {
+            self.network.unlink(at, by);
+            self.give(at, Input::Disconnect(by));
+        }
+    }
+}
+
+/// The message as it would come out of a socket, and its size. Maps stay shared, to save memory.
+fn reframe(message: Message) -> (Message, usize) {
+    let shared = matches!(message, Message::Map(_)).then(|| message.clone());
+    let mut head = Vec::with_capacity(256);
+    let payload = frame::encode(message, &mut head);
+    let bytes = head.len() + payload.len();
+    let decode = || frame::decode(&head[frame::PREFIX_LEN..], payload).expect("it was encoded");
+    (shared.unwrap_or_else(decode), bytes)
+}
