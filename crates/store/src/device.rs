@@ -65,7 +65,11 @@ pub type IoResult = io::Result<Bytes>;
 /// An empty buffer that starts on a block boundary. It stays there while it holds at most
 /// `capacity` bytes.
 pub fn aligned(capacity: usize) -> BytesMut {
-    let mut buffer = BytesMut::with_capacity(capacity + BLOCK_SIZE);
+    align(BytesMut::with_capacity(capacity + BLOCK_SIZE))
+}
+
+/// Moves the start of an empty buffer up to a block boundary.
+pub(crate) fn align(mut buffer: BytesMut) -> BytesMut {
     let skip = buffer.as_ptr().addr().wrapping_neg() % BLOCK_SIZE;
     buffer.resize(skip, 0);
     buffer.advance(skip);

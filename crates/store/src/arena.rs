@@ -1,0 +1,64 @@
+//! Aligned memory for direct I/O.
+//!
+//! A block is copied once, into a slab, and those bytes then serve the tail, the journal, readers
+//! and the write to the slot. Slabs come free in about the order they were filled, and are used
+//! again: fresh memory costs a page fault for each block, which is more than the copy.
+
+use std::collections::VecDeque;
+
+use ballast_map::BLOCK_SIZE;
+use bytes::{Bytes, BytesMut};
+
+use crate::device::{align, aligned, is_aligned};
+
+const SLAB_BYTES: usize = 256 << 10;
+
+#[derive(Debug)]
+pub struct Arena {
+    current: BytesMut,
+    /// Full slabs, oldest first.
+    used: VecDeque<BytesMut>,
+}
+
+impl Default for Arena {
+    fn default() -> Self {
+        Self { current: aligned(SLAB_BYTES), used: VecDeque::new() }
+    }
+}
+
+impl Arena {
+    pub fn copy(&mut self, bytes: &[u8]) -> Bytes {
+        self.join(&[bytes])
+    }
+
+    /// Copies only if it must.
+    pub fn align(&mut self, bytes: &Bytes) -> Bytes {
+        if is_aligned(bytes) { bytes.clone() } else { self.copy(bytes) }
+    }
+
+    /// `pieces` end to end, padded with zeroes to a whole number of blocks.
+    pub fn join(&mut self, pieces: &[&[u8]]) -> Bytes {
+        let len = pieces.iter().map(|piece| piece.len()).sum::<usize>();
+        let len = len.next_multiple_of(BLOCK_SIZE);
+        if self.current.capacity() < len {
+            let next = if len <= SLAB_BYTES { self.next_slab() } else { aligned(len) };
+            self.used.push_back(std::mem::replace(&mut self.current, next));
+        }
+        for piece in pieces {
+            self.current.extend_from_slice(piece);
+        }
+        self.current.resize(len, 0);
+        self.current.split().freeze()
+    }
+
+    fn next_slab(&mut self) -> BytesMut {
+        for _ in 0..self.used.len().min(4) {
+            let mut slab = self.used.pop_front().expect("counted");
+            if slab.try_reclaim(SLAB_BYTES + BLOCK_SIZE) {
+                return align(slab);
+            }
+            self.used.push_back(slab);
+        }
+        aligned(SLAB_BYTES)
+    }
+}

@@ -1,0 +1,158 @@
+//! A checkpoint's third step: add the index and the logs to the image.
+//!
+//! An image begins with every slot. Each checkpoint then appends the slots that changed and all
+//! the logs, tails included: that is how a stalled group's entries outlive the journal. When its
+//! area is full, a new image begins in the other.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ballast_map::{ChunkKey, GroupId};
+use ballast_wire::Blocks;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{Builder, Header, Item, Stamp, crc};
+use crate::index::Chunk;
+use crate::layout::{BLOCK, SLOT_PAGES, Slot};
+use crate::ops::Purpose;
+use crate::record::Record;
+use crate::root::ImageRoot;
+use crate::state::Logs;
+use crate::sums::{Loose, Seal};
+use crate::{Core, Log};
+
+/// A frame this long takes no more items.
+const FULL_BLOCKS: u64 = 16;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ImageItem {
+    Slot {
+        slot: Slot,
+        chunk: Chunk,
+        pages: [(Seal, Loose); SLOT_PAGES],
+    },
+    /// A log is written as the records that would make it.
+    Log(Record),
+}
+
+impl Item for ImageItem {
+    fn payload(&mut self) -> Option<(ChunkKey, &mut Blocks)> {
+        match self {
+            Self::Slot { .. } => None,
+            Self::Log(record) => record.payload(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Image {
+    pub root: ImageRoot,
+    /// For scrub to check the disk against.
+    pub frames: Vec<Header>,
+}
+
+impl Image {
+    pub fn stream(number: u64, salt: u64) -> u64 {
+        salt ^ (number + 1)
+    }
+
+    pub fn add(&mut self, frame: Header) {
+        let chained = [self.root.digest.to_le_bytes(), frame.crc().to_le_bytes()];
+        self.root.digest = crc(chained.as_flattened());
+        self.root.blocks += frame.blocks();
+        self.frames.push(frame);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Wrote,
+    Done,
+    /// The area is full.
+    Overflow,
+}
+
+#[derive(Debug)]
+pub struct Writer {
+    pub image: Image,
+    /// For a new image, the end of the slots. Otherwise only those that changed are written.
+    every_slot_until: Option<Slot>,
+    next_slot: Slot,
+    logs: VecDeque<(GroupId, Arc<Log>)>,
+    /// How many records of the first log are written.
+    records: usize,
+}
+
+impl Writer {
+    pub fn append_to(mut image: Image, logs: &Logs) -> Self {
+        image.root.latest = image.root.blocks;
+        let logs = logs.iter().map(|(&group, log)| (group, log.clone())).collect();
+        Self { image, every_slot_until: None, next_slot: Slot(0), logs, records: 0 }
+    }
+
+    pub fn replace(old: &Image, logs: &Logs, slots: Slot) -> Self {
+        let root = ImageRoot { number: old.root.number + 1, ..ImageRoot::default() };
+        let image = Image { root, frames: Vec::new() };
+        Self { every_slot_until: Some(slots), ..Self::append_to(image, logs) }
+    }
+
+    pub fn is_new_image(&self) -> bool {
+        self.every_slot_until.is_some()
+    }
+
+    /// Writes one frame.
+    pub fn step(&mut self, salt: u64, core: &mut Core) -> Step {
+        let mut frame = Builder::default();
+        while frame.blocks() < FULL_BLOCKS
+            && let Some(mut item) = self.next_slot(core).or_else(|| self.next_record())
+        {
+            if let Some((_, blocks)) = item.payload() {
+                blocks.data = core.ops.scratch.align(&blocks.data);
+            }
+            frame.push(&mut item);
+        }
+        let ImageRoot { number, blocks: position, .. } = self.image.root;
+        if frame.is_empty() {
+            return Step::Done;
+        } else if position + frame.blocks() > core.layout.image_blocks() {
+            return Step::Overflow;
+        }
+        let stream = Image::stream(number, salt);
+        let stamp = Stamp { stream, position, life: core.journal.life(), vouched: 0 };
+        let (header, parts) = frame.finish(stamp, &mut core.ops.scratch);
+        let offset = (core.layout.image(number).start + position) * BLOCK;
+        core.ops.write(Purpose::Checkpoint, offset, parts);
+        self.image.add(header);
+        Step::Wrote
+    }
+
+    fn next_slot(&mut self, core: &mut Core) -> Option<ImageItem> {
+        // Taking them out spreads the cost of freeing the generation.
+        let changed = core.state.dirty.oldest().touched.pop_first().map(|(slot, _)| slot);
+        let slot = match self.every_slot_until {
+            Some(end) => Some(self.next_slot).filter(|slot| *slot < end)?,
+            None => changed?,
+        };
+        self.next_slot = Slot(slot.0 + 1);
+        let chunk = core.state.dirty.chunk_at_cut(slot, &core.state.index);
+        let pages = slot.pages().map(|page| (core.sums.seal(page), core.sums.loose(page).to_vec()));
+        Some(ImageItem::Slot { slot, chunk, pages })
+    }
+
+    fn next_record(&mut self) -> Option<ImageItem> {
+        let &(group, ref log) = self.logs.front()?;
+        let record = match self.records.checked_sub(1) {
+            None => {
+                let requests = log.requests.clone();
+                Record::Reset { group, state: log.state, commit: log.commit, requests }
+            }
+            Some(at) => Record::Append { group, entry: log.tail[at].clone() },
+        };
+        self.records += 1;
+        if self.records > log.tail.len() {
+            self.logs.pop_front();
+            self.records = 0;
+        }
+        Some(ImageItem::Log(record))
+    }
+}

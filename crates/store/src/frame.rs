@@ -1,0 +1,206 @@
+//! Frames, of which the journal and the images are made.
+//!
+//! A frame is a header and serialized items, padded to a block, then the items' data blocks. The
+//! header has a CRC of its own, so that one can be recognised amid damage, and another for the
+//! items. Data is covered by the checksums that the items carry, and is not summed a second time.
+
+use std::io;
+use std::ops::Range;
+
+use ballast_map::{BLOCK_SIZE, ChunkKey};
+use ballast_wire::Blocks;
+use bytes::Bytes;
+use crc_fast::CrcAlgorithm;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::arena::Arena;
+use crate::device::Device;
+use crate::layout::BLOCK;
+
+/// No real counter gets here, and one read from the disk below it cannot overflow.
+pub const MOST_COUNT: u64 = 1 << 62;
+const HEADER_LEN: usize = size_of::<Header>();
+
+pub fn crc(bytes: &[u8]) -> u64 {
+    crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes)
+}
+
+pub trait Item: Serialize + DeserializeOwned {
+    /// The blocks whose bytes go with the item.
+    fn payload(&mut self) -> Option<(ChunkKey, &mut Blocks)>;
+}
+
+/// Which frame this is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    /// Names the journal, or one image, of one store.
+    pub stream: u64,
+    /// In blocks from the start of the stream.
+    pub position: u64,
+    /// Rises each time the store is opened.
+    pub life: u64,
+    /// The stream was durable up to this position before the frame was written.
+    pub vouched: u64,
+}
+
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Header {
+    stream: U64,
+    position: U64,
+    life: U64,
+    vouched: U64,
+    items_len: U32,
+    data_blocks: U32,
+    items_crc: U64,
+    crc: U64,
+}
+
+impl Header {
+    pub fn parse(block: &[u8], stream: u64) -> Option<Self> {
+        let (header, _) = Self::read_from_prefix(block).ok()?;
+        let sound = header.stream == stream
+            && header.crc == header.own_crc()
+            && header.position.max(header.life) <= MOST_COUNT;
+        sound.then_some(header)
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        Stamp {
+            stream: self.stream.get(),
+            position: self.position.get(),
+            life: self.life.get(),
+            vouched: self.vouched.get(),
+        }
+    }
+
+    pub fn blocks(&self) -> u64 {
+        head_blocks(self.items_len.get() as usize) + u64::from(self.data_blocks.get())
+    }
+
+    /// Stands for the whole frame.
+    pub fn crc(&self) -> u64 {
+        self.crc.get()
+    }
+
+    /// The items of `frame`, which starts with this header, if every one is intact.
+    pub fn items<T: Item>(&self, frame: &Bytes) -> Option<Vec<T>> {
+        let mut encoded = frame.get(HEADER_LEN..)?.get(..self.items_len.get() as usize)?;
+        if crc(encoded) != self.items_crc.get() {
+            return None;
+        }
+        let mut at = head_blocks(encoded.len()) as usize * BLOCK_SIZE;
+        let mut items = Vec::new();
+        while !encoded.is_empty() {
+            let (mut item, rest) = postcard::take_from_bytes::<T>(encoded).ok()?;
+            if let Some((key, blocks)) = item.payload() {
+                let len = blocks.sums.iter().filter(|sum| sum.has_bytes()).count() * BLOCK_SIZE;
+                blocks.data = frame.slice_ref(frame.get(at..at + len)?);
+                at += len;
+                blocks.verify(key).then_some(())?;
+            }
+            items.push(item);
+            encoded = rest;
+        }
+        Some(items)
+    }
+
+    fn own_crc(&self) -> u64 {
+        crc(&self.as_bytes()[..HEADER_LEN - size_of::<U64>()])
+    }
+}
+
+fn head_blocks(items_len: usize) -> u64 {
+    (HEADER_LEN + items_len).div_ceil(BLOCK_SIZE) as u64
+}
+
+/// A frame that is being filled.
+#[derive(Debug, Default)]
+pub struct Builder {
+    encoded: Vec<u8>,
+    data: Vec<Bytes>,
+    data_blocks: u64,
+}
+
+impl Builder {
+    pub fn is_empty(&self) -> bool {
+        self.encoded.is_empty()
+    }
+
+    pub fn blocks(&self) -> u64 {
+        if self.is_empty() { 0 } else { head_blocks(self.encoded.len()) + self.data_blocks }
+    }
+
+    /// The item's payload must be aligned. It is shared, not copied.
+    pub fn push<T: Item>(&mut self, item: &mut T) {
+        if self.is_empty() {
+            self.encoded.reserve(512);
+        }
+        postcard::to_io(item, &mut self.encoded).expect("items serialize");
+        if let Some((_, blocks)) = item.payload().filter(|(_, blocks)| !blocks.data.is_empty()) {
+            self.data_blocks += blocks.data.len() as u64 / BLOCK;
+            self.data.push(blocks.data.clone());
+        }
+    }
+
+    /// The frame's header, and the parts of its write.
+    pub fn finish(self, stamp: Stamp, scratch: &mut Arena) -> (Header, Vec<Bytes>) {
+        let mut header = Header {
+            stream: stamp.stream.into(),
+            position: stamp.position.into(),
+            life: stamp.life.into(),
+            vouched: stamp.vouched.into(),
+            items_len: (self.encoded.len() as u32).into(),
+            data_blocks: (self.data_blocks as u32).into(),
+            items_crc: crc(&self.encoded).into(),
+            crc: U64::ZERO,
+        };
+        header.crc = header.own_crc().into();
+        let mut parts = self.data;
+        parts.insert(0, scratch.join(&[header.as_bytes(), &self.encoded]));
+        (header, parts)
+    }
+}
+
+/// Reads frames from one region at start-up, a few megabytes at a time.
+pub struct Reader<'a> {
+    device: &'a mut dyn Device,
+    region: Range<u64>,
+    stream: u64,
+    window: Bytes,
+    window_start: u64,
+}
+
+impl<'a> Reader<'a> {
+    const WINDOW_BLOCKS: u64 = 1024;
+
+    pub fn new(device: &'a mut dyn Device, region: Range<u64>, stream: u64) -> Self {
+        Self { device, region, stream, window: Bytes::new(), window_start: 0 }
+    }
+
+    /// The header at block `at` of the region, if there is one and its frame lies within.
+    pub fn header(&mut self, at: u64) -> io::Result<Option<Header>> {
+        let room = self.region.end - self.region.start - at;
+        let header = Header::parse(&self.blocks(at, 1)?, self.stream);
+        Ok(header.filter(|header| header.blocks() <= room))
+    }
+
+    pub fn items<T: Item>(&mut self, at: u64, header: &Header) -> io::Result<Option<Vec<T>>> {
+        Ok(header.items(&self.blocks(at, header.blocks())?))
+    }
+
+    fn blocks(&mut self, at: u64, count: u64) -> io::Result<Bytes> {
+        let start = self.region.start + at;
+        let window_end = self.window_start + self.window.len() as u64 / BLOCK;
+        if start < self.window_start || start + count > window_end {
+            let len = count.max(Self::WINDOW_BLOCKS).min(self.region.end - start) * BLOCK;
+            self.window = self.device.read(start * BLOCK, len as usize)?;
+            self.window_start = start;
+        }
+        let skip = ((start - self.window_start) * BLOCK) as usize;
+        Ok(self.window.slice(skip..skip + (count * BLOCK) as usize))
+    }
+}

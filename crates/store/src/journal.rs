@@ -1,0 +1,188 @@
+//! The journal: a ring of batches, each of them one frame and one durable write.
+//!
+//! A batch starts on a fresh block, so tearing it harms nothing that was acknowledged. Several may
+//! be in flight, and one counts as durable only once all before it are. Positions count blocks
+//! and never wrap, so nothing from an earlier lap can pass for new.
+
+use std::collections::VecDeque;
+
+use crate::Ticket;
+use crate::device::IoClass;
+use crate::frame::{Builder, Stamp};
+use crate::layout::{BLOCK, Layout};
+use crate::ops::{Ops, Purpose};
+use crate::record::Record;
+
+const MOST_IN_FLIGHT: usize = 4;
+/// A batch this long takes no more records.
+const FULL_BLOCKS: u64 = 64;
+
+#[derive(Debug)]
+pub struct Journal {
+    layout: Layout,
+    salt: u64,
+    life: u64,
+    /// Where the last checkpoint needs it from.
+    start: u64,
+    /// Where what is durable ends.
+    settled: u64,
+    /// Where `open` will go.
+    head: u64,
+    durable: Ticket,
+    last: Ticket,
+    in_flight: VecDeque<Flight>,
+    sealed: VecDeque<Batch>,
+    open: Builder,
+    /// Somebody waits for a record in `open`.
+    is_wanted: bool,
+    /// `open` may not be written before this patch is in its slot.
+    gate: Option<Ticket>,
+}
+
+#[derive(Debug)]
+struct Batch {
+    frame: Builder,
+    position: u64,
+    last: Ticket,
+    gate: Option<Ticket>,
+}
+
+#[derive(Debug)]
+struct Flight {
+    position: u64,
+    end: u64,
+    last: Ticket,
+    is_done: bool,
+}
+
+/// What recovery found of the journal.
+#[derive(Clone, Copy, Debug)]
+pub struct Extent {
+    pub start: u64,
+    pub end: u64,
+    pub last: Ticket,
+    /// The highest on the disk.
+    pub life: u64,
+}
+
+impl Journal {
+    pub fn new(layout: Layout, salt: u64, found: Extent) -> Self {
+        Self {
+            layout,
+            salt,
+            life: found.life + 1,
+            start: found.start,
+            settled: found.end,
+            head: found.end,
+            durable: found.last,
+            last: found.last,
+            in_flight: VecDeque::new(),
+            sealed: VecDeque::new(),
+            open: Builder::default(),
+            is_wanted: false,
+            gate: None,
+        }
+    }
+
+    pub fn life(&self) -> u64 {
+        self.life
+    }
+
+    pub fn durable(&self) -> Ticket {
+        self.durable
+    }
+
+    pub fn last(&self) -> Ticket {
+        self.last
+    }
+
+    /// Where the records so far will end.
+    pub fn end(&self) -> u64 {
+        self.head + self.open.blocks()
+    }
+
+    pub fn backlog(&self) -> usize {
+        ((self.end() - self.settled) * BLOCK) as usize
+    }
+
+    /// A batch waits for a checkpoint to make room.
+    pub fn is_full(&self) -> bool {
+        self.sealed.front().is_some_and(|batch| !self.has_room_for(batch))
+    }
+
+    /// A batch can never be written. It takes a record far larger than any entry.
+    pub fn is_jammed(&self) -> bool {
+        let most = self.layout.most_batch_blocks();
+        self.sealed.front().is_some_and(|batch| batch.frame.blocks() > most)
+    }
+
+    pub fn push(&mut self, record: &mut Record) -> Ticket {
+        if self.open.blocks() >= FULL_BLOCKS.min(self.layout.journal_blocks / 16) {
+            self.seal();
+        }
+        self.open.push(record);
+        self.is_wanted |= !matches!(record, Record::Commit { .. });
+        self.last.0 += 1;
+        self.last
+    }
+
+    /// Holds back the records to come until the direct patch with this ticket has landed.
+    pub fn wait_for_patch(&mut self, patch: Ticket) {
+        self.seal();
+        self.gate = self.gate.max(Some(patch));
+    }
+
+    /// Ends the open batch, so that the next record starts at [`Journal::end`].
+    pub fn seal(&mut self) {
+        if self.open.is_empty() {
+            return;
+        }
+        let frame = std::mem::take(&mut self.open);
+        let position = self.head;
+        self.head += frame.blocks();
+        self.is_wanted = false;
+        self.sealed.push_back(Batch { frame, position, last: self.last, gate: self.gate.take() });
+    }
+
+    /// A checkpoint has taken the place of everything before `position`.
+    pub fn release(&mut self, position: u64) {
+        self.start = position;
+    }
+
+    /// `unlanded` is the oldest direct patch that is not yet in its slot.
+    pub fn pump(&mut self, unlanded: Option<Ticket>, ops: &mut Ops) {
+        while self.in_flight.len() < MOST_IN_FLIGHT {
+            if self.sealed.is_empty() && self.is_wanted {
+                self.seal();
+            }
+            let Some(batch) = self.sealed.front() else { return };
+            let is_gated = unlanded.is_some_and(|patch| Some(patch) <= batch.gate);
+            if is_gated || self.is_full() || self.is_jammed() {
+                return;
+            }
+            let batch = self.sealed.pop_front().expect("just seen");
+            self.write(batch, ops);
+        }
+    }
+
+    pub fn handle_written(&mut self, position: u64) {
+        let flight = self.in_flight.iter_mut().find(|flight| flight.position == position);
+        flight.expect("it is in flight").is_done = true;
+        while let Some(flight) = self.in_flight.pop_front_if(|flight| flight.is_done) {
+            (self.settled, self.durable) = (flight.end, flight.last);
+        }
+    }
+
+    fn has_room_for(&self, batch: &Batch) -> bool {
+        batch.position + batch.frame.blocks() <= self.start + self.layout.journal_blocks
+    }
+
+    fn write(&mut self, Batch { frame, position, last, .. }: Batch, ops: &mut Ops) {
+        let end = position + frame.blocks();
+        let stamp = Stamp { stream: self.salt, position, life: self.life, vouched: self.settled };
+        let (_, parts) = frame.finish(stamp, &mut ops.scratch);
+        let block = self.layout.journal().start + position % self.layout.journal_blocks;
+        ops.write_durably(Purpose::Journal(position), IoClass::Journal, block * BLOCK, parts);
+        self.in_flight.push_back(Flight { position, end, last, is_done: false });
+    }
+}

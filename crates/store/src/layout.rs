@@ -1,0 +1,171 @@
+//! Where things lie on the disk. Everything is counted in blocks.
+//!
+//! ```text
+//! | roots | journal | overrun | image A | image B | checksum pages | slots ...
+//! ```
+
+use std::ops::Range;
+
+use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS};
+use serde::{Deserialize, Serialize};
+
+pub const BLOCK: u64 = BLOCK_SIZE as u64;
+const MIB: u64 = (1 << 20) / BLOCK;
+
+/// The second is a prime, so that damage which repeats at a round stride misses one of them.
+pub const ROOTS: [u64; 2] = [0, 251];
+pub const HEAD_BLOCKS: u64 = MIB;
+/// Twice the largest entry.
+pub const LEAST_JOURNAL_BLOCKS: u64 = MIB / 2;
+const MOST_JOURNAL_BLOCKS: u64 = 1024 * MIB;
+
+pub const PAGE_SUMS: u16 = (BLOCK_SIZE / size_of::<u64>()) as u16;
+pub const SLOT_PAGES: usize = (CHUNK_BLOCKS / PAGE_SUMS) as usize;
+/// The most that an image spends on a slot, and on each of its loose checksums.
+const IMAGE_SLOT_BYTES: u64 = 64;
+const IMAGE_SUM_BYTES: u64 = 10;
+
+/// Room for one chunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Slot(pub u32);
+
+/// One block of one slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place(pub u64);
+
+/// The checksums of half a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Page(pub u64);
+
+impl Slot {
+    pub fn place(self, block: u16) -> Place {
+        Place(u64::from(self.0) * u64::from(CHUNK_BLOCKS) + u64::from(block))
+    }
+
+    pub fn places(self) -> Range<Place> {
+        self.place(0)..self.place(CHUNK_BLOCKS)
+    }
+
+    pub fn pages(self) -> [Page; SLOT_PAGES] {
+        [self.place(0).page(), self.place(PAGE_SUMS).page()]
+    }
+}
+
+impl Place {
+    pub fn page(self) -> Page {
+        Page(self.0 / u64::from(PAGE_SUMS))
+    }
+
+    pub fn within_page(self) -> u16 {
+        (self.0 % u64::from(PAGE_SUMS)) as u16
+    }
+
+    pub fn plus(self, blocks: usize) -> Self {
+        Self(self.0 + blocks as u64)
+    }
+}
+
+impl Page {
+    pub fn slot(self) -> Slot {
+        Slot((self.0 / SLOT_PAGES as u64) as u32)
+    }
+}
+
+/// Fixed when the disk is formatted. All else follows from these two numbers, so the arithmetic
+/// below is part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub journal_blocks: u64,
+    pub slots: u32,
+}
+
+impl Layout {
+    /// As many slots as fit, if any does.
+    pub fn new(disk_bytes: u64, journal_bytes: u64) -> Option<Self> {
+        let journal_blocks =
+            (journal_bytes / BLOCK).clamp(LEAST_JOURNAL_BLOCKS, MOST_JOURNAL_BLOCKS);
+        let chunks = disk_bytes / BLOCK / u64::from(CHUNK_BLOCKS);
+        let most = Self { journal_blocks, slots: u32::try_from(chunks).unwrap_or(u32::MAX) };
+        let room = (disk_bytes / BLOCK).checked_sub(most.slots_start())?;
+        let slots = u32::try_from(room / u64::from(CHUNK_BLOCKS)).unwrap_or(u32::MAX);
+        (slots > 0).then_some(Self { journal_blocks, slots })
+    }
+
+    pub fn is_valid(self) -> bool {
+        (LEAST_JOURNAL_BLOCKS..=MOST_JOURNAL_BLOCKS).contains(&self.journal_blocks)
+    }
+
+    pub fn disk_bytes(self) -> u64 {
+        self.offset_of(Slot(self.slots).place(0))
+    }
+
+    /// A checkpoint is due after this much of the journal.
+    pub fn generation_blocks(self) -> u64 {
+        self.journal_blocks / 4
+    }
+
+    /// A batch that starts near the end of the journal runs on past it, and so stays one write.
+    pub fn most_batch_blocks(self) -> u64 {
+        (self.journal_blocks * 5 / 8).min(4 * MIB)
+    }
+
+    pub fn tail_blocks(self) -> u64 {
+        (self.journal_blocks / 4).clamp(MIB, 32 * MIB)
+    }
+
+    pub fn most_loose_sums(self) -> usize {
+        (self.journal_blocks * 32) as usize
+    }
+
+    pub fn journal(self) -> Range<u64> {
+        HEAD_BLOCKS..HEAD_BLOCKS + self.journal_blocks + self.most_batch_blocks()
+    }
+
+    /// Room for the whole index twice, and for full tails with as much again for request ids.
+    pub fn image_blocks(self) -> u64 {
+        let index = u64::from(self.slots) * IMAGE_SLOT_BYTES
+            + self.most_loose_sums() as u64 * IMAGE_SUM_BYTES;
+        2 * index.div_ceil(BLOCK) + 2 * self.tail_blocks()
+    }
+
+    /// Images take turns in two areas.
+    pub fn image(self, number: u64) -> Range<u64> {
+        let start = self.journal().end + number % 2 * self.image_blocks();
+        start..start + self.image_blocks()
+    }
+
+    /// Each page has two sides, which take turns likewise.
+    pub fn offset_of_page(self, page: Page, side: u64) -> u64 {
+        (self.image(1).end + page.0 * 2 + side) * BLOCK
+    }
+
+    pub fn offset_of(self, place: Place) -> u64 {
+        (self.slots_start() + place.0) * BLOCK
+    }
+
+    fn slots_start(self) -> u64 {
+        let pages = u64::from(self.slots) * SLOT_PAGES as u64 * 2;
+        (self.image(1).end + pages).next_multiple_of(MIB)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+
+    fn layout(size: u64) -> Option<Layout> {
+        Layout::new(size, Config::for_disk(size).journal_bytes)
+    }
+
+    #[test]
+    fn every_size_fits_its_disk() {
+        for (size, slots) in [(32 << 20, 4), (64 << 20, 12), (4 << 30, 1000), (10 << 40, 2_610_000)]
+        {
+            let layout = layout(size).unwrap();
+            assert!(layout.disk_bytes() <= size);
+            assert!(layout.slots >= slots, "{size}: {layout:?}");
+        }
+        assert_eq!(layout(8 << 20), None);
+    }
+}

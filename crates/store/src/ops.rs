@@ -1,0 +1,94 @@
+//! Disk operations that are waiting to be handed out or are in flight, and what each is for.
+
+use std::collections::VecDeque;
+
+use ballast_map::BLOCK_SIZE;
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use crate::Stats;
+use crate::arena::Arena;
+use crate::device::{Io, IoClass, IoId, IoOp};
+use crate::layout::{Page, Place};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Purpose {
+    /// The batch at this position.
+    Journal(u64),
+    ReadData(u64),
+    ReadPage(u64, Page),
+    Direct(Place),
+    Drain(Place),
+    FoldRead(Page),
+    FoldWrite(Page),
+    /// An image frame, the flush or a root.
+    Checkpoint,
+    Scrub,
+}
+
+impl Purpose {
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::ReadData(_) | Self::ReadPage(..) | Self::FoldRead(_) | Self::Scrub)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Ops {
+    ready: VecDeque<Io>,
+    purposes: FxHashMap<IoId, Purpose>,
+    issued: u64,
+    /// For buffers that live no longer than their write.
+    pub scratch: Arena,
+    pub stats: Stats,
+}
+
+impl Ops {
+    pub fn read(&mut self, purpose: Purpose, class: IoClass, offset: u64, blocks: usize) {
+        let len = blocks * BLOCK_SIZE;
+        self.stats.reads += 1;
+        self.stats.bytes_read += len as u64;
+        self.issue(purpose, class, IoOp::Read { offset, len });
+    }
+
+    /// A write that a checkpoint's flush will make durable.
+    pub fn write(&mut self, purpose: Purpose, offset: u64, parts: Vec<Bytes>) {
+        self.count_write(&parts);
+        self.issue(purpose, IoClass::Apply, IoOp::Write { offset, parts, durable: false });
+    }
+
+    pub fn write_durably(
+        &mut self,
+        purpose: Purpose,
+        class: IoClass,
+        offset: u64,
+        parts: Vec<Bytes>,
+    ) {
+        self.count_write(&parts);
+        self.issue(purpose, class, IoOp::Write { offset, parts, durable: true });
+    }
+
+    pub fn flush(&mut self) {
+        self.stats.flushes += 1;
+        self.issue(Purpose::Checkpoint, IoClass::Apply, IoOp::Flush);
+    }
+
+    pub fn poll(&mut self) -> Option<Io> {
+        self.ready.pop_front()
+    }
+
+    pub fn complete(&mut self, id: IoId) -> Purpose {
+        self.purposes.remove(&id).expect("each operation completes once")
+    }
+
+    fn count_write(&mut self, parts: &[Bytes]) {
+        self.stats.writes += 1;
+        self.stats.bytes_written += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+    }
+
+    fn issue(&mut self, purpose: Purpose, class: IoClass, op: IoOp) {
+        self.issued += 1;
+        let id = IoId(self.issued);
+        self.purposes.insert(id, purpose);
+        self.ready.push_back(Io { id, class, op });
+    }
+}

@@ -1,0 +1,82 @@
+//! How hard to press the disk with writes that nobody waits for.
+//!
+//! The store has no clock. It keeps time by the journal: a checkpoint is spread over three
+//! quarters of the generation that follows it, so its writes come as evenly as the clients' do.
+//! It takes more of the disk's queue only as it falls behind, which is how a slow disk with many
+//! channels keeps up, while on a first-come-first-served one clients wait behind very little.
+
+/// The longest writes to slots, in blocks.
+pub const MOST_DRAIN_BLOCKS: usize = 32;
+pub const MOST_DIRECT_BLOCKS: usize = 16;
+
+const LEAST_DEPTH: usize = 2;
+const MOST_DEPTH: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// The checkpoint's work, in blocks and pages, as estimated when it began.
+    pub total: u64,
+    pub done: u64,
+    /// The journal's advance since the checkpoint's generation was closed, and a generation's.
+    pub elapsed: u64,
+    pub generation: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Paced,
+    /// Somebody asked for the checkpoint, so it goes on without traffic.
+    Asked,
+    /// Writes are waiting for room in the journal.
+    Blocking,
+}
+
+/// How much a checkpoint may have in flight, in the units of [`cost`].
+pub fn depth(progress: Progress, urgency: Urgency) -> usize {
+    let Progress { total, done, elapsed, generation } = progress;
+    let deadline = generation * 3 / 4;
+    let due = total * elapsed / deadline;
+    let lag = due.saturating_sub(done).max(elapsed.saturating_sub(deadline));
+    match urgency {
+        Urgency::Paced if lag == 0 => 0,
+        Urgency::Blocking => MOST_DEPTH,
+        _ => MOST_DEPTH.min(LEAST_DEPTH + (lag * 32 / generation) as usize),
+    }
+}
+
+/// Four blocks take about as long to transfer as one operation takes to start.
+pub fn cost(blocks: usize) -> usize {
+    blocks.div_ceil(4)
+}
+
+/// How many direct writes may be in flight. The caller paces those: a long queue means hurry.
+pub fn direct_depth(queued: usize) -> usize {
+    (LEAST_DEPTH + queued / 16).min(8)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(done: u64, elapsed: u64) -> Progress {
+        Progress { total: 1500, done, elapsed, generation: 2000 }
+    }
+
+    #[test]
+    fn a_checkpoint_that_is_on_time_rests_unless_asked() {
+        assert_eq!(depth(at(100, 100), Urgency::Paced), 0);
+        assert_eq!(depth(at(100, 100), Urgency::Asked), LEAST_DEPTH);
+        assert_eq!(depth(at(100, 101), Urgency::Paced), LEAST_DEPTH);
+    }
+
+    #[test]
+    fn depth_grows_with_lag() {
+        let depths = [200, 1000, 3000, 6000].map(|elapsed| depth(at(100, elapsed), Urgency::Paced));
+        assert_eq!(depths, [3, 16, 48, MOST_DEPTH]);
+    }
+
+    #[test]
+    fn an_underestimate_still_finishes() {
+        assert!(depth(Progress { total: 0, ..at(5000, 1501) }, Urgency::Paced) > 0);
+    }
+}

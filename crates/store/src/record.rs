@@ -1,0 +1,74 @@
+//! What the journal holds: one record for each change.
+
+use ballast_map::{ChunkKey, GroupId, Incarnation};
+use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
+use serde::{Deserialize, Serialize};
+
+use crate::frame::Item;
+
+/// Records say what was asked, not what came of it. Recovery gets the same result by giving them
+/// to the same code, starting from a checkpoint that is exact.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    Append {
+        group: GroupId,
+        entry: Entry,
+    },
+    Commit {
+        group: GroupId,
+        sequence: u64,
+    },
+    Truncate {
+        group: GroupId,
+        sequence: u64,
+    },
+    Reset {
+        group: GroupId,
+        state: CopyState,
+        commit: Position,
+        requests: Requests,
+    },
+    SetState {
+        group: GroupId,
+        state: CopyState,
+    },
+    Remove {
+        group: GroupId,
+    },
+    Split {
+        group_bits: u8,
+    },
+    SetVersion {
+        key: ChunkKey,
+        version: Position,
+    },
+    Patch {
+        key: ChunkKey,
+        blocks: Blocks,
+    },
+    /// A patch whose bytes go straight to the slot. Only its checksums are journalled.
+    Direct {
+        key: ChunkKey,
+        blocks: Blocks,
+    },
+    SetIncarnation(Incarnation),
+    Damaged,
+    Sync,
+}
+
+impl Item for Record {
+    fn payload(&mut self) -> Option<(ChunkKey, &mut Blocks)> {
+        match self {
+            Self::Append { entry, .. } => payload_of(entry),
+            Self::Patch { key, blocks } => Some((*key, blocks)),
+            _ => None,
+        }
+    }
+}
+
+pub fn payload_of(entry: &mut Entry) -> Option<(ChunkKey, &mut Blocks)> {
+    match &mut entry.op {
+        Op::Write(blocks) => Some((entry.key, blocks)),
+        _ => None,
+    }
+}

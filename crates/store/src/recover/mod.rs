@@ -1,0 +1,179 @@
+//! Inspecting, formatting and opening a disk.
+//!
+//! Opening reads the root, the image and the journal, and no data but recent direct patches. What
+//! it replays stays in memory as one generation, and goes to the slots once the node is serving.
+
+mod load;
+mod replay;
+
+use std::collections::VecDeque;
+
+use ballast_map::BLOCK_SIZE;
+use bytes::Bytes;
+
+use self::replay::Replay;
+use crate::arena::Arena;
+use crate::cache::Cache;
+use crate::checkpoint::Checkpoints;
+use crate::device::{Device, IoOp, IoResult};
+use crate::frame::crc;
+use crate::journal::Journal;
+use crate::layout::{BLOCK, HEAD_BLOCKS, Layout};
+use crate::ops::Ops;
+use crate::record::Record;
+use crate::root::{FORMAT_VERSION, ImageRoot, Point, Root};
+use crate::{Config, Contents, Core, Label, Stats, Store};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error("the disk holds no Ballast store")]
+    NotFormatted,
+    #[error("the disk is in format {0}, and this program knows only format {FORMAT_VERSION}")]
+    UnknownVersion(u32),
+    #[error("the disk held a Ballast store, but every copy of its label is damaged")]
+    RootDamaged,
+    #[error("a disk of {0} bytes has no room for a journal and a chunk")]
+    TooSmall(u64),
+    #[error("the disk has shrunk to {size} bytes, and its store needs {needed}")]
+    Shrunk { size: u64, needed: u64 },
+    #[error("the store's logs do not fit the room that it has for them")]
+    Overflow,
+}
+
+impl Store {
+    /// A disk is blank if its first and last megabytes are zeroes: that is where partition tables,
+    /// file systems and RAID members leave their marks.
+    pub fn inspect(device: &mut dyn Device) -> Result<Contents, OpenError> {
+        if let Some(root) = Root::newest(&read_roots(device)?)? {
+            return Ok(Contents::Store(root.label));
+        }
+        for block in [0, device.size() / BLOCK - HEAD_BLOCKS] {
+            let bytes = device.read(block * BLOCK, HEAD_BLOCKS as usize * BLOCK_SIZE)?;
+            if bytes.chunks(BLOCK_SIZE).any(|block| block != [0; BLOCK_SIZE]) {
+                return Ok(Contents::Foreign);
+            }
+        }
+        Ok(Contents::Blank)
+    }
+
+    /// Writes only the root. The salt makes whatever else is on the disk meaningless.
+    pub fn format(device: &mut dyn Device, label: Label, config: &Config) -> Result<(), OpenError> {
+        let size = device.size();
+        let layout = Layout::new(size, config.journal_bytes).ok_or(OpenError::TooSmall(size))?;
+        let [first, second] = read_roots(device)?;
+        let salt = crc(&[&first[..], &second, &label.disk.0.to_le_bytes()].concat());
+        let journal = layout.journal();
+        device.prepare(journal.start * BLOCK, (journal.end - journal.start) * BLOCK)?;
+        let (point, image) = (Point::default(), ImageRoot::default());
+        Root { label, layout, salt, number: 0, point, image }.write(device)
+    }
+
+    /// Recovers. Everything that it returns is durable.
+    pub fn open(device: &mut dyn Device, config: &Config) -> Result<Self, OpenError> {
+        // A process that was killed may have left writes in the disk's cache.
+        device.flush()?;
+        let root = open_root(device)?;
+        let mut arena = Arena::default();
+        let load::Loaded { mut state, sums, image, is_intact } =
+            load::load(device, &root, &mut arena)?;
+        let mut replay = Replay::new(device, &root);
+        if is_intact {
+            replay.apply(&mut state, &mut arena)?;
+        }
+        let (extent, is_cut_short) = replay.finish()?;
+        let mut findings = replay::unlanded(device, root.layout, &state)?;
+        if is_cut_short || state.damaged {
+            findings.insert(0, Record::Damaged);
+        }
+        // They are applied before they are journalled, as a full journal means a checkpoint first.
+        findings.iter().for_each(|record| state.apply(record.clone()));
+
+        let layout = root.layout;
+        let mut store = Self {
+            durable_marks: (state.incarnation, state.damaged),
+            incarnations: VecDeque::new(),
+            core: Core {
+                layout,
+                state,
+                sums,
+                cache: Cache::new(config.checksum_cache_bytes),
+                journal: Journal::new(layout, root.salt, extent),
+                ops: Ops::default(),
+                most_loose_sums: config.loose_checksums.min(layout.most_loose_sums()),
+            },
+            checkpoints: Checkpoints::new(root, image, extent.start),
+            reads: Default::default(),
+            direct: Default::default(),
+            scrub: None,
+            arena,
+            changed: extent.last,
+            is_faulty: false,
+        };
+        if !is_intact {
+            store.checkpoints.ask_for_new_image(&store.core);
+            store.run_until(device, |store| !store.checkpoints.is_asked(&store.core))?;
+        }
+        for record in findings {
+            store.record(record);
+        }
+        let ticket = store.sync();
+        store.run_until(device, |store| store.durable() >= ticket)?;
+        store.core.ops.stats = Stats::default();
+        Ok(store)
+    }
+
+    fn run_until(
+        &mut self,
+        device: &mut dyn Device,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> Result<(), OpenError> {
+        while !is_done(self) {
+            match self.poll_io() {
+                Some(io) => self.handle_io(io.id, Ok(perform(device, io.op)?)),
+                None if is_done(self) => break,
+                None => return Err(OpenError::Overflow),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_roots(device: &mut dyn Device) -> Result<[Bytes; 2], OpenError> {
+    match device.size() {
+        size if size < HEAD_BLOCKS * BLOCK => Err(OpenError::TooSmall(size)),
+        _ => Root::read_blocks(device),
+    }
+}
+
+/// Brings every copy up to the newest, since what the older ones name is about to be overwritten.
+fn open_root(device: &mut dyn Device) -> Result<Root, OpenError> {
+    let blocks = read_roots(device)?;
+    let root = Root::newest(&blocks)?.ok_or(OpenError::NotFormatted)?;
+    let (size, needed) = (device.size(), root.layout.disk_bytes());
+    if size < needed {
+        return Err(OpenError::Shrunk { size, needed });
+    }
+    if !blocks.iter().all(|block| root.fills(block)) {
+        root.write(device)?;
+    }
+    Ok(root)
+}
+
+fn perform(device: &mut dyn Device, op: IoOp) -> IoResult {
+    match op {
+        IoOp::Read { offset, len } => return device.read(offset, len),
+        IoOp::Write { mut offset, parts, durable } => {
+            for part in parts {
+                device.write(offset, &part)?;
+                offset += part.len() as u64;
+            }
+            if durable {
+                device.flush()?;
+            }
+        }
+        IoOp::Flush => device.flush()?,
+    }
+    Ok(Bytes::new())
+}

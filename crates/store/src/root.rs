@@ -1,0 +1,118 @@
+//! The root: whose disk this is, and where its last checkpoint and its journal are.
+//!
+//! It fits in a sector, and is written to every sector of two blocks. So no torn write loses it,
+//! both blocks can be written at once, and any one sector of the sixteen is enough.
+
+use ballast_map::{BLOCK_SIZE, Incarnation};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::device::{Device, aligned};
+use crate::frame::crc;
+use crate::layout::{BLOCK, Layout, ROOTS};
+use crate::{Label, OpenError, Ticket};
+
+pub const FORMAT_VERSION: u32 = 1;
+
+const MAGIC: &[u8; 8] = b"BALLAST\0";
+const SECTOR_SIZE: usize = 512;
+/// A sector is the magic, the version and the root, then zeroes, and last a CRC of all that.
+const SEALED_LEN: usize = SECTOR_SIZE - size_of::<u64>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Root {
+    pub label: Label,
+    pub layout: Layout,
+    /// In every frame, to tell it from what an earlier store or a guest left on the disk.
+    pub salt: u64,
+    /// Counts checkpoints. The highest root is the true one.
+    pub number: u64,
+    pub point: Point,
+    pub image: ImageRoot,
+}
+
+/// The moment that a checkpoint captures, and from which the journal goes on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    pub ticket: Ticket,
+    pub journal: u64,
+    pub life: u64,
+    pub incarnation: Incarnation,
+    pub damaged: bool,
+    pub group_bits: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImageRoot {
+    pub number: u64,
+    pub blocks: u64,
+    /// Where the last checkpoint's frames begin. Logs before that are out of date.
+    pub latest: u64,
+    /// Of every frame's CRC, so that a frame which was never written is missed.
+    pub digest: u64,
+}
+
+impl Root {
+    pub fn encode(&self) -> Bytes {
+        let mut sector = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat();
+        postcard::to_io(self, &mut sector).expect("roots serialize");
+        sector.resize(SEALED_LEN, 0);
+        sector.extend(crc(&sector).to_le_bytes());
+        let mut block = aligned(BLOCK_SIZE);
+        block.extend_from_slice(&sector.repeat(BLOCK_SIZE / SECTOR_SIZE));
+        block.freeze()
+    }
+
+    /// The newest root in `blocks`, or nothing if they bear no trace of one.
+    pub fn newest(blocks: &[Bytes]) -> Result<Option<Self>, OpenError> {
+        let sectors = || blocks.iter().flat_map(|block| block.chunks_exact(SECTOR_SIZE));
+        let roots = sectors().filter_map(Self::decode).collect::<Result<Vec<_>, _>>()?;
+        match roots.into_iter().max_by_key(|root| root.number) {
+            None if sectors().any(|sector| sector.starts_with(MAGIC)) => {
+                Err(OpenError::RootDamaged)
+            }
+            newest => Ok(newest),
+        }
+    }
+
+    /// Whether every sector of `block` holds this root or a later one.
+    pub fn fills(&self, block: &[u8]) -> bool {
+        let holds =
+            |sector| matches!(Self::decode(sector), Some(Ok(root)) if root.number >= self.number);
+        block.chunks_exact(SECTOR_SIZE).all(holds)
+    }
+
+    pub fn read_blocks(device: &mut dyn Device) -> Result<[Bytes; 2], OpenError> {
+        let [first, second] = ROOTS.map(|block| device.read(block * BLOCK, BLOCK_SIZE));
+        Ok([first?, second?])
+    }
+
+    pub fn write(&self, device: &mut dyn Device) -> Result<(), OpenError> {
+        let bytes = self.encode();
+        for block in ROOTS {
+            device.write(block * BLOCK, &bytes)?;
+        }
+        Ok(device.flush()?)
+    }
+
+    fn decode(sector: &[u8]) -> Option<Result<Self, OpenError>> {
+        let (sealed, seal) = sector.split_at(SEALED_LEN);
+        let (version, body) = sealed.strip_prefix(MAGIC)?.split_first_chunk()?;
+        if crc(sealed).to_le_bytes() != seal {
+            return None;
+        }
+        match u32::from_le_bytes(*version) {
+            FORMAT_VERSION => postcard::from_bytes(body).ok().filter(Self::is_valid).map(Ok),
+            unknown => Some(Err(OpenError::UnknownVersion(unknown))),
+        }
+    }
+
+    fn is_valid(&self) -> bool {
+        let Point { ticket, journal, life, group_bits, .. } = self.point;
+        let counters = [self.number, self.image.number, ticket.0, journal, life];
+        self.layout.is_valid()
+            && self.image.blocks <= self.layout.image_blocks()
+            && group_bits <= crate::state::MOST_GROUP_BITS
+            && counters.iter().all(|&counter| counter <= crate::frame::MOST_COUNT)
+    }
+}

@@ -1,0 +1,113 @@
+//! The power is cut at every point of the journal, apply and checkpoint cycle.
+//!
+//! `BALLAST_STORE_SEEDS` sets how many seeds each test runs.
+
+use std::io;
+
+use ballast_store::Store;
+use ballast_store::device::Device;
+use ballast_store::testing::SimDisk;
+use bytes::Bytes;
+use rand::Rng;
+
+use crate::model::Model;
+use crate::rig::Rig;
+use crate::workload::Workload;
+
+pub fn for_seeds(default: u64, test: impl Fn(u64) + Sync) {
+    let seeds = std::env::var("BALLAST_STORE_SEEDS").map_or(default, |n| n.parse().unwrap());
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    std::thread::scope(|scope| {
+        for first in 0..threads as u64 {
+            let test = &test;
+            scope.spawn(move || (first..seeds).step_by(threads).for_each(test));
+        }
+    });
+}
+
+/// It must hold some prefix of the changes, with all that were durable, and report no damage.
+fn check_recovered(run: &Workload, rig: &mut Rig, seed: u64) -> Model {
+    assert!(!rig.store.was_damaged(), "seed {seed}: a torn end is not damage");
+    assert!(rig.store.mark() > run.rig.store.mark(), "seed {seed}");
+    let found = Model::of(rig);
+    assert!(run.history.iter().any(|(_, model)| model.allows(&found)), "seed {seed}");
+    found
+}
+
+#[test]
+fn after_every_operation() {
+    for_seeds(8, |seed| {
+        let mut run = Workload::new(seed);
+        while run.rig.store.stats().checkpoints < 20 {
+            if run.step() {
+                let mut rig = run.rig.after_power_cut(run.rng.random());
+                check_recovered(&run, &mut rig, seed);
+            }
+        }
+    });
+}
+
+#[test]
+fn again_and_again() {
+    for_seeds(48, |seed| {
+        let mut run = Workload::new(seed);
+        for _ in 0..40 {
+            for _ in 0..*[3, 30, 300].get(run.rng.random_range(0..3)).unwrap() {
+                run.step();
+            }
+            let mut disk = run.rig.disk.clone();
+            match run.rng.random() {
+                true => disk.power_cut(run.rng.random()),
+                false => disk.kill(|_| run.rng.random()),
+            }
+            while run.rng.random_bool(0.4) {
+                let mut dying = Dying { disk: &mut disk, flushes: run.rng.random_range(0..5) };
+                drop(Store::open(&mut dying, &run.rig.config));
+                disk.power_cut(run.rng.random());
+            }
+            let mut rig = Rig::open(disk, run.rig.config.clone());
+            let found = check_recovered(&run, &mut rig, seed);
+            run.resume(rig, found);
+        }
+    });
+}
+
+#[test]
+fn a_long_run_ends_with_everything_durable() {
+    for_seeds(8, |seed| {
+        let mut run = Workload::new(seed);
+        for _ in 0..20_000 {
+            run.step();
+        }
+        let ticket = run.rig.store.sync();
+        run.rig.checkpoint();
+        assert!(run.rig.store.durable() >= ticket && run.rig.store.backlog() == 0);
+        let found = Model::of(&mut run.rig.after_power_cut(seed));
+        assert!(run.model.allows(&found) && found.allows(&Model::of(&mut run.rig)), "seed {seed}");
+    });
+}
+
+/// A disk whose power is cut during recovery, after so many flushes.
+struct Dying<'a> {
+    disk: &'a mut SimDisk,
+    flushes: u32,
+}
+
+impl Device for Dying<'_> {
+    fn size(&self) -> u64 {
+        self.disk.size()
+    }
+
+    fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes> {
+        self.disk.read(offset, len)
+    }
+
+    fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.disk.write(offset, data)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.flushes = self.flushes.checked_sub(1).ok_or(io::Error::other("no power"))?;
+        self.disk.flush()
+    }
+}
