@@ -19,8 +19,8 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::Context;
-use ballast_runtime::trust::{Credential, Keyring};
+use anyhow::{Context, ensure};
+use ballast_runtime::trust::{Credential, Keyring, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::GatewayConfig;
@@ -35,6 +35,12 @@ pub fn run(config: &GatewayConfig) -> anyhow::Result<()> {
 
 async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
     let credential = Credential::load(&config.credential).context("cannot load the credential")?;
+    let identity = credential.identity();
+    ensure!(
+        identity.role == Role::Gateway,
+        "{} is the credential of {identity}, not of a gateway",
+        config.credential.display()
+    );
     let keyring = Keyring::new(credential)?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
