@@ -69,6 +69,9 @@ pub struct NodeConfig {
     /// Leaves the holes in a disk file unallocated.
     #[serde(default)]
     pub sparse: bool,
+    /// Further threads, which take over TCP and TLS. They help only a node that fills a core.
+    #[serde(default)]
+    pub couriers: u8,
     pub host: String,
     pub rack: String,
     /// Turns on the fault injector beneath the store, which takes its orders from this path.

@@ -6,10 +6,12 @@
 //! so batching needs no timer.
 
 mod clock;
+mod courier;
 mod disk;
 pub mod fault;
 mod mailbox;
 mod net;
+mod poller;
 mod reactor;
 mod signal;
 pub mod trust;
@@ -18,6 +20,7 @@ pub use clock::now;
 pub use disk::{Disk, DiskError, DiskQueue};
 pub use mailbox::{Mailbox, Sender, Waker};
 pub use mio::Interest;
-pub use reactor::{Reactor, ReactorConfig, ReactorError, Ready};
+pub use poller::Ready;
+pub use reactor::{Reactor, ReactorConfig, ReactorError};
 pub use signal::StopSignal;
 pub use trust::Keyring;

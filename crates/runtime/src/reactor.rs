@@ -1,30 +1,19 @@
-//! One thread's wait for sockets, timers and other threads.
+//! Joins a machine to its peers, its timers and other threads.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::time::Duration;
+use std::os::fd::{AsRawFd, BorrowedFd};
 
 use ballast_map::Time;
 use ballast_wire::Machine;
+use mio::Interest;
 use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::clock::{Alarm, now};
-use crate::net::{Links, socket};
+use crate::courier::{self, Courier};
+use crate::net::{Greeter, Links, socket};
+use crate::poller::{DISK, Poller, Ready, host_token};
 use crate::{Keyring, Mailbox, Sender, Waker};
-
-/// Tokens below this are links.
-const FIRST_HOST_TOKEN: usize = 1 << 62;
-const WAKER: Token = Token(usize::MAX - 1);
-const ALARM: Token = Token(usize::MAX - 2);
-const DISK: Token = Token(usize::MAX - 3);
-
-const EVENTS_AT_ONCE: usize = 1024;
-/// A thread that wakes this long after its deadline was paused or starved.
-const OVERSLEPT: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
 pub struct ReactorConfig {
@@ -44,42 +33,50 @@ pub enum ReactorError {
     Io(#[from] io::Error),
 }
 
-/// News of a descriptor that the host registered. An error or a hang-up sets every flag.
-#[derive(Clone, Copy, Debug)]
-pub struct Ready {
-    pub token: u64,
-    pub readable: bool,
-    pub writable: bool,
-    pub hung_up: bool,
+pub struct Reactor {
+    poller: Poller,
+    network: Network,
+    address: Option<SocketAddr>,
 }
 
-pub struct Reactor {
-    poll: Poll,
-    events: Events,
-    alarm: Alarm,
-    waker: Waker,
-    links: Links,
-    ready: VecDeque<Ready>,
-    address: Option<SocketAddr>,
+enum Network {
+    Links(Box<Links>),
+    Couriers(Vec<Courier>),
 }
 
 impl Reactor {
     pub fn new(config: ReactorConfig) -> Result<Self, ReactorError> {
+        Self::with_couriers(config, 0)
+    }
+
+    /// Leaves TCP and TLS to that many further threads.
+    pub fn with_couriers(config: ReactorConfig, couriers: usize) -> Result<Self, ReactorError> {
+        let mut linked = Self::sharing_peers(config, couriers.max(1))?;
+        if couriers == 0 {
+            return Ok(linked.remove(0));
+        }
+        let (poller, address) = (Poller::new()?, linked[0].address);
+        let couriers = linked.into_iter().map(|it| Courier::spawn(it, poller.waker.clone()));
+        let network = Network::Couriers(couriers.collect::<io::Result<_>>()?);
+        Ok(Self { poller, network, address })
+    }
+
+    /// Reactors behind one address, each with the links to a share of the peers.
+    fn sharing_peers(config: ReactorConfig, count: usize) -> Result<Vec<Self>, ReactorError> {
         raise_descriptor_limit();
         let listen = |address| {
             socket::listen(address).map_err(|cause| ReactorError::Listen { address, cause })
         };
         let listener = config.listen.map(listen).transpose()?;
         let address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
-
-        let poll = Poll::new()?;
-        let registry = poll.registry();
-        let alarm = Alarm::new()?;
-        registry.register(&mut SourceFd(&alarm.as_fd().as_raw_fd()), ALARM, Interest::READABLE)?;
-        let waker = Waker::new(registry, WAKER)?;
-        let links = Links::new(config, listener, registry.try_clone()?, &waker)?;
-        let events = Events::with_capacity(EVENTS_AT_ONCE);
-        Ok(Self { poll, events, alarm, waker, links, ready: VecDeque::new(), address })
+        let pollers = (0..count).map(|_| Poller::new()).collect::<io::Result<Vec<_>>>()?;
+        let greeters =
+            Greeter::spawn(config.clone(), listener, pollers.iter().map(|it| &it.waker))?;
+        let join = |(poller, greeter): (Poller, _)| {
+            let links = Links::new(config.keyring.clone(), greeter, poller.registry().try_clone()?);
+            Ok(Self { poller, network: Network::Links(Box::new(links)), address })
+        };
+        pollers.into_iter().zip(greeters).map(join).collect()
     }
 
     /// Where it listens.
@@ -88,96 +85,67 @@ impl Reactor {
     }
 
     pub fn waker(&self) -> Waker {
-        self.waker.clone()
+        self.poller.waker.clone()
     }
 
     /// A queue from other threads, each of whose items ends a wait.
     pub fn mailbox<T>(&self) -> (Sender<T>, Mailbox<T>) {
-        self.waker.mailbox()
+        self.poller.waker.mailbox()
     }
 
     /// Watches one of the host's descriptors, edge-triggered. `token` is below 2^62.
     pub fn register(&self, fd: BorrowedFd, token: u64, interest: Interest) -> io::Result<()> {
-        self.poll.registry().register(&mut SourceFd(&fd.as_raw_fd()), host_token(token), interest)
+        self.poller.registry().register(&mut SourceFd(&fd.as_raw_fd()), host_token(token), interest)
     }
 
     pub fn reregister(&self, fd: BorrowedFd, token: u64, interest: Interest) -> io::Result<()> {
-        self.poll.registry().reregister(&mut SourceFd(&fd.as_raw_fd()), host_token(token), interest)
+        self.poller.registry().reregister(
+            &mut SourceFd(&fd.as_raw_fd()),
+            host_token(token),
+            interest,
+        )
     }
 
     pub fn deregister(&self, fd: BorrowedFd) -> io::Result<()> {
-        self.poll.registry().deregister(&mut SourceFd(&fd.as_raw_fd()))
+        self.poller.registry().deregister(&mut SourceFd(&fd.as_raw_fd()))
     }
 
     /// Ends the wait whenever a disk's descriptor becomes readable.
     pub(crate) fn wake_on(&self, fd: &impl AsRawFd) -> io::Result<()> {
-        self.poll.registry().register(&mut SourceFd(&fd.as_raw_fd()), DISK, Interest::READABLE)
+        self.poller.registry().register(&mut SourceFd(&fd.as_raw_fd()), DISK, Interest::READABLE)
     }
 
     /// Sleeps until there is an input, or until `deadline` or the machine's own timeout. Hands the
     /// machine what its links have brought, and returns the time at which to advance it.
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
         let deadline = deadline.min(machine.poll_timeout());
-        let sleep = !self.links.has_input() && deadline > now();
-        if sleep {
-            self.alarm.ring_by(deadline)?;
+        let now;
+        match &mut self.network {
+            Network::Links(links) => {
+                let deadline = if links.has_input() { Time(0) } else { deadline };
+                now = self.poller.wait(deadline, |key, event| links.handle_event(key, event))?;
+                links.receive(now, machine);
+            }
+            Network::Couriers(couriers) => {
+                now = self.poller.wait(deadline, |_, _| {})?;
+                courier::receive(couriers, now, machine);
+            }
         }
-        self.gather(sleep)?;
-        let mut now = now();
-        if sleep && now - deadline > OVERSLEPT {
-            // Timers must not blame a peer whose answer came while we were not running.
-            self.gather(false)?;
-            now = crate::now();
-        }
-        self.links.receive(now, machine);
         Ok(now)
     }
 
     /// What the last wait learned of the host's descriptors.
     pub fn poll_ready(&mut self) -> Option<Ready> {
-        self.ready.pop_front()
+        self.poller.ready.pop_front()
     }
 
     /// Sends all that the machine has to say.
     pub fn transmit(&mut self, machine: &mut impl Machine) {
-        self.links.transmit(machine);
-    }
-
-    fn gather(&mut self, mut sleep: bool) -> io::Result<()> {
-        loop {
-            match self.poll.poll(&mut self.events, (!sleep).then_some(Duration::ZERO)) {
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-                Ok(()) if self.sort_events() < EVENTS_AT_ONCE => return Ok(()),
-                Ok(()) => {}
-            }
-            sleep = false;
+        match &mut self.network {
+            Network::Links(links) => links.transmit(machine),
+            Network::Couriers(couriers) => courier::transmit(couriers, machine),
         }
     }
-
-    fn sort_events(&mut self) -> usize {
-        for event in &self.events {
-            let broken = event.is_error() || event.is_read_closed();
-            let (readable, writable) =
-                (event.is_readable() || broken, event.is_writable() || broken);
-            match event.token() {
-                WAKER => self.waker.handle_wake(),
-                ALARM => self.alarm.handle_ring(),
-                DISK => {}
-                Token(link @ ..FIRST_HOST_TOKEN) => self.links.handle_event(link, event),
-                Token(host) => {
-                    let token = (host - FIRST_HOST_TOKEN) as u64;
-                    self.ready.push_back(Ready { token, readable, writable, hung_up: broken });
-                }
-            }
-        }
-        self.events.iter().count()
-    }
-}
-
-fn host_token(token: u64) -> Token {
-    assert!(token < FIRST_HOST_TOKEN as u64);
-    Token(FIRST_HOST_TOKEN + token as usize)
 }
 
 /// A process has a link for each peer, and the usual soft limit is 1,024.

@@ -185,6 +185,7 @@ impl Member<'_> {
             listen: self.ports().cluster(),
             disk: self.disk(),
             sparse: self.plan.sparse,
+            couriers: self.plan.couriers,
             host: format!("host-{}", self.index),
             rack: format!("rack-{}", self.index % self.plan.racks.unwrap_or(1)),
             faults: self.plan.faults.then(|| self.path("", "faults")),

@@ -45,6 +45,9 @@ pub struct UpArgs {
     /// How many threads of each gateway serve volumes
     #[arg(long, value_parser = value_parser!(u8).range(1..))]
     lanes: Option<u8>,
+    /// How many further threads of each node take over TCP and TLS
+    #[arg(long)]
+    couriers: Option<u8>,
     /// Put a fault injector beneath each node's store
     #[arg(long)]
     faults: bool,
@@ -74,6 +77,7 @@ pub struct Plan {
     pub gateways: u32,
     pub racks: Option<u32>,
     pub lanes: Option<u8>,
+    pub couriers: u8,
     pub sparse: bool,
     pub faults: bool,
     disk_size: u64,
@@ -114,6 +118,7 @@ impl Plan {
         );
         plan.gateways = plan.gateways.max(args.gateways.unwrap_or(0));
         plan.lanes = args.lanes.or(plan.lanes);
+        plan.couriers = args.couriers.unwrap_or(plan.couriers);
         plan.sparse |= args.sparse;
         plan.faults |= args.faults;
         plan.layout.nbd_port = args.nbd_port.unwrap_or(plan.layout.nbd_port);
@@ -136,6 +141,7 @@ impl Plan {
             gateways: args.gateways.unwrap_or(1),
             racks: args.racks,
             lanes: None,
+            couriers: 0,
             sparse: false,
             faults: false,
             disk_size: 4 << 30,

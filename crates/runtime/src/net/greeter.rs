@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
@@ -46,35 +47,51 @@ enum Order {
     Stop,
 }
 
-/// The reactor's end.
+/// A reactor's end. Several may share the thread, and each then hears of its share of the peers.
 pub struct Greeter {
-    orders: Sender<Order>,
+    thread: Arc<Thread>,
     outcomes: Mailbox<Outcome>,
-    thread: Option<thread::JoinHandle<()>>,
+}
+
+struct Thread {
+    orders: Sender<Order>,
+    handle: Option<thread::JoinHandle<()>>,
+}
+
+/// Which of `shares` reactors holds the links to `peer`. Neighbours go to different ones.
+pub fn share_of(peer: Peer, shares: usize) -> usize {
+    let number = match peer {
+        Peer::Monitor(id) => id.0 as usize,
+        Peer::Node(id) => id.0 as usize,
+        Peer::Gateway(id) => id.number as usize + usize::from(id.lane),
+    };
+    number % shares
 }
 
 impl Greeter {
-    pub fn spawn(
+    pub fn spawn<'a>(
         config: ReactorConfig,
         mut listener: Option<TcpListener>,
-        reactor: &Waker,
-    ) -> io::Result<Self> {
+        reactors: impl Iterator<Item = &'a Waker>,
+    ) -> io::Result<Vec<Self>> {
         let poll = Poll::new()?;
         if let Some(listener) = &mut listener {
             poll.registry().register(listener, LISTENER, Interest::READABLE)?;
         }
         let waker = Waker::new(poll.registry(), WAKER)?;
         let (orders, inbox) = waker.mailbox();
-        let (outbox, outcomes) = reactor.mailbox();
+        let (outboxes, outcomes): (_, Vec<_>) = reactors.map(Waker::mailbox).unzip();
         let attempts = Slab::new();
         let worker =
-            Worker { config, poll, listener, waker, inbox, outbox, attempts, warned: None };
-        let thread = thread::Builder::new().name("greeter".into()).spawn(|| worker.run())?;
-        Ok(Self { orders, outcomes, thread: Some(thread) })
+            Worker { config, poll, listener, waker, inbox, outboxes, attempts, warned: None };
+        let handle = thread::Builder::new().name("greeter".into()).spawn(|| worker.run())?;
+        let thread = Arc::new(Thread { orders, handle: Some(handle) });
+        Ok(outcomes.into_iter().map(|outcomes| Self { thread: thread.clone(), outcomes }).collect())
     }
 
     pub fn dial(&self, dial: Dial) {
-        assert!(self.orders.send(Order::Dial(dial)).is_ok(), "the greeter outlives its handle");
+        let sent = self.thread.orders.send(Order::Dial(dial));
+        assert!(sent.is_ok(), "the greeter outlives its handles");
     }
 
     pub fn poll_outcome(&self) -> Option<Outcome> {
@@ -82,11 +99,11 @@ impl Greeter {
     }
 }
 
-impl Drop for Greeter {
+impl Drop for Thread {
     /// Waits, so that the port is free afterwards.
     fn drop(&mut self) {
         _ = self.orders.send(Order::Stop);
-        _ = self.thread.take().map(thread::JoinHandle::join);
+        _ = self.handle.take().map(thread::JoinHandle::join);
     }
 }
 
@@ -119,7 +136,7 @@ struct Worker {
     listener: Option<TcpListener>,
     waker: Waker,
     inbox: Mailbox<Order>,
-    outbox: Sender<Outcome>,
+    outboxes: Vec<Sender<Outcome>>,
     attempts: Slab<Attempt>,
     warned: Option<Instant>,
 }
@@ -203,8 +220,12 @@ impl Worker {
             Outcome::Rejected
         };
         if let Some(peer) = wanted {
-            _ = self.outbox.send(outcome(peer));
+            self.report(peer, outcome(peer));
         }
+    }
+
+    fn report(&self, peer: Peer, outcome: Outcome) {
+        _ = self.outboxes[share_of(peer, self.outboxes.len())].send(outcome);
     }
 
     fn handle_timeout(&mut self, key: usize) -> Result<(), HandshakeError> {
@@ -229,7 +250,8 @@ impl Worker {
             && let Stage::Greeting(mut handshake) = self.attempts.remove(key).stage
         {
             self.poll.registry().deregister(&mut handshake.stream)?;
-            _ = self.outbox.send(Outcome::Linked(Box::new(handshake.into_link(greeting))));
+            let link = handshake.into_link(greeting);
+            self.report(link.peer, Outcome::Linked(Box::new(link)));
         }
         Ok(())
     }

@@ -5,20 +5,19 @@
 //! so both stay and both are read, and each side sends on one.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
-use std::{io, mem};
 
 use ballast_map::{Peer, Time};
 use ballast_wire::{Machine, Message, frame};
 use mio::event::Event;
-use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::greeter::{Dial, Greeter, Outcome};
 use super::link::{Direction, Link, LinkError};
-use crate::{Keyring, ReactorConfig, Waker};
+use crate::Keyring;
 
 /// Messages for a peer that is this far behind are dropped. Their senders try again.
 const MOST_QUEUED: usize = 32 << 20;
@@ -71,16 +70,11 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(
-        config: ReactorConfig,
-        listener: Option<TcpListener>,
-        registry: Registry,
-        waker: &Waker,
-    ) -> io::Result<Self> {
-        Ok(Self {
+    pub fn new(keyring: Keyring, greeter: Greeter, registry: Registry) -> Self {
+        Self {
             registry,
-            keyring: config.keyring.clone(),
-            greeter: Greeter::spawn(config, listener, waker)?,
+            greeter,
+            keyring,
             revocations_seen: 0,
             open: Slab::new(),
             routes: FxHashMap::default(),
@@ -89,7 +83,7 @@ impl Links {
             addressed: Vec::new(),
             spare_buffers: Vec::new(),
             scratch: vec![0; READ_AT_ONCE],
-        })
+        }
     }
 
     /// Whether [`Links::receive`] has work that no event will announce.

@@ -10,4 +10,5 @@ mod link;
 mod links;
 pub mod socket;
 
+pub use greeter::{Greeter, share_of};
 pub use links::Links;

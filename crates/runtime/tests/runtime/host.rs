@@ -71,6 +71,12 @@ impl Host {
         Self { me, keyring, reactor: Reactor::new(config).unwrap(), notes: Notes::default() }
     }
 
+    pub fn with_couriers(self, couriers: usize) -> Self {
+        let listen = Some("127.0.0.1:0".parse().unwrap());
+        let config = ReactorConfig { keyring: self.keyring.clone(), source: None, listen, lane: 0 };
+        Self { reactor: Reactor::with_couriers(config, couriers).unwrap(), ..self }
+    }
+
     pub fn address(&self) -> SocketAddr {
         self.reactor.address().unwrap()
     }

@@ -28,12 +28,13 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         bail!("{} is the credential of {identity}, not of a node", config.credential.display());
     };
     let mut disk = Disk::open(&config.disk, config.sparse)?;
-    let reactor = Reactor::new(ReactorConfig {
+    let links = ReactorConfig {
         keyring: keyring.clone(),
         source: Some(config.listen.ip()),
         listen: Some(config.listen),
         lane: 0,
-    })?;
+    };
+    let reactor = Reactor::with_couriers(links, config.couriers.into())?;
     let store = claim(&mut disk, identity.cluster, id, force)
         .with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
 

@@ -1,0 +1,117 @@
+//! One thread's sleep, and what ends it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+use ballast_map::Time;
+use mio::event::Event;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
+
+use crate::Waker;
+use crate::clock::{Alarm, now};
+
+/// Tokens below this are links.
+const FIRST_HOST_TOKEN: usize = 1 << 62;
+const WAKER: Token = Token(usize::MAX - 1);
+const ALARM: Token = Token(usize::MAX - 2);
+pub const DISK: Token = Token(usize::MAX - 3);
+
+const EVENTS_AT_ONCE: usize = 1024;
+/// A thread that wakes this long after its deadline was paused or starved.
+const OVERSLEPT: Duration = Duration::from_millis(2);
+
+/// News of a descriptor that the host registered. An error or a hang-up sets every flag.
+#[derive(Clone, Copy, Debug)]
+pub struct Ready {
+    pub token: u64,
+    pub readable: bool,
+    pub writable: bool,
+    pub hung_up: bool,
+}
+
+pub struct Poller {
+    poll: Poll,
+    events: Events,
+    alarm: Alarm,
+    pub waker: Waker,
+    pub ready: VecDeque<Ready>,
+}
+
+impl Poller {
+    pub fn new() -> io::Result<Self> {
+        let (poll, alarm) = (Poll::new()?, Alarm::new()?);
+        let registry = poll.registry();
+        registry.register(&mut SourceFd(&alarm.as_fd().as_raw_fd()), ALARM, Interest::READABLE)?;
+        let waker = Waker::new(registry, WAKER)?;
+        let events = Events::with_capacity(EVENTS_AT_ONCE);
+        Ok(Self { poll, events, alarm, waker, ready: VecDeque::new() })
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Returns the time, by which every event has been passed on.
+    pub fn wait(
+        &mut self,
+        deadline: Time,
+        mut on_link: impl FnMut(usize, &Event),
+    ) -> io::Result<Time> {
+        let before = now();
+        let sleep = deadline > before;
+        if sleep {
+            self.alarm.ring_by(deadline)?;
+        }
+        self.gather(sleep, &mut on_link)?;
+        let after = now();
+        if after - deadline.max(before) <= OVERSLEPT {
+            return Ok(after);
+        }
+        // Timers must not blame a peer whose answer came while we were not running.
+        self.gather(false, &mut on_link)?;
+        Ok(now())
+    }
+
+    fn gather(
+        &mut self,
+        mut sleep: bool,
+        on_link: &mut impl FnMut(usize, &Event),
+    ) -> io::Result<()> {
+        loop {
+            match self.poll.poll(&mut self.events, (!sleep).then_some(Duration::ZERO)) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+                Ok(()) if self.sort_events(on_link) < EVENTS_AT_ONCE => return Ok(()),
+                Ok(()) => {}
+            }
+            sleep = false;
+        }
+    }
+
+    fn sort_events(&mut self, on_link: &mut impl FnMut(usize, &Event)) -> usize {
+        for event in &self.events {
+            let broken = event.is_error() || event.is_read_closed();
+            let (readable, writable) =
+                (event.is_readable() || broken, event.is_writable() || broken);
+            match event.token() {
+                WAKER => self.waker.handle_wake(),
+                ALARM => self.alarm.handle_ring(),
+                DISK => {}
+                Token(link @ ..FIRST_HOST_TOKEN) => on_link(link, event),
+                Token(host) => {
+                    let token = (host - FIRST_HOST_TOKEN) as u64;
+                    self.ready.push_back(Ready { token, readable, writable, hung_up: broken });
+                }
+            }
+        }
+        self.events.iter().count()
+    }
+}
+
+pub fn host_token(token: u64) -> Token {
+    assert!(token < FIRST_HOST_TOKEN as u64);
+    Token(FIRST_HOST_TOKEN + token as usize)
+}
