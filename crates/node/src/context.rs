@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ballast_map::{
     ChunkKey, Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, Peer, Span,
@@ -22,6 +23,8 @@ use crate::space::Space;
 
 /// Chunks of deleted volumes freed in one tick: little enough not to be noticed.
 const PURGE_STEP: usize = 64;
+/// The store paces its checkpoints by its journal, so it needs telling when writes have ceased.
+const CHECKPOINT_AFTER: Duration = Duration::from_millis(500);
 /// What the requests that wait for their groups may hold, all together.
 const MOST_WAITING_BYTES: usize = 64 << 20;
 
@@ -40,6 +43,7 @@ pub(crate) struct Context {
     pub news: News,
     /// The disk may hold chunks of deleted volumes.
     pub must_purge: bool,
+    pub last_append: Time,
     waiting_bytes: usize,
     tokens: u64,
     reading: FxHashMap<ReadId, (GroupId, Reader)>,
@@ -86,6 +90,7 @@ impl Context {
             repairs: Repairs::default(),
             news: News::default(),
             must_purge: false,
+            last_append: Time(0),
             waiting_bytes: 0,
             tokens: 0,
             reading: FxHashMap::default(),
@@ -193,6 +198,9 @@ impl Context {
         self.space.expire(self.now);
         self.pacer.tick();
         self.repairs.scrub.tick(&mut self.store);
+        if self.now - self.last_append >= CHECKPOINT_AFTER && !self.pacer.is_working(self.now) {
+            self.store.checkpoint();
+        }
         if self.must_purge {
             let deleted = &self.feed.map().deleted;
             self.repairs.lost.retain(|(key, _)| !deleted.contains(key.volume));

@@ -123,6 +123,7 @@ impl Replica {
         let (key, sequence) = (entry.key, entry.position.sequence);
         let ticket = cx.store.append(self.id, entry)?;
         cx.space.taken(key);
+        cx.last_append = cx.now;
         self.durable_at(cx, ticket, sequence);
         Ok(())
     }

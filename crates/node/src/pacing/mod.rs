@@ -84,7 +84,7 @@ impl Pacer {
         self.note_tenant(now);
         let Some(left) = self.samples_left.checked_sub(1) else { return };
         self.samples_left = left;
-        let working = is_recent(now, self.last_piece);
+        let working = self.is_working(now);
         self.baseline.record(now, latency, working && self.law != Law::Drifting);
         self.rate = match self.baseline.limit() {
             _ if !working => START,
@@ -97,6 +97,10 @@ impl Pacer {
 
     pub fn tick(&mut self) {
         self.samples_left = SAMPLES_IN_TICK;
+    }
+
+    pub fn is_working(&self, now: Time) -> bool {
+        is_recent(now, self.last_piece)
     }
 
     pub fn is_ready(&self, now: Time) -> bool {

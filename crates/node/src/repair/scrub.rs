@@ -8,8 +8,9 @@ use crate::group::Groups;
 #[derive(Default)]
 pub(crate) struct Scrub {
     status: ScrubStatus,
-    /// The store is verifying its own label, index and checkpoint.
-    awaits_store: bool,
+    /// The store is verifying its own label, index and checkpoint. That ends with every block in
+    /// its slot, so the chunks are verified after it.
+    pub awaits_store: bool,
 }
 
 /// What one chunk's repair found, in blocks.

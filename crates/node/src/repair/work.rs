@@ -72,6 +72,9 @@ impl Work {
         {
             return false;
         }
+        if cx.store.is_patching(group) {
+            return false;
+        }
         let unsynced =
             cx.store.chunks(group, None).filter(|(_, version)| *version == Position::UNSYNCED);
         survey.todo.extend(
@@ -214,7 +217,7 @@ impl Replica {
         urgency: Urgency,
     ) -> bool {
         // A scrub compares with the others as of our commit point, which is current only when active.
-        if self.work.is_scrubbing() && !self.is_active(cx) {
+        if self.work.is_scrubbing() && (!self.is_active(cx) || cx.repairs.scrub.awaits_store) {
             return false;
         }
         self.ask_for_page(cx, load, urgency)
