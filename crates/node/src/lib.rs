@@ -69,16 +69,25 @@ impl Node {
     }
 
     pub fn poll_io(&mut self, now: Time) -> Option<Io> {
-        let io = self.gate.poll(&mut self.cx.store, self.cx.pacer.depth(now))?;
+        let probe = self.cx.health.poll_probe();
+        let io = probe.or_else(|| self.gate.poll(&mut self.cx.store, self.cx.pacer.depth(now)))?;
         self.cx.health.io_started(now, &io);
         Some(io)
     }
 
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) {
         self.cx.now = now;
-        self.cx.health.io_finished(now, id);
-        self.gate.finished(id);
-        self.cx.store.handle_io(id, result);
+        let was_probe = self.cx.health.io_finished(now, id, result.is_ok());
+        if !was_probe {
+            self.gate.finished(id);
+            self.cx.store.handle_io(id, result);
+        }
+    }
+
+    /// The processor time that the node's thread has used in all, which tells a node that is busy
+    /// from one that is starved. It should be brought up to date every few milliseconds.
+    pub fn handle_cpu_time(&mut self, used: Duration) {
+        self.cx.health.handle_cpu_time(used);
     }
 
     /// Asks the monitor to move the node's duties elsewhere before it stops.
@@ -123,7 +132,8 @@ impl Node {
                 }
             }
             (_, Message::Ping { token }) => self.cx.pong(from, token),
-            (Peer::Node(node), Message::Pong { free_chunks, .. }) => {
+            (Peer::Node(node), Message::Pong { token, free_chunks }) => {
+                self.cx.health.handle_pong(self.cx.now, node, token);
                 self.cx.space.heard(node, free_chunks)
             }
             (_, message) => tracing::debug!(%from, ?message, "unexpected message"),
@@ -227,6 +237,9 @@ impl Machine for Node {
         if self.session.advance(&mut self.cx) {
             self.begin_serving();
         }
+        if self.session.is_serving() {
+            health::advance(&mut self.cx);
+        }
         if now >= self.next_tick {
             self.tick();
         }
@@ -235,7 +248,9 @@ impl Machine for Node {
     }
 
     fn poll_timeout(&self) -> Time {
-        self.next_tick.min(self.cx.feed.poll_timeout()).min(self.cx.repairs.due)
+        let health =
+            if self.session.is_serving() { self.cx.health.poll_timeout() } else { Time::NEVER };
+        self.next_tick.min(self.cx.feed.poll_timeout()).min(self.cx.repairs.due).min(health)
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

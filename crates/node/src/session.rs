@@ -105,6 +105,7 @@ impl Session {
             ToNode::Welcome { .. } | ToNode::Rejected { .. } => {}
             ToNode::Inquire { inquiry } => (self.inquiry, self.next_heartbeat) = (inquiry, cx.now),
             ToNode::ReportGroups => self.next_report = cx.now,
+            ToNode::Watch(watch) => cx.health.handle_watch(cx.now, watch),
         }
     }
 

@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::Mark;
 use crate::client::{Pass, PassKey};
+use crate::vitals::{Vitals, Watch};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromNode {
     /// Repeated until welcomed.
     Boot(Boot),
     Heartbeat(Heartbeat),
+    Vitals(Box<Vitals>),
     /// From a primary: on each change, and in full to a new leader and now and then.
     Groups(Vec<GroupStatus>),
     /// Repeated until the interval changes. Granted or refused, the answer is a new interval.
@@ -129,6 +131,7 @@ pub enum ToNode {
     },
     /// Asks for the status of every group that the node leads.
     ReportGroups,
+    Watch(Watch),
 }
 
 /// What the monitor makes of a booting node's disk.

@@ -12,6 +12,7 @@ mod log;
 mod machine;
 mod map_feed;
 pub mod replica;
+pub mod vitals;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -35,8 +35,7 @@ pub(super) struct Primary {
     admission: Admission,
     /// One for each entry of this interval in the tail.
     in_flight: VecDeque<InFlight>,
-    /// How far our own disk had come when we last looked.
-    durable: u64,
+
     status: Option<GroupStatus>,
 }
 
@@ -50,7 +49,7 @@ impl Primary {
             lesson: Lesson(0),
             admission: Admission::default(),
             in_flight: VecDeque::new(),
-            durable: 0,
+
             status: None,
         }
     }

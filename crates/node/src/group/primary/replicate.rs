@@ -182,8 +182,6 @@ impl Primary {
     }
 
     pub(super) fn advance_commit(&mut self, cx: &mut Context, replica: &mut Replica) {
-        time_entries(cx, &self.in_flight, cx.id, self.durable, replica.durable);
-        self.durable = replica.durable;
         let others = self.backups.iter().map(|backup| &backup.stream).chain(self.joining());
         let durable = others.map(|stream| stream.durable).fold(replica.durable, u64::min);
         // Entries of earlier intervals commit only beneath one of ours.

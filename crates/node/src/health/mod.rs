@@ -1,0 +1,134 @@
+//! What this node can see of how fast its disk and its peers are, for the monitor to judge.
+//!
+//! Nothing here waits for the disk: a report goes out on time, and says what is still outstanding.
+//! The node reports early when something is unlike its own past, which costs only a closer look.
+
+mod clock;
+mod disk;
+mod peers;
+
+use std::mem::replace;
+use std::time::Duration;
+
+use ballast_map::{NodeId, Time};
+use ballast_store::device::{Io, IoId};
+use ballast_wire::Message;
+use ballast_wire::control::FromNode;
+use ballast_wire::vitals::{Vitals, Watch};
+
+use self::clock::AwakeClock;
+use self::disk::DiskTimes;
+use self::peers::PeerTimes;
+use crate::context::Context;
+
+/// How often to report, and to probe a disk that has nothing to do.
+const CALM: Pace = Pace { report: Duration::from_millis(250), probe: Duration::from_secs(2) };
+const WATCHED: Pace = Pace { report: Duration::from_millis(20), probe: Duration::from_millis(5) };
+/// This much harm in one window is reported at once, but not more often than `ALARM_GAP`.
+const ALARM: Duration = Duration::from_millis(15);
+const ALARM_GAP: Duration = Duration::from_millis(100);
+
+struct Pace {
+    report: Duration,
+    probe: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Health {
+    clock: AwakeClock,
+    disk: DiskTimes,
+    peers: PeerTimes,
+    watch: Watch,
+    watch_ends: Time,
+    window_opened: Time,
+    next_alarm: Time,
+    /// The thread's processor time: now, and when the window opened.
+    cpu: (Duration, Duration),
+}
+
+impl Health {
+    pub fn io_started(&mut self, now: Time, io: &Io) {
+        self.disk.started(now, self.clock.read(now), io);
+    }
+
+    /// Returns whether the operation was a probe, of which the store knows nothing.
+    pub fn io_finished(&mut self, now: Time, id: IoId, succeeded: bool) -> bool {
+        self.disk.finished(self.clock.read(now), id, succeeded)
+    }
+
+    pub fn poll_probe(&mut self) -> Option<Io> {
+        self.disk.probe.take()
+    }
+
+    /// `node` had an entry on its disk this long after we, as primary, sent it.
+    pub fn acknowledged(&mut self, node: NodeId, latency: Duration) {
+        self.peers.acknowledged(node, latency);
+    }
+
+    pub fn handle_pong(&mut self, now: Time, node: NodeId, token: u64) {
+        self.peers.handle_pong(self.clock.read(now), node, token);
+    }
+
+    pub fn handle_watch(&mut self, now: Time, watch: Watch) {
+        self.peers.watch(&watch.links);
+        (self.watch, self.watch_ends) = (watch, now + Watch::LASTS);
+    }
+
+    pub fn handle_cpu_time(&mut self, used: Duration) {
+        self.cpu.0 = used;
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let is_timing = self.disk.is_busy() || self.peers.is_pinging();
+        let tick = if is_timing { self.clock.next_tick() } else { Time::NEVER };
+        tick.min(self.report_due()).min(self.disk.probe_due(self.probe_gap()))
+    }
+
+    fn probe_gap(&self) -> Duration {
+        if self.watch.disk { WATCHED.probe } else { CALM.probe }
+    }
+
+    fn report_due(&self) -> Time {
+        if self.watch != Watch::default() {
+            self.window_opened + WATCHED.report
+        } else if self.disk.has_news() {
+            self.window_opened + CALM.report
+        } else {
+            Time::NEVER
+        }
+    }
+
+    fn poll_report(&mut self, now: Time, awake: Duration) -> Option<Vitals> {
+        let is_alarmed =
+            now >= self.next_alarm && self.disk.harm(awake).max(self.peers.harm()) >= ALARM;
+        if is_alarmed {
+            self.next_alarm = now + ALARM_GAP;
+        } else if now < self.report_due() {
+            return None;
+        }
+        let window = now - replace(&mut self.window_opened, now);
+        let mut vitals = Vitals { window, ..Vitals::default() };
+        self.disk.report(awake, &mut vitals);
+        self.peers.report(&mut vitals);
+        vitals.effort.cpu = self.cpu.0.saturating_sub(replace(&mut self.cpu.1, self.cpu.0));
+        Some(vitals)
+    }
+}
+
+/// Probes, pings and reports, as they fall due.
+pub(crate) fn advance(cx: &mut Context) {
+    let (now, health) = (cx.now, &mut cx.health);
+    let awake = health.clock.read(now);
+    if now >= health.watch_ends && health.watch != Watch::default() {
+        health.handle_watch(now, Watch::default());
+    }
+    health.disk.end_batch(awake);
+    if health.disk.start_probes(now, health.probe_gap()) {
+        cx.store.sync();
+    }
+    health.peers.ping(now, awake, &mut cx.out);
+    if let Some(vitals) = health.poll_report(now, awake) {
+        let vitals = Box::new(Vitals { incarnation: cx.incarnation, ..vitals });
+        cx.out.push_back((cx.feed.monitor(), Message::FromNode(FromNode::Vitals(vitals))));
+    }
+}

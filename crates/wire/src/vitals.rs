@@ -1,0 +1,87 @@
+//! The evidence from which the monitor judges who is slow. Nodes measure; they do not judge.
+//!
+//! Latency is measured in *waits*. A wait starts with an operation, and ends when that and all
+//! before it are done; the next starts only then. So waits never overlap, one stall is one sample
+//! however many requests were caught in it, and their sum is time that tenants really lost. Time
+//! during which the measuring process was not running is left out.
+
+use std::time::Duration;
+
+use ballast_map::{Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Histogram;
+
+/// Nobody is slow who is within this of the others, however fast they are.
+const FLOOR: Duration = Duration::from_micros(400);
+/// No one wait counts for more, so that one hiccup convicts nobody.
+pub const MOST_HARM: Duration = Duration::from_millis(60);
+
+/// What a node has seen since its last report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Vitals {
+    pub incarnation: Incarnation,
+    pub window: Duration,
+    pub reads: Timing,
+    /// Journal appends, which are all that a write waits for.
+    pub writes: Timing,
+    pub read_errors: u32,
+    pub effort: Effort,
+    /// The backups that were late to acknowledge, with the [`harm`] done.
+    pub late: Vec<(NodeId, Duration)>,
+    /// Waits for the pings that [`Watch`] asked for.
+    pub links: Vec<(NodeId, Histogram)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Timing {
+    pub waits: Histogram,
+    /// How long the present wait has lasted.
+    pub pending: Duration,
+}
+
+/// What tells a node that is merely busy from one that is sick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Effort {
+    /// How long the disk had anything to do, and what it got done.
+    pub busy: Duration,
+    pub done: Work,
+    /// The most that it did in a second's worth of any few busy milliseconds.
+    pub peak: Work,
+    /// The part of `done` that others asked for, as against probes and housekeeping.
+    pub demand: Work,
+    /// The processor time that the node's thread used.
+    pub cpu: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Work {
+    pub operations: u64,
+    pub bytes: u64,
+}
+
+/// Asks a node to measure closely, and report often, for the next [`Watch::LASTS`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Watch {
+    /// Whether to probe its disk whenever that is idle.
+    pub disk: bool,
+    /// The nodes to ping.
+    pub links: Vec<NodeId>,
+}
+
+impl Watch {
+    pub const LASTS: Duration = Duration::from_millis(500);
+}
+
+/// A wait is late if it is longer than this, where the `usual` one takes so long.
+pub fn bar(usual: Duration) -> Duration {
+    usual.saturating_mul(2).saturating_add(FLOOR)
+}
+
+/// How much of a wait counts against a node: none at the bar, and all of it at eight times that.
+pub fn harm(wait: Duration, bar: Duration) -> Duration {
+    if wait <= bar {
+        return Duration::ZERO;
+    }
+    wait.min(MOST_HARM).mul_f64(((wait.div_duration_f64(bar) - 1.0) / 7.0).min(1.0))
+}
