@@ -1,6 +1,7 @@
 //! A set of the blocks of one chunk.
 
 use ballast_map::{CHUNK_BLOCKS, Span};
+use ballast_wire::{Blocks, Checksum};
 
 const WORDS: usize = CHUNK_BLOCKS as usize / 64;
 
@@ -8,6 +9,11 @@ const WORDS: usize = CHUNK_BLOCKS as usize / 64;
 pub(super) struct BlockSet([u64; WORDS]);
 
 impl BlockSet {
+    pub fn where_sum(blocks: &Blocks, test: impl Fn(Checksum) -> bool) -> Self {
+        let numbered = (blocks.first..).zip(&blocks.sums);
+        numbered.filter(|(_, sum)| test(**sum)).map(|(block, _)| block).collect()
+    }
+
     pub fn contains(&self, block: u16) -> bool {
         self.0[usize::from(block / 64)] >> (block % 64) & 1 == 1
     }

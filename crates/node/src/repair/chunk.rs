@@ -12,6 +12,7 @@ use ballast_wire::replica::Question;
 use ballast_wire::{Blocks, Checksum, Entry, MOST_BLOCKS, Position};
 
 use super::block_set::BlockSet;
+use super::opinion::{self, Opinion, Verdict};
 use super::scrub::Tally;
 use super::source::ANSWER_WITHIN;
 use crate::context::Context;
@@ -46,12 +47,6 @@ pub(super) struct ChunkRepair {
     lacks: ArrayVec<(NodeId, BlockSet), COPIES>,
     pending: Vec<Pending>,
     tally: Tally,
-}
-
-struct Opinion {
-    from: NodeId,
-    version: Position,
-    sums: Blocks,
 }
 
 struct Pending {
@@ -95,7 +90,7 @@ impl ChunkRepair {
     }
 
     pub fn need_damaged(&mut self, blocks: &Blocks) {
-        self.needed = self.needed.with(where_sum(blocks, |sum| sum == Checksum::DAMAGED));
+        self.needed = self.needed.with(BlockSet::where_sum(blocks, |sum| sum == Checksum::DAMAGED));
     }
 
     pub fn note_applied(&mut self, entry: &Entry, span: Span) {
@@ -164,7 +159,7 @@ impl ChunkRepair {
             return;
         }
         if self.purpose == Purpose::Scrub {
-            self.unverified = where_sum(&blocks, Checksum::has_bytes);
+            self.unverified = BlockSet::where_sum(&blocks, Checksum::has_bytes);
             self.tally.checked = self.unverified.with(self.needed).len();
         }
         self.ours = Some(blocks);
@@ -180,8 +175,7 @@ impl ChunkRepair {
         match self.take(token) {
             Some(Step::Ask(from, Question::Sums { .. })) if blocks.span() == Span::WHOLE => {
                 if version == Position::UNSYNCED && self.purpose == Purpose::CatchUp {
-                    self.lacks.retain(|(node, _)| *node != from);
-                    self.lacks.push((from, Span::WHOLE.into()));
+                    self.note_lack(from, Span::WHOLE.into());
                 } else {
                     self.opinions.push(Opinion {
                         from,
@@ -193,12 +187,10 @@ impl ChunkRepair {
             Some(Step::Ask(from, Question::Data { span, .. }))
                 if blocks.span() == span && blocks.verify(self.key) =>
             {
-                let damaged = where_sum(&blocks, |sum| sum == Checksum::DAMAGED);
+                let damaged = BlockSet::where_sum(&blocks, |sum| sum == Checksum::DAMAGED);
                 cx.repairs.bytes_copied += blocks.data.len() as u64;
                 self.install(cx, BlockSet::from(span).without(damaged), |run| blocks.slice(run));
-                let lacked = self.lacked_by(from).with(damaged);
-                self.lacks.retain(|(node, _)| *node != from);
-                self.lacks.push((from, lacked));
+                self.note_lack(from, damaged);
             }
             _ => {}
         }
@@ -246,25 +238,9 @@ impl ChunkRepair {
 
     fn compare(&mut self, cx: &mut Context) -> Option<()> {
         let ours = self.ours.as_ref()?;
-        let differs = |theirs: &Blocks| -> BlockSet {
-            let pairs = (0..).zip(ours.sums.iter().zip(&theirs.sums));
-            pairs.filter(|(_, (ours, theirs))| ours != theirs).map(|(block, _)| block).collect()
-        };
-        let (wrong, holes) = match (self.purpose, &self.opinions[..]) {
-            (Purpose::CatchUp, []) => return None,
-            (Purpose::CatchUp, [theirs, ..]) => {
-                (differs(&theirs.sums), where_sum(&theirs.sums, |sum| sum == Checksum::HOLE))
-            }
-            (_, [a, b]) => {
-                let pairs = (0..).zip(a.sums.sums.iter().zip(&b.sums.sums));
-                let agreed = pairs
-                    .filter(|(_, (a, b))| a == b && **a != Checksum::DAMAGED)
-                    .map(|(block, _)| block);
-                let holes = where_sum(&a.sums, |sum| sum == Checksum::HOLE)
-                    .and(where_sum(&b.sums, |sum| sum == Checksum::HOLE));
-                (differs(&a.sums).and(agreed.collect()), holes)
-            }
-            _ => Default::default(),
+        let Verdict { wrong, holes } = match self.purpose {
+            Purpose::CatchUp => opinion::follow(ours, self.opinions.first()?),
+            Purpose::Scrub | Purpose::Mend => opinion::vote(ours, &self.opinions),
         };
         self.needed = self.needed.with(wrong).without(self.fresh);
         self.tally.corrupt = self.needed.len();
@@ -322,7 +298,7 @@ impl ChunkRepair {
 
     fn is_outvoted(&self, cx: &Context) -> bool {
         let ours = cx.store.version(self.key);
-        let differs = matches!(&self.opinions[..], [a, b] if a.version == b.version && a.version != ours && a.version != Position::UNSYNCED);
+        let differs = opinion::agreed_version(&self.opinions).is_some_and(|theirs| theirs != ours);
         ours == Position::UNSYNCED || (differs && self.latest.is_none())
     }
 
@@ -357,6 +333,12 @@ impl ChunkRepair {
         spans.flat_map(Span::blocks).collect()
     }
 
+    fn note_lack(&mut self, source: NodeId, blocks: BlockSet) {
+        let lacked = self.lacked_by(source).with(blocks);
+        self.lacks.retain(|(node, _)| *node != source);
+        self.lacks.push((source, lacked));
+    }
+
     fn lacked_by(&self, node: NodeId) -> BlockSet {
         self.lacks
             .iter()
@@ -364,12 +346,4 @@ impl ChunkRepair {
             .map(|(_, blocks)| *blocks)
             .unwrap_or_default()
     }
-}
-
-fn where_sum(blocks: &Blocks, test: impl Fn(Checksum) -> bool) -> BlockSet {
-    (blocks.first..)
-        .zip(&blocks.sums)
-        .filter(|(_, sum)| test(**sum))
-        .map(|(block, _)| block)
-        .collect()
 }

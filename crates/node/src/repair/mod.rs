@@ -6,6 +6,8 @@
 
 mod block_set;
 mod chunk;
+mod drive;
+mod opinion;
 mod schedule;
 mod scrub;
 mod source;
@@ -16,11 +18,12 @@ use std::collections::BTreeSet;
 
 use ballast_map::{CHUNK_SIZE, ChunkKey, Time};
 
+pub(crate) use self::drive::{handle_answer, handle_read};
 pub(crate) use self::schedule::schedule;
 use self::scrub::Scrub;
 use self::source::Errands;
 pub(crate) use self::source::{Errand, handle_ask};
-pub(crate) use self::work::{Work, handle_answer, handle_read};
+pub(crate) use self::work::Work;
 use crate::group::Groups;
 
 /// What the repairs of all of a node's groups share.

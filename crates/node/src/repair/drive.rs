@@ -1,0 +1,214 @@
+//! Moves one group's repairs along: starts their I/O when the scheduler says, and takes the results.
+
+use ballast_map::{ChunkKey, Members, NodeId, NodeState};
+use ballast_store::Want;
+use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
+use ballast_wire::{Blocks, Position};
+
+use super::chunk::{ChunkRepair, Ending, Purpose, Step};
+use super::schedule::Load;
+use super::survey::{Page, Survey};
+use crate::context::Context;
+use crate::group::{Reader, Replica};
+
+/// Pages are fetched ahead, up to this many chunks, so that the work left can be estimated.
+const MOST_TODO: usize = 4096;
+const MOST_MENDS: usize = 16;
+
+impl Replica {
+    /// Replaces any of `blocks` that are damaged with another member's.
+    pub fn mend(&mut self, cx: &mut Context, key: ChunkKey, blocks: &Blocks) {
+        if !blocks.is_damaged() {
+            return;
+        }
+        let mends = || self.work.chunks.iter().filter(|chunk| chunk.purpose == Purpose::Mend);
+        if mends().count() < MOST_MENDS && !mends().any(|chunk| chunk.key == key) {
+            let mut chunk = ChunkRepair::new(key, Purpose::Mend, self.log(cx).commit);
+            chunk.need_damaged(blocks);
+            self.work.chunks.push(chunk);
+            cx.repairs.wake();
+        }
+    }
+
+    pub(super) fn urgency(&self, cx: &Context) -> Urgency {
+        if self.work.survey.as_ref().is_none_or(|survey| survey.purpose == Purpose::Scrub) {
+            return Urgency::Scrub;
+        }
+        match self.other_members(cx).iter().filter(|node| cx.map().is_alive(**node)).count() {
+            0 | 1 => Urgency::OneCopy,
+            2 => Urgency::TwoCopies,
+            _ => Urgency::Rebalance,
+        }
+    }
+
+    /// The live members, best first. A sick one is asked only for what the others lack.
+    fn sources(&self, cx: &Context, load: &Load) -> Members {
+        let mut sources = self.other_members(cx);
+        sources.retain(|node| cx.map().is_alive(*node));
+        sources.sort_by_key(|&node| {
+            (
+                self.work.slow_source == Some(node),
+                cx.map().state_of(node) == NodeState::Sidelined,
+                load.on(node),
+            )
+        });
+        sources
+    }
+
+    /// Finishes what needs no more I/O, and starts the mends, which are small and do not wait.
+    /// Returns whether a chunk was finished.
+    pub(super) fn settle_repairs(&mut self, cx: &mut Context, load: &mut Load) -> bool {
+        let before = self.work.chunks.len();
+        let members = self.other_members(cx);
+        let caught_up = self.log(cx).commit >= self.work.horizon;
+        let mut is_stale = false;
+        self.work.chunks.retain_mut(|chunk| {
+            let deleted = cx.map().deleted.contains(chunk.key.volume);
+            let ending =
+                if deleted { Some(Ending::Done) } else { chunk.advance(cx, &members, caught_up) };
+            is_stale |= ending == Some(Ending::Stale);
+            ending.is_none()
+        });
+        if is_stale {
+            self.distrust(cx);
+        }
+        if self.work.is_scrubbing() && !self.is_complete(cx) {
+            self.work.interrupt(false);
+        }
+        if self.work.chunks.is_empty() {
+            self.work
+                .survey
+                .take_if(|survey| survey.purpose == Purpose::Scrub && survey.is_finished());
+        }
+        while self.step_chunk(cx, load, Urgency::Now) {}
+        self.work.chunks.len() < before
+    }
+
+    /// Starts one piece of the survey's work, and returns whether there was one to start.
+    pub(super) fn step_survey(
+        &mut self,
+        cx: &mut Context,
+        load: &mut Load,
+        urgency: Urgency,
+    ) -> bool {
+        // A scrub compares with the others as of our commit point, which is current only when active.
+        if self.work.is_scrubbing() && (!self.is_active(cx) || cx.repairs.scrub.awaits_store) {
+            return false;
+        }
+        self.ask_for_page(cx, load, urgency)
+            || self.step_chunk(cx, load, urgency)
+            || (self.begin_chunk(cx, load) && self.step_chunk(cx, load, urgency))
+    }
+
+    fn ask_for_page(&mut self, cx: &mut Context, load: &Load, urgency: Urgency) -> bool {
+        let Some(survey) = &self.work.survey else { return false };
+        let Page::After(after) = survey.page else { return false };
+        if survey.asked.is_some() || survey.todo.len() >= MOST_TODO {
+            return false;
+        }
+        // The primary is the one member that is sure to be able to answer a learner.
+        let source = if self.primary() == cx.id {
+            self.sources(cx, load).first().copied()
+        } else {
+            Some(self.primary())
+        };
+        let asked = source
+            .map(|node| self.ask(cx, node, self.log(cx).commit, urgency, Question::List { after }));
+        let survey = self.work.survey.as_mut().expect("checked above");
+        match asked {
+            Some(token) => survey.asked = Some((token, cx.now)),
+            None => survey.compare(cx, self.id, Vec::new(), false),
+        }
+        true
+    }
+
+    fn begin_chunk(&mut self, cx: &Context, load: &mut Load) -> bool {
+        let since = self.log(cx).commit;
+        let Some(survey) =
+            self.work.survey.as_mut().filter(|_| load.has_room_for_chunk(self.work.chunks.len()))
+        else {
+            return false;
+        };
+        let Some(key) = survey.todo.pop_front() else { return false };
+        self.work.chunks.push(ChunkRepair::new(key, survey.purpose, since));
+        load.chunks += 1;
+        true
+    }
+
+    fn step_chunk(&mut self, cx: &mut Context, load: &mut Load, urgency: Urgency) -> bool {
+        if self.work.chunks.is_empty() {
+            return false;
+        }
+        let sources = self.sources(cx, load);
+        let next = self.work.chunks.iter().enumerate().find_map(|(index, chunk)| {
+            let in_turn = (chunk.purpose == Purpose::Mend) == (urgency == Urgency::Now)
+                && !chunk.lacks_slot(cx);
+            Some((index, in_turn.then(|| chunk.next_step(&sources, cx.pacer.piece(cx.now)))??))
+        });
+        let Some((index, step)) = next else { return false };
+        let ChunkRepair { key, since, .. } = self.work.chunks[index];
+        let (token, source, blocks) = match step {
+            Step::Read(span, want) => {
+                let token = cx.token();
+                cx.read(self.id, Reader::Repair { token }, key, span, want);
+                (token, None, if want == Want::Sums { 1 } else { span.count })
+            }
+            Step::Ask(node, question) => {
+                let blocks =
+                    if let Question::Data { span, .. } = question { span.count } else { 0 };
+                (self.ask(cx, node, since, urgency, question), Some(node), blocks)
+            }
+        };
+        self.work.chunks[index].started(cx.now, token, step);
+        cx.pacer.charge(cx.now, blocks);
+        load.add(source);
+        true
+    }
+
+    fn ask(
+        &self,
+        cx: &mut Context,
+        node: NodeId,
+        since: Position,
+        urgency: Urgency,
+        question: Question,
+    ) -> u64 {
+        let token = cx.token();
+        cx.peers.expect(cx.now, node);
+        self.send(cx, node, Body::Ask(Ask { token, since, urgency, question }));
+        token
+    }
+}
+
+pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, blocks: Blocks) {
+    if let Some(chunk) = replica.work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) {
+        chunk.handle_read(token, blocks);
+        cx.repairs.wake();
+    }
+}
+
+pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Answer) {
+    let Answer { token, commit, finding } = answer;
+    replica.learn_commit(cx, commit);
+    // A member that serves reads must not take blocks from beyond what it has applied.
+    if replica.is_complete(cx) && replica.log(cx).commit < commit {
+        return;
+    }
+    let work = &mut replica.work;
+    match finding {
+        Finding::Chunks { versions, more } => {
+            let asked =
+                |survey: &&mut Survey| survey.asked.is_some_and(|(asked, _)| asked == token);
+            let Some(survey) = work.survey.as_mut().filter(asked) else { return };
+            survey.compare(cx, replica.id, versions, more);
+        }
+        Finding::Blocks { version, blocks } => {
+            let Some(chunk) = work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) else {
+                return;
+            };
+            chunk.handle_answer(cx, token, version, blocks);
+        }
+    }
+    work.horizon = work.horizon.max(commit);
+    cx.repairs.wake();
+}
