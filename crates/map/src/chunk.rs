@@ -37,18 +37,22 @@ impl ChunkKey {
         u64::from(self.index) * CHUNK_SIZE + u64::from(block) * BLOCK_SIZE as u64
     }
 
-    /// The SplitMix64 finalizer. Stored data depends on it: it must never change.
+    /// Stored data depends on this: it must never change.
     pub fn hash(self) -> u64 {
-        let mut x = u64::from(self.volume.0) << 32 | u64::from(self.index);
-        x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        x ^ (x >> 31)
+        mix(u64::from(self.volume.0) << 32 | u64::from(self.index))
     }
 
     /// The chunk's group among `1 << group_bits`.
     pub fn group(self, group_bits: u8) -> GroupId {
         GroupId((self.hash() & ((1 << group_bits) - 1)) as u32)
     }
+}
+
+/// The SplitMix64 finalizer.
+pub fn mix(mut x: u64) -> u64 {
+    x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
 }
 
 /// Consecutive blocks of one chunk.

@@ -8,7 +8,7 @@ pub mod placement;
 mod time;
 mod volume_set;
 
-pub use chunk::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, ChunkKey, Span};
+pub use chunk::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, ChunkKey, Span, mix};
 pub use delta::{Change, Delta, DeltaError};
 pub use id::{
     ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Peer, VolumeId,

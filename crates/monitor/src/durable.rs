@@ -3,6 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use crc_fast::CrcAlgorithm;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Raised with any change to the records, or to what applying a command does: monitors that
+/// differed in that would drift apart. Messages between monitors carry it too.
+const FORMAT: u8 = 1;
+const HEADER: usize = 9;
 
 /// Everything on a monitor's disk. The default is an empty disk.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -45,4 +53,23 @@ impl Stored {
         }
         self.log.extend(save.entries);
     }
+}
+
+/// A record: the format, a checksum of the rest, and the value.
+pub(crate) fn seal(value: &impl Serialize) -> Bytes {
+    let mut bytes = postcard::to_extend(value, vec![FORMAT; HEADER]).expect("records serialize");
+    let sum = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &bytes[HEADER..]);
+    bytes[1..HEADER].copy_from_slice(&sum.to_le_bytes());
+    bytes.into()
+}
+
+pub(crate) fn unseal<T: DeserializeOwned>(record: &[u8]) -> Result<T, StoredError> {
+    let (header, body) = record.split_at_checked(HEADER).ok_or(StoredError::Damaged)?;
+    if header[1..] != crc_fast::checksum(CrcAlgorithm::Crc64Nvme, body).to_le_bytes() {
+        return Err(StoredError::Damaged);
+    }
+    if header[0] != FORMAT {
+        return Err(StoredError::Version(header[0]));
+    }
+    postcard::from_bytes(body).map_err(|_| StoredError::Damaged)
 }

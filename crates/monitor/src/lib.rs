@@ -1,15 +1,24 @@
 //! A monitor, as a state machine.
+//!
+//! Three layers, from the bottom: `consensus` keeps a log that the monitors agree on; `state` is
+//! what that log adds up to, the map among it; and `leader`, on one monitor at a time, listens to
+//! nodes and gateways, proposes what goes in the log, and publishes the map. `monitor` joins them.
 
 pub mod admin;
+mod consensus;
+mod desk;
 mod durable;
+mod history;
+mod leader;
+mod monitor;
+mod state;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
-use ballast_map::{FailureDomain, Map, MonitorId, Peer, Time};
-use ballast_wire::{Machine, Message};
+use ballast_map::{FailureDomain, MonitorId};
 
 pub use durable::{Save, Stored, StoredError};
+pub use monitor::Monitor;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -39,53 +48,3 @@ impl Default for Founding {
     }
 }
 
-pub struct Monitor(Map);
-
-impl Stored {
-    /// The disk of the first monitor of a cluster that starts again from a backup.
-    pub fn restore(_backup: &[u8], _config: &Config) -> Result<Self, StoredError> {
-        Err(StoredError::Damaged)
-    }
-}
-
-impl Monitor {
-    pub fn new(_config: Config, _stored: Stored, _now: Time) -> Result<Self, StoredError> {
-        Ok(Self(Map::default()))
-    }
-
-    /// The next write. No other is offered until [`Monitor::handle_saved`].
-    pub fn poll_save(&mut self) -> Option<Save> {
-        None
-    }
-
-    pub fn handle_saved(&mut self, _now: Time) {}
-
-    pub fn handle_admin(&mut self, _now: Time, _key: admin::Key, _request: admin::Request) {}
-
-    pub fn poll_admin(&mut self) -> Option<(admin::Key, admin::Answer)> {
-        None
-    }
-
-    pub fn map(&self) -> &Map {
-        &self.0
-    }
-
-    pub fn state(&self) -> admin::MonitorState {
-        admin::MonitorState::CatchingUp
-    }
-}
-
-impl Machine for Monitor {
-    fn handle_message(&mut self, _: Time, _: Peer, _: Message) {}
-    fn handle_disconnect(&mut self, _: Time, _: Peer) {}
-    fn advance(&mut self, _: Time) {}
-    fn poll_timeout(&self) -> Time {
-        Time::NEVER
-    }
-    fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
-        None
-    }
-    fn address_of(&self, _: Peer) -> Option<SocketAddr> {
-        None
-    }
-}

@@ -1,0 +1,43 @@
+//! Holds back each promise until the write that records it is durable.
+
+use ballast_map::MonitorId;
+use bytes::Bytes;
+
+/// What is waiting for one write.
+#[derive(Default)]
+pub struct Waiting {
+    pub messages: Vec<(MonitorId, Bytes)>,
+    /// The number of the last of Raft's batches that the write covers.
+    pub ready: u64,
+}
+
+/// One write is in flight at a time, and all that happens meanwhile goes in the next.
+#[derive(Default)]
+pub struct Disk {
+    writing: Option<Waiting>,
+    next: Waiting,
+}
+
+impl Disk {
+    pub fn is_busy(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    /// Where to wait for all that has happened so far, or nothing if it is durable already.
+    pub fn waiting(&mut self, all_submitted: bool) -> Option<&mut Waiting> {
+        if all_submitted { self.writing.as_mut() } else { Some(&mut self.next) }
+    }
+
+    pub fn begin_write(&mut self) {
+        self.writing = Some(std::mem::take(&mut self.next));
+    }
+
+    pub fn end_write(&mut self) -> Waiting {
+        self.writing.take().expect("a write is in flight")
+    }
+
+    /// Raft has started afresh, and numbers its batches from one again.
+    pub fn forget_readies(&mut self) {
+        self.writing.iter_mut().chain([&mut self.next]).for_each(|waiting| waiting.ready = 0);
+    }
+}

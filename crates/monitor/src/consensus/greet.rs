@@ -1,0 +1,124 @@
+//! Carries out the rule of [`rejoin`](super::rejoin): the asking, the reporting, and the lives.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{MonitorId, Time};
+use raft::{INVALID_ID, Progress, StateRole};
+
+use super::rejoin::{self, Report};
+use super::{Body, Consensus, IN_FLIGHT, log, start_raft};
+
+/// How long a monitor that believes itself the only one listens for others before it acts alone.
+const LONE_WAIT: Duration = Duration::from_secs(1);
+
+/// Two rounds of reports: one to choose a life, and one to have it noted.
+pub struct Rejoining {
+    pub nonce: u64,
+    pub reports: BTreeMap<MonitorId, Report>,
+    pub started: Time,
+}
+
+impl Consensus {
+    pub(super) fn lives(&self) -> &BTreeMap<MonitorId, u64> {
+        &self.raft.store().promises.lives
+    }
+
+    pub(super) fn life_of(&self, id: MonitorId) -> u64 {
+        self.lives().get(&id).copied().unwrap_or(0)
+    }
+
+    pub(super) fn learn_lives(&mut self, now: Time, lives: &BTreeMap<MonitorId, u64>) {
+        for (&id, &life) in lives {
+            if life <= self.life_of(id) {
+                continue;
+            }
+            self.raft.mut_store().promise(|promises| _ = promises.lives.insert(id, life));
+            if id != self.id {
+                self.forget(id);
+            } else if self.has_life {
+                // An earlier start got as far as telling someone of a higher life than this one.
+                self.begin_rejoining(now);
+            }
+        }
+    }
+
+    /// Forgets what a monitor said in an earlier life.
+    fn forget(&mut self, id: MonitorId) {
+        if let Some(rejoining) = &mut self.rejoining {
+            rejoining.reports.remove(&id);
+        }
+        let raft = &mut self.raft.raft;
+        raft.msgs.retain(|message| message.to != id.0);
+        let next = raft.raft_log.last_index() + 1;
+        if raft.state == StateRole::Candidate {
+            raft.become_follower(raft.term, INVALID_ID);
+        } else if let Some(progress) = raft.mut_prs().get_mut(id.0) {
+            *progress = Progress::new(next, IN_FLIGHT);
+        }
+    }
+
+    pub(super) fn begin_rejoining(&mut self, now: Time) {
+        let raft = &mut self.raft.raft;
+        raft.become_follower(raft.term, INVALID_ID);
+        self.has_life = false;
+        self.rejoining = Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started: now });
+        self.ask();
+    }
+
+    pub(super) fn ask(&mut self) {
+        let Some(Rejoining { nonce, reports, .. }) = &self.rejoining else { return };
+        let silent = self.addresses.keys().filter(|id| **id != self.id && !reports.contains_key(id));
+        let (nonce, silent) = (*nonce, silent.copied().collect::<Vec<_>>());
+        silent.into_iter().for_each(|id| self.send(id, Body::Ask { nonce }));
+    }
+
+    pub(super) fn report(&self) -> Report {
+        let raft = &self.raft.raft;
+        let voters = self.addresses.iter().filter(|(id, _)| raft.prs().conf().voters().contains(id.0));
+        let voters = voters.map(|(id, address)| (*id, *address)).collect();
+        Report { term: raft.term, last: self.last_entry(), voters }
+    }
+
+    pub(super) fn handle_report(&mut self, from: MonitorId, nonce: u64, report: Report) {
+        if let Some(rejoining) = self.rejoining.as_mut().filter(|it| it.nonce == nonce) {
+            for (id, address) in &report.voters {
+                self.addresses.entry(*id).or_insert(*address);
+            }
+            rejoining.reports.insert(from, report);
+        }
+    }
+
+    pub(super) fn try_to_rejoin(&mut self, now: Time) {
+        let Some(rejoining) = &self.rejoining else { return };
+        let floor = rejoin::floor(self.id, &self.report(), &rejoining.reports, &self.founders);
+        let is_patient = !rejoining.reports.is_empty() || now - rejoining.started >= LONE_WAIT;
+        let Some(floor) = floor.filter(|_| is_patient) else { return };
+        if !self.has_life {
+            let (id, life, started) = (self.id, self.life_of(self.id) + 1, rejoining.started);
+            self.raft.mut_store().promise(|promises| _ = promises.lives.insert(id, life));
+            self.has_life = true;
+            self.rejoining = Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started });
+            return self.ask();
+        }
+        (self.rejoining, self.floor) = (None, floor.last);
+        if floor.last == (0, 0) && self.founders.keys().next() == Some(&self.id) {
+            self.found();
+        }
+        let raft = &mut self.raft.raft;
+        raft.become_follower(floor.term.max(raft.term), INVALID_ID);
+        if raft.vote == INVALID_ID {
+            raft.vote = raft.id;
+        }
+        self.campaign_soon(now);
+    }
+
+    /// No monitor has ever had a log, so this is a new cluster. The others get it as a snapshot.
+    fn found(&mut self) {
+        let mut log = std::mem::take(self.raft.mut_store());
+        log.install(log::first_snapshot(self.founders.keys().copied(), self.genesis.clone()));
+        self.committed.push_back(super::Committed::Snapshot(self.genesis.clone()));
+        self.raft = start_raft(self.id, log);
+        self.disk.forget_readies();
+    }
+}

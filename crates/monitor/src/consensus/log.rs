@@ -1,0 +1,193 @@
+//! The Raft log in memory: a snapshot, the entries after it, and what of them is yet to be saved.
+
+use std::collections::BTreeMap;
+
+use ballast_map::MonitorId;
+use bytes::Bytes;
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+
+use crate::durable::{seal, unseal};
+use crate::{Save, Stored, StoredError};
+
+/// The log is folded into a snapshot once it is twice the size of the last, and at least this.
+const LEAST_BYTES: usize = 16 << 10;
+/// What an entry costs in memory and on disk, beyond its data.
+const ENTRY_OVERHEAD: usize = 128;
+
+/// What a monitor must not forget having told others.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Promises {
+    pub term: u64,
+    pub vote: u64,
+    pub lives: BTreeMap<MonitorId, u64>,
+}
+
+#[derive(Default)]
+pub struct Log {
+    pub promises: Promises,
+    snapshot: Snapshot,
+    entries: Vec<Entry>,
+    bytes: usize,
+    unsaved: Unsaved,
+}
+
+#[derive(Default, PartialEq)]
+struct Unsaved {
+    promises: bool,
+    snapshot: bool,
+    entries_from: Option<u64>,
+}
+
+/// The snapshot that a cluster starts from.
+pub fn first_snapshot(voters: impl Iterator<Item = MonitorId>, state: Bytes) -> Snapshot {
+    let voters = voters.map(|id| id.0).collect();
+    snapshot(1, 1, ConfState { voters, ..ConfState::default() }, state)
+}
+
+fn snapshot(index: u64, term: u64, members: ConfState, data: Bytes) -> Snapshot {
+    let mut snapshot = Snapshot { data, ..Snapshot::default() };
+    let metadata = snapshot.mut_metadata();
+    (metadata.index, metadata.term) = (index, term);
+    metadata.set_conf_state(members);
+    snapshot
+}
+
+fn to_record(message: &impl protobuf::Message) -> Bytes {
+    seal(&Bytes::from(message.write_to_bytes().expect("Raft's types serialize")))
+}
+
+fn from_record<T: protobuf::Message>(record: &[u8]) -> Result<T, StoredError> {
+    T::parse_from_carllerche_bytes(&unseal::<Bytes>(record)?).map_err(|_| StoredError::Damaged)
+}
+
+impl Log {
+    pub fn load(stored: Stored) -> Result<Self, StoredError> {
+        let mut log = Self::default();
+        if !stored.promises.is_empty() {
+            log.promises = unseal(&stored.promises)?;
+        }
+        if !stored.snapshot.is_empty() {
+            log.snapshot = from_record(&stored.snapshot)?;
+        }
+        for record in stored.log.values() {
+            let entry: Entry = from_record(record)?;
+            if entry.index != log.last() + 1 {
+                return Err(StoredError::Damaged);
+            }
+            log.append(vec![entry]);
+        }
+        log.unsaved = Unsaved::default();
+        Ok(log)
+    }
+
+    pub fn state(&self) -> &Bytes {
+        &self.snapshot.data
+    }
+
+    /// The index of the snapshot.
+    pub fn base(&self) -> u64 {
+        self.snapshot.get_metadata().index
+    }
+
+    fn last(&self) -> u64 {
+        self.base() + self.entries.len() as u64
+    }
+
+    fn offset_of(&self, index: u64) -> usize {
+        (index - self.base() - 1) as usize
+    }
+
+    pub fn promise(&mut self, edit: impl FnOnce(&mut Promises)) {
+        let before = self.promises.clone();
+        edit(&mut self.promises);
+        self.unsaved.promises |= self.promises != before;
+    }
+
+    pub fn append(&mut self, entries: Vec<Entry>) {
+        let Some(first) = entries.first().map(|entry| entry.index) else { return };
+        self.entries.truncate(self.offset_of(first));
+        self.bytes += entries.iter().map(|entry| entry.data.len() + ENTRY_OVERHEAD).sum::<usize>();
+        self.entries.extend(entries);
+        self.unsaved.entries_from = Some(self.unsaved.entries_from.map_or(first, |at| at.min(first)));
+    }
+
+    pub fn install(&mut self, snapshot: Snapshot) {
+        self.promises.term = self.promises.term.max(snapshot.get_metadata().term);
+        (self.snapshot, self.bytes) = (snapshot, 0);
+        self.entries.clear();
+        self.unsaved = Unsaved { promises: true, snapshot: true, entries_from: None };
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.bytes > (2 * self.snapshot.data.len()).max(LEAST_BYTES)
+    }
+
+    /// Replaces the entries up to `index` with the `state` that they led to.
+    pub fn compact(&mut self, index: u64, members: ConfState, state: Bytes) {
+        let rest = self.entries.split_off(self.offset_of(index) + 1);
+        let term = self.entries.last().expect("the entry at the index is there").term;
+        self.install(snapshot(index, term, members, state));
+        self.append(rest);
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.unsaved == Unsaved::default()
+    }
+
+    pub fn take_save(&mut self) -> Save {
+        let Unsaved { snapshot, entries_from, .. } = std::mem::take(&mut self.unsaved);
+        let entries = entries_from.map_or(&[][..], |first| &self.entries[self.offset_of(first)..]);
+        Save {
+            promises: seal(&self.promises),
+            snapshot: snapshot.then(|| to_record(&self.snapshot)),
+            entries: entries.iter().map(|entry| (entry.index, to_record(entry))).collect(),
+        }
+    }
+}
+
+impl raft::Storage for Log {
+    /// The commit index is never saved: it is cheaper to learn it again from the leader.
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Promises { term, vote, .. } = self.promises;
+        let hard = HardState { term, vote, commit: self.base(), ..HardState::default() };
+        Ok(RaftState::new(hard, self.snapshot.get_metadata().get_conf_state().clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        most_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.base() {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut entries = self.entries[self.offset_of(low)..self.offset_of(high)].to_vec();
+        raft::util::limit_size(&mut entries, most_bytes.into());
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index {
+            _ if index < self.base() => Err(StorageError::Compacted.into()),
+            _ if index > self.last() => Err(StorageError::Unavailable.into()),
+            _ if index == self.base() => Ok(self.snapshot.get_metadata().term),
+            _ => Ok(self.entries[self.offset_of(index)].term),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base() + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last())
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(self.snapshot.clone())
+    }
+}

@@ -1,0 +1,85 @@
+//! The leader's view of the other monitors, and keeping Raft's voters in line with the state's.
+
+use std::time::Duration;
+
+use ballast_map::{MonitorId, Time};
+use raft::eraftpb::{ConfChange, ConfChangeType};
+use raft::{ProgressState, SnapshotStatus};
+
+use super::Consensus;
+use crate::admin::MonitorState;
+
+const SILENCE: Duration = Duration::from_secs(1);
+/// How many entries a follower may lag by and still count as caught up.
+const LAG: u64 = 16;
+/// How long a snapshot may take to arrive before it is sent again.
+const SNAPSHOT_TICKS: u64 = 40;
+
+#[derive(Clone, Copy)]
+pub struct Contact {
+    pub heard: Time,
+    pub rejoining: bool,
+}
+
+impl Consensus {
+    /// Meaningful only on the leader.
+    pub fn state_of(&self, now: Time, id: MonitorId) -> MonitorState {
+        let raft = &self.raft.raft;
+        let matched = raft.prs().get(id.0).map_or(0, |progress| progress.matched);
+        let is_current = matched > 0 && matched + LAG >= raft.raft_log.committed;
+        match self.contacts.get(&id).filter(|contact| now - contact.heard < SILENCE) {
+            _ if id == self.id => MonitorState::Leader,
+            None => MonitorState::Down,
+            Some(contact) if is_current && !contact.rejoining => MonitorState::Follower,
+            Some(_) => MonitorState::CatchingUp,
+        }
+    }
+
+    /// Takes one step toward having exactly `wanted` as voters. A new monitor votes only once it
+    /// has caught up, so that adding one never costs the quorum.
+    pub fn reconcile(&mut self, now: Time, wanted: &[MonitorId]) {
+        let members = self.raft.raft.prs().conf().to_conf_state();
+        let is_known = |id: &MonitorId| self.raft.raft.prs().get(id.0).is_some();
+        let is_ready = |id: &MonitorId| {
+            members.learners.contains(&id.0) && self.state_of(now, *id) == MonitorState::Follower
+        };
+        let mut present = members.voters.iter().chain(&members.learners).map(|id| MonitorId(*id));
+        let (kind, id) = if let Some(id) = wanted.iter().find(|id| !is_known(id)) {
+            (ConfChangeType::AddLearnerNode, *id)
+        } else if let Some(id) = wanted.iter().find(|id| is_ready(id)) {
+            (ConfChangeType::AddNode, *id)
+        } else if let Some(id) = present.find(|id| !wanted.contains(id)) {
+            (ConfChangeType::RemoveNode, id)
+        } else {
+            return;
+        };
+        if id == self.id {
+            return self.hand_over(now);
+        }
+        let change = ConfChange { change_type: kind, node_id: id.0, ..ConfChange::default() };
+        self.raft.propose_conf_change(Vec::new(), change).ok();
+    }
+
+    /// Asks the next follower that has caught up to take the lead.
+    pub fn hand_over(&mut self, now: Time) {
+        let voters = self.raft.raft.prs().conf().voters();
+        let followers = self.contacts.keys().filter(|id| {
+            voters.contains(id.0) && self.state_of(now, **id) == MonitorState::Follower
+        });
+        if let Some(id) = followers.min_by_key(|id| (**id < self.id, **id)) {
+            self.raft.transfer_leader(id.0);
+        }
+    }
+
+    /// Raft waits for word of a snapshot's fate, which links that lose messages cannot give.
+    pub(super) fn resend_snapshots(&mut self) {
+        if !self.ticks.is_multiple_of(SNAPSHOT_TICKS) {
+            return;
+        }
+        let peers = self.raft.raft.prs().iter();
+        let waiting = peers.filter(|(_, progress)| progress.state == ProgressState::Snapshot);
+        for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.raft.report_snapshot(id, SnapshotStatus::Failure);
+        }
+    }
+}

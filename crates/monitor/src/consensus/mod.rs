@@ -1,0 +1,382 @@
+//! A log that the monitors agree on: TiKV's Raft, made safe against disks that go back in time.
+//!
+//! Raft assumes that a member never forgets. [`rejoin`] makes up for that, by deciding which of
+//! Raft's messages get through; nothing inside the library is changed. Nothing here knows what the
+//! entries mean.
+
+mod disk;
+mod greet;
+mod log;
+mod membership;
+mod rejoin;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ballast_map::{MonitorId, Time, mix};
+use bytes::Bytes;
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChange, Entry, EntryType, Message, MessageType};
+use raft::{INVALID_ID, RawNode, StateRole};
+use serde::{Deserialize, Serialize};
+
+use crate::desk::Errand;
+use crate::durable::{seal, unseal};
+use crate::{Config, Save, Stored, StoredError};
+use log::Log;
+
+pub const TICK: Duration = Duration::from_millis(25);
+const HEARTBEAT_TICKS: usize = 3;
+/// A follower stands for election after between one and two times this much silence.
+const ELECTION_TICKS: usize = 16;
+/// When there is known to be no leader, the monitors stand in turn, this far apart.
+const STAGGER: Duration = Duration::from_millis(50);
+const IN_FLIGHT: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    lives: BTreeMap<MonitorId, u64>,
+    /// Where the sender listens, for a monitor that has forgotten it.
+    address: Option<SocketAddr>,
+    body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Body {
+    Raft(Bytes),
+    Ask { nonce: u64 },
+    Report { nonce: u64, report: rejoin::Report },
+    /// Tells a monitor that is behind on lives of the latest.
+    Hello,
+    Errand(Errand),
+}
+
+pub enum Committed {
+    /// Replaces the state.
+    Snapshot(Bytes),
+    Entry(Bytes),
+    /// This monitor still led after [`Consensus::confirm`] was called with this number, and every
+    /// entry committed before then has been given out.
+    Confirmed(u64),
+}
+
+pub struct Consensus {
+    id: MonitorId,
+    raft: RawNode<Log>,
+    disk: disk::Disk,
+    founders: BTreeMap<MonitorId, SocketAddr>,
+    genesis: Bytes,
+    addresses: BTreeMap<MonitorId, SocketAddr>,
+    contacts: BTreeMap<MonitorId, membership::Contact>,
+    /// Until this is over, Raft hears nothing and its clock stands still.
+    rejoining: Option<greet::Rejoining>,
+    has_life: bool,
+    /// No log behind this one gets a vote.
+    floor: (u64, u64),
+    campaign_at: Time,
+    seed: u64,
+    ticks: u64,
+    members_changed: bool,
+    confirmations: VecDeque<raft::ReadState>,
+    committed: VecDeque<Committed>,
+    outbox: VecDeque<(MonitorId, Bytes)>,
+}
+
+fn start_raft(id: MonitorId, log: Log) -> RawNode<Log> {
+    let config = raft::Config {
+        election_tick: ELECTION_TICKS,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        applied: log.base(),
+        max_size_per_msg: 1 << 20,
+        max_inflight_msgs: IN_FLIGHT,
+        check_quorum: true,
+        pre_vote: true,
+        ..raft::Config::new(id.0)
+    };
+    let quiet = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&config, log, &quiet).expect("a monitor's id is not zero")
+}
+
+/// The disk of the first monitor of a cluster that starts from `state`.
+pub fn first_disk(config: &Config, state: Bytes) -> Stored {
+    let (mut log, mut stored) = (Log::default(), Stored::default());
+    log.install(log::first_snapshot(config.monitors.keys().copied(), state));
+    stored.apply(log.take_save());
+    stored
+}
+
+impl Consensus {
+    /// `genesis` is the state to start from, should this monitor come to found a cluster.
+    pub fn new(config: &Config, stored: Stored, genesis: Bytes, now: Time) -> Result<Self, StoredError> {
+        let log = Log::load(stored)?;
+        let snapshot = (log.base() > 0).then(|| Committed::Snapshot(log.state().clone()));
+        let founders: BTreeMap<_, _> = config.monitors.iter().map(|(id, it)| (*id, it.address)).collect();
+        let seed = u64::from_le_bytes(*config.seed.last_chunk().expect("the seed is long"));
+        let mut consensus = Self {
+            id: config.id,
+            raft: start_raft(config.id, log),
+            disk: disk::Disk::default(),
+            addresses: founders.clone(),
+            founders,
+            genesis,
+            contacts: BTreeMap::new(),
+            rejoining: None,
+            has_life: false,
+            floor: (0, 0),
+            campaign_at: Time::NEVER,
+            seed: seed ^ mix(config.id.0),
+            ticks: 0,
+            members_changed: false,
+            confirmations: VecDeque::new(),
+            committed: snapshot.into_iter().collect(),
+            outbox: VecDeque::new(),
+        };
+        consensus.begin_rejoining(now);
+        Ok(consensus)
+    }
+
+    pub fn leader(&self) -> Option<MonitorId> {
+        Some(MonitorId(self.raft.raft.leader_id)).filter(|id| id.0 != INVALID_ID)
+    }
+
+    /// The term in which this monitor leads, once it has applied all that its forerunners committed.
+    pub fn leading_term(&self) -> Option<u64> {
+        let raft = &self.raft.raft;
+        (raft.state == StateRole::Leader && raft.apply_to_current_term()).then_some(raft.term)
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.rejoining.is_none() && self.last_entry() >= self.floor.max((1, 1))
+    }
+
+    /// Whether everything that was proposed has been applied.
+    pub fn is_idle(&self) -> bool {
+        let raft = &self.raft.raft;
+        raft.raft_log.applied == raft.raft_log.last_index() && raft.lead_transferee.is_none()
+    }
+
+    pub fn address_of(&self, id: MonitorId) -> Option<SocketAddr> {
+        self.addresses.get(&id).copied()
+    }
+
+    pub fn learn_addresses(&mut self, addresses: &BTreeMap<MonitorId, SocketAddr>) {
+        self.addresses.extend(addresses);
+    }
+
+    /// A proposal may be lost without a word.
+    pub fn propose(&mut self, entry: Bytes) {
+        self.raft.propose(Vec::new(), entry.into()).ok();
+    }
+
+    pub fn confirm(&mut self, number: u64) {
+        self.raft.read_index(number.to_le_bytes().to_vec());
+    }
+
+    pub fn send_errand(&mut self, to: MonitorId, errand: Errand) {
+        self.send(to, Body::Errand(errand));
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: MonitorId, bytes: &[u8]) -> Option<Errand> {
+        let Envelope { lives, address, body } = unseal(bytes)
+            .inspect_err(|error| tracing::warn!(%from, %error, "cannot read another monitor's message"))
+            .ok()?;
+        if let Some(address) = address {
+            self.addresses.entry(from).or_insert(address);
+        }
+        self.learn_lives(now, &lives);
+        let is_current = |id| lives.get(&id).copied().unwrap_or(0) == self.life_of(id);
+        let (knows_itself, knows_me) = (is_current(from), is_current(self.id));
+        let contact = |rejoining| membership::Contact { heard: now, rejoining };
+        match body {
+            Body::Raft(_) if self.rejoining.is_some() => {}
+            Body::Raft(_) if !(knows_itself && knows_me) => self.send(from, Body::Hello),
+            Body::Raft(bytes) => {
+                self.contacts.insert(from, contact(false));
+                self.step(from, Message::parse_from_carllerche_bytes(&bytes).ok()?);
+            }
+            Body::Ask { nonce } => {
+                self.contacts.insert(from, contact(true));
+                self.collect();
+                self.send_when_saved(from, Body::Report { nonce, report: self.report() });
+            }
+            Body::Report { nonce, report } if knows_itself => self.handle_report(from, nonce, report),
+            Body::Report { .. } | Body::Hello => {}
+            Body::Errand(errand) => return Some(errand),
+        }
+        None
+    }
+
+    fn step(&mut self, from: MonitorId, message: Message) {
+        let is_allowed = match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                (message.log_term, message.index) >= self.floor
+            }
+            MessageType::MsgTimeoutNow => self.is_caught_up(),
+            _ => true,
+        };
+        if is_allowed && message.from == from.0 {
+            self.raft.step(message).ok();
+        }
+    }
+
+    /// A leader whose link has closed is most likely dead, so there is no need to wait and see.
+    pub fn handle_disconnect(&mut self, now: Time, peer: MonitorId) {
+        self.contacts.remove(&peer);
+        self.raft.report_unreachable(peer.0);
+        if self.leader() == Some(peer) {
+            let raft = &mut self.raft.raft;
+            raft.become_follower(raft.term, INVALID_ID);
+            self.campaign_soon(now);
+        }
+    }
+
+    fn campaign_soon(&mut self, now: Time) {
+        let rank = self.addresses.range(..self.id).count() as u32;
+        self.campaign_at = now + STAGGER * rank + TICK / 2;
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.ticks += 1;
+        if self.rejoining.is_some() {
+            if self.ticks.is_multiple_of(2) {
+                self.ask();
+            }
+        } else if self.is_caught_up() || self.leader().is_some() {
+            self.tick_raft(now);
+        }
+    }
+
+    fn tick_raft(&mut self, now: Time) {
+        let may_stand = self.is_caught_up() && self.raft.raft.promotable();
+        let raft = &mut self.raft.raft;
+        // The library would draw this from the operating system, which a simulation cannot replay.
+        let jitter = mix(self.seed ^ raft.term) as usize % ELECTION_TICKS;
+        raft.set_randomized_election_timeout(ELECTION_TICKS + jitter);
+        if !may_stand && raft.state != StateRole::Leader && raft.election_elapsed + 1 >= ELECTION_TICKS {
+            return raft.become_follower(raft.term, INVALID_ID);
+        }
+        self.raft.tick();
+        self.resend_snapshots();
+        if self.campaign_at <= now {
+            self.campaign_at = Time::NEVER;
+            if may_stand && self.leader().is_none() {
+                self.raft.campaign().ok();
+            }
+        }
+    }
+
+    /// Takes in whatever Raft has to save, send or apply.
+    fn collect(&mut self) {
+        while self.raft.has_ready() {
+            let mut ready = self.raft.ready();
+            if !ready.snapshot().is_empty() {
+                self.committed.push_back(Committed::Snapshot(ready.snapshot().data.clone()));
+                self.raft.mut_store().install(ready.snapshot().clone());
+            }
+            let log = self.raft.mut_store();
+            log.append(ready.take_entries());
+            if let Some(hard) = ready.hs() {
+                log.promise(|promises| (promises.term, promises.vote) = (hard.term, hard.vote));
+            }
+            self.confirmations.extend(ready.take_read_states());
+            ready.take_messages().into_iter().for_each(|message| self.send_raft(message, false));
+            for message in ready.take_persisted_messages() {
+                // It promises nothing, and must not look like silence when the disk is slow.
+                let is_promise = message.msg_type != MessageType::MsgHeartbeatResponse;
+                self.send_raft(message, is_promise);
+            }
+            let (number, entries) = (ready.number(), ready.take_committed_entries());
+            self.raft.advance_append_async(ready);
+            entries.into_iter().for_each(|entry| self.commit(entry));
+            match self.disk.waiting(self.raft.store().is_saved()) {
+                Some(waiting) => waiting.ready = number,
+                None => self.raft.on_persist_ready(number),
+            }
+        }
+    }
+
+    fn commit(&mut self, entry: Entry) {
+        if entry.entry_type == EntryType::EntryConfChange {
+            let change = ConfChange::parse_from_bytes(&entry.data).expect("a monitor proposed it");
+            self.members_changed |= self.raft.apply_conf_change(&change).is_ok();
+        } else if !entry.data.is_empty() {
+            self.committed.push_back(Committed::Entry(entry.data));
+        }
+        self.raft.advance_apply_to(entry.index);
+    }
+
+    pub fn poll_committed(&mut self, now: Time) -> Option<Committed> {
+        if self.committed.is_empty() {
+            self.try_to_rejoin(now);
+            self.collect();
+        }
+        self.committed.pop_front().or_else(|| {
+            let applied = self.raft.raft.raft_log.applied;
+            let read = self.confirmations.pop_front_if(|read| read.index <= applied)?;
+            Some(Committed::Confirmed(u64::from_le_bytes(read.request_ctx.try_into().ok()?)))
+        })
+    }
+
+    /// To be called when nothing is left to apply. A change of members makes a snapshot at once,
+    /// because a new monitor accepts only one that names it.
+    pub fn compact(&mut self, state: impl FnOnce() -> Bytes) {
+        let (raft, log) = (&self.raft.raft, self.raft.store());
+        let applied = raft.raft_log.applied;
+        if applied > log.base() && (log.is_long() || self.members_changed) {
+            let members = raft.prs().conf().to_conf_state();
+            self.raft.mut_store().compact(applied, members, state());
+            self.members_changed = false;
+        }
+    }
+
+    pub fn poll_save(&mut self) -> Option<Save> {
+        if self.disk.is_busy() || self.raft.store().is_saved() {
+            return None;
+        }
+        self.disk.begin_write();
+        Some(self.raft.mut_store().take_save())
+    }
+
+    pub fn handle_saved(&mut self) {
+        let waiting = self.disk.end_write();
+        self.outbox.extend(waiting.messages);
+        self.raft.on_persist_ready(waiting.ready);
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<(MonitorId, Bytes)> {
+        self.outbox.pop_front()
+    }
+
+    fn send_raft(&mut self, message: Message, is_promise: bool) {
+        let to = MonitorId(message.to);
+        let body = Body::Raft(message.write_to_bytes().expect("Raft's types serialize").into());
+        if is_promise { self.send_when_saved(to, body) } else { self.send(to, body) }
+    }
+
+    fn send(&mut self, to: MonitorId, body: Body) {
+        self.outbox.push_back((to, self.seal(body)));
+    }
+
+    fn send_when_saved(&mut self, to: MonitorId, body: Body) {
+        let message = (to, self.seal(body));
+        match self.disk.waiting(self.raft.store().is_saved()) {
+            Some(waiting) => waiting.messages.push(message),
+            None => self.outbox.push_back(message),
+        }
+    }
+
+    fn seal(&self, body: Body) -> Bytes {
+        seal(&Envelope { lives: self.lives().clone(), address: self.address_of(self.id), body })
+    }
+
+    fn last_entry(&self) -> (u64, u64) {
+        let log = &self.raft.raft.raft_log;
+        (log.last_term(), log.last_index())
+    }
+
+    fn random(&mut self) -> u64 {
+        self.seed = mix(self.seed.wrapping_add(1));
+        self.seed
+    }
+}

@@ -1,0 +1,87 @@
+//! How a monitor that has just started, and so cannot trust its disk, earns the right to vote.
+//!
+//! It asks the other monitors for their terms and logs, and waits for enough of them to overlap
+//! every quorum that it may have been part of. From then on it votes only in a later term, and never
+//! for a log behind the best reported. No leader is needed, so a cold start cannot deadlock.
+//!
+//! That alone is not safe. A vote or an acknowledgement from before the crash may be waiting to be
+//! counted by a monitor that was not asked, in a quorum that those who were asked join only after
+//! reporting. So each start also takes a new *life*, numbered above any that the others know of, and
+//! a report counts only if its sender has durably noted that life. Every message carries the lives
+//! that its sender knows, and whoever learns of a new one forgets all that the old one told it.
+//! `tests/rejoin_model.rs` finds the failure without lives, and none with them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use ballast_map::MonitorId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub term: u64,
+    /// The term and index of the last entry. Zeroes on an empty disk.
+    pub last: (u64, u64),
+    pub voters: BTreeMap<MonitorId, SocketAddr>,
+}
+
+impl Report {
+    fn is_blank(&self) -> bool {
+        self.last == (0, 0)
+    }
+}
+
+/// What the reports add up to.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Floor {
+    pub term: u64,
+    pub last: (u64, u64),
+}
+
+/// The floor, once `reports` suffice. If nobody has a log, all of the `founders` must say so.
+pub fn floor(
+    me: MonitorId,
+    own: &Report,
+    reports: &BTreeMap<MonitorId, Report>,
+    founders: &BTreeMap<MonitorId, SocketAddr>,
+) -> Option<Floor> {
+    let all = || reports.values().chain([own]);
+    let best = all().max_by_key(|report| (report.last, report.voters.len()))?;
+    let voters = if best.is_blank() { founders } else { &best.voters };
+    let others = || voters.keys().filter(|id| **id != me).map(|id| reports.get(id));
+    // An empty disk says nothing of what its monitor once promised.
+    let telling = others().flatten().filter(|report| !report.is_blank()).count();
+    let is_enough = telling >= voters.len().div_ceil(2) || others().all(|report| report.is_some());
+    let term = all().map(|report| report.term).max()?;
+    is_enough.then_some(Floor { term, last: best.last })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Monitor 1 of `size`, with an empty disk, has heard of logs this long from 2, 3 and so on.
+    fn floor_after(size: u64, lengths: &[u64]) -> Option<u64> {
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let voters: BTreeMap<_, _> = (1..=size).map(|id| (MonitorId(id), address)).collect();
+        let report = |&last: &u64| Report { term: 1, last: (last.min(1), last), voters: voters.clone() };
+        let reports = (2..).map(MonitorId).zip(lengths.iter().map(report)).collect();
+        floor(MonitorId(1), &Report::default(), &reports, &voters).map(|floor| floor.last.1)
+    }
+
+    #[test]
+    fn a_majority_of_the_others_must_report() {
+        assert_eq!(floor_after(3, &[7]), None);
+        assert_eq!(floor_after(3, &[7, 9]), Some(9));
+        assert_eq!(floor_after(5, &[7, 9]), None);
+        assert_eq!(floor_after(5, &[7, 9, 8]), Some(9));
+    }
+
+    #[test]
+    fn empty_disks_count_only_when_everyone_has_reported() {
+        assert_eq!(floor_after(5, &[0, 0, 7]), None);
+        assert_eq!(floor_after(5, &[0, 0, 7, 9]), Some(9));
+        assert_eq!(floor_after(5, &[0, 0, 0]), None);
+        assert_eq!(floor_after(5, &[0, 0, 0, 0]), Some(0));
+    }
+}

@@ -1,0 +1,39 @@
+//! Holds requests until a quorum has confirmed, after they came, that this monitor still leads.
+
+const MOST_WAITING: usize = 1 << 16;
+
+/// One round is out at a time, and whatever comes meanwhile shares the next.
+pub struct Barrier<T> {
+    round: u64,
+    confirming: Vec<T>,
+    next: Vec<T>,
+}
+
+impl<T> Barrier<T> {
+    pub fn new(term: u64) -> Self {
+        Self { round: term << 40, confirming: Vec::new(), next: Vec::new() }
+    }
+
+    /// A request that finds no room is dropped, and its sender repeats it.
+    pub fn defer(&mut self, request: T) {
+        if self.next.len() < MOST_WAITING {
+            self.next.push(request);
+        }
+    }
+
+    pub fn can_begin(&self) -> bool {
+        self.confirming.is_empty() && !self.next.is_empty()
+    }
+
+    pub fn begin(&mut self) -> Option<u64> {
+        self.can_begin().then(|| {
+            self.confirming = std::mem::take(&mut self.next);
+            self.round += 1;
+            self.round
+        })
+    }
+
+    pub fn end(&mut self, round: u64) -> Vec<T> {
+        if round == self.round { std::mem::take(&mut self.confirming) } else { Vec::new() }
+    }
+}

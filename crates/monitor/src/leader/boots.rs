@@ -1,0 +1,74 @@
+//! Gives each node that starts an incarnation.
+//!
+//! A boot is believed only if it echoes an inquiry made since the node's last boot. A stray one from
+//! a dead process would end a live incarnation, and its outdated mark would have a good disk called
+//! old.
+
+use std::collections::BTreeMap;
+
+use ballast_map::{NodeId, Time};
+use ballast_wire::control::{Boot, ToNode};
+
+use super::World;
+use super::liveness::Liveness;
+use super::progress::Progress;
+use crate::state::Command;
+
+#[derive(Default)]
+pub struct Boots {
+    challenges: BTreeMap<NodeId, u64>,
+    believed: BTreeMap<NodeId, Boot>,
+    proposed: Vec<(NodeId, u64)>,
+    /// When a node last booted.
+    pub latest: Time,
+}
+
+impl Boots {
+    pub fn hear(&mut self, world: &mut World, liveness: &mut Liveness, node: NodeId, boot: Boot) {
+        let nonce = boot.nonce;
+        let is_waiting = self.believed.get(&node).is_some_and(|known| known.nonce == nonce);
+        if is_waiting || self.proposed.contains(&(node, nonce)) || welcome(world, node, nonce) {
+            return;
+        }
+        if let Some(reason) = world.state.objection_to(node, &boot) {
+            return world.tell_node(node, ToNode::Rejected { nonce, reason });
+        }
+        let inquiry = *self.challenges.entry(node).or_insert_with(|| liveness.next_inquiry());
+        if boot.inquiry == inquiry {
+            self.challenges.remove(&node);
+            self.believed.insert(node, boot);
+            self.latest = world.now;
+            liveness.hear_boot(world.now, node);
+        } else {
+            world.tell_node(node, ToNode::Inquire { inquiry });
+        }
+    }
+
+    /// The last mark of the incarnation before goes in first, so that the disk is judged by it.
+    pub fn decide(&mut self, world: &World, progress: &Progress, commands: &mut Vec<Command>) {
+        for (node, boot) in std::mem::take(&mut self.believed) {
+            self.proposed.push((node, boot.nonce));
+            commands.extend(progress.unsaved(world.state, node));
+            commands.push(Command::Boot(node, Box::new(boot)));
+        }
+    }
+
+    pub fn welcome(&mut self, world: &mut World, liveness: &mut Liveness) {
+        for (node, nonce) in self.proposed.drain(..) {
+            if welcome(world, node, nonce) {
+                liveness.hear_boot(world.now, node);
+            }
+        }
+    }
+}
+
+/// Says whether this boot is the one that began the node's present incarnation.
+fn welcome(world: &mut World, node: NodeId, nonce: u64) -> bool {
+    let state = world.state;
+    let Some(record) = state.nodes.get(&node).filter(|record| record.nonce == nonce) else {
+        return false;
+    };
+    let incarnation = state.map.nodes[&node].incarnation;
+    world.tell_node(node, ToNode::Welcome { nonce, incarnation, disk: record.age, key: state.key });
+    true
+}

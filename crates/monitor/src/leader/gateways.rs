@@ -1,0 +1,228 @@
+//! Gateways' requests, and their leases.
+//!
+//! A gateway counts its lease from before it asked, and the leader from after it heard, for much
+//! longer; a new leader counts every lease from its election. A renewal is answered only once a
+//! quorum has confirmed the leader, and never after the gateway's end has been proposed. So when a
+//! volume is taken from a gateway, that gateway has stopped relying on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
+use ballast_wire::control::{AttachError, FromGateway, Listing, ToGateway};
+
+use super::World;
+use crate::state::{Command, GatewayCommand, State, Volume};
+
+const LEASE: Duration = Duration::from_secs(3);
+const LEASE_WITH_MARGIN: Duration = Duration::from_secs(5);
+/// How long a holder has to say that it has just closed the volume, before that counts as in use.
+const CLOSING: Duration = Duration::from_millis(700);
+const REMIND_EVERY: Duration = Duration::from_millis(200);
+const PAGE: usize = 1000;
+const MOST_WAITING: usize = 1 << 16;
+
+type Life = (GatewayId, Incarnation);
+
+#[derive(Default)]
+pub struct Gateways {
+    renewed: BTreeMap<Life, Time>,
+    ending: BTreeSet<Life>,
+    boots: BTreeMap<GatewayId, (u64, String)>,
+    /// By token.
+    waiting: BTreeMap<(Life, u64), (Time, Wish)>,
+    heeded: BTreeMap<(Life, VolumeId), u64>,
+    /// Volumes whose holders may not have heeded a change. At first, any.
+    changed: Option<BTreeSet<VolumeId>>,
+    last_reminder: Time,
+}
+
+enum Wish {
+    Attach(String),
+    Detach(VolumeId),
+}
+
+fn listing(volume: &Volume) -> Listing {
+    Listing { name: volume.name.clone(), size: volume.size }
+}
+
+fn find<'a>(state: &'a State, gateway: GatewayId, name: &str) -> Result<(VolumeId, &'a Volume), AttachError> {
+    let (id, volume) = state.catalogue.find(name).map_err(|_| AttachError::Unknown)?;
+    let is_granted = volume.is_granted_to(&state.name_of(Peer::Gateway(gateway)));
+    is_granted.then_some((id, volume)).ok_or(AttachError::Forbidden)
+}
+
+impl Gateways {
+    /// As a request comes in, before the quorum has confirmed the leader.
+    pub fn note(&mut self, world: &World, gateway: GatewayId, request: &FromGateway) {
+        if let FromGateway::Renew { incarnation, .. } | FromGateway::Attach { incarnation, .. } = *request
+            && world.state.is_current(gateway, incarnation)
+        {
+            self.renewed.insert((gateway, incarnation), world.now);
+        }
+    }
+
+    pub fn is_up(&self, now: Time, life: Life) -> bool {
+        now - self.renewed.get(&life).copied().unwrap_or_default() < LEASE
+    }
+
+    /// Says whether the request is left for [`Gateways::decide`].
+    pub fn serve(&mut self, world: &mut World, gateway: GatewayId, request: FromGateway) -> bool {
+        let state = world.state;
+        let reply = match request {
+            FromGateway::Renew { incarnation, .. } if self.is_over(state, (gateway, incarnation)) => {
+                ToGateway::Ended { incarnation }
+            }
+            FromGateway::Renew { incarnation, sent } => ToGateway::Renewed { incarnation, sent, lease: LEASE },
+            FromGateway::List { token, after } => {
+                let name = state.name_of(Peer::Gateway(gateway));
+                let mut all = state.catalogue.after(after.as_deref()).filter(|it| it.is_granted_to(&name));
+                let volumes = all.by_ref().take(PAGE).map(listing).collect();
+                ToGateway::Listed { token, volumes, more: all.next().is_some() }
+            }
+            FromGateway::Describe { token, name } => {
+                let result = find(state, gateway, &name).map(|(_, volume)| listing(volume));
+                ToGateway::Described { token, result }
+            }
+            request => {
+                self.queue(world.now, gateway, request);
+                return true;
+            }
+        };
+        world.tell_gateway(gateway, reply);
+        false
+    }
+
+    fn queue(&mut self, now: Time, gateway: GatewayId, request: FromGateway) {
+        let (incarnation, token, wish) = match request {
+            FromGateway::Attach { incarnation, token, name } => (incarnation, token, Wish::Attach(name)),
+            FromGateway::Detach { incarnation, token, volume } => (incarnation, token, Wish::Detach(volume)),
+            FromGateway::Boot { nonce, name } => return _ = self.boots.insert(gateway, (nonce, name)),
+            FromGateway::Heeded { incarnation, volume, revision } => {
+                return _ = self.heeded.insert(((gateway, incarnation), volume), revision);
+            }
+            _ => return,
+        };
+        if self.waiting.len() < MOST_WAITING {
+            self.waiting.entry(((gateway, incarnation), token)).or_insert((now, wish));
+        }
+    }
+
+    fn is_over(&self, state: &State, life: Life) -> bool {
+        !state.is_current(life.0, life.1) || self.ending.contains(&life)
+    }
+
+    pub fn decide(&mut self, world: &mut World, commands: &mut Vec<Command>) {
+        let state = world.state;
+        self.ending.clear();
+        self.boots.retain(|&gateway, (nonce, name)| {
+            let (nonce, incarnation) = (*nonce, state.map.gateways.get(&gateway).copied());
+            let incarnation = incarnation.filter(|_| state.gateways[&gateway].nonce == nonce);
+            match incarnation {
+                Some(incarnation) => world.tell_gateway(gateway, ToGateway::Welcome { nonce, incarnation }),
+                None => commands.push(Command::BootGateway { gateway, nonce, name: name.clone() }),
+            }
+            incarnation.is_none()
+        });
+        for (((gateway, life), volume), revision) in std::mem::take(&mut self.heeded) {
+            commands.push(Command::Gateway(gateway, life, GatewayCommand::Heeded { volume, revision }));
+        }
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain(|&(life, token), (since, wish)| {
+            let (gateway, incarnation) = life;
+            let reply = match wish {
+                _ if self.is_over(state, life) => Some(ToGateway::Ended { incarnation }),
+                Wish::Attach(name) => self.attach(world, life, token, name, *since, commands),
+                Wish::Detach(volume) if state.gateways[&gateway].has_detached(*volume, token) => {
+                    Some(ToGateway::Done { incarnation, token })
+                }
+                Wish::Detach(volume) => {
+                    let detach = GatewayCommand::Detach { volume: *volume, token };
+                    commands.push(Command::Gateway(gateway, incarnation, detach));
+                    None
+                }
+            };
+            reply.map(|reply| world.tell_gateway(gateway, reply)).is_none()
+        });
+        self.waiting = waiting;
+    }
+
+    fn attach(
+        &mut self,
+        world: &World,
+        (gateway, incarnation): Life,
+        token: u64,
+        name: &str,
+        since: Time,
+        commands: &mut Vec<Command>,
+    ) -> Option<ToGateway> {
+        let state = world.state;
+        let answer = |result| Some(ToGateway::Attached { incarnation, token, result });
+        let (id, volume) = match find(state, gateway, name) {
+            Ok(found) => found,
+            Err(error) => return answer(Err(error)),
+        };
+        if state.gateways[&gateway].has_detached(id, token) {
+            return Some(ToGateway::Done { incarnation, token });
+        }
+        if state.holder(gateway, incarnation, id).is_some_and(|holder| holder.token >= token) {
+            return answer(Ok(state.grant(gateway, incarnation, id, volume)));
+        }
+        let rivals = state.rivals(volume, gateway);
+        if rivals.is_empty() {
+            let attach = GatewayCommand::Attach { volume: id, token };
+            commands.push(Command::Gateway(gateway, incarnation, attach));
+        }
+        // The holder of a volume that has become shared only has to hear of it.
+        let since = if volume.is_shared() { since + LEASE } else { since };
+        let user = self.contend(world.now, &rivals, since, commands)?;
+        answer(Err(AttachError::InUse(state.name_of(Peer::Gateway(user)))))
+    }
+
+    /// Ends those `holders` whose leases have run out. Returns one that is alive and has had time to
+    /// let go, counting from `since`, if there is one.
+    pub fn contend(
+        &mut self,
+        now: Time,
+        holders: &[Life],
+        since: Time,
+        commands: &mut Vec<Command>,
+    ) -> Option<GatewayId> {
+        let mut user = None;
+        for &(gateway, incarnation) in holders {
+            let renewed = self.renewed.get(&(gateway, incarnation)).copied().unwrap_or_default();
+            if renewed >= since + CLOSING {
+                user = Some(gateway);
+            } else if now - renewed >= LEASE_WITH_MARGIN && self.ending.insert((gateway, incarnation)) {
+                commands.push(Command::Gateway(gateway, incarnation, GatewayCommand::End));
+            }
+        }
+        user
+    }
+
+    pub fn volume_changed(&mut self, volume: VolumeId) {
+        self.changed.iter_mut().for_each(|changed| _ = changed.insert(volume));
+        self.last_reminder = Time(0);
+    }
+
+    /// Tells holders of changes that they have not heeded.
+    pub fn remind(&mut self, world: &mut World) {
+        let (now, state) = (world.now, world.state);
+        if now - self.last_reminder < REMIND_EVERY {
+            return;
+        }
+        self.last_reminder = now;
+        self.renewed.retain(|life, at| now - *at < LEASE_WITH_MARGIN || state.is_current(life.0, life.1));
+        let all = || state.gateways.values().flat_map(|gateway| &gateway.volumes).copied().collect();
+        self.changed.get_or_insert_with(all).retain(|&id| {
+            let Some(volume) = state.catalogue.get(id) else { return false };
+            let behind = state.users_of(volume).filter(|it| volume.holders[it].heeded < volume.revision);
+            let remind = |gateway| {
+                let incarnation = volume.holders[&gateway].incarnation;
+                let grant = state.grant(gateway, incarnation, id, volume);
+                world.tell_gateway(gateway, ToGateway::Changed { incarnation, grant });
+            };
+            behind.map(remind).count() > 0
+        });
+    }
+}

@@ -1,0 +1,129 @@
+//! What the primaries say of their groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ballast_map::{Epoch, Group, GroupId, Members, NodeId, Time};
+use ballast_wire::control::{GroupStatus, Promotion, ToNode};
+
+use super::World;
+use crate::admin::GroupCounts;
+use crate::state::{Command, Doubts, GroupCommand, State};
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Groups {
+    /// By group. It counts only while its interval stands.
+    heard: Vec<Heard>,
+    /// The latest that is not yet in the state, for each group.
+    news: BTreeMap<GroupId, (Epoch, GroupCommand)>,
+    promotions: BTreeMap<GroupId, Promotion>,
+    last_asked: Time,
+}
+
+#[derive(Clone, Default)]
+struct Heard {
+    interval: Epoch,
+    active: bool,
+    caught_up: Members,
+}
+
+/// The group, if `node` is its primary and `interval` stands.
+fn led_by(state: &State, node: NodeId, id: GroupId, interval: Epoch) -> Option<&Group> {
+    state.map.group(id).filter(|group| group.interval == interval && group.primary() == node)
+}
+
+impl Groups {
+    pub fn hear(&mut self, state: &State, from: NodeId, statuses: Vec<GroupStatus>) {
+        self.heard.resize(state.map.groups.len(), Heard::default());
+        for GroupStatus { group, interval, active, stale, caught_up } in statuses {
+            if led_by(state, from, group, interval).is_none() {
+                continue;
+            }
+            let doubts = &state.doubts[group.0 as usize];
+            let active = active && stale.is_empty();
+            if stale.iter().any(|node| !doubts.stale.contains(node)) {
+                self.news.insert(group, (interval, GroupCommand::Stale(stale)));
+            } else if active && *doubts != Doubts::default() {
+                self.news.entry(group).or_insert((interval, GroupCommand::Active));
+            }
+            self.heard[group.0 as usize] = Heard { interval, active, caught_up };
+        }
+    }
+
+    pub fn hear_promotions(&mut self, state: &State, from: NodeId, promotions: Vec<Promotion>) {
+        let standing = promotions.into_iter().filter(|it| led_by(state, from, it.group, it.interval).is_some());
+        self.promotions.extend(standing.map(|promotion| (promotion.group, promotion)));
+    }
+
+    /// A member with no room for an entry is about to miss a write, so it goes as a stale one does.
+    pub fn hear_full(&mut self, state: &State, node: NodeId, id: GroupId) {
+        let Some(group) = state.map.group(id).filter(|it| it.acting.contains(&node)) else { return };
+        if !state.doubts[id.0 as usize].stale.contains(&node) {
+            self.news.insert(id, (group.interval, GroupCommand::Stale([node].into_iter().collect())));
+        }
+    }
+
+    /// Promotions go at once. The rest can wait for the tick, and share an entry.
+    pub fn decide(&mut self, has_ticked: bool, commands: &mut Vec<Command>) {
+        if has_ticked {
+            let news = std::mem::take(&mut self.news).into_iter();
+            commands.extend(news.map(|(id, (interval, news))| Command::Group(id, interval, news)));
+        }
+        let promotions = std::mem::take(&mut self.promotions).into_values();
+        commands.extend(promotions.map(|it| Command::Group(it.group, it.interval, GroupCommand::Promote(it))));
+    }
+
+    fn heard_of(&self, id: GroupId, group: &Group) -> Option<&Heard> {
+        self.heard.get(id.0 as usize).filter(|heard| heard.interval == group.interval)
+    }
+
+    /// The live primaries that have said nothing of some group in its present interval.
+    pub fn unreported(&self, state: &State) -> BTreeSet<NodeId> {
+        let unknown = state.map.all_groups().filter(|(id, group)| self.heard_of(*id, group).is_none());
+        unknown.map(|(_, group)| group.primary()).filter(|node| state.map.is_alive(*node)).collect()
+    }
+
+    /// Reports are not repeated for a long while, and one may have been lost.
+    pub fn ask_for_reports(&mut self, world: &mut World) {
+        if world.now - self.last_asked < ASK_EVERY {
+            return;
+        }
+        self.last_asked = world.now;
+        let map = &world.state.map;
+        let unsure = map.all_groups().filter(|(id, group)| !self.is_active(*id, group));
+        let primaries: BTreeSet<NodeId> = unsure.map(|(_, group)| group.primary()).collect();
+        for node in primaries.into_iter().filter(|node| map.is_alive(*node)) {
+            world.tell_node(node, ToNode::ReportGroups);
+        }
+    }
+
+    pub fn is_active(&self, id: GroupId, group: &Group) -> bool {
+        self.heard_of(id, group).is_some_and(|heard| heard.active)
+    }
+
+    /// How many nodes are copying the group, or are about to.
+    pub fn copiers(&self, state: &State, id: GroupId, group: &Group) -> usize {
+        let caught_up = self.heard_of(id, group).map_or(&[][..], |heard| &heard.caught_up);
+        let learners = group.learners.iter().filter(|it| it.wanted || !caught_up.contains(&it.node));
+        let stale = &state.doubts[id.0 as usize].stale;
+        learners.count() + stale.iter().filter(|node| state.map.is_alive(**node)).count()
+    }
+
+    pub fn count(&self, state: &State, is_alive: impl Fn(NodeId) -> bool) -> GroupCounts {
+        let mut counts = GroupCounts { total: state.map.groups.len() as u32, ..GroupCounts::default() };
+        for (id, group) in state.map.all_groups() {
+            let stale = &state.doubts[id.0 as usize].stale;
+            let live = group.acting.iter().filter(|node| is_alive(**node) && !stale.contains(node)).count();
+            let takes_writes = live == group.acting.len() && self.is_active(id, group);
+            let at_home = group.acting.is_full() && group.acting.iter().all(|it| group.home.contains(it));
+            counts.clean += u32::from(takes_writes && at_home);
+            counts.degraded += u32::from(live < ballast_map::COPIES);
+            counts.one_copy += u32::from(live == 1);
+            counts.stalled += u32::from(!takes_writes);
+            counts.moving += u32::from(live > 0 && self.copiers(state, id, group) > 0);
+        }
+        counts
+    }
+}

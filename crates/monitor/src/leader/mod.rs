@@ -1,0 +1,276 @@
+//! What the leading monitor does: listens to nodes and gateways, and decides what to propose.
+//!
+//! All of it is soft state, which a new leader rebuilds from what it hears. Only one proposal is in
+//! flight at a time, and each concern is asked for its commands only when the last has been applied.
+//! So each simply compares what it has heard with the state, and batching comes for free.
+
+mod barrier;
+mod boots;
+mod cuts;
+mod gateways;
+mod groups;
+mod growth;
+mod liveness;
+mod operator;
+mod progress;
+mod publish;
+mod queries;
+mod rebuild;
+mod status;
+
+use std::time::Duration;
+
+use ballast_map::{Delta, MonitorId, NodeId, Peer, Time};
+use ballast_wire::control::{Complaint, FromGateway, FromNode, ToGateway, ToNode, Trouble};
+use ballast_wire::{MapMessage, Message, Outbox};
+
+use crate::admin::{Key, Request};
+use crate::consensus::{Consensus, TICK};
+use crate::desk::Errand;
+use crate::history::History;
+use crate::state::{Command, NodeCommand, State};
+
+/// The most that the leader's clock moves between two looks at it.
+const LONGEST_STEP: Duration = TICK.saturating_mul(2);
+
+/// What the leader's parts may look at and send to.
+pub struct World<'a> {
+    /// How long this monitor has led *while running*. Time in which it was paused or starved does
+    /// not count, so nobody is blamed for a silence that was the leader's own deafness.
+    pub now: Time,
+    pub real_now: Time,
+    pub unix_ms: u64,
+    pub state: &'a State,
+    pub history: &'a History,
+    pub consensus: &'a Consensus,
+    pub outbox: &'a mut Outbox,
+    pub errands: Vec<(MonitorId, Errand)>,
+}
+
+impl World<'_> {
+    fn tell_node(&mut self, node: NodeId, message: ToNode) {
+        self.outbox.push_back((Peer::Node(node), Message::ToNode(message)));
+    }
+
+    fn tell_gateway(&mut self, gateway: ballast_map::GatewayId, message: ToGateway) {
+        self.outbox.push_back((Peer::Gateway(gateway), Message::ToGateway(message)));
+    }
+
+    /// A command about a node's present incarnation.
+    fn about(&self, node: NodeId, command: NodeCommand) -> Command {
+        Command::Node(node, self.state.incarnation_of(node).unwrap_or_default(), command)
+    }
+}
+
+/// A request whose answer must not be stale.
+enum Deferred {
+    Gateway(ballast_map::GatewayId, FromGateway),
+    Admin(MonitorId, Key, Request),
+}
+
+pub struct Leader {
+    term: u64,
+    clock: (Time, Time),
+    /// Something has happened that may call for a command at once, or the time has moved on.
+    has_news: bool,
+    has_ticked: bool,
+    last_event: u64,
+    barrier: barrier::Barrier<Deferred>,
+    boots: boots::Boots,
+    cuts: cuts::Cuts,
+    gateways: gateways::Gateways,
+    groups: groups::Groups,
+    liveness: liveness::Liveness,
+    operator: operator::Operator,
+    progress: progress::Progress,
+    publisher: publish::Publisher,
+    rebuild: rebuild::Rebuild,
+}
+
+impl Leader {
+    pub fn new(now: Time, term: u64, state: &State) -> Self {
+        Self {
+            term,
+            clock: (now, Time(0)),
+            has_news: false,
+            has_ticked: false,
+            last_event: state.events.back().map_or(0, |event| event.number),
+            barrier: barrier::Barrier::new(term),
+            boots: Default::default(),
+            cuts: Default::default(),
+            gateways: Default::default(),
+            groups: Default::default(),
+            liveness: liveness::Liveness::new(term),
+            operator: Default::default(),
+            progress: Default::default(),
+            publisher: Default::default(),
+            rebuild: Default::default(),
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    /// See [`World::now`].
+    pub fn clock(&mut self, real_now: Time) -> Time {
+        let (last_look, now) = self.clock;
+        self.clock = (real_now, now + (real_now - last_look).min(LONGEST_STEP));
+        self.clock.1
+    }
+
+    pub fn subscribers(&self) -> impl Iterator<Item = Peer> {
+        self.publisher.subscribers()
+    }
+
+    pub fn handle_message(&mut self, world: &mut World, from: Peer, message: Message) {
+        match (from, message) {
+            (_, Message::Map(MapMessage::Subscribe { have })) => {
+                self.publisher.subscribe(world, from, have, self.term);
+            }
+            (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
+            (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
+                self.hear_complaints(world, from, complaints);
+            }
+            (Peer::Gateway(gateway), Message::FromGateway(request)) => {
+                self.gateways.note(world, gateway, &request);
+                self.barrier.defer(Deferred::Gateway(gateway, request));
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_node(&mut self, world: &mut World, node: NodeId, message: FromNode) {
+        let incarnation = world.state.incarnation_of(node);
+        match message {
+            FromNode::Boot(boot) => {
+                self.boots.hear(world, &mut self.liveness, node, boot);
+            }
+            FromNode::Heartbeat(heartbeat) if incarnation == Some(heartbeat.incarnation) => {
+                if self.liveness.hear(world, node, &heartbeat) {
+                    self.cuts.hear_answer(world.now, node, self.liveness.patience());
+                }
+                self.progress.hear(node, heartbeat);
+            }
+            FromNode::Groups(statuses) => self.groups.hear(world.state, node, statuses),
+            FromNode::Promote(promotions) => {
+                self.groups.hear_promotions(world.state, node, promotions);
+                self.has_news = true;
+            }
+            FromNode::Complaints(complaints) if world.state.map.is_alive(node) => {
+                self.hear_complaints(world, Peer::Node(node), complaints);
+            }
+            FromNode::Leaving { incarnation: asked } if incarnation == Some(asked) => {
+                self.liveness.hear_leaving(world, node);
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_complaints(&mut self, world: &mut World, from: Peer, complaints: Vec<Complaint>) {
+        for Complaint { node, incarnation, trouble } in complaints {
+            let is_current = world.state.incarnation_of(node) == Some(incarnation);
+            match trouble {
+                _ if !is_current || !world.state.map.is_alive(node) => {}
+                Trouble::Full(group) if from == Peer::Node(node) => {
+                    self.groups.hear_full(world.state, node, group);
+                }
+                Trouble::Full(_) => {}
+                Trouble::Disconnected | Trouble::Silent(_) => {
+                    if !self.cuts.hear_complaint(world, from, node) {
+                        self.liveness.suspect(world, node, trouble == Trouble::Disconnected);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, world: &mut World, peer: Peer) {
+        self.publisher.unsubscribe(peer);
+        if let Peer::Node(node) = peer {
+            self.liveness.handle_disconnect(world, node);
+        }
+    }
+
+    pub fn handle_admin(&mut self, from: MonitorId, key: Key, request: Request) {
+        self.barrier.defer(Deferred::Admin(from, key, request));
+    }
+
+    pub fn begin_confirming(&mut self) -> Option<u64> {
+        self.barrier.begin()
+    }
+
+    pub fn handle_confirmed(&mut self, world: &mut World, round: u64) {
+        for deferred in self.barrier.end(round) {
+            match deferred {
+                Deferred::Gateway(gateway, request) => {
+                    self.has_news |= self.gateways.serve(world, gateway, request);
+                }
+                Deferred::Admin(from, key, request) => {
+                    self.operator.accept(world, from, key, request);
+                    self.has_news = true;
+                }
+            }
+        }
+    }
+
+    pub fn handle_delta(&mut self, delta: &Delta) {
+        self.publisher.announce(delta);
+    }
+
+    pub fn handle_applied(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn tick(&mut self, world: &mut World) {
+        self.has_ticked = true;
+        self.liveness.inquire(world);
+        self.gateways.remind(world);
+        self.groups.ask_for_reports(world);
+        self.progress.sample(world, &self.groups);
+        self.publisher.expire(world.now);
+    }
+
+    pub fn has_work(&self, is_idle: bool) -> bool {
+        self.publisher.has_work() || self.barrier.can_begin() || is_idle && self.has_news
+    }
+
+    pub fn should_step_down(&mut self) -> bool {
+        self.liveness.take_is_deaf()
+    }
+
+    /// What to propose, now that all earlier proposals have been applied.
+    pub fn decide(&mut self, world: &mut World) -> Vec<Command> {
+        let mut commands = Vec::new();
+        let has_ticked = std::mem::take(&mut self.has_ticked);
+        if !std::mem::take(&mut self.has_news) && !has_ticked {
+            return commands;
+        }
+        self.log_events(world.state);
+        self.boots.welcome(world, &mut self.liveness);
+        if has_ticked {
+            self.liveness.decide(world, &mut commands);
+            self.progress.decide(world, !commands.is_empty(), &mut commands);
+            self.boots.decide(world, &self.progress, &mut commands);
+            self.cuts.decide(world, &mut commands);
+            self.rebuild.decide(world, &mut commands);
+            commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
+        }
+        self.groups.decide(has_ticked, &mut commands);
+        self.gateways.decide(world, &mut commands);
+        self.serve_operator(world, &mut commands);
+        commands
+    }
+
+    pub fn publish(&mut self, world: &mut World) {
+        self.publisher.publish(world);
+    }
+
+    fn log_events(&mut self, state: &State) {
+        let first = state.events.partition_point(|event| event.number <= self.last_event);
+        for event in state.events.range(first..) {
+            tracing::info!(subject = event.subject, detail = event.detail, "{:?}", event.kind);
+            self.last_event = event.number;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Admin requests at the leader, once a quorum has confirmed that it leads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{MonitorId, Time};
+
+use super::{Leader, World};
+use crate::admin::{Answer, Error, Key, MonitorState, Order, Query, Request};
+use crate::desk::Errand;
+use crate::state::{ANSWERS_KEPT, Command};
+
+/// A new leader waits this long for the primaries' reports, rather than call their groups stalled.
+const REPORTS_WAIT: Duration = Duration::from_millis(1200);
+
+#[derive(Default)]
+pub struct Operator {
+    waiting: BTreeMap<(Key, MonitorId), (Time, Request)>,
+}
+
+impl Operator {
+    pub fn accept(&mut self, world: &mut World, from: MonitorId, key: Key, request: Request) {
+        if self.waiting.contains_key(&(key, from)) {
+            world.errands.push((from, Errand::Working(key)));
+        } else if self.waiting.len() < ANSWERS_KEPT / 2 {
+            self.waiting.insert((key, from), (world.now, request));
+        }
+    }
+}
+
+impl Leader {
+    pub(super) fn serve_operator(&mut self, world: &mut World, commands: &mut Vec<Command>) {
+        let mut waiting = std::mem::take(&mut self.operator.waiting);
+        waiting.retain(|&(key, from), (since, request)| {
+            let answer = match request {
+                Request::Query(Query::Status | Query::OkToStop { .. }) if self.is_new(world) => None,
+                Request::Query(query) => Some(self.answer(world, query)),
+                Request::Order(order) => self.pursue(world, key, order, *since, commands),
+            };
+            answer.map(|answer| world.errands.push((from, Errand::Answer(key, answer)))).is_none()
+        });
+        self.operator.waiting = waiting;
+    }
+
+    fn is_new(&self, world: &World) -> bool {
+        world.now - Time(0) < REPORTS_WAIT && !self.groups.unreported(world.state).is_empty()
+    }
+
+    fn pursue(
+        &mut self,
+        world: &World,
+        key: Key,
+        order: &Order,
+        since: Time,
+        commands: &mut Vec<Command>,
+    ) -> Option<Answer> {
+        let state = world.state;
+        let volume = match order {
+            Order::Volume { name, order } => state.catalogue.find(name).ok().zip(Some(order)),
+            _ => None,
+        };
+        if let Some(answer) = state.answer_to(key) {
+            volume.into_iter().for_each(|((id, _), _)| self.gateways.volume_changed(id));
+            return Some(answer.clone());
+        }
+        // An order that is refused for an open volume first waits to see if it really is open.
+        let holders = volume.map_or(Vec::new(), |((_, it), order)| state.in_the_way(it, order));
+        let user = self.gateways.contend(world.now, &holders, since, commands);
+        let all_answer = holders.iter().all(|&life| self.gateways.is_up(world.now, life));
+        if !holders.is_empty() && (user.is_none() || !all_answer) {
+            return None;
+        }
+        if let Order::RemoveMonitor { name } = order
+            && let Err(error) = check_removal(world, name)
+        {
+            return Some(Err(error));
+        }
+        commands.push(Command::Order(key, order.clone()));
+        None
+    }
+}
+
+fn check_removal(world: &World, name: &str) -> Result<(), Error> {
+    let leaving = world.state.find_monitor(name)?;
+    let rest = || world.state.monitors.keys().filter(|id| **id != leaving);
+    let states = rest().map(|id| world.consensus.state_of(world.real_now, *id));
+    let up = states.filter(|state| matches!(state, MonitorState::Leader | MonitorState::Follower));
+    if up.count() * 2 > rest().count() {
+        return Ok(());
+    }
+    Err(Error::Refused(format!("without {name}, too few monitors would be up for a quorum")))
+}

@@ -1,0 +1,136 @@
+//! The numbers in the nodes' heartbeats: marks, space, copying and scrubbing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ballast_map::{CHUNK_SIZE, COPIES, NodeId, Time};
+use ballast_wire::control::Heartbeat;
+use rustc_hash::FxHashSet;
+
+use super::World;
+use super::groups::Groups;
+use crate::admin::{GroupCounts, RepairProgress, ScrubProgress};
+use crate::state::{self, Command, NodeCommand, State};
+
+/// If every monitor stops, a disk that goes back by less than this is left to peering to find.
+const SAVE_EVERY: Duration = Duration::from_millis(500);
+const SAMPLE_EVERY: Duration = Duration::from_millis(500);
+/// The rate of repair is averaged over this many samples.
+const SAMPLES: usize = 10;
+
+#[derive(Default)]
+pub struct Progress {
+    /// Each node's latest, with the highest mark and count that its incarnation has shown.
+    heartbeats: BTreeMap<NodeId, Heartbeat>,
+    last_saved: Time,
+    counts: GroupCounts,
+    /// Of the bytes copied.
+    samples: VecDeque<(Time, u64)>,
+    copied_when_idle: Option<u64>,
+}
+
+impl Progress {
+    pub fn hear(&mut self, node: NodeId, mut heartbeat: Heartbeat) {
+        let known = self.heartbeats.entry(node).or_default();
+        if known.incarnation == heartbeat.incarnation {
+            heartbeat.mark = heartbeat.mark.max(known.mark);
+            heartbeat.bytes_copied = heartbeat.bytes_copied.max(known.bytes_copied);
+        }
+        *known = heartbeat;
+    }
+
+    pub fn heartbeat(&self, state: &State, node: NodeId) -> Option<&Heartbeat> {
+        self.heartbeats.get(&node).filter(|it| state.incarnation_of(node) == Some(it.incarnation))
+    }
+
+    /// The latest known, whether or not it has been saved.
+    pub fn of(&self, state: &State, node: NodeId) -> state::Progress {
+        let saved = state.nodes.get(&node).map(|node| node.progress).unwrap_or_default();
+        self.heartbeat(state, node).map_or(saved, |heartbeat| state::Progress {
+            mark: heartbeat.mark.max(saved.mark),
+            used_chunks: heartbeat.used_chunks,
+            bytes_copied: heartbeat.bytes_copied.max(saved.bytes_copied),
+        })
+    }
+
+    pub fn unsaved(&self, state: &State, node: NodeId) -> Option<Command> {
+        let (progress, incarnation) = (self.of(state, node), state.incarnation_of(node)?);
+        let command = Command::Node(node, incarnation, NodeCommand::Progress(progress));
+        (progress != state.nodes[&node].progress).then_some(command)
+    }
+
+    /// Marks are saved now and then, and at once when there is `news` of any node.
+    pub fn decide(&mut self, world: &World, news: bool, commands: &mut Vec<Command>) {
+        let state = world.state;
+        if news || world.now - self.last_saved >= SAVE_EVERY {
+            self.last_saved = world.now;
+            self.heartbeats.retain(|node, _| state.nodes.contains_key(node));
+            commands.extend(self.heartbeats.keys().filter_map(|node| self.unsaved(state, *node)));
+        }
+    }
+
+    pub fn sample(&mut self, world: &World, groups: &Groups) {
+        if self.samples.back().is_some_and(|(at, _)| world.now - *at < SAMPLE_EVERY) {
+            return;
+        }
+        let map = &world.state.map;
+        let alive: FxHashSet<NodeId> = map.nodes.keys().copied().filter(|it| map.is_alive(*it)).collect();
+        let copied = self.bytes_copied(world.state);
+        self.counts = groups.count(world.state, |node| alive.contains(&node));
+        if self.counts.moving == 0 || self.copied_when_idle.is_none() {
+            self.copied_when_idle = Some(copied);
+        }
+        if self.samples.len() == SAMPLES {
+            self.samples.pop_front();
+        }
+        self.samples.push_back((world.now, copied));
+    }
+
+    /// As of the last sample.
+    pub fn counts(&self) -> GroupCounts {
+        self.counts
+    }
+
+    pub fn bytes_copied(&self, state: &State) -> u64 {
+        let present = state.nodes.keys().map(|node| self.of(state, *node).bytes_copied);
+        present.fold(state.bytes_copied_before, u64::saturating_add)
+    }
+
+    /// Nodes know what is left only of the catch-ups that they have begun, so the groups that are
+    /// still to be copied are also reckoned at their average size, and the larger figure stands.
+    pub fn repair(&self, world: &World, groups: &Groups) -> RepairProgress {
+        let state = world.state;
+        let copies: usize = state.map.all_groups().map(|(id, it)| groups.copiers(state, id, it)).sum();
+        if copies == 0 {
+            return RepairProgress::default();
+        }
+        let live = || state.nodes.keys().filter(|node| state.map.is_alive(**node));
+        let begun = live().filter_map(|node| self.heartbeat(state, *node)).map(|it| it.bytes_to_copy);
+        let chunks: u64 = state.nodes.keys().map(|it| u64::from(self.of(state, *it).used_chunks)).sum();
+        let average = chunks * CHUNK_SIZE / (state.map.groups.len() * COPIES) as u64;
+        let bytes_left = begun.fold(0, u64::saturating_add).max(average * copies as u64);
+        let copied = self.bytes_copied(state);
+        let (since, then) = self.samples.front().copied().unwrap_or((world.now, copied));
+        let millis = (world.now - since).max(SAMPLE_EVERY).as_millis() as u64;
+        let bytes_per_second = copied.saturating_sub(then).saturating_mul(1000) / millis;
+        RepairProgress {
+            bytes_done: copied.saturating_sub(self.copied_when_idle.unwrap_or(copied)),
+            bytes_left,
+            bytes_per_second,
+            seconds_left: bytes_left.checked_div(bytes_per_second),
+        }
+    }
+
+    pub fn scrub(&self, state: &State) -> ScrubProgress {
+        let mut total = ScrubProgress { round: state.map.settings.scrub_round, ..Default::default() };
+        for &node in state.nodes.keys().filter(|_| state.map.settings.scrub_round > 0) {
+            let scrub = self.heartbeat(state, node).map(|heartbeat| heartbeat.scrub);
+            let scrub = scrub.filter(|scrub| scrub.round == total.round).unwrap_or_default();
+            total.nodes_left += u32::from(!scrub.finished && state.map.is_alive(node));
+            total.checked = total.checked.saturating_add(scrub.checked);
+            total.corrupt = total.corrupt.saturating_add(scrub.corrupt);
+            total.repaired = total.repaired.saturating_add(scrub.repaired);
+        }
+        total
+    }
+}

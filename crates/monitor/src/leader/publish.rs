@@ -1,0 +1,133 @@
+//! Sends the map to those who follow it: first to the nodes that a change concerns, and only so much
+//! at a time that the leader stays able to listen.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ballast_map::{Change, Delta, Epoch, Peer, Time};
+use ballast_wire::{MapMessage, Message};
+
+use super::World;
+use crate::history::weight;
+
+/// How many groups' worth of bytes go out in one turn of the loop, and what a message costs besides.
+const BUDGET: usize = 50_000;
+const MESSAGE_COST: usize = 200;
+/// A subscriber that still lacks what was sent this long ago has lost it; longer if that was large.
+const IN_TRANSIT: Duration = Duration::from_millis(100);
+const IN_TRANSIT_FOR_EACH_GROUP: Duration = Duration::from_micros(50);
+/// One that has not checked in for this long is sent nothing more until it does.
+const LAPSE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Publisher {
+    subscribers: BTreeMap<Peer, Subscriber>,
+    concerned: VecDeque<Peer>,
+    others: VecDeque<Peer>,
+}
+
+#[derive(Default)]
+struct Subscriber {
+    sent: Epoch,
+    /// The last epoch that it has owned to, and when the next should have reached it.
+    has: Epoch,
+    due: Option<Time>,
+    polled: Time,
+    is_concerned: bool,
+    is_queued: bool,
+}
+
+impl Publisher {
+    pub fn subscribers(&self) -> impl Iterator<Item = Peer> {
+        self.subscribers.keys().copied()
+    }
+
+    pub fn subscribe(&mut self, world: &mut World, peer: Peer, have: Epoch, term: u64) {
+        let subscriber = self.subscribers.entry(peer).or_default();
+        let is_lost = have <= subscriber.has && subscriber.due.is_none_or(|due| due <= world.now);
+        if is_lost || have >= subscriber.sent {
+            (subscriber.sent, subscriber.due) = (have, None);
+        }
+        (subscriber.has, subscriber.polled) = (have, world.now);
+        let leading = MapMessage::Leading { term, epoch: subscriber.sent };
+        world.outbox.push_back((peer, Message::Map(leading)));
+        if subscriber.sent < world.state.map.epoch && !std::mem::replace(&mut subscriber.is_queued, true) {
+            self.others.push_back(peer);
+        }
+    }
+
+    pub fn unsubscribe(&mut self, peer: Peer) {
+        self.subscribers.remove(&peer);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.subscribers.retain(|_, subscriber| now - subscriber.polled < LAPSE);
+    }
+
+    /// Gateways come next after the nodes concerned, since any change of a group may stall them.
+    pub fn announce(&mut self, delta: &Delta) {
+        let mut concerned = Vec::new();
+        for change in &delta.changes {
+            if let Change::Group(_, group) = change {
+                let learners = group.learners.iter().map(|learner| &learner.node);
+                concerned.extend(group.acting.iter().chain(learners).copied().map(Peer::Node));
+            }
+        }
+        if !concerned.is_empty() {
+            concerned.extend(self.subscribers().filter(|peer| matches!(peer, Peer::Gateway(_))));
+        }
+        for peer in concerned {
+            let Some(subscriber) = self.subscribers.get_mut(&peer) else { continue };
+            if !std::mem::replace(&mut subscriber.is_concerned, true) {
+                self.concerned.push_back(peer);
+            }
+        }
+        for (&peer, subscriber) in &mut self.subscribers {
+            if !std::mem::replace(&mut subscriber.is_queued, true) {
+                self.others.push_back(peer);
+            }
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.concerned.is_empty() || !self.others.is_empty()
+    }
+
+    pub fn publish(&mut self, world: &mut World) {
+        let mut spent = 0;
+        while spent < BUDGET {
+            let is_concerned = !self.concerned.is_empty();
+            let Some(peer) = self.concerned.pop_front().or_else(|| self.others.pop_front()) else {
+                return;
+            };
+            if let Some(subscriber) = self.subscribers.get_mut(&peer) {
+                *if is_concerned { &mut subscriber.is_concerned } else { &mut subscriber.is_queued } = false;
+                spent += subscriber.bring_up_to_date(world, peer);
+            }
+        }
+    }
+}
+
+impl Subscriber {
+    /// Returns what it cost.
+    fn bring_up_to_date(&mut self, world: &mut World, peer: Peer) -> usize {
+        let map = &world.state.map;
+        if self.sent >= map.epoch {
+            return 0;
+        }
+        let mut send = |message| world.outbox.push_back((peer, Message::Map(message)));
+        let mut size = 0;
+        if let Some(deltas) = world.history.after(self.sent) {
+            for delta in deltas {
+                send(MapMessage::Delta(delta.clone()));
+                size += weight(delta);
+            }
+        } else {
+            send(MapMessage::Whole(map.clone()));
+            size = map.groups.len() + map.nodes.len();
+        }
+        self.sent = map.epoch;
+        self.due.get_or_insert(world.now + IN_TRANSIT + IN_TRANSIT_FOR_EACH_GROUP * size as u32);
+        size + MESSAGE_COST
+    }
+}

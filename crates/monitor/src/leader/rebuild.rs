@@ -1,0 +1,102 @@
+//! When a node has been away for long enough that its copies are rebuilt elsewhere.
+//!
+//! A rack, or a large part of the fleet, that goes silent at once has lost power or its network, and
+//! will be back with its data long before that could be copied. So it gets much longer; and however
+//! many nodes are overdue, only a few are rebuilt at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ballast_map::{NodeId, NodeState, Time};
+
+use super::World;
+use crate::state::{Command, Node, NodeCommand, State};
+
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// How many times `rebuild-after` a node gets when it has gone with many others.
+const OUTAGE_PATIENCE: u32 = 6;
+/// A rack with fewer nodes than this is not much of an outage.
+const SMALLEST_RACK: usize = 4;
+
+#[derive(Default)]
+pub struct Rebuild {
+    /// A new leader starts every wait afresh.
+    away_since: BTreeMap<NodeId, Time>,
+    last_check: Time,
+    /// What is holding a rebuild back, in plain words.
+    pub warning: Option<String>,
+}
+
+fn is_away(node: &Node) -> bool {
+    node.state() != NodeState::Up && node.takes_data()
+}
+
+impl Rebuild {
+    pub fn decide(&mut self, world: &World, commands: &mut Vec<Command>) {
+        let (now, state) = (world.now, world.state);
+        self.away_since.retain(|node, _| state.nodes.get(node).is_some_and(is_away));
+        if now - self.last_check < CHECK_EVERY {
+            return;
+        }
+        (self.last_check, self.warning) = (now, None);
+        let away = state.nodes.iter().filter(|(_, node)| is_away(node));
+        away.for_each(|(id, _)| _ = self.away_since.entry(*id).or_insert(now));
+        if self.away_since.is_empty() {
+            return;
+        }
+        let overdue = self.overdue(now, state);
+        let mut room = None;
+        for node in overdue.into_iter().take(most_at_once(state)) {
+            if let Err(why) = state.check_room(Some(node)) {
+                self.warning = Some(format!("{} cannot be rebuilt: {why}", state.nodes[&node].name));
+                continue;
+            }
+            let room = room.get_or_insert_with(|| most_at_once(state).saturating_sub(under_way(state)));
+            if let Some(left) = room.checked_sub(1) {
+                *room = left;
+                commands.push(world.about(node, NodeCommand::Rebuild));
+            }
+        }
+    }
+
+    fn overdue(&mut self, now: Time, state: &State) -> Vec<NodeId> {
+        let (is_blackout, racks) = (state.is_blackout(), silent_racks(state));
+        let longer = state.policy.rebuild_after.saturating_mul(OUTAGE_PATIENCE);
+        if is_blackout || !racks.is_empty() {
+            self.warning = Some(format!(
+                "{} nodes are away at once, which looks like an outage; \
+                 their copies are rebuilt only after {longer:?}, a few nodes at a time",
+                self.away_since.len()
+            ));
+        }
+        let overdue = self.away_since.iter().filter(|(id, since)| {
+            let node = &state.nodes[id];
+            let in_outage = is_blackout || racks.contains(node.rack.as_str());
+            let wait = if in_outage { longer } else { state.policy.rebuild_after };
+            node.state() == NodeState::Lost || now - **since >= wait
+        });
+        overdue.map(|(id, _)| *id).collect()
+    }
+}
+
+fn silent_racks(state: &State) -> BTreeSet<&str> {
+    let mut racks = BTreeMap::<&str, (usize, usize)>::new();
+    for node in state.nodes.values() {
+        let (all, down) = racks.entry(&node.rack).or_default();
+        *all += 1;
+        *down += usize::from(!node.state().is_alive());
+    }
+    let silent = racks.into_iter().filter(|&(_, (all, down))| down >= SMALLEST_RACK && down * 5 >= all * 4);
+    silent.map(|(rack, _)| rack).collect()
+}
+
+fn most_at_once(state: &State) -> usize {
+    (state.nodes.len() / 100).max(3)
+}
+
+/// How many nodes' worth of groups are short of a copy that is being made.
+fn under_way(state: &State) -> usize {
+    let groups = &state.map.groups;
+    let short = groups.iter().filter(|it| !it.acting.is_full() && it.learners.iter().any(|it| it.wanted));
+    short.count() * state.nodes.len() / (groups.len().max(1) * ballast_map::COPIES)
+}

@@ -1,0 +1,131 @@
+//! The whole cluster, as the leader sees it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ballast_map::{CHUNK_SIZE, NodeId, NodeState, Peer};
+use rustc_hash::FxHashMap;
+
+use super::{Leader, World};
+use crate::admin::{GatewayStatus, LostBlock, MonitorStatus, NodeCondition, NodeStatus, Status};
+use crate::state::{Node, Presence, State};
+
+const MOST_LOST_BLOCKS: usize = 256;
+
+#[derive(Clone, Copy, Default)]
+struct Holdings {
+    homes: u32,
+    acting: u32,
+    primaries: u32,
+}
+
+impl Leader {
+    pub(super) fn status(&self, world: &World) -> Status {
+        let state = world.state;
+        let holdings = holdings(state);
+        let held_by = |id| holdings.get(id).copied().unwrap_or_default();
+        let nodes: Vec<NodeStatus> =
+            state.nodes.iter().map(|(id, node)| self.node_status(world, *id, node, held_by(id))).collect();
+        let monitors = state.monitors.iter().map(|(&id, monitor)| MonitorStatus {
+            name: monitor.name.clone(),
+            state: world.consensus.state_of(world.real_now, id),
+            id: id.0,
+            address: monitor.address,
+        });
+        let is_alive = |node| state.map.is_alive(node) && !self.liveness.is_unheard(world.now, node);
+        Status {
+            epoch: state.map.epoch.0,
+            groups: self.groups.count(state, is_alive),
+            bytes_copied: self.progress.bytes_copied(state),
+            monitors: monitors.collect(),
+            gateways: self.gateway_statuses(world),
+            volumes: state.catalogue.count() as u64,
+            capacity_bytes: nodes.iter().map(|node| node.capacity_bytes).sum(),
+            used_bytes: nodes.iter().map(|node| node.used_bytes).sum(),
+            nodes,
+            repair: self.progress.repair(world, &self.groups),
+            scrub: self.progress.scrub(state),
+            lost_blocks: self.lost_blocks(state),
+            warnings: warnings(state).chain(self.rebuild.warning.clone()).collect(),
+        }
+    }
+
+    fn node_status(&self, world: &World, id: NodeId, node: &Node, holdings: Holdings) -> NodeStatus {
+        let state = match node.state() {
+            _ if self.liveness.is_unheard(world.now, id) => NodeCondition::Down,
+            _ if node.faulty => NodeCondition::Sidelined,
+            NodeState::Up => NodeCondition::Up,
+            NodeState::Sidelined => NodeCondition::Sidelined,
+            NodeState::Down | NodeState::Lost => NodeCondition::Down,
+        };
+        let reason = match node.presence {
+            Presence::Lost => Some("an operator has declared it lost"),
+            _ if node.faulty => Some("its disk has failed"),
+            _ if state == NodeCondition::Down => Some("the monitors cannot reach it"),
+            Presence::Leaving => Some("it is about to stop"),
+            _ => node.sideline.as_ref().map(|sideline| sideline.reason.as_str()),
+        };
+        NodeStatus {
+            name: node.name.clone(),
+            state,
+            draining: node.draining,
+            times_sidelined: node.times_sidelined,
+            id: id.0,
+            host: node.host.clone(),
+            rack: node.rack.clone(),
+            address: world.state.map.nodes[&id].address,
+            reason: reason.map(str::to_owned),
+            seconds_in_state: world.unix_ms.saturating_sub(node.since_ms) / 1000,
+            weight_percent: node.weight_percent,
+            capacity_bytes: u64::from(node.capacity_chunks) * CHUNK_SIZE,
+            used_bytes: u64::from(self.progress.of(world.state, id).used_chunks) * CHUNK_SIZE,
+            homes: holdings.homes,
+            acting: holdings.acting,
+            primaries: holdings.primaries,
+        }
+    }
+
+    /// One for each process, however many lanes it has.
+    fn gateway_statuses(&self, world: &World) -> Vec<GatewayStatus> {
+        let (state, mut processes) = (world.state, BTreeMap::new());
+        for (&id, lane) in &state.gateways {
+            let fresh = || GatewayStatus { name: lane.name.clone(), up: false, open_volumes: 0 };
+            let process = processes.entry(id.number).or_insert_with(fresh);
+            let Some(&life) = state.map.gateways.get(&id) else { continue };
+            let open = lane.volumes.iter().filter(|volume| state.holder(id, life, **volume).is_some());
+            process.open_volumes += open.count() as u32;
+            process.up |= self.gateways.is_up(world.now, (id, life));
+        }
+        processes.into_values().collect()
+    }
+
+    fn lost_blocks(&self, state: &State) -> Vec<LostBlock> {
+        let heartbeats = state.nodes.keys().filter_map(|node| self.progress.heartbeat(state, *node));
+        let blocks = heartbeats.flat_map(|it| &it.lost_blocks).filter_map(|(key, block)| {
+            let volume = state.catalogue.get(key.volume)?.name.clone();
+            Some(LostBlock { volume, offset: key.offset_of(*block) })
+        });
+        blocks.collect::<BTreeSet<_>>().into_iter().take(MOST_LOST_BLOCKS).collect()
+    }
+}
+
+fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {
+    let mut holdings = FxHashMap::<NodeId, Holdings>::default();
+    for group in &state.map.groups {
+        group.home.iter().for_each(|node| holdings.entry(*node).or_default().homes += 1);
+        group.acting.iter().for_each(|node| holdings.entry(*node).or_default().acting += 1);
+        holdings.entry(group.primary()).or_default().primaries += 1;
+    }
+    holdings
+}
+
+fn warnings(state: &State) -> impl Iterator<Item = String> {
+    let (joined, expected) = (state.nodes.len(), state.policy.expected_nodes);
+    let unfounded = state.map.groups.is_empty().then(|| match state.check_room(None) {
+        Err(why) => format!("the cluster cannot hold data yet: {why}"),
+        Ok(()) => format!("the cluster is waiting for its first nodes: {joined} of {expected} have joined"),
+    });
+    let cuts = state.cuts.iter().take(8).map(|&(from, to)| {
+        format!("{} cannot reach {}", state.name_of(from), state.name_of(Peer::Node(to)))
+    });
+    unfounded.into_iter().chain(cuts)
+}

@@ -1,0 +1,263 @@
+//! One monitor: feeds the log to the state, and while it leads, the world to the log.
+
+use std::net::SocketAddr;
+
+use ballast_map::{Map, MonitorId, Peer, Time};
+use ballast_wire::{Machine, MapMessage, Message, Outbox};
+
+use crate::admin::{Answer, Key, MonitorState, Request};
+use crate::consensus::{self, Committed, Consensus, TICK};
+use crate::desk::{Desk, Errand};
+use crate::durable::{seal, unseal};
+use crate::history::History;
+use crate::leader::{Leader, World};
+use crate::state::{Proposal, State};
+use crate::{Config, Save, Stored, StoredError};
+
+pub struct Monitor {
+    id: MonitorId,
+    unix_ms_at_zero: u64,
+    consensus: Consensus,
+    state: State,
+    history: History,
+    leader: Option<Leader>,
+    desk: Desk,
+    next_tick: Time,
+    /// An input has come since the last [`Machine::advance`].
+    has_news: bool,
+    outbox: Outbox,
+}
+
+impl Stored {
+    /// The disk of one monitor of a cluster that starts again from a backup. The others start empty.
+    pub fn restore(backup: &[u8], config: &Config) -> Result<Self, StoredError> {
+        Ok(consensus::first_disk(config, seal(&unseal::<State>(backup)?.restored(config))))
+    }
+}
+
+impl Monitor {
+    /// A monitor whose disk is [damaged](StoredError::Damaged) can start again with an empty one.
+    pub fn new(config: Config, stored: Stored, now: Time) -> Result<Self, StoredError> {
+        let mut monitor = Self {
+            id: config.id,
+            unix_ms_at_zero: config.unix_ms_at_zero,
+            consensus: Consensus::new(&config, stored, seal(&State::genesis(&config)), now)?,
+            state: State::default(),
+            history: History::default(),
+            leader: None,
+            desk: Desk::default(),
+            next_tick: now,
+            has_news: false,
+            outbox: Outbox::new(),
+        };
+        monitor.apply_committed(now);
+        Ok(monitor)
+    }
+
+    /// The next write. No other is offered until [`Monitor::handle_saved`].
+    pub fn poll_save(&mut self) -> Option<Save> {
+        self.consensus.poll_save()
+    }
+
+    /// The last write is durable. After a write that fails, the monitor must not go on.
+    pub fn handle_saved(&mut self, _now: Time) {
+        self.consensus.handle_saved();
+        self.has_news = true;
+    }
+
+    /// Always leads to an answer from [`Monitor::poll_admin`].
+    pub fn handle_admin(&mut self, now: Time, key: Key, request: Request) {
+        self.desk.accept(now, key, request);
+        self.has_news = true;
+    }
+
+    pub fn poll_admin(&mut self) -> Option<(Key, Answer)> {
+        self.desk.poll_answer()
+    }
+
+    /// Asks another monitor to lead, if this one does, so that it can stop unnoticed.
+    pub fn hand_over(&mut self, now: Time) {
+        if self.leader.is_some() {
+            self.consensus.hand_over(now);
+        }
+    }
+
+    /// As far as this monitor has applied the log, which may be out of date.
+    pub fn map(&self) -> &Map {
+        &self.state.map
+    }
+
+    /// By this monitor's own account.
+    pub fn state(&self) -> MonitorState {
+        match self.leader {
+            Some(_) => MonitorState::Leader,
+            None if self.consensus.is_caught_up() => MonitorState::Follower,
+            None => MonitorState::CatchingUp,
+        }
+    }
+
+    fn apply_committed(&mut self, now: Time) {
+        while let Some(committed) = self.consensus.poll_committed(now) {
+            match committed {
+                Committed::Snapshot(bytes) => {
+                    self.state = unseal(&bytes).expect("a snapshot is checked as it arrives");
+                    self.history = History::default();
+                }
+                Committed::Entry(bytes) => {
+                    let proposal = unseal(&bytes).expect("an entry is checked as it arrives");
+                    if let Some(delta) = self.state.apply(proposal) {
+                        self.leader.iter_mut().for_each(|leader| leader.handle_delta(&delta));
+                        self.history.push(delta, &self.state.map);
+                    }
+                    self.leader.iter_mut().for_each(Leader::handle_applied);
+                }
+                Committed::Confirmed(round) => {
+                    self.lead(now, |leader, world| leader.handle_confirmed(world, round));
+                }
+            }
+            self.consensus.learn_addresses(&self.state.map.monitors);
+        }
+        self.consensus.compact(|| seal(&self.state));
+        self.follow_role(now);
+    }
+
+    fn follow_role(&mut self, now: Time) {
+        let term = self.consensus.leading_term();
+        if term == self.leader.as_ref().map(Leader::term) {
+            return;
+        }
+        if let Some(leader) = self.leader.take() {
+            tracing::info!("no longer leading");
+            let redirect = Message::Map(MapMessage::Redirect { leader: self.consensus.leader() });
+            self.outbox.extend(leader.subscribers().map(|peer| (peer, redirect.clone())));
+        }
+        if let Some(term) = term {
+            tracing::info!(term, epoch = %self.state.map.epoch, "leading");
+            self.leader = Some(Leader::new(now, term, &self.state));
+        }
+    }
+
+    /// Does nothing unless this monitor leads.
+    fn lead(&mut self, now: Time, act: impl FnOnce(&mut Leader, &mut World)) {
+        let Some(leader) = &mut self.leader else { return };
+        let mut world = World {
+            real_now: now,
+            now: leader.clock(now),
+            unix_ms: self.unix_ms_at_zero + now.0 / 1_000_000,
+            state: &self.state,
+            history: &self.history,
+            consensus: &self.consensus,
+            outbox: &mut self.outbox,
+            errands: Vec::new(),
+        };
+        act(leader, &mut world);
+        for (to, errand) in world.errands {
+            self.send_errand(now, to, errand);
+        }
+    }
+
+    fn propose(&mut self, now: Time) {
+        let is_idle = self.consensus.is_idle();
+        let (mut proposal, mut round) = (Proposal::default(), None);
+        self.lead(now, |leader, world| {
+            if is_idle {
+                proposal = Proposal { unix_ms: world.unix_ms, commands: leader.decide(world) };
+            }
+            round = leader.begin_confirming();
+        });
+        if !proposal.commands.is_empty() {
+            self.consensus.propose(seal(&proposal));
+        }
+        if let Some(round) = round {
+            self.consensus.confirm(round);
+        }
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.consensus.tick(now);
+        self.lead(now, Leader::tick);
+        if self.leader.is_some() && self.consensus.is_idle() {
+            self.consensus.reconcile(now, &self.state.monitors.keys().copied().collect::<Vec<_>>());
+        }
+        if self.leader.as_mut().is_some_and(Leader::should_step_down) {
+            self.consensus.hand_over(now);
+        }
+    }
+
+    fn send_errand(&mut self, now: Time, to: MonitorId, errand: Errand) {
+        if to == self.id {
+            self.handle_errand(now, to, errand);
+        } else {
+            self.consensus.send_errand(to, errand);
+        }
+    }
+
+    fn handle_errand(&mut self, now: Time, from: MonitorId, errand: Errand) {
+        match errand {
+            Errand::Request(key, request) => {
+                self.lead(now, |leader, _| leader.handle_admin(from, key, request));
+            }
+            Errand::Working(key) => self.desk.extend(now, key),
+            Errand::Answer(key, answer) => self.desk.answer(key, answer),
+        }
+    }
+}
+
+impl Machine for Monitor {
+    fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
+        self.has_news = true;
+        let leader = self.consensus.leader();
+        match (from, message) {
+            (Peer::Monitor(from), Message::Consensus(bytes)) => {
+                if let Some(errand) = self.consensus.handle_message(now, from, &bytes) {
+                    self.handle_errand(now, from, errand);
+                }
+            }
+            (Peer::Monitor(_), _) => {}
+            (_, message) if leader == Some(self.id) => {
+                self.lead(now, |leader, world| leader.handle_message(world, from, message));
+            }
+            _ => self.outbox.push_back((from, Message::Map(MapMessage::Redirect { leader }))),
+        }
+    }
+
+    fn handle_disconnect(&mut self, now: Time, peer: Peer) {
+        match peer {
+            Peer::Monitor(id) => self.consensus.handle_disconnect(now, id),
+            _ => self.lead(now, |leader, world| leader.handle_disconnect(world, peer)),
+        }
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.has_news = false;
+        self.apply_committed(now);
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick(now);
+        }
+        let leader = self.consensus.leader().filter(|id| *id != self.id || self.leader.is_some());
+        for errand in self.desk.advance(now, leader) {
+            self.send_errand(now, leader.expect("errands have somewhere to go"), errand);
+        }
+        self.propose(now);
+        self.apply_committed(now);
+        self.lead(now, Leader::publish);
+    }
+
+    fn poll_timeout(&self) -> Time {
+        let is_idle = self.consensus.is_idle();
+        let has_work = self.leader.as_ref().is_some_and(|leader| leader.has_work(is_idle));
+        if self.has_news || has_work { Time(0) } else { self.next_tick }
+    }
+
+    fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
+        let consensus = self.consensus.poll_transmit();
+        let consensus = consensus.map(|(to, bytes)| (Peer::Monitor(to), Message::Consensus(bytes)));
+        consensus.or_else(|| self.outbox.pop_front())
+    }
+
+    fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
+        let Peer::Monitor(id) = peer else { return None };
+        self.consensus.address_of(id)
+    }
+}

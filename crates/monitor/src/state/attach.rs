@@ -1,0 +1,184 @@
+//! Which gateways have which volumes open.
+//!
+//! A gateway that holds a lease reads without confirming, so nobody else may write until it has
+//! let go: by detaching, by heeding the news that the volume is shared, or by being ended once the
+//! leader has waited its lease out. A gateway's boot ends its last incarnation at once, but that
+//! one's holdings stay, and bar *other* gateways until they too have been waited out: the boot may
+//! have been a stray, with the incarnation still alive.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ballast_map::{Change, GatewayId, Incarnation, Peer, VolumeId};
+use ballast_wire::control::Grant;
+use serde::{Deserialize, Serialize};
+
+use super::{GatewayCommand, State, Volume};
+use crate::admin::EventKind;
+
+const DETACHES_KEPT: usize = 1024;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Gateway {
+    pub name: String,
+    /// Of the latest boot.
+    pub nonce: u64,
+    pub volumes: BTreeSet<VolumeId>,
+    /// The token of each volume's last detach, and the highest such token that has been forgotten.
+    detached: BTreeMap<VolumeId, u64>,
+    forgotten: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub incarnation: Incarnation,
+    pub token: u64,
+    /// The latest revision of the volume that the gateway is known to act on.
+    pub heeded: u64,
+}
+
+impl Gateway {
+    /// Whether a request with this token has been overtaken by a detach.
+    pub fn has_detached(&self, volume: VolumeId, token: u64) -> bool {
+        self.detached.get(&volume).copied().max(self.forgotten) >= Some(token)
+    }
+
+    fn note_detach(&mut self, volume: VolumeId, token: u64) {
+        let last = self.detached.entry(volume).or_default();
+        *last = token.max(*last);
+        if self.detached.len() > DETACHES_KEPT {
+            let oldest = self.detached.values().copied().min();
+            self.detached.retain(|_, token| Some(*token) != oldest);
+            self.forgotten = self.forgotten.max(oldest);
+        }
+    }
+}
+
+impl State {
+    pub fn is_current(&self, gateway: GatewayId, incarnation: Incarnation) -> bool {
+        self.map.gateways.get(&gateway) == Some(&incarnation)
+    }
+
+    /// The gateways that have `volume` open, as far as the monitor knows.
+    pub fn users_of(&self, volume: &Volume) -> impl Iterator<Item = GatewayId> {
+        let live = volume.holders.iter().filter(|(id, it)| self.is_current(**id, it.incarnation));
+        live.map(|(id, _)| *id)
+    }
+
+    /// The holders that keep `gateway` from attaching `volume`.
+    pub fn rivals(&self, volume: &Volume, gateway: GatewayId) -> Vec<(GatewayId, Incarnation)> {
+        let rivals = volume.holders.iter().filter(|(id, holder)| {
+            let is_predecessor =
+                id.number == gateway.number && !self.is_current(**id, holder.incarnation);
+            let has_lease = volume.shared_since.is_none_or(|since| holder.heeded < since);
+            **id != gateway && !is_predecessor && has_lease
+        });
+        rivals.map(|(id, holder)| (*id, holder.incarnation)).collect()
+    }
+
+    pub fn grant(&self, gateway: GatewayId, life: Incarnation, id: VolumeId, volume: &Volume) -> Grant {
+        Grant {
+            volume: id,
+            revision: volume.revision,
+            size: volume.size,
+            pass: self.key.pass(gateway.number, life, id),
+            epoch: self.map.epoch,
+            exclusive: !volume.is_shared(),
+            fence: volume.fence,
+            limits: volume.limits,
+        }
+    }
+
+    pub(super) fn boot_gateway(&mut self, id: GatewayId, nonce: u64, name: String) {
+        let previous = self.map.gateways.get(&id).copied();
+        if let Some(previous) = previous {
+            if self.gateways[&id].nonce == nonce {
+                return;
+            }
+            self.fence(id, previous);
+        }
+        let gateway = self.gateways.entry(id).or_default();
+        let volumes = std::mem::take(&mut gateway.volumes);
+        *gateway = Gateway { name, nonce, volumes, ..Gateway::default() };
+        let incarnation = self.next_incarnation();
+        self.change(Change::Gateway(id, Some(incarnation)));
+    }
+
+    pub(super) fn command_gateway(&mut self, id: GatewayId, life: Incarnation, command: GatewayCommand) {
+        match command {
+            GatewayCommand::End => self.end_gateway(id, life),
+            _ if !self.is_current(id, life) => {}
+            GatewayCommand::Attach { volume, token } => self.attach(id, life, volume, token),
+            GatewayCommand::Detach { volume, token } => {
+                self.gateway_mut(id).note_detach(volume, token);
+                if self.holder_mut(id, life, volume).is_some_and(|holder| holder.token <= token) {
+                    self.release(id, volume);
+                }
+            }
+            GatewayCommand::Heeded { volume, revision } => {
+                let latest = self.catalogue.get(volume).map_or(0, |volume| volume.revision);
+                if let Some(holder) = self.holder_mut(id, life, volume) {
+                    holder.heeded = holder.heeded.max(revision.min(latest));
+                }
+            }
+        }
+    }
+
+    fn attach(&mut self, id: GatewayId, incarnation: Incarnation, volume_id: VolumeId, token: u64) {
+        let (Some(volume), gateway) = (self.catalogue.get(volume_id), &self.gateways[&id]) else {
+            return;
+        };
+        let is_barred = !volume.is_granted_to(&gateway.name) || !self.rivals(volume, id).is_empty();
+        if is_barred || gateway.has_detached(volume_id, token) {
+            return;
+        }
+        if let Some(holder) = self.holder_mut(id, incarnation, volume_id) {
+            holder.token = holder.token.max(token);
+            return;
+        }
+        self.gateway_mut(id).volumes.insert(volume_id);
+        let volume = self.catalogue.get_mut(volume_id).expect("just seen");
+        // A stray grant from an earlier attachment must be older than this one.
+        volume.revision += u64::from(volume.holders.keys().all(|holder| *holder == id));
+        volume.holders.insert(id, Holder { incarnation, token, heeded: volume.revision });
+    }
+
+    fn end_gateway(&mut self, id: GatewayId, incarnation: Incarnation) {
+        if self.is_current(id, incarnation) {
+            self.fence(id, incarnation);
+            self.change(Change::Gateway(id, None));
+            let detail = "it stopped answering, and its volumes were taken from it";
+            self.record(EventKind::Takeover, self.name_of(Peer::Gateway(id)), detail);
+        }
+        self.held_by(id, incarnation).into_iter().for_each(|volume| self.release(id, volume));
+    }
+
+    fn fence(&mut self, id: GatewayId, incarnation: Incarnation) {
+        for volume in self.held_by(id, incarnation) {
+            self.catalogue.get_mut(volume).expect("it is held").fence = self.step.epoch;
+        }
+    }
+
+    fn held_by(&self, id: GatewayId, incarnation: Incarnation) -> Vec<VolumeId> {
+        let volumes = self.gateways.get(&id).into_iter().flat_map(|gateway| &gateway.volumes);
+        volumes.copied().filter(|&volume| self.holder(id, incarnation, volume).is_some()).collect()
+    }
+
+    pub fn holder(&self, id: GatewayId, life: Incarnation, volume: VolumeId) -> Option<&Holder> {
+        let holder = self.catalogue.get(volume)?.holders.get(&id);
+        holder.filter(|holder| holder.incarnation == life)
+    }
+
+    fn holder_mut(&mut self, id: GatewayId, life: Incarnation, volume: VolumeId) -> Option<&mut Holder> {
+        let holder = self.catalogue.get_mut(volume)?.holders.get_mut(&id);
+        holder.filter(|holder| holder.incarnation == life)
+    }
+
+    pub(super) fn release(&mut self, id: GatewayId, volume: VolumeId) {
+        self.gateway_mut(id).volumes.remove(&volume);
+        self.catalogue.get_mut(volume).expect("it is held").holders.remove(&id);
+    }
+
+    fn gateway_mut(&mut self, id: GatewayId) -> &mut Gateway {
+        self.gateways.get_mut(&id).expect("the gateway has booted")
+    }
+}

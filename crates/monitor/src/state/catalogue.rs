@@ -1,0 +1,126 @@
+//! The volumes, by name and by number.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use ballast_map::{Epoch, GatewayId, VolumeId};
+use ballast_wire::control::Limits;
+use serde::{Deserialize, Serialize};
+
+use super::Holder;
+use crate::admin::{Error, NewVolume};
+
+const SECTOR: u64 = 512;
+const LARGEST: u64 = 1 << 50;
+const LONGEST_NAME: usize = 128;
+/// More volumes than can have been made between a backup and its use.
+const LOST_IDS: u32 = 1 << 24;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalogue {
+    volumes: BTreeMap<VolumeId, Volume>,
+    ids: BTreeMap<String, VolumeId>,
+    last_id: VolumeId,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Volume {
+    pub name: String,
+    pub size: u64,
+    pub limits: Limits,
+    pub granted_to: Option<Vec<String>>,
+    pub revision: u64,
+    /// The revision at which it became shared. A holder that has heeded that one holds no lease.
+    pub shared_since: Option<u64>,
+    /// See [`Grant::fence`](ballast_wire::control::Grant::fence).
+    pub fence: Epoch,
+    pub holders: BTreeMap<GatewayId, Holder>,
+}
+
+impl Volume {
+    pub fn is_shared(&self) -> bool {
+        self.shared_since.is_some()
+    }
+
+    pub fn is_granted_to(&self, gateway: &str) -> bool {
+        self.granted_to.as_ref().is_none_or(|names| names.iter().any(|name| name == gateway))
+    }
+}
+
+impl Catalogue {
+    pub fn count(&self) -> usize {
+        self.volumes.len()
+    }
+
+    pub fn get(&self, id: VolumeId) -> Option<&Volume> {
+        self.volumes.get(&id)
+    }
+
+    pub(super) fn get_mut(&mut self, id: VolumeId) -> Option<&mut Volume> {
+        self.volumes.get_mut(&id)
+    }
+
+    pub fn find(&self, name: &str) -> Result<(VolumeId, &Volume), Error> {
+        let id = self.ids.get(name).ok_or_else(|| Error::NotFound(format!("volume: {name}")))?;
+        Ok((*id, &self.volumes[id]))
+    }
+
+    /// In order of name.
+    pub fn after(&self, name: Option<&str>) -> impl Iterator<Item = &Volume> {
+        let start = name.map_or(Bound::Unbounded, Bound::Excluded);
+        self.ids.range::<str, _>((start, Bound::Unbounded)).map(|(_, id)| &self.volumes[id])
+    }
+
+    pub(super) fn create(&mut self, volumes: Vec<NewVolume>) -> Result<(), Error> {
+        let mut names = BTreeSet::new();
+        for NewVolume { name, size, .. } in &volumes {
+            check_name(name)?;
+            check_size(*size)?;
+            if self.ids.contains_key(name) || !names.insert(name) {
+                return Err(Error::Exists(format!("volume {name}")));
+            }
+        }
+        if volumes.len() > (u32::MAX - self.last_id.0) as usize {
+            return Err(Error::Refused("the cluster has run out of volume numbers".into()));
+        }
+        for NewVolume { name, size, shared } in volumes {
+            self.last_id.0 += 1;
+            self.ids.insert(name.clone(), self.last_id);
+            let shared_since = shared.then_some(0);
+            self.volumes.insert(self.last_id, Volume { name, size, shared_since, ..Volume::default() });
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove(&mut self, id: VolumeId) {
+        if let Some(volume) = self.volumes.remove(&id) {
+            self.ids.remove(&volume.name);
+        }
+    }
+
+    /// A new volume must never inherit the chunks of one that a backup knows nothing of.
+    pub(super) fn skip_lost_ids(&mut self) {
+        self.last_id.0 = self.last_id.0.saturating_add(LOST_IDS);
+    }
+}
+
+/// Names end up in URLs, file names and metrics.
+pub(super) fn check_name(name: &str) -> Result<(), Error> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    if is_plain && !name.starts_with(['.', '-']) && (1..=LONGEST_NAME).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{name:?} is not a valid name: use up to {LONGEST_NAME} letters, digits, '_', '.' and '-', \
+         and do not begin with '.' or '-'"
+    )))
+}
+
+pub(super) fn check_size(size: u64) -> Result<(), Error> {
+    if size.is_multiple_of(SECTOR) && (SECTOR..=LARGEST).contains(&size) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "a volume's size must be a multiple of {SECTOR} bytes, above zero and at most 1 PiB"
+    )))
+}

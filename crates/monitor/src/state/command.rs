@@ -1,0 +1,76 @@
+//! What goes in the Raft log: facts and verdicts, never their consequences.
+//!
+//! A command is judged against the state when it is applied, and one that has been overtaken does
+//! nothing. So the leader may propose from an outdated view, or twice, and do no harm.
+
+use ballast_map::{Epoch, GatewayId, GroupId, Incarnation, Members, NodeId, Peer, VolumeId};
+use ballast_wire::Mark;
+use ballast_wire::control::{Boot, Promotion};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{Key, Order};
+
+/// One entry of the log. It leads to at most one new epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Proposal {
+    pub unix_ms: u64,
+    pub commands: Vec<Command>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    Boot(NodeId, Box<Boot>),
+    /// Counts only for that incarnation.
+    Node(NodeId, Incarnation, NodeCommand),
+    /// From the group's primary. Counts only in that interval.
+    Group(GroupId, Epoch, GroupCommand),
+    /// `from` cannot reach `to`, though both reach the monitor; or now it can.
+    Cut { from: Peer, to: NodeId, healed: bool },
+    Found,
+    Split { groups: usize },
+    BootGateway { gateway: GatewayId, nonce: u64, name: String },
+    Gateway(GatewayId, Incarnation, GatewayCommand),
+    Order(Key, Order),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NodeCommand {
+    Progress(Progress),
+    Down { reason: String },
+    /// It has been down for some seconds.
+    Gone,
+    Up,
+    Leaving,
+    Faulty,
+    /// The verdict that it is slow.
+    Sideline { reason: String },
+    /// The end of its probation. Does not overrule an operator.
+    Readmit,
+    /// It has been down or sidelined for too long, and its copies are to be rebuilt elsewhere.
+    Rebuild,
+}
+
+/// What is worth keeping of a node's heartbeats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub mark: Mark,
+    pub used_chunks: u32,
+    /// In the present incarnation.
+    pub bytes_copied: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GroupCommand {
+    Active,
+    Stale(Members),
+    Promote(Promotion),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GatewayCommand {
+    Attach { volume: VolumeId, token: u64 },
+    Detach { volume: VolumeId, token: u64 },
+    Heeded { volume: VolumeId, revision: u64 },
+    /// Its leases have run out, with a wide margin.
+    End,
+}

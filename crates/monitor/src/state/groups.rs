@@ -1,0 +1,216 @@
+//! The last step of applying an entry: plans every group that it may have touched.
+
+use std::collections::BTreeMap;
+
+use ballast_map::{Change, Group, GroupId, Members, NodeId, NodeState, Peer};
+use ballast_wire::control::Promotion;
+use rustc_hash::FxHashMap;
+
+use super::homes::FULLEST;
+use super::plan::{self, Fitness, Fleet, Standing};
+use super::{Doubts, GroupCommand, Node, Presence, State};
+
+/// A node that cannot talk with this many others is itself the problem.
+const ISOLATED: usize = 2;
+
+impl State {
+    /// So many nodes have just gone silent that the cause is surely one that will pass, and that
+    /// copying their data would swamp the rest.
+    pub fn is_blackout(&self) -> bool {
+        let homes = || self.nodes.values().filter(|node| node.takes_data());
+        let down = homes().filter(|node| node.state() == NodeState::Down).count();
+        down >= 4 && down * 5 >= homes().count() * 2
+    }
+
+    pub(super) fn plan_groups(&mut self) {
+        let homes = self.step.homes_outdated.then(|| self.place_homes());
+        let mut commands = BTreeMap::<GroupId, Vec<GroupCommand>>::new();
+        for (id, interval, command) in std::mem::take(&mut self.step.groups) {
+            if self.map.group(id).is_some_and(|group| group.interval == interval) {
+                commands.entry(id).or_default().push(command);
+            }
+        }
+        let mut ids = self.unsettled_groups(homes.as_deref());
+        ids.extend(commands.keys());
+        ids.sort_unstable();
+        ids.dedup();
+        if ids.is_empty() {
+            return;
+        }
+        let fleet = self.fleet();
+        for id in ids {
+            let home = homes.as_ref().map(|homes| homes[id.0 as usize].clone());
+            self.plan_group(id, home, commands.remove(&id).unwrap_or_default(), &fleet);
+        }
+        let emergency = !self.emergencies.is_empty();
+        self.change_settings(|settings| settings.emergency = emergency);
+    }
+
+    /// A group that is not at rest may be waiting for any node, so any news concerns it.
+    fn unsettled_groups(&self, homes: Option<&[Members]>) -> Vec<GroupId> {
+        if self.step.nodes.is_empty() && homes.is_none() {
+            return Vec::new();
+        }
+        let unsettled = self.map.all_groups().filter(|(id, group)| {
+            let index = id.0 as usize;
+            let at_home = |node| group.home.contains(node) && !self.step.nodes.contains(node);
+            let at_rest = group.acting.is_full() && group.acting.iter().all(at_home);
+            let moved = homes.is_some_and(|homes| homes[index] != group.home);
+            !at_rest || moved || !group.learners.is_empty() || self.is_short(*id, group)
+        });
+        unsettled.map(|(id, _)| id).collect()
+    }
+
+    fn is_short(&self, id: GroupId, group: &Group) -> bool {
+        !self.doubts[id.0 as usize].stale.is_empty()
+            || group.acting.iter().any(|node| !self.map.is_alive(*node))
+    }
+
+    fn plan_group(
+        &mut self,
+        id: GroupId,
+        home: Option<Members>,
+        commands: Vec<GroupCommand>,
+        fleet: &Fleet,
+    ) {
+        let mut group = self.map.groups[id.0 as usize].clone();
+        let mut doubts = std::mem::take(&mut self.doubts[id.0 as usize]);
+        let old_acting = group.acting.clone();
+        group.home = home.unwrap_or(group.home);
+        // A restart ends the interval, and with it whatever the primary said in that interval.
+        let mut new_interval = self.note_restarts(&group, &mut doubts);
+        for command in commands {
+            if !new_interval {
+                new_interval = self.command_group(&mut group, &mut doubts, command, fleet);
+            }
+        }
+        group = plan::plan(id, &group, &doubts, fleet);
+        if new_interval || group.acting != old_acting {
+            group.interval = self.step.epoch;
+        }
+        doubts.stale.retain(|node| group.acting.contains(node));
+        doubts.restarted.retain(|node| group.acting.contains(node));
+        if self.is_emergency(&group, &doubts) {
+            self.emergencies.insert(id);
+        } else {
+            self.emergencies.remove(&id);
+        }
+        self.doubts[id.0 as usize] = doubts;
+        if group != self.map.groups[id.0 as usize] {
+            self.change(Change::Group(id, group));
+        }
+    }
+
+    fn note_restarts(&self, group: &Group, doubts: &mut Doubts) -> bool {
+        let mut restarted = false;
+        for &node in &group.acting {
+            let Some(&stale) = self.step.booted.get(&node) else { continue };
+            restarted = true;
+            add(&mut doubts.restarted, node);
+            if stale {
+                add(&mut doubts.stale, node);
+            }
+        }
+        restarted
+    }
+
+    /// Says whether the interval is over.
+    fn command_group(
+        &self,
+        group: &mut Group,
+        doubts: &mut Doubts,
+        command: GroupCommand,
+        fleet: &Fleet,
+    ) -> bool {
+        match command {
+            GroupCommand::Active => *doubts = Doubts::default(),
+            GroupCommand::Stale(nodes) => {
+                let members = nodes.into_iter().filter(|node| group.acting.contains(node));
+                members.for_each(|node| add(&mut doubts.stale, node));
+            }
+            GroupCommand::Promote(promotion) => {
+                self.promote(group, doubts, promotion, fleet);
+                // Granted or not: the primary waits for the learner until the interval changes.
+                return true;
+            }
+        }
+        false
+    }
+
+    fn promote(&self, group: &mut Group, doubts: &mut Doubts, asked: Promotion, fleet: &Fleet) {
+        let Promotion { learner, incarnation, .. } = asked;
+        if self.incarnation_of(learner) != Some(incarnation) || !fleet.is_alive(learner) {
+            return;
+        }
+        let primary = group.primary();
+        if !group.acting.contains(&learner) {
+            let is_wanted = group.learner(learner).is_some_and(|learner| learner.wanted);
+            let acting = plan::promote(group, learner, doubts, fleet).filter(|_| is_wanted);
+            let Some(acting) = acting else { return };
+            group.acting = acting;
+        }
+        // A primary feeds a learner only once it knows that it has everything.
+        for list in [&mut doubts.stale, &mut doubts.restarted] {
+            list.retain(|node| *node != learner && *node != primary);
+        }
+    }
+
+    /// Other repair waits only for a group whose survivor is allowed to feed a second copy.
+    fn is_emergency(&self, group: &Group, doubts: &Doubts) -> bool {
+        let (primary, others) = (group.primary(), &group.acting[1..]);
+        let is_sound = |node: &NodeId| self.map.is_alive(*node) && !doubts.stale.contains(node);
+        let any_alive = others.iter().any(|node| self.map.is_alive(*node));
+        let all_lost = others.iter().all(|node| self.map.state_of(*node) == NodeState::Lost);
+        let may_feed = !doubts.restarted.contains(&primary)
+            || all_lost
+            || others.iter().all(|node| self.map.is_alive(*node));
+        let has_pupil = any_alive || group.learners.iter().any(|learner| learner.wanted);
+        is_sound(&primary) && !others.iter().any(is_sound) && may_feed && has_pupil
+    }
+
+    fn fleet(&self) -> Fleet {
+        let mut fleet = Fleet::default();
+        let mut accused = BTreeMap::<Peer, Vec<NodeId>>::new();
+        for &(from, to) in self.cuts.iter().filter(|cut| self.map.is_alive(cut.1)) {
+            match from {
+                Peer::Node(from) if self.map.is_alive(from) => {
+                    fleet.cuts.extend([(from, to), (to, from)]);
+                }
+                Peer::Gateway(_) => accused.entry(from).or_default().push(to),
+                _ => {}
+            }
+        }
+        // A gateway that can reach hardly anyone is not helped by moving primaries.
+        accused.retain(|_, nodes| nodes.len() <= (self.nodes.len() / 3).max(2));
+        let mut cuts_of = FxHashMap::<NodeId, usize>::default();
+        fleet.cuts.iter().for_each(|cut| *cuts_of.entry(cut.0).or_default() += 1);
+        let blackout = self.is_blackout();
+        for (id, node, domain) in self.domains() {
+            let fitness = fitness(node, cuts_of.get(&id).is_some_and(|&cuts| cuts >= ISOLATED));
+            let shunned = accused.values().any(|nodes| nodes.contains(&id));
+            fleet.standings.insert(id, Standing { fitness, domain, shunned });
+            let has_room = u64::from(node.progress.used_chunks) * 100
+                < u64::from(node.capacity_chunks) * FULLEST;
+            if fitness == Fitness::Good && node.takes_data() && has_room && !blackout {
+                fleet.substitutes.push(id);
+            }
+        }
+        fleet
+    }
+}
+
+fn fitness(node: &Node, isolated: bool) -> Fitness {
+    match node.presence {
+        Presence::Here if isolated || node.sideline.is_some() => Fitness::Sick,
+        Presence::Here => Fitness::Good,
+        Presence::Leaving => Fitness::Leaving,
+        Presence::Missing => Fitness::Missing,
+        Presence::Gone | Presence::Lost => Fitness::Gone,
+    }
+}
+
+fn add(members: &mut Members, node: NodeId) {
+    if !members.contains(&node) {
+        members.push(node);
+    }
+}

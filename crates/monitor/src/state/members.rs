@@ -1,0 +1,105 @@
+//! Admitting members: join tokens, and the numbers that go in certificates.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ballast_map::{Change, MonitorId};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use super::catalogue::check_name;
+use crate::admin::{Error, Member, MonitorInfo, Role};
+
+/// Numbers up to here are left to whoever makes certificates without asking, as `up` does.
+const RESERVED: u32 = 100_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Members {
+    /// By hash, so that a backup holds no usable token.
+    tokens: BTreeMap<[u8; 32], Token>,
+    enrolled: BTreeMap<(Role, String), u32>,
+    issued: u32,
+    retired_monitors: BTreeSet<MonitorId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Token {
+    role: Role,
+    expires_ms: u64,
+    uses: u32,
+}
+
+impl State {
+    pub fn all_members(&self) -> Vec<Member> {
+        let mut all = self.members.enrolled.clone();
+        let monitors = self.monitors.iter().map(|(id, it)| (Role::Monitor, &it.name, id.0 as u32));
+        let nodes = self.nodes.iter().map(|(id, it)| (Role::Node, &it.name, id.0));
+        let gateways = self.gateways.iter().map(|(id, it)| (Role::Gateway, &it.name, id.number));
+        let known = monitors.chain(nodes).chain(gateways);
+        all.extend(known.map(|(role, name, number)| ((role, name.clone()), number)));
+        all.into_iter().map(|((role, name), number)| Member { role, name, number }).collect()
+    }
+
+    pub(super) fn add_token(&mut self, hash: [u8; 32], role: Role, lifetime: Duration, uses: u32) {
+        let now = self.step.unix_ms;
+        let expires_ms = now.saturating_add(lifetime.as_millis().try_into().unwrap_or(u64::MAX));
+        self.members.tokens.retain(|_, token| token.expires_ms > now && token.uses > 0);
+        self.members.tokens.insert(hash, Token { role, expires_ms, uses });
+    }
+
+    /// A token admits only a new name: otherwise its bearer could pose as a member.
+    pub(super) fn enrol(&mut self, hash: Option<[u8; 32]>, role: Role, name: String) -> Result<u32, Error> {
+        check_name(&name)?;
+        let namesake = self.all_members().into_iter().find(|it| it.role == role && it.name == name);
+        if let Some(hash) = hash {
+            let token = self.members.tokens.get_mut(&hash);
+            let token = token
+                .filter(|it| it.role == role && it.uses > 0 && it.expires_ms > self.step.unix_ms)
+                .ok_or(Error::BadToken)?;
+            if namesake.is_some() {
+                return Err(Error::Exists(format!("a member named {name}")));
+            }
+            token.uses -= 1;
+        }
+        Ok(namesake.map(|member| member.number).unwrap_or_else(|| {
+            self.members.issued += 1;
+            self.members.enrolled.insert((role, name), RESERVED + self.members.issued);
+            RESERVED + self.members.issued
+        }))
+    }
+
+    pub(super) fn forget_member(&mut self, role: Role, name: &str) {
+        self.members.enrolled.remove(&(role, name.to_owned()));
+    }
+
+    pub(super) fn add_monitor(&mut self, id: MonitorId, monitor: MonitorInfo) -> Result<(), Error> {
+        check_name(&monitor.name)?;
+        let was_used = self.monitors.contains_key(&id) || self.members.retired_monitors.contains(&id);
+        if self.monitors.values().any(|other| other.name == monitor.name) {
+            return Err(Error::Exists(format!("monitor {}", monitor.name)));
+        }
+        if id.0 == 0 || was_used {
+            return Err(Error::Invalid(format!("a new monitor cannot have the number {id}")));
+        }
+        self.change(Change::Monitor(id, Some(monitor.address)));
+        self.monitors.insert(id, monitor);
+        Ok(())
+    }
+
+    pub fn find_monitor(&self, name: &str) -> Result<MonitorId, Error> {
+        let found = self.monitors.iter().find(|(_, monitor)| monitor.name == name);
+        found.map(|(id, _)| *id).ok_or_else(|| Error::NotFound(format!("monitor: {name}")))
+    }
+
+    pub(super) fn remove_monitor(&mut self, name: &str) -> Result<(), Error> {
+        let id = self.find_monitor(name)?;
+        if self.monitors.len() == 1 {
+            return Err(Error::Refused(format!("{name} is the only monitor")));
+        }
+        self.monitors.remove(&id);
+        self.members.retired_monitors.insert(id);
+        self.forget_member(Role::Monitor, name);
+        self.change(Change::Monitor(id, None));
+        Ok(())
+    }
+}

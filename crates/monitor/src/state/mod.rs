@@ -1,0 +1,206 @@
+//! What the monitors agree on, and how each [`Command`] changes it.
+//!
+//! Applying an entry is deterministic, and includes working out its consequences: new homes, and a
+//! new [plan] for each group that it touches. So a plan is always made from the committed state,
+//! and one trip through Raft takes a node's death to a published map.
+
+mod attach;
+mod catalogue;
+mod command;
+mod groups;
+mod homes;
+mod members;
+mod nodes;
+mod orders;
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballast_map::{
+    Change, Delta, Epoch, FailureDomain, GatewayId, GroupId, Incarnation, Map, MonitorId, NodeId,
+    Peer, Settings,
+};
+use ballast_wire::client::PassKey;
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::admin::{Answer, Event, EventKind, Key, MonitorInfo};
+pub use attach::{Gateway, Holder};
+pub use catalogue::{Catalogue, Volume};
+pub use command::{Command, GatewayCommand, GroupCommand, NodeCommand, Progress, Proposal};
+pub use nodes::{Node, Presence};
+pub use plan::Doubts;
+
+const EVENTS_KEPT: usize = 4096;
+/// How many orders are remembered, so that a retry gets the first answer.
+pub const ANSWERS_KEPT: usize = 1024;
+/// A restored cluster skips this far ahead, past any number that the lost monitors gave out.
+const RESTORE_LEAP: u64 = 1 << 32;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub map: Arc<Map>,
+    pub policy: Policy,
+    pub key: PassKey,
+    pub monitors: BTreeMap<MonitorId, MonitorInfo>,
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// One for each group.
+    pub doubts: Vec<Doubts>,
+    pub cuts: BTreeSet<(Peer, NodeId)>,
+    pub gateways: BTreeMap<GatewayId, Gateway>,
+    pub catalogue: Catalogue,
+    pub members: members::Members,
+    pub events: VecDeque<Event>,
+    /// By incarnations that are over.
+    pub bytes_copied_before: u64,
+    /// Groups with one copy, which can be given a second now.
+    emergencies: BTreeSet<GroupId>,
+    answers: VecDeque<(Key, Answer)>,
+    last_incarnation: Incarnation,
+    #[serde(skip)]
+    step: Step,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Policy {
+    pub rebuild_after: Duration,
+    pub failure_domain: FailureDomain,
+    pub expected_nodes: u32,
+    pub most_copies_per_node: u32,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        let crate::Founding { expected_nodes, failure_domain, most_copies_per_node } =
+            Default::default();
+        let rebuild_after = Duration::from_secs(300);
+        Self { rebuild_after, failure_domain, expected_nodes, most_copies_per_node }
+    }
+}
+
+/// The work of the entry being applied.
+#[derive(Clone, Debug, Default)]
+struct Step {
+    unix_ms: u64,
+    /// The epoch that this entry leads to, if it changes the map.
+    epoch: Epoch,
+    changes: Vec<Change>,
+    /// Nodes whose groups must be planned again.
+    nodes: BTreeSet<NodeId>,
+    /// Nodes that have booted, and whether with a stale disk.
+    booted: BTreeMap<NodeId, bool>,
+    groups: Vec<(GroupId, Epoch, GroupCommand)>,
+    homes_outdated: bool,
+}
+
+impl State {
+    pub fn genesis(config: &Config) -> Self {
+        let crate::Founding { expected_nodes, failure_domain, most_copies_per_node } =
+            config.founding;
+        let policy =
+            Policy { expected_nodes, failure_domain, most_copies_per_node, ..Policy::default() };
+        let key = PassKey(*config.seed.first_chunk().expect("the seed is longer than a key"));
+        let mut state = Self { policy, key, ..Self::default() };
+        state.start_at(Epoch(1), config);
+        state
+    }
+
+    /// Makes a backup fit to run a cluster that has moved on since. Nodes and gateways must restart.
+    pub fn restored(mut self, config: &Config) -> Self {
+        self.last_incarnation.0 += RESTORE_LEAP;
+        self.catalogue.skip_lost_ids();
+        self.start_at(Epoch(self.map.epoch.0 + RESTORE_LEAP), config);
+        let ends = self.map.gateways.iter();
+        let ends = ends.map(|(&id, &life)| Command::Gateway(id, life, GatewayCommand::End));
+        self.apply(Proposal { unix_ms: config.unix_ms_at_zero, commands: ends.collect() });
+        self
+    }
+
+    fn start_at(&mut self, epoch: Epoch, config: &Config) {
+        self.monitors = config.monitors.clone();
+        let map = Arc::make_mut(&mut self.map);
+        map.epoch = epoch;
+        map.monitors = self.monitors.iter().map(|(&id, info)| (id, info.address)).collect();
+    }
+
+    pub fn apply(&mut self, proposal: Proposal) -> Option<Delta> {
+        let (unix_ms, epoch) = (proposal.unix_ms, self.map.epoch.next());
+        self.step = Step { unix_ms, epoch, ..Step::default() };
+        proposal.commands.into_iter().for_each(|command| self.execute(command));
+        self.plan_groups();
+        let changes = std::mem::take(&mut self.step).changes;
+        (!changes.is_empty()).then_some(Delta { epoch, changes })
+    }
+
+    fn execute(&mut self, command: Command) {
+        match command {
+            Command::Boot(node, boot) => self.boot_node(node, *boot),
+            Command::Node(node, incarnation, command) => {
+                if self.incarnation_of(node) == Some(incarnation) {
+                    self.command_node(node, command);
+                }
+            }
+            Command::Group(id, interval, command) => self.step.groups.push((id, interval, command)),
+            Command::Cut { from, to, healed } => self.cut(from, to, healed),
+            Command::Found => self.found(),
+            Command::Split { groups } => self.split(groups),
+            Command::BootGateway { gateway, nonce, name } => self.boot_gateway(gateway, nonce, name),
+            Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
+            Command::Order(key, order) => {
+                if self.answer_to(key).is_none() {
+                    let answer = self.obey(order);
+                    push_bounded(&mut self.answers, (key, answer), ANSWERS_KEPT);
+                }
+            }
+        }
+    }
+
+    pub fn answer_to(&self, key: Key) -> Option<&Answer> {
+        self.answers.iter().rev().find(|(known, _)| *known == key).map(|(_, answer)| answer)
+    }
+
+    pub fn name_of(&self, peer: Peer) -> String {
+        let name = match peer {
+            Peer::Monitor(id) => self.monitors.get(&id).map(|monitor| &monitor.name),
+            Peer::Node(id) => self.nodes.get(&id).map(|node| &node.name),
+            Peer::Gateway(id) => self.gateways.get(&id).map(|gateway| &gateway.name),
+        };
+        name.cloned().unwrap_or_else(|| peer.to_string())
+    }
+
+    /// The one way in which the map changes.
+    fn change(&mut self, change: Change) {
+        let map = Arc::make_mut(&mut self.map);
+        map.epoch = self.step.epoch;
+        map.change(&change);
+        self.step.changes.push(change);
+    }
+
+    fn change_settings(&mut self, edit: impl FnOnce(&mut Settings)) {
+        let mut settings = self.map.settings.clone();
+        edit(&mut settings);
+        if settings != self.map.settings {
+            self.change(Change::Settings(settings));
+        }
+    }
+
+    fn next_incarnation(&mut self) -> Incarnation {
+        self.last_incarnation.0 += 1;
+        self.last_incarnation
+    }
+
+    fn record(&mut self, kind: EventKind, subject: String, detail: impl Into<String>) {
+        let number = self.events.back().map_or(1, |event| event.number + 1);
+        let event = Event { number, unix_ms: self.step.unix_ms, kind, subject, detail: detail.into() };
+        push_bounded(&mut self.events, event, EVENTS_KEPT);
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, most: usize) {
+    if queue.len() == most {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}

@@ -1,0 +1,242 @@
+//! A node's life: booting, going down and coming back, being sidelined, being cut off.
+
+use ballast_map::{Change, DiskId, GroupId, Incarnation, NodeId, NodeInfo, NodeState, Peer};
+use ballast_wire::Mark;
+use ballast_wire::control::{Boot, DiskAge};
+use serde::{Deserialize, Serialize};
+
+use super::{NodeCommand, Progress, State};
+use crate::admin::EventKind;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub host: String,
+    pub rack: String,
+    pub capacity_chunks: u32,
+    pub weight_percent: u32,
+    disk: DiskId,
+    /// Of the latest boot, and what the monitor made of its disk then.
+    pub nonce: u64,
+    pub age: DiskAge,
+    pub progress: Progress,
+    pub presence: Presence,
+    /// Its disk has failed. It counts as down until it restarts.
+    pub faulty: bool,
+    pub sideline: Option<Sideline>,
+    pub times_sidelined: u32,
+    /// When its state in the map last changed.
+    pub since_ms: u64,
+    pub draining: bool,
+    /// It was away for too long, and is home to nothing until it is back.
+    pub out: bool,
+    /// The groups that it was home to before it drained or went out, and may still have copies of.
+    pub(super) vacated: Vec<GroupId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    Here,
+    Leaving,
+    Missing,
+    /// Missing for some seconds.
+    Gone,
+    Lost,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sideline {
+    pub reason: String,
+    pub by_operator: bool,
+}
+
+impl Node {
+    fn new(boot: &Boot) -> Self {
+        Self {
+            name: boot.name.clone(),
+            host: String::new(),
+            rack: String::new(),
+            capacity_chunks: 0,
+            weight_percent: 100,
+            disk: boot.disk,
+            nonce: boot.nonce,
+            age: DiskAge::Current,
+            progress: Progress::default(),
+            presence: Presence::Gone,
+            faulty: false,
+            sideline: None,
+            times_sidelined: 0,
+            since_ms: 0,
+            draining: false,
+            out: false,
+            vacated: Vec::new(),
+        }
+    }
+
+    pub fn state(&self) -> NodeState {
+        match self.presence {
+            Presence::Here | Presence::Leaving if self.sideline.is_some() => NodeState::Sidelined,
+            Presence::Here | Presence::Leaving => NodeState::Up,
+            Presence::Missing | Presence::Gone => NodeState::Down,
+            Presence::Lost => NodeState::Lost,
+        }
+    }
+
+    /// Whether groups may have their home on it.
+    pub fn takes_data(&self) -> bool {
+        !self.draining && !self.out
+    }
+
+    fn age_of(&self, boot: &Boot) -> DiskAge {
+        let is_current = boot.disk == self.disk && boot.mark >= self.progress.mark;
+        match is_current {
+            true if !boot.damaged => DiskAge::Current,
+            _ if boot.mark == Mark::default() => DiskAge::Blank,
+            _ => DiskAge::Old,
+        }
+    }
+}
+
+impl State {
+    pub fn incarnation_of(&self, node: NodeId) -> Option<Incarnation> {
+        self.map.nodes.get(&node).map(|info| info.incarnation)
+    }
+
+    /// Why a node may not join, if it may not.
+    pub fn objection_to(&self, id: NodeId, boot: &Boot) -> Option<String> {
+        if boot.mark.incarnation > self.last_incarnation {
+            return Some(
+                "this disk has been in use since the monitors' state was current; \
+                 if they have all lost theirs, restore it from a backup"
+                    .into(),
+            );
+        }
+        let namesake = self.nodes.iter().any(|(other, node)| *other != id && node.name == boot.name);
+        namesake.then(|| format!("another node is already named {}", boot.name))
+    }
+
+    pub(super) fn boot_node(&mut self, id: NodeId, boot: Boot) {
+        let repeated = self.nodes.get(&id).is_some_and(|node| node.nonce == boot.nonce);
+        if repeated || self.objection_to(id, &boot).is_some() {
+            return;
+        }
+        let incarnation = self.next_incarnation();
+        let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot));
+        node.age = node.age_of(&boot);
+        // A stale disk stays stale, however often it restarts, until it has written in this
+        // incarnation; and it does that only after marking its copies incomplete.
+        let stale = node.age != DiskAge::Current;
+        node.progress.mark = if stale { Mark { incarnation, records: 0 } } else { boot.mark };
+        self.bytes_copied_before += std::mem::take(&mut node.progress.bytes_copied);
+        if node.disk != boot.disk {
+            node.sideline = node.sideline.take().filter(|sideline| sideline.by_operator);
+        }
+        self.step.homes_outdated |= (&node.host, &node.rack, node.capacity_chunks)
+            != (&boot.host, &boot.rack, boot.capacity_chunks);
+        (node.host, node.rack, node.capacity_chunks) = (boot.host, boot.rack, boot.capacity_chunks);
+        (node.disk, node.nonce, node.faulty) = (boot.disk, boot.nonce, false);
+        (node.presence, node.since_ms) = (Presence::Here, self.step.unix_ms);
+        let detail = match node.age {
+            DiskAge::Current => "",
+            DiskAge::Old => "with an old or damaged disk",
+            DiskAge::Blank => "with a blank disk",
+        };
+        let info = NodeInfo { address: boot.address, incarnation, state: node.state() };
+        self.change(Change::Node(id, Some(info)));
+        *self.step.booted.entry(id).or_default() |= stale;
+        self.touch(id, EventKind::Booted, detail);
+    }
+
+    pub(super) fn command_node(&mut self, id: NodeId, command: NodeCommand) {
+        let isolation = self.map.settings.isolation;
+        let node = self.node_mut(id);
+        let is_alive = node.state().is_alive();
+        match command {
+            NodeCommand::Progress(progress) => {
+                node.progress = Progress { mark: node.progress.mark.max(progress.mark), ..progress };
+            }
+            NodeCommand::Down { reason } if is_alive => {
+                node.presence = Presence::Missing;
+                self.touch(id, EventKind::Down, reason);
+            }
+            NodeCommand::Gone if node.presence == Presence::Missing => {
+                node.presence = Presence::Gone;
+                self.step.nodes.insert(id);
+            }
+            NodeCommand::Up if !is_alive && !node.faulty => {
+                node.presence = Presence::Here;
+                self.touch(id, EventKind::Up, "");
+            }
+            NodeCommand::Leaving if node.presence == Presence::Here => {
+                node.presence = Presence::Leaving;
+                self.touch(id, EventKind::Leaving, "");
+            }
+            NodeCommand::Faulty if !node.faulty => {
+                node.faulty = true;
+                node.times_sidelined += u32::from(node.sideline.is_none());
+                if is_alive {
+                    node.presence = Presence::Missing;
+                }
+                self.touch(id, EventKind::Sidelined, "its disk has failed");
+            }
+            NodeCommand::Sideline { reason } if isolation && node.state() == NodeState::Up => {
+                self.sideline(id, Sideline { reason, by_operator: false });
+            }
+            NodeCommand::Readmit if node.sideline.as_ref().is_some_and(|it| !it.by_operator) => {
+                self.readmit(id, "its probation is over");
+            }
+            NodeCommand::Rebuild if node.state() != NodeState::Up => self.rebuild(id),
+            _ => {}
+        }
+    }
+
+    pub(super) fn sideline(&mut self, id: NodeId, sideline: Sideline) {
+        let reason = sideline.reason.clone();
+        let node = self.node_mut(id);
+        if node.sideline.replace(sideline).is_none() {
+            node.times_sidelined += 1;
+            self.touch(id, EventKind::Sidelined, reason);
+        }
+    }
+
+    pub(super) fn readmit(&mut self, id: NodeId, reason: &str) {
+        if self.node_mut(id).sideline.take().is_some() {
+            self.touch(id, EventKind::Readmitted, reason);
+        }
+    }
+
+    pub(super) fn cut(&mut self, from: Peer, to: NodeId, healed: bool) {
+        let changed =
+            if healed { self.cuts.remove(&(from, to)) } else { self.cuts.insert((from, to)) };
+        if changed {
+            let (kind, verb) = if healed { (EventKind::Healed, "can") } else { (EventKind::Cut, "cannot") };
+            let detail = format!("{} {verb} reach it", self.name_of(from));
+            self.record(kind, self.name_of(Peer::Node(to)), detail);
+            // One cut can change the standing of both ends, and of all that a gateway has accused.
+            let related = self.cuts.iter().filter(|cut| cut.0 == from).map(|cut| cut.1);
+            self.step.nodes.extend(related.chain([to]));
+            if let Peer::Node(from) = from {
+                self.step.nodes.insert(from);
+            }
+        }
+    }
+
+    pub(super) fn node_mut(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.get_mut(&id).expect("the node exists")
+    }
+
+    /// Carries a change in a node's record through to the map, its groups and the events.
+    pub(super) fn touch(&mut self, id: NodeId, kind: EventKind, detail: impl Into<String>) {
+        let (info, unix_ms) = (self.map.nodes[&id].clone(), self.step.unix_ms);
+        let node = self.node_mut(id);
+        let (state, name) = (node.state(), node.name.clone());
+        let is_back = state == NodeState::Up && std::mem::take(&mut node.out);
+        if state != info.state {
+            node.since_ms = unix_ms;
+            self.change(Change::Node(id, Some(NodeInfo { state, ..info })));
+        }
+        self.step.homes_outdated |= is_back;
+        self.step.nodes.insert(id);
+        self.record(kind, name, detail);
+    }
+}

@@ -1,0 +1,184 @@
+//! Carries out an operator's orders, or says why not. An order that is refused changes nothing.
+
+use ballast_map::{Change, GatewayId, Incarnation, NodeId, Peer};
+
+use super::catalogue::check_size;
+use super::nodes::Sideline;
+use super::{Presence, State, Volume};
+use crate::admin::{Answer, Error, EventKind, NodeOrder, Order, Reply, Role, Setting, VolumeOrder};
+
+const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
+
+impl State {
+    pub(super) fn obey(&mut self, order: Order) -> Answer {
+        match order {
+            Order::CreateVolumes(volumes) => self.catalogue.create(volumes)?,
+            Order::Volume { name, order } => self.order_volume(&name, order)?,
+            Order::Node { name, order } => self.order_node(self.find_node(&name)?, order)?,
+            Order::Set(setting) => self.set(setting)?,
+            Order::Scrub => {
+                self.change_settings(|settings| settings.scrub_round += 1);
+                return Ok(Reply::ScrubRound(self.map.settings.scrub_round));
+            }
+            Order::AddMonitor { id, monitor } => {
+                let name = monitor.name.clone();
+                self.add_monitor(id, monitor)?;
+                self.record(EventKind::Ordered, name, "added");
+            }
+            Order::RemoveMonitor { name } => {
+                self.remove_monitor(&name)?;
+                self.record(EventKind::Ordered, name, "removed");
+            }
+            Order::AddToken { hash, role, lifetime, uses } => self.add_token(hash, role, lifetime, uses),
+            Order::Enrol { token, role, name } => return self.enrol(token, role, name).map(Reply::Number),
+            Order::Revoke { serial } => {
+                self.change_settings(|settings| _ = settings.revoked.insert(serial));
+                self.record(EventKind::Ordered, String::new(), format!("certificate {serial} revoked"));
+            }
+        }
+        Ok(Reply::Done)
+    }
+
+    /// The holders that must let go of `volume` before `order` can be obeyed.
+    pub fn in_the_way(&self, volume: &Volume, order: &VolumeOrder) -> Vec<(GatewayId, Incarnation)> {
+        let holders = volume.holders.iter().filter(|(id, holder)| match order {
+            VolumeOrder::Delete => self.is_current(**id, holder.incarnation),
+            VolumeOrder::Share(false) => volume.is_shared() && volume.holders.len() > 1,
+            VolumeOrder::Grant(Some(names)) => !names.contains(&self.gateways[id].name),
+            _ => false,
+        });
+        holders.map(|(id, holder)| (*id, holder.incarnation)).collect()
+    }
+
+    fn order_volume(&mut self, name: &str, order: VolumeOrder) -> Result<(), Error> {
+        let (id, volume) = self.catalogue.find(name)?;
+        let users = self.in_the_way(volume, &order);
+        if !users.is_empty() {
+            let users: Vec<_> = users.iter().map(|it| self.name_of(Peer::Gateway(it.0))).collect();
+            return Err(Error::Refused(format!("{name} is open on {}", users.join(" and "))));
+        }
+        let volume = self.catalogue.get_mut(id).expect("just found");
+        match order {
+            VolumeOrder::Delete => {
+                let holders: Vec<GatewayId> = volume.holders.keys().copied().collect();
+                holders.into_iter().for_each(|gateway| self.release(gateway, id));
+                self.catalogue.remove(id);
+                self.change(Change::DeleteVolume(id));
+                return Ok(());
+            }
+            VolumeOrder::Resize(size) if size < volume.size => {
+                let why = format!("{name} has {} bytes, and a volume can only grow", volume.size);
+                return Err(Error::Refused(why));
+            }
+            VolumeOrder::Resize(size) => volume.size = check_size(size).map(|()| size)?,
+            VolumeOrder::Share(true) => _ = volume.shared_since.get_or_insert(volume.revision + 1),
+            VolumeOrder::Share(false) => volume.shared_since = None,
+            VolumeOrder::Limit(limits) => volume.limits = limits,
+            VolumeOrder::Grant(names) => volume.granted_to = names,
+        }
+        volume.revision += 1;
+        Ok(())
+    }
+
+    pub fn find_node(&self, name: &str) -> Result<NodeId, Error> {
+        let found = self.nodes.iter().find(|(_, node)| node.name == name);
+        found.map(|(id, _)| *id).ok_or_else(|| Error::NotFound(format!("node: {name}")))
+    }
+
+    fn order_node(&mut self, id: NodeId, order: NodeOrder) -> Result<(), Error> {
+        let name = self.nodes[&id].name.clone();
+        let refusal = |verb: &str, why: String| Error::Refused(format!("cannot {verb} {name}: {why}"));
+        match order {
+            NodeOrder::Drain if self.nodes[&id].draining => {}
+            NodeOrder::Drain => {
+                self.check_room(Some(id)).map_err(|why| refusal("drain", why))?;
+                self.vacate(id);
+                self.node_mut(id).draining = true;
+                self.touch(id, EventKind::Ordered, "draining");
+            }
+            NodeOrder::Undrain => {
+                self.step.homes_outdated |= std::mem::take(&mut self.node_mut(id).draining);
+                self.touch(id, EventKind::Ordered, "no longer draining");
+            }
+            NodeOrder::Remove => self.remove_node(id).map_err(|why| refusal("remove", why))?,
+            NodeOrder::Reweight(percent) if !WEIGHTS.contains(&percent) => {
+                let why = "a weight is from 1 to 1000 percent; to empty a node, drain it";
+                return Err(Error::Invalid(why.into()));
+            }
+            NodeOrder::Reweight(percent) => {
+                self.try_layout(|state| &mut state.node_mut(id).weight_percent, percent)
+                    .map_err(|why| refusal("reweight", why))?;
+                self.touch(id, EventKind::Ordered, format!("weight {percent}%"));
+            }
+            NodeOrder::DeclareLost if self.map.is_alive(id) => {
+                return Err(refusal("give up on", "it is alive".into()));
+            }
+            NodeOrder::DeclareLost => {
+                self.node_mut(id).presence = Presence::Lost;
+                self.touch(id, EventKind::Ordered, "declared lost");
+                self.rebuild(id);
+            }
+            NodeOrder::Sideline => {
+                self.sideline(id, Sideline { reason: "an operator's order".into(), by_operator: true });
+            }
+            NodeOrder::Readmit if self.nodes[&id].faulty => {
+                return Err(refusal("readmit", "its disk has failed, so it must restart".into()));
+            }
+            NodeOrder::Readmit => self.readmit(id, "an operator's order"),
+        }
+        Ok(())
+    }
+
+    fn remove_node(&mut self, id: NodeId) -> Result<(), String> {
+        let is_lost = self.nodes[&id].presence == Presence::Lost;
+        let groups = self.map.groups.iter();
+        let held = groups.filter(|it| it.home.contains(&id) || it.involves(id) && !is_lost).count();
+        if held > 0 {
+            return Err(format!("{held} groups still rely on it; drain it first, and wait"));
+        }
+        let node = self.nodes.remove(&id).expect("the node exists");
+        self.bytes_copied_before += node.progress.bytes_copied;
+        self.cuts.retain(|&(from, to)| from != Peer::Node(id) && to != id);
+        self.forget_member(Role::Node, &node.name);
+        self.change(Change::Node(id, None));
+        self.record(EventKind::Ordered, node.name, "removed");
+        Ok(())
+    }
+
+    fn set(&mut self, setting: Setting) -> Result<(), Error> {
+        let detail = match setting {
+            Setting::RebuildAfter(wait) => {
+                self.policy.rebuild_after = wait;
+                format!("rebuild-after {wait:?}")
+            }
+            Setting::Isolation(on) => {
+                self.change_settings(|settings| settings.isolation = on);
+                let judged = self.nodes.iter().filter(|(_, node)| {
+                    !on && node.sideline.as_ref().is_some_and(|sideline| !sideline.by_operator)
+                });
+                for id in judged.map(|(id, _)| *id).collect::<Vec<_>>() {
+                    self.readmit(id, "isolation is off");
+                }
+                format!("isolation {}", if on { "on" } else { "off" })
+            }
+            Setting::FailureDomain(domain) => {
+                self.try_layout(|state| &mut state.policy.failure_domain, domain)
+                    .map_err(Error::Refused)?;
+                format!("failure-domain {domain:?}").to_lowercase()
+            }
+        };
+        self.record(EventKind::Ordered, String::new(), detail);
+        Ok(())
+    }
+
+    /// Sets one of placement's inputs, unless the data would then have nowhere to go.
+    fn try_layout<T>(&mut self, input: impl Fn(&mut Self) -> &mut T, value: T) -> Result<(), String> {
+        let old = std::mem::replace(input(self), value);
+        let verdict = if self.map.groups.is_empty() { Ok(()) } else { self.check_room(None) };
+        match verdict {
+            Ok(()) => self.step.homes_outdated = true,
+            Err(_) => *input(self) = old,
+        }
+        verdict
+    }
+}

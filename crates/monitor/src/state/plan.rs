@@ -1,0 +1,196 @@
+//! Who should hold one group, as a pure function.
+//!
+//! Every member of an acting set holds every acknowledged write. Removing or reordering members
+//! cannot break that, so [`plan`] does only those, and names learners. The one way in is
+//! [`promote`], at the primary's request. What is left to get right is never to drop a copy that
+//! the group turns out to need: a member goes only while two others are alive and not stale, and
+//! unless one of those is a witness, only after it has had some seconds to come back.
+
+use std::collections::BTreeSet;
+
+use arrayvec::ArrayVec;
+use ballast_map::{COPIES, Group, GroupId, Learner, Members, NodeId, mix};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// What the monitor durably knows against a group's acting members.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Doubts {
+    /// Their copies are old or blank.
+    pub stale: Members,
+    /// They have restarted since the group was last known to be active, so they are no witnesses.
+    pub restarted: Members,
+}
+
+/// From most to least welcome in an acting set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fitness {
+    Good,
+    /// Sidelined, or cut off from several nodes.
+    Sick,
+    Leaving,
+    /// Down for only a moment so far.
+    Missing,
+    #[default]
+    Gone,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Standing {
+    pub fitness: Fitness,
+    pub domain: u32,
+    /// Some gateway cannot reach it.
+    pub shunned: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Fleet {
+    pub standings: FxHashMap<NodeId, Standing>,
+    /// Pairs that cannot talk, each in both orders.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// The nodes that may stand in for a member away from its home.
+    pub substitutes: Vec<NodeId>,
+}
+
+impl Fleet {
+    fn standing(&self, node: NodeId) -> Standing {
+        self.standings.get(&node).copied().unwrap_or_default()
+    }
+
+    fn fitness(&self, node: NodeId) -> Fitness {
+        self.standing(node).fitness
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.fitness(node) < Fitness::Missing
+    }
+
+    fn reaches(&self, from: NodeId, to: NodeId) -> bool {
+        self.is_alive(to) && !self.cuts.contains(&(from, to))
+    }
+
+    fn share_domain(&self, one: NodeId, other: NodeId) -> bool {
+        self.standing(one).domain == self.standing(other).domain
+    }
+}
+
+/// The group as it should now be, but for its interval.
+pub fn plan(id: GroupId, group: &Group, doubts: &Doubts, fleet: &Fleet) -> Group {
+    let mut draft = Draft { group: group.clone(), doubts, fleet };
+    draft.choose_primary();
+    if let Some(member) = draft.member_to_drop() {
+        draft.group.acting.retain(|node| *node != member);
+        draft.choose_primary();
+    }
+    draft.group.learners = draft.choose_learners(id);
+    draft.group
+}
+
+/// The acting set with a caught-up `learner` in it, unless the group is better off without.
+pub fn promote(group: &Group, learner: NodeId, doubts: &Doubts, fleet: &Fleet) -> Option<Members> {
+    let draft = Draft { group: group.clone(), doubts, fleet };
+    let mut acting = group.acting.clone();
+    if acting.is_full() {
+        let unwanted = |&node: &NodeId| {
+            let away = !group.home.contains(&node);
+            (!draft.is_usable(node), fleet.fitness(node), away, fleet.share_domain(node, learner))
+        };
+        let worst = acting.iter().copied().max_by_key(unwanted)?;
+        if matches!(unwanted(&worst), (false, Fitness::Good, false, _)) {
+            return None;
+        }
+        acting.retain(|node| *node != worst);
+    }
+    acting.push(learner);
+    Some(acting)
+}
+
+struct Draft<'a> {
+    group: Group,
+    doubts: &'a Doubts,
+    fleet: &'a Fleet,
+}
+
+impl Draft<'_> {
+    fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.group.acting.iter().copied()
+    }
+
+    fn is_sound(&self, node: NodeId) -> bool {
+        self.fleet.is_alive(node) && !self.doubts.stale.contains(&node)
+    }
+
+    /// Whether the primary can count on it for a copy of the next write.
+    fn is_usable(&self, node: NodeId) -> bool {
+        self.is_sound(node) && self.fleet.reaches(self.group.primary(), node)
+    }
+
+    /// Only the primary must reach the others, so a cut between two members is cured by making the
+    /// third the primary, and all three copies stay.
+    fn choose_primary(&mut self) {
+        let cost = |&(_, node): &(usize, NodeId)| {
+            let cuts = self.members().filter(|&to| self.is_sound(to) && !self.fleet.reaches(node, to));
+            let Standing { fitness, shunned, .. } = self.fleet.standing(node);
+            let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
+            (!self.is_sound(node), cuts.count(), shunned, fitness, rank)
+        };
+        let live = self.members().enumerate().filter(|&(_, node)| self.fleet.is_alive(node));
+        if let Some((best, _)) = live.min_by_key(cost) {
+            self.group.acting[..=best].rotate_right(1);
+        }
+    }
+
+    fn member_to_drop(&self) -> Option<NodeId> {
+        let badness = |&node: &NodeId| (!self.is_usable(node), self.fleet.fitness(node));
+        let worst = self.members().skip(1).max_by_key(badness)?;
+        let rest = || self.members().filter(|&node| node != worst && self.is_usable(node));
+        let witnessed = rest().any(|node| !self.doubts.restarted.contains(&node));
+        let no_use_waiting =
+            self.fleet.fitness(worst) == Fitness::Gone || self.doubts.stale.contains(&worst);
+        let unwanted = badness(&worst) != (false, Fitness::Good);
+        (unwanted && rest().count() >= 2 && (witnessed || no_use_waiting)).then_some(worst)
+    }
+
+    fn choose_learners(&self, id: GroupId) -> ArrayVec<Learner, COPIES> {
+        let (group, fleet) = (&self.group, self.fleet);
+        // Slow beats stalled: a group that needs a sick node for its second copy gets it.
+        let stalled = self.members().filter(|&node| self.is_usable(node)).count() < 2;
+        let at_home = group.home.iter().copied().filter(|&node| self.may_learn(node));
+        let wanted = |node| stalled || fleet.fitness(node) == Fitness::Good;
+        let mut learners: ArrayVec<_, COPIES> =
+            at_home.map(|node| Learner { node, wanted: wanted(node) }).collect();
+
+        let holders = self.members().chain(learners.iter().map(|learner| learner.node));
+        let mut healthy: Vec<NodeId> = holders
+            .filter(|&node| fleet.reaches(group.primary(), node))
+            .filter(|&node| fleet.fitness(node) != Fitness::Sick)
+            .collect();
+        while healthy.len() < 2 && self.is_sound(group.primary()) {
+            let Some(node) = self.substitute(id, &healthy) else { break };
+            if learners.is_full() {
+                let sick = learners.iter().position(|learner| !healthy.contains(&learner.node));
+                learners.remove(sick.expect("fewer than two are healthy"));
+            }
+            healthy.push(node);
+            learners.push(Learner { node, wanted: true });
+        }
+        learners
+    }
+
+    fn may_learn(&self, node: NodeId) -> bool {
+        !self.group.acting.contains(&node)
+            && self.fleet.reaches(self.group.primary(), node)
+            && self.fleet.fitness(node) != Fitness::Leaving
+    }
+
+    /// One that has already begun if possible, and otherwise a different one for each group.
+    fn substitute(&self, id: GroupId, beside: &[NodeId]) -> Option<NodeId> {
+        let pool = &self.fleet.substitutes;
+        let (before, after) = pool.split_at(mix(id.0.into()).checked_rem(pool.len() as u64)? as usize);
+        let begun = self.group.learners.iter().map(|learner| &learner.node);
+        let begun = begun.filter(|node| pool.binary_search(node).is_ok());
+        begun.chain(after).chain(before).copied().find(|&node| {
+            self.may_learn(node) && beside.iter().all(|&other| !self.fleet.share_domain(node, other))
+        })
+    }
+}
