@@ -47,4 +47,3 @@ impl Default for Founding {
         Self { expected_nodes: 0, failure_domain: FailureDomain::Host, most_copies_per_node: 180 }
     }
 }
-

@@ -12,7 +12,12 @@ use crate::logging;
 #[derive(clap::Subcommand)]
 pub enum Daemon {
     /// Keep the map and the volume catalogue
-    Monitor { config: PathBuf },
+    Monitor {
+        config: PathBuf,
+        /// Fill the empty state directory from a backup, and exit. Empty the other monitors' too
+        #[arg(long, value_name = "BACKUP")]
+        restore: Option<PathBuf>,
+    },
     /// Store data on one disk
     Node {
         config: PathBuf,
@@ -28,7 +33,10 @@ impl Daemon {
     pub fn run(self) -> anyhow::Result<()> {
         raise_file_limit();
         match self {
-            Self::Monitor { config } => {
+            Self::Monitor { config, restore: Some(backup) } => {
+                monitor::restore(&config::load(&config)?, &std::fs::read(backup)?)
+            }
+            Self::Monitor { config, restore: None } => {
                 let config: MonitorConfig = config::load(&config)?;
                 logged(&config.log, || monitor::run(&config))
             }

@@ -62,20 +62,23 @@ impl Consensus {
         let raft = &mut self.raft.raft;
         raft.become_follower(raft.term, INVALID_ID);
         self.has_life = false;
-        self.rejoining = Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started: now });
+        self.rejoining =
+            Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started: now });
         self.ask();
     }
 
     pub(super) fn ask(&mut self) {
         let Some(Rejoining { nonce, reports, .. }) = &self.rejoining else { return };
-        let silent = self.addresses.keys().filter(|id| **id != self.id && !reports.contains_key(id));
+        let silent =
+            self.addresses.keys().filter(|id| **id != self.id && !reports.contains_key(id));
         let (nonce, silent) = (*nonce, silent.copied().collect::<Vec<_>>());
         silent.into_iter().for_each(|id| self.send(id, Body::Ask { nonce }));
     }
 
     pub(super) fn report(&self) -> Report {
         let raft = &self.raft.raft;
-        let voters = self.addresses.iter().filter(|(id, _)| raft.prs().conf().voters().contains(id.0));
+        let voters =
+            self.addresses.iter().filter(|(id, _)| raft.prs().conf().voters().contains(id.0));
         let voters = voters.map(|(id, address)| (*id, *address)).collect();
         Report { term: raft.term, last: self.last_entry(), voters }
     }
@@ -98,7 +101,8 @@ impl Consensus {
             let (id, life, started) = (self.id, self.life_of(self.id) + 1, rejoining.started);
             self.raft.mut_store().promise(|promises| _ = promises.lives.insert(id, life));
             self.has_life = true;
-            self.rejoining = Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started });
+            self.rejoining =
+                Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started });
             return self.ask();
         }
         (self.rejoining, self.floor) = (None, floor.last);

@@ -110,7 +110,8 @@ impl Log {
         self.entries.truncate(self.offset_of(first));
         self.bytes += entries.iter().map(|entry| entry.data.len() + ENTRY_OVERHEAD).sum::<usize>();
         self.entries.extend(entries);
-        self.unsaved.entries_from = Some(self.unsaved.entries_from.map_or(first, |at| at.min(first)));
+        self.unsaved.entries_from =
+            Some(self.unsaved.entries_from.map_or(first, |at| at.min(first)));
     }
 
     pub fn install(&mut self, snapshot: Snapshot) {

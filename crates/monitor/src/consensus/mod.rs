@@ -45,8 +45,13 @@ struct Envelope {
 #[derive(Serialize, Deserialize)]
 enum Body {
     Raft(Bytes),
-    Ask { nonce: u64 },
-    Report { nonce: u64, report: rejoin::Report },
+    Ask {
+        nonce: u64,
+    },
+    Report {
+        nonce: u64,
+        report: rejoin::Report,
+    },
     /// Tells a monitor that is behind on lives of the latest.
     Hello,
     Errand(Errand),
@@ -108,10 +113,16 @@ pub fn first_disk(config: &Config, state: Bytes) -> Stored {
 
 impl Consensus {
     /// `genesis` is the state to start from, should this monitor come to found a cluster.
-    pub fn new(config: &Config, stored: Stored, genesis: Bytes, now: Time) -> Result<Self, StoredError> {
+    pub fn new(
+        config: &Config,
+        stored: Stored,
+        genesis: Bytes,
+        now: Time,
+    ) -> Result<Self, StoredError> {
         let log = Log::load(stored)?;
         let snapshot = (log.base() > 0).then(|| Committed::Snapshot(log.state().clone()));
-        let founders: BTreeMap<_, _> = config.monitors.iter().map(|(id, it)| (*id, it.address)).collect();
+        let founders: BTreeMap<_, _> =
+            config.monitors.iter().map(|(id, it)| (*id, it.address)).collect();
         let seed = u64::from_le_bytes(*config.seed.last_chunk().expect("the seed is long"));
         let mut consensus = Self {
             id: config.id,
@@ -179,7 +190,9 @@ impl Consensus {
 
     pub fn handle_message(&mut self, now: Time, from: MonitorId, bytes: &[u8]) -> Option<Errand> {
         let Envelope { lives, address, body } = unseal(bytes)
-            .inspect_err(|error| tracing::warn!(%from, %error, "cannot read another monitor's message"))
+            .inspect_err(
+                |error| tracing::warn!(%from, %error, "cannot read another monitor's message"),
+            )
             .ok()?;
         if let Some(address) = address {
             self.addresses.entry(from).or_insert(address);
@@ -200,7 +213,9 @@ impl Consensus {
                 self.collect();
                 self.send_when_saved(from, Body::Report { nonce, report: self.report() });
             }
-            Body::Report { nonce, report } if knows_itself => self.handle_report(from, nonce, report),
+            Body::Report { nonce, report } if knows_itself => {
+                self.handle_report(from, nonce, report)
+            }
             Body::Report { .. } | Body::Hello => {}
             Body::Errand(errand) => return Some(errand),
         }
@@ -253,7 +268,10 @@ impl Consensus {
         // The library would draw this from the operating system, which a simulation cannot replay.
         let jitter = mix(self.seed ^ raft.term) as usize % ELECTION_TICKS;
         raft.set_randomized_election_timeout(ELECTION_TICKS + jitter);
-        if !may_stand && raft.state != StateRole::Leader && raft.election_elapsed + 1 >= ELECTION_TICKS {
+        if !may_stand
+            && raft.state != StateRole::Leader
+            && raft.election_elapsed + 1 >= ELECTION_TICKS
+        {
             return raft.become_follower(raft.term, INVALID_ID);
         }
         self.raft.tick();

@@ -64,7 +64,8 @@ mod tests {
     fn floor_after(size: u64, lengths: &[u64]) -> Option<u64> {
         let address = SocketAddr::from(([127, 0, 0, 1], 1));
         let voters: BTreeMap<_, _> = (1..=size).map(|id| (MonitorId(id), address)).collect();
-        let report = |&last: &u64| Report { term: 1, last: (last.min(1), last), voters: voters.clone() };
+        let report =
+            |&last: &u64| Report { term: 1, last: (last.min(1), last), voters: voters.clone() };
         let reports = (2..).map(MonitorId).zip(lengths.iter().map(report)).collect();
         floor(MonitorId(1), &Report::default(), &reports, &voters).map(|floor| floor.last.1)
     }

@@ -46,7 +46,11 @@ fn listing(volume: &Volume) -> Listing {
     Listing { name: volume.name.clone(), size: volume.size }
 }
 
-fn find<'a>(state: &'a State, gateway: GatewayId, name: &str) -> Result<(VolumeId, &'a Volume), AttachError> {
+fn find<'a>(
+    state: &'a State,
+    gateway: GatewayId,
+    name: &str,
+) -> Result<(VolumeId, &'a Volume), AttachError> {
     let (id, volume) = state.catalogue.find(name).map_err(|_| AttachError::Unknown)?;
     let is_granted = volume.is_granted_to(&state.name_of(Peer::Gateway(gateway)));
     is_granted.then_some((id, volume)).ok_or(AttachError::Forbidden)
@@ -55,7 +59,8 @@ fn find<'a>(state: &'a State, gateway: GatewayId, name: &str) -> Result<(VolumeI
 impl Gateways {
     /// As a request comes in, before the quorum has confirmed the leader.
     pub fn note(&mut self, world: &World, gateway: GatewayId, request: &FromGateway) {
-        if let FromGateway::Renew { incarnation, .. } | FromGateway::Attach { incarnation, .. } = *request
+        if let FromGateway::Renew { incarnation, .. } | FromGateway::Attach { incarnation, .. } =
+            *request
             && world.state.is_current(gateway, incarnation)
         {
             self.renewed.insert((gateway, incarnation), world.now);
@@ -70,13 +75,18 @@ impl Gateways {
     pub fn serve(&mut self, world: &mut World, gateway: GatewayId, request: FromGateway) -> bool {
         let state = world.state;
         let reply = match request {
-            FromGateway::Renew { incarnation, .. } if self.is_over(state, (gateway, incarnation)) => {
+            FromGateway::Renew { incarnation, .. }
+                if self.is_over(state, (gateway, incarnation)) =>
+            {
                 ToGateway::Ended { incarnation }
             }
-            FromGateway::Renew { incarnation, sent } => ToGateway::Renewed { incarnation, sent, lease: LEASE },
+            FromGateway::Renew { incarnation, sent } => {
+                ToGateway::Renewed { incarnation, sent, lease: LEASE }
+            }
             FromGateway::List { token, after } => {
                 let name = state.name_of(Peer::Gateway(gateway));
-                let mut all = state.catalogue.after(after.as_deref()).filter(|it| it.is_granted_to(&name));
+                let mut all =
+                    state.catalogue.after(after.as_deref()).filter(|it| it.is_granted_to(&name));
                 let volumes = all.by_ref().take(PAGE).map(listing).collect();
                 ToGateway::Listed { token, volumes, more: all.next().is_some() }
             }
@@ -95,11 +105,19 @@ impl Gateways {
 
     fn queue(&mut self, now: Time, gateway: GatewayId, request: FromGateway) {
         let (incarnation, token, wish) = match request {
-            FromGateway::Attach { incarnation, token, name } => (incarnation, token, Wish::Attach(name)),
-            FromGateway::Detach { incarnation, token, volume } => (incarnation, token, Wish::Detach(volume)),
-            FromGateway::Boot { nonce, name } => return _ = self.boots.insert(gateway, (nonce, name)),
+            FromGateway::Attach { incarnation, token, name } => {
+                (incarnation, token, Wish::Attach(name))
+            }
+            FromGateway::Detach { incarnation, token, volume } => {
+                (incarnation, token, Wish::Detach(volume))
+            }
+            FromGateway::Boot { nonce, name } => {
+                self.boots.insert(gateway, (nonce, name));
+                return;
+            }
             FromGateway::Heeded { incarnation, volume, revision } => {
-                return _ = self.heeded.insert(((gateway, incarnation), volume), revision);
+                self.heeded.insert(((gateway, incarnation), volume), revision);
+                return;
             }
             _ => return,
         };
@@ -119,13 +137,19 @@ impl Gateways {
             let (nonce, incarnation) = (*nonce, state.map.gateways.get(&gateway).copied());
             let incarnation = incarnation.filter(|_| state.gateways[&gateway].nonce == nonce);
             match incarnation {
-                Some(incarnation) => world.tell_gateway(gateway, ToGateway::Welcome { nonce, incarnation }),
+                Some(incarnation) => {
+                    world.tell_gateway(gateway, ToGateway::Welcome { nonce, incarnation })
+                }
                 None => commands.push(Command::BootGateway { gateway, nonce, name: name.clone() }),
             }
             incarnation.is_none()
         });
         for (((gateway, life), volume), revision) in std::mem::take(&mut self.heeded) {
-            commands.push(Command::Gateway(gateway, life, GatewayCommand::Heeded { volume, revision }));
+            commands.push(Command::Gateway(
+                gateway,
+                life,
+                GatewayCommand::Heeded { volume, revision },
+            ));
         }
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|&(life, token), (since, wish)| {
@@ -193,7 +217,9 @@ impl Gateways {
             let renewed = self.renewed.get(&(gateway, incarnation)).copied().unwrap_or_default();
             if renewed >= since + CLOSING {
                 user = Some(gateway);
-            } else if now - renewed >= LEASE_WITH_MARGIN && self.ending.insert((gateway, incarnation)) {
+            } else if now - renewed >= LEASE_WITH_MARGIN
+                && self.ending.insert((gateway, incarnation))
+            {
                 commands.push(Command::Gateway(gateway, incarnation, GatewayCommand::End));
             }
         }
@@ -212,11 +238,14 @@ impl Gateways {
             return;
         }
         self.last_reminder = now;
-        self.renewed.retain(|life, at| now - *at < LEASE_WITH_MARGIN || state.is_current(life.0, life.1));
-        let all = || state.gateways.values().flat_map(|gateway| &gateway.volumes).copied().collect();
+        self.renewed
+            .retain(|life, at| now - *at < LEASE_WITH_MARGIN || state.is_current(life.0, life.1));
+        let all =
+            || state.gateways.values().flat_map(|gateway| &gateway.volumes).copied().collect();
         self.changed.get_or_insert_with(all).retain(|&id| {
             let Some(volume) = state.catalogue.get(id) else { return false };
-            let behind = state.users_of(volume).filter(|it| volume.holders[it].heeded < volume.revision);
+            let behind =
+                state.users_of(volume).filter(|it| volume.holders[it].heeded < volume.revision);
             let remind = |gateway| {
                 let incarnation = volume.holders[&gateway].incarnation;
                 let grant = state.grant(gateway, incarnation, id, volume);

@@ -53,15 +53,20 @@ impl Groups {
     }
 
     pub fn hear_promotions(&mut self, state: &State, from: NodeId, promotions: Vec<Promotion>) {
-        let standing = promotions.into_iter().filter(|it| led_by(state, from, it.group, it.interval).is_some());
+        let standing = promotions
+            .into_iter()
+            .filter(|it| led_by(state, from, it.group, it.interval).is_some());
         self.promotions.extend(standing.map(|promotion| (promotion.group, promotion)));
     }
 
     /// A member with no room for an entry is about to miss a write, so it goes as a stale one does.
     pub fn hear_full(&mut self, state: &State, node: NodeId, id: GroupId) {
-        let Some(group) = state.map.group(id).filter(|it| it.acting.contains(&node)) else { return };
+        let Some(group) = state.map.group(id).filter(|it| it.acting.contains(&node)) else {
+            return;
+        };
         if !state.doubts[id.0 as usize].stale.contains(&node) {
-            self.news.insert(id, (group.interval, GroupCommand::Stale([node].into_iter().collect())));
+            self.news
+                .insert(id, (group.interval, GroupCommand::Stale([node].into_iter().collect())));
         }
     }
 
@@ -72,7 +77,9 @@ impl Groups {
             commands.extend(news.map(|(id, (interval, news))| Command::Group(id, interval, news)));
         }
         let promotions = std::mem::take(&mut self.promotions).into_values();
-        commands.extend(promotions.map(|it| Command::Group(it.group, it.interval, GroupCommand::Promote(it))));
+        commands.extend(
+            promotions.map(|it| Command::Group(it.group, it.interval, GroupCommand::Promote(it))),
+        );
     }
 
     fn heard_of(&self, id: GroupId, group: &Group) -> Option<&Heard> {
@@ -81,7 +88,8 @@ impl Groups {
 
     /// The live primaries that have said nothing of some group in its present interval.
     pub fn unreported(&self, state: &State) -> BTreeSet<NodeId> {
-        let unknown = state.map.all_groups().filter(|(id, group)| self.heard_of(*id, group).is_none());
+        let unknown =
+            state.map.all_groups().filter(|(id, group)| self.heard_of(*id, group).is_none());
         unknown.map(|(_, group)| group.primary()).filter(|node| state.map.is_alive(*node)).collect()
     }
 
@@ -106,18 +114,25 @@ impl Groups {
     /// How many nodes are copying the group, or are about to.
     pub fn copiers(&self, state: &State, id: GroupId, group: &Group) -> usize {
         let caught_up = self.heard_of(id, group).map_or(&[][..], |heard| &heard.caught_up);
-        let learners = group.learners.iter().filter(|it| it.wanted || !caught_up.contains(&it.node));
+        let learners =
+            group.learners.iter().filter(|it| it.wanted || !caught_up.contains(&it.node));
         let stale = &state.doubts[id.0 as usize].stale;
         learners.count() + stale.iter().filter(|node| state.map.is_alive(**node)).count()
     }
 
     pub fn count(&self, state: &State, is_alive: impl Fn(NodeId) -> bool) -> GroupCounts {
-        let mut counts = GroupCounts { total: state.map.groups.len() as u32, ..GroupCounts::default() };
+        let mut counts =
+            GroupCounts { total: state.map.groups.len() as u32, ..GroupCounts::default() };
         for (id, group) in state.map.all_groups() {
             let stale = &state.doubts[id.0 as usize].stale;
-            let live = group.acting.iter().filter(|node| is_alive(**node) && !stale.contains(node)).count();
+            let live = group
+                .acting
+                .iter()
+                .filter(|node| is_alive(**node) && !stale.contains(node))
+                .count();
             let takes_writes = live == group.acting.len() && self.is_active(id, group);
-            let at_home = group.acting.is_full() && group.acting.iter().all(|it| group.home.contains(it));
+            let at_home =
+                group.acting.is_full() && group.acting.iter().all(|it| group.home.contains(it));
             counts.clean += u32::from(takes_writes && at_home);
             counts.degraded += u32::from(live < ballast_map::COPIES);
             counts.one_copy += u32::from(live == 1);

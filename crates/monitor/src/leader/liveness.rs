@@ -66,7 +66,14 @@ pub struct Liveness {
 impl Liveness {
     pub fn new(term: u64) -> Self {
         let (watches, last_arrival, slow_answers, is_deaf, deaf_checked) = Default::default();
-        Self { watches, last_inquiry: term << 40, last_arrival, slow_answers, is_deaf, deaf_checked }
+        Self {
+            watches,
+            last_inquiry: term << 40,
+            last_arrival,
+            slow_answers,
+            is_deaf,
+            deaf_checked,
+        }
     }
 
     pub fn next_inquiry(&mut self) -> u64 {
@@ -86,7 +93,8 @@ impl Liveness {
 
     /// Whether the node has been out of touch for so long that it is no use calling it up.
     pub fn is_unheard(&self, now: Time, node: NodeId) -> bool {
-        now - self.watches.get(&node).and_then(|watch| watch.heard).unwrap_or_default() > UNACCUSED.2
+        now - self.watches.get(&node).and_then(|watch| watch.heard).unwrap_or_default()
+            > UNACCUSED.2
     }
 
     pub fn hear_boot(&mut self, now: Time, node: NodeId) {
@@ -170,7 +178,8 @@ impl Liveness {
         let climate = self.climate(world);
         if now - self.deaf_checked > UNACCUSED.2 {
             self.deaf_checked = now;
-            self.is_deaf = climate.hears_nobody && now - self.last_arrival > UNACCUSED.2 && climate.has_doubts;
+            self.is_deaf =
+                climate.hears_nobody && now - self.last_arrival > UNACCUSED.2 && climate.has_doubts;
         }
         for (&node, watch) in &mut self.watches {
             let Some(record) = nodes.get(&node) else { continue };
@@ -179,7 +188,9 @@ impl Liveness {
                 Presence::Here if watch.is_leaving => Some(NodeCommand::Leaving),
                 Presence::Here | Presence::Leaving => {
                     watch.down_since = None;
-                    watch.cause_of_death(now, &climate).map(|it| NodeCommand::Down { reason: it.into() })
+                    watch
+                        .cause_of_death(now, &climate)
+                        .map(|it| NodeCommand::Down { reason: it.into() })
                 }
                 _ if std::mem::take(&mut watch.has_returned) => Some(NodeCommand::Up),
                 Presence::Missing => {
@@ -232,7 +243,9 @@ impl Watch {
             _ if climate.hears_nobody && closed_for.is_none() => None,
             Some((since, _)) if now - since >= climate.patience => Some("it does not answer"),
             _ if closed_for >= Some(UNACCUSED.0) => Some("its link to the monitor has closed"),
-            _ if now - heard >= longest_silence + climate.patience => Some("its heartbeats have stopped"),
+            _ if now - heard >= longest_silence + climate.patience => {
+                Some("its heartbeats have stopped")
+            }
             _ => None,
         }
     }

@@ -33,7 +33,9 @@ impl Leader {
         let mut waiting = std::mem::take(&mut self.operator.waiting);
         waiting.retain(|&(key, from), (since, request)| {
             let answer = match request {
-                Request::Query(Query::Status | Query::OkToStop { .. }) if self.is_new(world) => None,
+                Request::Query(Query::Status | Query::OkToStop { .. }) if self.is_new(world) => {
+                    None
+                }
                 Request::Query(query) => Some(self.answer(world, query)),
                 Request::Order(order) => self.pursue(world, key, order, *since, commands),
             };

@@ -74,7 +74,8 @@ impl Progress {
             return;
         }
         let map = &world.state.map;
-        let alive: FxHashSet<NodeId> = map.nodes.keys().copied().filter(|it| map.is_alive(*it)).collect();
+        let alive: FxHashSet<NodeId> =
+            map.nodes.keys().copied().filter(|it| map.is_alive(*it)).collect();
         let copied = self.bytes_copied(world.state);
         self.counts = groups.count(world.state, |node| alive.contains(&node));
         if self.counts.moving == 0 || self.copied_when_idle.is_none() {
@@ -100,13 +101,16 @@ impl Progress {
     /// still to be copied are also reckoned at their average size, and the larger figure stands.
     pub fn repair(&self, world: &World, groups: &Groups) -> RepairProgress {
         let state = world.state;
-        let copies: usize = state.map.all_groups().map(|(id, it)| groups.copiers(state, id, it)).sum();
+        let copies: usize =
+            state.map.all_groups().map(|(id, it)| groups.copiers(state, id, it)).sum();
         if copies == 0 {
             return RepairProgress::default();
         }
         let live = || state.nodes.keys().filter(|node| state.map.is_alive(**node));
-        let begun = live().filter_map(|node| self.heartbeat(state, *node)).map(|it| it.bytes_to_copy);
-        let chunks: u64 = state.nodes.keys().map(|it| u64::from(self.of(state, *it).used_chunks)).sum();
+        let begun =
+            live().filter_map(|node| self.heartbeat(state, *node)).map(|it| it.bytes_to_copy);
+        let chunks: u64 =
+            state.nodes.keys().map(|it| u64::from(self.of(state, *it).used_chunks)).sum();
         let average = chunks * CHUNK_SIZE / (state.map.groups.len() * COPIES) as u64;
         let bytes_left = begun.fold(0, u64::saturating_add).max(average * copies as u64);
         let copied = self.bytes_copied(state);
@@ -122,7 +126,8 @@ impl Progress {
     }
 
     pub fn scrub(&self, state: &State) -> ScrubProgress {
-        let mut total = ScrubProgress { round: state.map.settings.scrub_round, ..Default::default() };
+        let mut total =
+            ScrubProgress { round: state.map.settings.scrub_round, ..Default::default() };
         for &node in state.nodes.keys().filter(|_| state.map.settings.scrub_round > 0) {
             let scrub = self.heartbeat(state, node).map(|heartbeat| heartbeat.scrub);
             let scrub = scrub.filter(|scrub| scrub.round == total.round).unwrap_or_default();

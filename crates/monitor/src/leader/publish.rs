@@ -51,7 +51,9 @@ impl Publisher {
         (subscriber.has, subscriber.polled) = (have, world.now);
         let leading = MapMessage::Leading { term, epoch: subscriber.sent };
         world.outbox.push_back((peer, Message::Map(leading)));
-        if subscriber.sent < world.state.map.epoch && !std::mem::replace(&mut subscriber.is_queued, true) {
+        if subscriber.sent < world.state.map.epoch
+            && !std::mem::replace(&mut subscriber.is_queued, true)
+        {
             self.others.push_back(peer);
         }
     }
@@ -101,7 +103,11 @@ impl Publisher {
                 return;
             };
             if let Some(subscriber) = self.subscribers.get_mut(&peer) {
-                *if is_concerned { &mut subscriber.is_concerned } else { &mut subscriber.is_queued } = false;
+                *if is_concerned {
+                    &mut subscriber.is_concerned
+                } else {
+                    &mut subscriber.is_queued
+                } = false;
                 spent += subscriber.bring_up_to_date(world, peer);
             }
         }

@@ -16,7 +16,9 @@ impl Leader {
         let state = world.state;
         Ok(match query {
             Query::Status => Reply::Status(Box::new(self.status(world))),
-            Query::Volumes => Reply::Volumes(state.catalogue.after(None).map(|it| summary(state, it)).collect()),
+            Query::Volumes => {
+                Reply::Volumes(state.catalogue.after(None).map(|it| summary(state, it)).collect())
+            }
             Query::Volume { name } => Reply::Volume(detail(state, name)?),
             Query::Locate { name, offset } => Reply::Locate(locate(state, name, *offset)?),
             Query::OkToStop { nodes } => Reply::OkToStop(self.advise_on_stopping(state, nodes)?),
@@ -25,9 +27,9 @@ impl Leader {
                 isolation: state.map.settings.isolation,
                 failure_domain: state.policy.failure_domain,
             }),
-            Query::Events { after } => {
-                Reply::Events(state.events.iter().filter(|it| it.number > *after).cloned().collect())
-            }
+            Query::Events { after } => Reply::Events(
+                state.events.iter().filter(|it| it.number > *after).cloned().collect(),
+            ),
             Query::Members => Reply::Members(state.all_members()),
             Query::Backup => Reply::Backup(seal(state)),
         })
@@ -38,7 +40,8 @@ impl Leader {
             names.iter().map(|name| state.find_node(name)).collect::<Result<_, _>>()?;
         let at_risk = state.map.all_groups().filter(|(id, group)| {
             let stays = |node: &&NodeId| !nodes.contains(node) && state.map.is_alive(**node);
-            let is_safe = group.acting.iter().filter(stays).count() >= 2 && self.groups.is_active(*id, group);
+            let is_safe =
+                group.acting.iter().filter(stays).count() >= 2 && self.groups.is_active(*id, group);
             !is_safe && group.acting.iter().any(|node| nodes.contains(node))
         });
         let groups_at_risk = at_risk.count() as u32;
@@ -60,14 +63,19 @@ fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
         id: id.0,
         limits: volume.limits,
         granted_to: volume.granted_to.clone(),
-        open_on: state.users_of(volume).map(|gateway| state.name_of(Peer::Gateway(gateway))).collect(),
+        open_on: state
+            .users_of(volume)
+            .map(|gateway| state.name_of(Peer::Gateway(gateway)))
+            .collect(),
     })
 }
 
 fn locate(state: &State, name: &str, offset: u64) -> Result<Location, Error> {
     let (volume, &Volume { size, .. }) = state.catalogue.find(name)?;
     if offset >= size {
-        return Err(Error::Invalid(format!("offset {offset} is beyond the {size} bytes of {name}")));
+        return Err(Error::Invalid(format!(
+            "offset {offset} is beyond the {size} bytes of {name}"
+        )));
     }
     let id = state.map.group_of(ChunkKey::at(volume, offset));
     let unfounded = || Error::Refused("too few nodes have joined for data to have a place".into());

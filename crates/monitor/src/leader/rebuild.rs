@@ -48,10 +48,12 @@ impl Rebuild {
         let mut room = None;
         for node in overdue.into_iter().take(most_at_once(state)) {
             if let Err(why) = state.check_room(Some(node)) {
-                self.warning = Some(format!("{} cannot be rebuilt: {why}", state.nodes[&node].name));
+                self.warning =
+                    Some(format!("{} cannot be rebuilt: {why}", state.nodes[&node].name));
                 continue;
             }
-            let room = room.get_or_insert_with(|| most_at_once(state).saturating_sub(under_way(state)));
+            let room =
+                room.get_or_insert_with(|| most_at_once(state).saturating_sub(under_way(state)));
             if let Some(left) = room.checked_sub(1) {
                 *room = left;
                 commands.push(world.about(node, NodeCommand::Rebuild));
@@ -86,7 +88,8 @@ fn silent_racks(state: &State) -> BTreeSet<&str> {
         *all += 1;
         *down += usize::from(!node.state().is_alive());
     }
-    let silent = racks.into_iter().filter(|&(_, (all, down))| down >= SMALLEST_RACK && down * 5 >= all * 4);
+    let silent =
+        racks.into_iter().filter(|&(_, (all, down))| down >= SMALLEST_RACK && down * 5 >= all * 4);
     silent.map(|(rack, _)| rack).collect()
 }
 
@@ -97,6 +100,7 @@ fn most_at_once(state: &State) -> usize {
 /// How many nodes' worth of groups are short of a copy that is being made.
 fn under_way(state: &State) -> usize {
     let groups = &state.map.groups;
-    let short = groups.iter().filter(|it| !it.acting.is_full() && it.learners.iter().any(|it| it.wanted));
+    let short =
+        groups.iter().filter(|it| !it.acting.is_full() && it.learners.iter().any(|it| it.wanted));
     short.count() * state.nodes.len() / (groups.len().max(1) * ballast_map::COPIES)
 }

@@ -23,15 +23,19 @@ impl Leader {
         let state = world.state;
         let holdings = holdings(state);
         let held_by = |id| holdings.get(id).copied().unwrap_or_default();
-        let nodes: Vec<NodeStatus> =
-            state.nodes.iter().map(|(id, node)| self.node_status(world, *id, node, held_by(id))).collect();
+        let nodes: Vec<NodeStatus> = state
+            .nodes
+            .iter()
+            .map(|(id, node)| self.node_status(world, *id, node, held_by(id)))
+            .collect();
         let monitors = state.monitors.iter().map(|(&id, monitor)| MonitorStatus {
             name: monitor.name.clone(),
             state: world.consensus.state_of(world.real_now, id),
             id: id.0,
             address: monitor.address,
         });
-        let is_alive = |node| state.map.is_alive(node) && !self.liveness.is_unheard(world.now, node);
+        let is_alive =
+            |node| state.map.is_alive(node) && !self.liveness.is_unheard(world.now, node);
         Status {
             epoch: state.map.epoch.0,
             groups: self.groups.count(state, is_alive),
@@ -49,7 +53,13 @@ impl Leader {
         }
     }
 
-    fn node_status(&self, world: &World, id: NodeId, node: &Node, holdings: Holdings) -> NodeStatus {
+    fn node_status(
+        &self,
+        world: &World,
+        id: NodeId,
+        node: &Node,
+        holdings: Holdings,
+    ) -> NodeStatus {
         let state = match node.state() {
             _ if self.liveness.is_unheard(world.now, id) => NodeCondition::Down,
             _ if node.faulty => NodeCondition::Sidelined,
@@ -91,7 +101,8 @@ impl Leader {
             let fresh = || GatewayStatus { name: lane.name.clone(), up: false, open_volumes: 0 };
             let process = processes.entry(id.number).or_insert_with(fresh);
             let Some(&life) = state.map.gateways.get(&id) else { continue };
-            let open = lane.volumes.iter().filter(|volume| state.holder(id, life, **volume).is_some());
+            let open =
+                lane.volumes.iter().filter(|volume| state.holder(id, life, **volume).is_some());
             process.open_volumes += open.count() as u32;
             process.up |= self.gateways.is_up(world.now, (id, life));
         }
@@ -99,7 +110,8 @@ impl Leader {
     }
 
     fn lost_blocks(&self, state: &State) -> Vec<LostBlock> {
-        let heartbeats = state.nodes.keys().filter_map(|node| self.progress.heartbeat(state, *node));
+        let heartbeats =
+            state.nodes.keys().filter_map(|node| self.progress.heartbeat(state, *node));
         let blocks = heartbeats.flat_map(|it| &it.lost_blocks).filter_map(|(key, block)| {
             let volume = state.catalogue.get(key.volume)?.name.clone();
             Some(LostBlock { volume, offset: key.offset_of(*block) })
@@ -122,7 +134,9 @@ fn warnings(state: &State) -> impl Iterator<Item = String> {
     let (joined, expected) = (state.nodes.len(), state.policy.expected_nodes);
     let unfounded = state.map.groups.is_empty().then(|| match state.check_room(None) {
         Err(why) => format!("the cluster cannot hold data yet: {why}"),
-        Ok(()) => format!("the cluster is waiting for its first nodes: {joined} of {expected} have joined"),
+        Ok(()) => format!(
+            "the cluster is waiting for its first nodes: {joined} of {expected} have joined"
+        ),
     });
     let cuts = state.cuts.iter().take(8).map(|&(from, to)| {
         format!("{} cannot reach {}", state.name_of(from), state.name_of(Peer::Node(to)))

@@ -75,7 +75,13 @@ impl State {
         rivals.map(|(id, holder)| (*id, holder.incarnation)).collect()
     }
 
-    pub fn grant(&self, gateway: GatewayId, life: Incarnation, id: VolumeId, volume: &Volume) -> Grant {
+    pub fn grant(
+        &self,
+        gateway: GatewayId,
+        life: Incarnation,
+        id: VolumeId,
+        volume: &Volume,
+    ) -> Grant {
         Grant {
             volume: id,
             revision: volume.revision,
@@ -103,7 +109,12 @@ impl State {
         self.change(Change::Gateway(id, Some(incarnation)));
     }
 
-    pub(super) fn command_gateway(&mut self, id: GatewayId, life: Incarnation, command: GatewayCommand) {
+    pub(super) fn command_gateway(
+        &mut self,
+        id: GatewayId,
+        life: Incarnation,
+        command: GatewayCommand,
+    ) {
         match command {
             GatewayCommand::End => self.end_gateway(id, life),
             _ if !self.is_current(id, life) => {}
@@ -168,7 +179,12 @@ impl State {
         holder.filter(|holder| holder.incarnation == life)
     }
 
-    fn holder_mut(&mut self, id: GatewayId, life: Incarnation, volume: VolumeId) -> Option<&mut Holder> {
+    fn holder_mut(
+        &mut self,
+        id: GatewayId,
+        life: Incarnation,
+        volume: VolumeId,
+    ) -> Option<&mut Holder> {
         let holder = self.catalogue.get_mut(volume)?.holders.get_mut(&id);
         holder.filter(|holder| holder.incarnation == life)
     }

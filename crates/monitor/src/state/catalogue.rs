@@ -87,7 +87,8 @@ impl Catalogue {
             self.last_id.0 += 1;
             self.ids.insert(name.clone(), self.last_id);
             let shared_since = shared.then_some(0);
-            self.volumes.insert(self.last_id, Volume { name, size, shared_since, ..Volume::default() });
+            self.volumes
+                .insert(self.last_id, Volume { name, size, shared_since, ..Volume::default() });
         }
         Ok(())
     }

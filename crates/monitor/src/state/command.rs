@@ -25,10 +25,20 @@ pub enum Command {
     /// From the group's primary. Counts only in that interval.
     Group(GroupId, Epoch, GroupCommand),
     /// `from` cannot reach `to`, though both reach the monitor; or now it can.
-    Cut { from: Peer, to: NodeId, healed: bool },
+    Cut {
+        from: Peer,
+        to: NodeId,
+        healed: bool,
+    },
     Found,
-    Split { groups: usize },
-    BootGateway { gateway: GatewayId, nonce: u64, name: String },
+    Split {
+        groups: usize,
+    },
+    BootGateway {
+        gateway: GatewayId,
+        nonce: u64,
+        name: String,
+    },
     Gateway(GatewayId, Incarnation, GatewayCommand),
     Order(Key, Order),
 }
@@ -36,14 +46,18 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum NodeCommand {
     Progress(Progress),
-    Down { reason: String },
+    Down {
+        reason: String,
+    },
     /// It has been down for some seconds.
     Gone,
     Up,
     Leaving,
     Faulty,
     /// The verdict that it is slow.
-    Sideline { reason: String },
+    Sideline {
+        reason: String,
+    },
     /// The end of its probation. Does not overrule an operator.
     Readmit,
     /// It has been down or sidelined for too long, and its copies are to be rebuilt elsewhere.
@@ -68,9 +82,18 @@ pub enum GroupCommand {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GatewayCommand {
-    Attach { volume: VolumeId, token: u64 },
-    Detach { volume: VolumeId, token: u64 },
-    Heeded { volume: VolumeId, revision: u64 },
+    Attach {
+        volume: VolumeId,
+        token: u64,
+    },
+    Detach {
+        volume: VolumeId,
+        token: u64,
+    },
+    Heeded {
+        volume: VolumeId,
+        revision: u64,
+    },
     /// Its leases have run out, with a wide margin.
     End,
 }

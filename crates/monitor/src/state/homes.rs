@@ -27,7 +27,8 @@ impl State {
 
     fn sites(&self) -> Vec<Site> {
         let takers = self.domains().filter(|(_, node, _)| node.takes_data());
-        let weight = |it: &Node| u64::from(it.capacity_chunks.max(1)) * u64::from(it.weight_percent);
+        let weight =
+            |it: &Node| u64::from(it.capacity_chunks.max(1)) * u64::from(it.weight_percent);
         takers.map(|(node, it, domain)| Site { node, domain, weight: weight(it) }).collect()
     }
 
@@ -63,11 +64,13 @@ impl State {
 
     pub(super) fn found(&mut self) {
         let mut homes = vec![Members::new(); self.groups_wanted()];
-        if !self.map.groups.is_empty() || placement::place(&mut homes, &self.sites(), &[]).is_err() {
+        if !self.map.groups.is_empty() || placement::place(&mut homes, &self.sites(), &[]).is_err()
+        {
             return;
         }
         let interval = self.step.epoch;
-        let group = |home: Members| Group { acting: home.clone(), home, interval, ..Group::default() };
+        let group =
+            |home: Members| Group { acting: home.clone(), home, interval, ..Group::default() };
         self.doubts = vec![Doubts::default(); homes.len()];
         self.record(EventKind::Founded, String::new(), format!("{} groups", homes.len()));
         self.change(Change::Found(homes.into_iter().map(group).collect()));

@@ -48,7 +48,12 @@ impl State {
     }
 
     /// A token admits only a new name: otherwise its bearer could pose as a member.
-    pub(super) fn enrol(&mut self, hash: Option<[u8; 32]>, role: Role, name: String) -> Result<u32, Error> {
+    pub(super) fn enrol(
+        &mut self,
+        hash: Option<[u8; 32]>,
+        role: Role,
+        name: String,
+    ) -> Result<u32, Error> {
         check_name(&name)?;
         let namesake = self.all_members().into_iter().find(|it| it.role == role && it.name == name);
         if let Some(hash) = hash {
@@ -74,7 +79,8 @@ impl State {
 
     pub(super) fn add_monitor(&mut self, id: MonitorId, monitor: MonitorInfo) -> Result<(), Error> {
         check_name(&monitor.name)?;
-        let was_used = self.monitors.contains_key(&id) || self.members.retired_monitors.contains(&id);
+        let was_used =
+            self.monitors.contains_key(&id) || self.members.retired_monitors.contains(&id);
         if self.monitors.values().any(|other| other.name == monitor.name) {
             return Err(Error::Exists(format!("monitor {}", monitor.name)));
         }

@@ -146,7 +146,9 @@ impl State {
             Command::Cut { from, to, healed } => self.cut(from, to, healed),
             Command::Found => self.found(),
             Command::Split { groups } => self.split(groups),
-            Command::BootGateway { gateway, nonce, name } => self.boot_gateway(gateway, nonce, name),
+            Command::BootGateway { gateway, nonce, name } => {
+                self.boot_gateway(gateway, nonce, name)
+            }
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
             Command::Order(key, order) => {
                 if self.answer_to(key).is_none() {
@@ -193,7 +195,8 @@ impl State {
 
     fn record(&mut self, kind: EventKind, subject: String, detail: impl Into<String>) {
         let number = self.events.back().map_or(1, |event| event.number + 1);
-        let event = Event { number, unix_ms: self.step.unix_ms, kind, subject, detail: detail.into() };
+        let event =
+            Event { number, unix_ms: self.step.unix_ms, kind, subject, detail: detail.into() };
         push_bounded(&mut self.events, event, EVENTS_KEPT);
     }
 }

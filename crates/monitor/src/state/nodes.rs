@@ -111,7 +111,8 @@ impl State {
                     .into(),
             );
         }
-        let namesake = self.nodes.iter().any(|(other, node)| *other != id && node.name == boot.name);
+        let namesake =
+            self.nodes.iter().any(|(other, node)| *other != id && node.name == boot.name);
         namesake.then(|| format!("another node is already named {}", boot.name))
     }
 
@@ -153,7 +154,8 @@ impl State {
         let is_alive = node.state().is_alive();
         match command {
             NodeCommand::Progress(progress) => {
-                node.progress = Progress { mark: node.progress.mark.max(progress.mark), ..progress };
+                node.progress =
+                    Progress { mark: node.progress.mark.max(progress.mark), ..progress };
             }
             NodeCommand::Down { reason } if is_alive => {
                 node.presence = Presence::Missing;
@@ -209,7 +211,8 @@ impl State {
         let changed =
             if healed { self.cuts.remove(&(from, to)) } else { self.cuts.insert((from, to)) };
         if changed {
-            let (kind, verb) = if healed { (EventKind::Healed, "can") } else { (EventKind::Cut, "cannot") };
+            let (kind, verb) =
+                if healed { (EventKind::Healed, "can") } else { (EventKind::Cut, "cannot") };
             let detail = format!("{} {verb} reach it", self.name_of(from));
             self.record(kind, self.name_of(Peer::Node(to)), detail);
             // One cut can change the standing of both ends, and of all that a gateway has accused.

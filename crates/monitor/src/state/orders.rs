@@ -29,18 +29,30 @@ impl State {
                 self.remove_monitor(&name)?;
                 self.record(EventKind::Ordered, name, "removed");
             }
-            Order::AddToken { hash, role, lifetime, uses } => self.add_token(hash, role, lifetime, uses),
-            Order::Enrol { token, role, name } => return self.enrol(token, role, name).map(Reply::Number),
+            Order::AddToken { hash, role, lifetime, uses } => {
+                self.add_token(hash, role, lifetime, uses)
+            }
+            Order::Enrol { token, role, name } => {
+                return self.enrol(token, role, name).map(Reply::Number);
+            }
             Order::Revoke { serial } => {
                 self.change_settings(|settings| _ = settings.revoked.insert(serial));
-                self.record(EventKind::Ordered, String::new(), format!("certificate {serial} revoked"));
+                self.record(
+                    EventKind::Ordered,
+                    String::new(),
+                    format!("certificate {serial} revoked"),
+                );
             }
         }
         Ok(Reply::Done)
     }
 
     /// The holders that must let go of `volume` before `order` can be obeyed.
-    pub fn in_the_way(&self, volume: &Volume, order: &VolumeOrder) -> Vec<(GatewayId, Incarnation)> {
+    pub fn in_the_way(
+        &self,
+        volume: &Volume,
+        order: &VolumeOrder,
+    ) -> Vec<(GatewayId, Incarnation)> {
         let holders = volume.holders.iter().filter(|(id, holder)| match order {
             VolumeOrder::Delete => self.is_current(**id, holder.incarnation),
             VolumeOrder::Share(false) => volume.is_shared() && volume.holders.len() > 1,
@@ -87,7 +99,8 @@ impl State {
 
     fn order_node(&mut self, id: NodeId, order: NodeOrder) -> Result<(), Error> {
         let name = self.nodes[&id].name.clone();
-        let refusal = |verb: &str, why: String| Error::Refused(format!("cannot {verb} {name}: {why}"));
+        let refusal =
+            |verb: &str, why: String| Error::Refused(format!("cannot {verb} {name}: {why}"));
         match order {
             NodeOrder::Drain if self.nodes[&id].draining => {}
             NodeOrder::Drain => {
@@ -119,7 +132,10 @@ impl State {
                 self.rebuild(id);
             }
             NodeOrder::Sideline => {
-                self.sideline(id, Sideline { reason: "an operator's order".into(), by_operator: true });
+                self.sideline(
+                    id,
+                    Sideline { reason: "an operator's order".into(), by_operator: true },
+                );
             }
             NodeOrder::Readmit if self.nodes[&id].faulty => {
                 return Err(refusal("readmit", "its disk has failed, so it must restart".into()));
@@ -172,7 +188,11 @@ impl State {
     }
 
     /// Sets one of placement's inputs, unless the data would then have nowhere to go.
-    fn try_layout<T>(&mut self, input: impl Fn(&mut Self) -> &mut T, value: T) -> Result<(), String> {
+    fn try_layout<T>(
+        &mut self,
+        input: impl Fn(&mut Self) -> &mut T,
+        value: T,
+    ) -> Result<(), String> {
         let old = std::mem::replace(input(self), value);
         let verdict = if self.map.groups.is_empty() { Ok(()) } else { self.check_room(None) };
         match verdict {

@@ -129,7 +129,8 @@ impl Draft<'_> {
     /// third the primary, and all three copies stay.
     fn choose_primary(&mut self) {
         let cost = |&(_, node): &(usize, NodeId)| {
-            let cuts = self.members().filter(|&to| self.is_sound(to) && !self.fleet.reaches(node, to));
+            let cuts =
+                self.members().filter(|&to| self.is_sound(to) && !self.fleet.reaches(node, to));
             let Standing { fitness, shunned, .. } = self.fleet.standing(node);
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
             (!self.is_sound(node), cuts.count(), shunned, fitness, rank)
@@ -186,11 +187,13 @@ impl Draft<'_> {
     /// One that has already begun if possible, and otherwise a different one for each group.
     fn substitute(&self, id: GroupId, beside: &[NodeId]) -> Option<NodeId> {
         let pool = &self.fleet.substitutes;
-        let (before, after) = pool.split_at(mix(id.0.into()).checked_rem(pool.len() as u64)? as usize);
+        let (before, after) =
+            pool.split_at(mix(id.0.into()).checked_rem(pool.len() as u64)? as usize);
         let begun = self.group.learners.iter().map(|learner| &learner.node);
         let begun = begun.filter(|node| pool.binary_search(node).is_ok());
         begun.chain(after).chain(before).copied().find(|&node| {
-            self.may_learn(node) && beside.iter().all(|&other| !self.fleet.share_domain(node, other))
+            self.may_learn(node)
+                && beside.iter().all(|&other| !self.fleet.share_domain(node, other))
         })
     }
 }

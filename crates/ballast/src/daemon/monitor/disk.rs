@@ -1,0 +1,114 @@
+//! A monitor's state directory: one redb file, written by a thread of its own so that a slow flush
+//! never keeps the monitor from listening.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use anyhow::Context;
+use ballast_monitor::{Save, Stored};
+use ballast_runtime::Sender;
+use bytes::Bytes;
+use redb::{Database, ReadableTable, TableDefinition};
+
+const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
+const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+const PROMISES: &str = "promises";
+const SNAPSHOT: &str = "snapshot";
+/// It is read only at start.
+const CACHE_BYTES: usize = 4 << 20;
+
+pub struct StateFile(Database);
+
+fn path_in(dir: &Path) -> PathBuf {
+    dir.join("monitor.redb")
+}
+
+impl StateFile {
+    pub fn open(dir: &Path) -> Result<(Self, Stored), redb::Error> {
+        fs::create_dir_all(dir)?;
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path_in(dir))?;
+        fs::File::open(dir)?.sync_all()?;
+        let mut stored = Stored::default();
+        // Only a transaction that writes can open a table that does not exist yet.
+        let transaction = database.begin_write()?;
+        {
+            let records = transaction.open_table(RECORDS)?;
+            for (key, place) in [(PROMISES, &mut stored.promises), (SNAPSHOT, &mut stored.snapshot)]
+            {
+                if let Some(record) = records.get(key)? {
+                    *place = Bytes::copy_from_slice(record.value());
+                }
+            }
+            for entry in transaction.open_table(LOG)?.iter()? {
+                let (index, record) = entry?;
+                stored.log.insert(index.value(), Bytes::copy_from_slice(record.value()));
+            }
+        }
+        transaction.abort()?;
+        Ok((Self(database), stored))
+    }
+
+    /// Keeps a damaged file for whoever wants to look, and leaves the directory as if empty.
+    pub fn set_aside(dir: &Path) -> anyhow::Result<()> {
+        let path = path_in(dir);
+        fs::rename(&path, path.with_extension("damaged"))
+            .with_context(|| format!("cannot move {} aside", path.display()))
+    }
+
+    pub fn write(&self, save: &Save) -> Result<(), redb::Error> {
+        let transaction = self.0.begin_write()?;
+        {
+            let mut records = transaction.open_table(RECORDS)?;
+            records.insert(PROMISES, &*save.promises)?;
+            if let Some(snapshot) = &save.snapshot {
+                records.insert(SNAPSHOT, &**snapshot)?;
+                transaction.delete_table(LOG)?;
+            }
+            let mut log = transaction.open_table(LOG)?;
+            if let Some((first, _)) = save.entries.first() {
+                log.retain_in(*first.., |_, _| false)?;
+            }
+            for (index, record) in &save.entries {
+                log.insert(index, &**record)?;
+            }
+        }
+        Ok(transaction.commit()?)
+    }
+
+    /// Writes whatever is sent to the returned end, and reports each outcome to `done`.
+    pub fn spawn(
+        self,
+        done: Sender<Result<(), redb::Error>>,
+    ) -> std::io::Result<mpsc::SyncSender<Save>> {
+        let (sender, saves) = mpsc::sync_channel::<Save>(1);
+        let write_all = move || saves.iter().try_for_each(|save| done.send(self.write(&save)).ok());
+        std::thread::Builder::new().name("state".into()).spawn(write_all)?;
+        Ok(sender)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_file_behaves_as_the_simulated_disk_does() {
+        let dir = tempfile::tempdir().unwrap();
+        let record = |index: u64, text: &'static str| (index, Bytes::from(text));
+        let saves = [
+            (None, vec![record(1, "a"), record(2, "b"), record(3, "c")]),
+            (None, vec![record(2, "d")]),
+            (Some(Bytes::from("snapshot")), vec![record(7, "e")]),
+            (None, vec![]),
+        ];
+        let mut expected = Stored::default();
+        for (term, (snapshot, entries)) in (0u8..).zip(saves) {
+            let (file, stored) = StateFile::open(dir.path()).unwrap();
+            assert_eq!(stored, expected);
+            let save = Save { promises: vec![term].into(), snapshot, entries };
+            file.write(&save).unwrap();
+            expected.apply(save);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The monitor daemon: runs a monitor on real links and a state directory, beside the admin API.
+
+mod disk;
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::sync::mpsc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail};
+use ballast_map::{Peer, Time};
+use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
+use ballast_monitor::{Config, Founding, Monitor, Save, Stored, StoredError};
+use ballast_runtime::trust::Credential;
+use ballast_runtime::{Keyring, Mailbox, Reactor, ReactorConfig, Sender, StopSignal, now};
+use ballast_wire::Machine;
+use tokio::sync::oneshot;
+
+use self::disk::StateFile;
+use crate::api;
+use crate::config::MonitorConfig;
+
+/// How long a leader that was told to stop waits for another to take over.
+const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
+
+type Question = (Key, Request, oneshot::Sender<Answer>);
+
+pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
+    let keyring = Keyring::new(Credential::load(&config.credential)?)?;
+    let reactor = Reactor::new(ReactorConfig {
+        keyring: keyring.clone(),
+        source: Some(config.listen.ip()),
+        listen: Some(config.listen),
+        lane: 0,
+    })?;
+    let (monitor, file) = recover(config, machine_config(config, &keyring)?)
+        .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
+    let (done, saved) = reactor.mailbox();
+    let (asker, questions) = reactor.mailbox();
+    let saves = file.spawn(done)?;
+    let ask = move |key, request| Box::pin(ask(asker.clone(), key, request)) as _;
+    api::serve(config, keyring.clone(), Box::new(ask))?;
+    let askers = HashMap::new();
+    MonitorDaemon { monitor, reactor, keyring, saves, saved, questions, askers }.serve()
+}
+
+/// Fills the empty state directory of a monitor that is not running from a backup.
+pub fn restore(config: &MonitorConfig, backup: &[u8]) -> anyhow::Result<()> {
+    let keyring = Keyring::new(Credential::load(&config.credential)?)?;
+    let restored = Stored::restore(backup, &machine_config(config, &keyring)?);
+    let Stored { promises, snapshot, .. } = restored.context("cannot read the backup")?;
+    let (file, present) = StateFile::open(&config.state)?;
+    if !present.snapshot.is_empty() {
+        bail!("{} already holds a monitor's state; move it away first", config.state.display());
+    }
+    Ok(file.write(&Save { promises, snapshot: Some(snapshot), entries: Vec::new() })?)
+}
+
+fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<Config> {
+    let identity = keyring.identity();
+    let Some(Peer::Monitor(id)) = identity.peer(0) else {
+        bail!("{} is the credential of {identity}, not of a monitor", config.credential.display());
+    };
+    let founder = |(&id, &address): (&ballast_map::MonitorId, _)| {
+        (id, MonitorInfo { name: format!("monitor-{}", id.0.saturating_sub(1)), address })
+    };
+    let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Ok(Config {
+        id,
+        monitors: config.monitors.iter().map(founder).collect(),
+        seed: rand::random(),
+        unix_ms_at_zero: unix.saturating_sub(now() - Time(0)).as_millis() as u64,
+        founding: Founding {
+            expected_nodes: config.founding_nodes.try_into()?,
+            failure_domain: config.failure_domain.into(),
+            ..Founding::default()
+        },
+    })
+}
+
+/// Damaged state is no worse than none: the monitor catches up before it votes in either case.
+fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, StateFile)> {
+    match StateFile::open(&config.state) {
+        Ok((file, stored)) => match Monitor::new(machine.clone(), stored, now()) {
+            Err(StoredError::Damaged) => {}
+            outcome => return Ok((outcome?, file)),
+        },
+        Err(redb::Error::Corrupted(_)) => {}
+        Err(redb::Error::Io(error))
+            if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {}
+        Err(error) => return Err(error.into()),
+    }
+    tracing::error!("the state is damaged; starting empty, to catch up from the other monitors");
+    StateFile::set_aside(&config.state)?;
+    let (file, stored) = StateFile::open(&config.state)?;
+    Ok((Monitor::new(machine, stored, now())?, file))
+}
+
+async fn ask(asker: Sender<Question>, key: Key, request: Request) -> Answer {
+    let (reply, answer) = oneshot::channel();
+    let busy = |_| admin::Error::Refused("the monitor has too many requests waiting".into());
+    asker.send((key, request, reply)).map_err(busy)?;
+    answer.await.unwrap_or(Err(admin::Error::NoQuorum))
+}
+
+struct MonitorDaemon {
+    monitor: Monitor,
+    reactor: Reactor,
+    keyring: Keyring,
+    saves: mpsc::SyncSender<Save>,
+    saved: Mailbox<Result<(), redb::Error>>,
+    questions: Mailbox<Question>,
+    askers: HashMap<Key, oneshot::Sender<Answer>>,
+}
+
+impl MonitorDaemon {
+    fn serve(mut self) -> anyhow::Result<()> {
+        let stop = StopSignal::install(self.reactor.waker())?;
+        while !stop.is_raised() {
+            self.turn()?;
+        }
+        let give_up_at = now() + HAND_OVER_LIMIT;
+        while self.monitor.state() == MonitorState::Leader && now() < give_up_at {
+            self.monitor.hand_over(now());
+            self.turn()?;
+        }
+        tracing::info!("stopping");
+        Ok(())
+    }
+
+    fn turn(&mut self) -> anyhow::Result<()> {
+        let epoch = self.monitor.map().epoch;
+        let now = self.reactor.wait(&mut self.monitor, Time::NEVER)?;
+        while let Some(outcome) = self.saved.take() {
+            outcome.context("cannot write the monitor's state")?;
+            self.monitor.handle_saved(now);
+        }
+        while let Some((key, request, reply)) = self.questions.take() {
+            self.askers.insert(key, reply);
+            self.monitor.handle_admin(now, key, request);
+        }
+        self.monitor.advance(now);
+        if let Some(save) = self.monitor.poll_save() {
+            self.saves.send(save).context("the thread that writes the state has ended")?;
+        }
+        self.reactor.transmit(&mut self.monitor);
+        while let Some((key, answer)) = self.monitor.poll_admin() {
+            // An asker that has hung up needs no answer.
+            self.askers.remove(&key).map(|reply| reply.send(answer));
+        }
+        if self.monitor.map().epoch != epoch {
+            self.keyring.set_revoked(self.monitor.map().settings.revoked.iter().copied());
+        }
+        Ok(())
+    }
+}
