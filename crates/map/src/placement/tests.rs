@@ -46,12 +46,12 @@ fn listing(homes: &[Members]) -> String {
 #[test]
 fn golden_vectors() {
     let homes = found(8, &fleet(6, 6));
-    assert_eq!(listing(&homes), "G1");
-    assert_eq!(listing(&replace(&homes, &fleet(7, 7))), "G2");
-    assert_eq!(listing(&replace(&homes, &fleet(6, 6)[1..])), "G3");
+    assert_eq!(listing(&homes), "135 402 513 043 241 253 054 120");
+    assert_eq!(listing(&replace(&homes, &fleet(7, 7))), "135 462 513 046 241 253 054 620");
+    assert_eq!(listing(&replace(&homes, &fleet(6, 6)[1..])), "315 425 513 432 241 253 543 124");
     let large = found(65_536, &fleet(1500, 50));
     let digest = large.iter().flatten().fold(0, |digest, node| mix(digest ^ u64::from(node.0)));
-    assert_eq!(digest, 4444);
+    assert_eq!(digest, 7523865713572645453);
 }
 
 #[test]
