@@ -103,7 +103,7 @@ impl Header {
 }
 
 /// A connection's transmission phase.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Session {
     size: u64,
     structured: bool,

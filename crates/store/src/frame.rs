@@ -113,6 +113,20 @@ impl Header {
     }
 }
 
+/// See [`reseal`](crate::testing::reseal).
+pub fn reseal(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
+    let stream = Header::read_from_prefix(block).ok()?.0.stream.get();
+    let items_len = Header::parse(block, stream)?.items_len.get() as usize;
+    let mut contents = block.get(..HEADER_LEN + items_len)?.to_vec();
+    edit(&mut contents);
+    contents.resize(contents.len().clamp(HEADER_LEN, BLOCK_SIZE), 0);
+    let (header, items) = Header::mut_from_prefix(&mut contents).ok()?;
+    (header.items_len, header.items_crc) = ((items.len() as u32).into(), crc(items).into());
+    header.crc = header.own_crc().into();
+    block[..contents.len()].copy_from_slice(&contents);
+    Some(())
+}
+
 fn head_blocks(items_len: usize) -> u64 {
     (HEADER_LEN + items_len).div_ceil(BLOCK_SIZE) as u64
 }

@@ -116,3 +116,13 @@ impl Root {
             && counters.iter().all(|&counter| counter <= crate::frame::MOST_COUNT)
     }
 }
+
+/// See [`reseal`](crate::testing::reseal).
+pub fn reseal(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
+    let mut root = Root::decode(&block[..SECTOR_SIZE])?.ok()?;
+    root.number += 1;
+    let mut sector = postcard::to_stdvec(&root).ok()?;
+    edit(&mut sector);
+    block.copy_from_slice(&postcard::from_bytes::<Root>(&sector).ok()?.encode());
+    Some(())
+}

@@ -15,6 +15,12 @@ const BLOCK: u64 = BLOCK_SIZE as u64;
 const SECTOR_SIZE: usize = 512;
 static ZEROES: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
+/// Edits a root, or the first block of a frame, and makes its CRCs right again, as only a forger or
+/// a bug could. Returns false for any other block.
+pub fn reseal(block: &mut [u8], mut edit: impl FnMut(&mut Vec<u8>)) -> bool {
+    crate::root::reseal(block, &mut edit).or_else(|| crate::frame::reseal(block, edit)).is_some()
+}
+
 /// What becomes of a write that the disk reports as done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {

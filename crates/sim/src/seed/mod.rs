@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use ballast_map::Time;
 
-use crate::world::{Cluster, Dice, Notice, Trace};
+use crate::world::{Cluster, Dice, Forger, Notice, Trace};
 pub use mix::Mix;
 use nemesis::Nemesis;
 pub use search::{Failure, Summary, search};
@@ -58,6 +58,17 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
         requests: cluster.history.requests().len(),
         reached: faults.chain(messages).collect(),
     }
+}
+
+/// One round of the seed's faults, with lies among its messages. Nothing is promised of the answers.
+pub fn run_forged(seed: u64, forger: Forger) {
+    let mut dice = Dice::new(seed);
+    let mix = Mix::draw(&mut dice);
+    let mut cluster = Cluster::serving(mix.spec.clone());
+    let mut workload = Workload::new(&mut cluster, &mix, dice.fork());
+    let mut nemesis = Nemesis::new(&mut cluster, &mix, dice.fork());
+    cluster.forger = Some(forger);
+    storm(&mut cluster, &mut workload, &mut nemesis, mix.round);
 }
 
 fn storm(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut Nemesis, length: Duration) {

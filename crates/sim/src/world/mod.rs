@@ -40,6 +40,7 @@ pub use spec::{Cpu, Spec, gateway, name_of};
 pub(crate) use trace::terse;
 pub use trace::{Line, Trace};
 pub use traffic::{Tally, Traffic};
+pub use transport::Forger;
 
 use crate::check::{History, Ledger, RequestNumber};
 use guests::Guests;
@@ -51,6 +52,7 @@ pub struct Cluster {
     pub traffic: Traffic,
     pub trace: Trace,
     pub history: History,
+    pub forger: Option<Forger>,
     pub(crate) ledger: Ledger,
     pub(crate) spec: Spec,
     now: Time,
@@ -94,6 +96,7 @@ impl Cluster {
             traffic: Traffic::default(),
             trace,
             history: History::default(),
+            forger: None,
             ledger: Ledger::default(),
             now: Time(0),
             dice: Dice::new(spec.seed),

@@ -7,6 +7,9 @@ use super::process::Input;
 use super::{Cluster, Cut, Due, Notice, Route, kind_of};
 use crate::check;
 
+/// Sees each message as it leaves, with its sender and receiver, and may put a lie ahead of it.
+pub type Forger = Box<dyn FnMut(Peer, Peer, &Message) -> Option<(Peer, Message)>>;
+
 #[derive(Clone)]
 pub(super) struct Parcel {
     from: Peer,
@@ -76,6 +79,12 @@ impl Cluster {
             self.notices.push_back(Notice::Sent { from, to });
         }
         let parcel = Parcel { from, life: self.process(from).life, to, kind, bytes, message };
+        if let Some((from, message)) =
+            self.forger.as_mut().and_then(|it| it(from, to, &parcel.message))
+        {
+            let life = self.process(from).life;
+            self.agenda.add(self.now, Due::Arrival(Parcel { from, life, message, ..parcel }));
+        }
         let arrivals = self.network.carry(self.now, (from, to), bytes, &mut self.dice);
         let Some((last, others)) = arrivals.split_last() else { return self.lose(&parcel) };
         others.iter().for_each(|time| self.agenda.add(*time, Due::Arrival(parcel.clone())));

@@ -1,0 +1,43 @@
+//! A frame from a peer, as plain bytes.
+
+use ballast_map::{ChunkKey, Map};
+use ballast_wire::client::{Action, Outcome, Write};
+use ballast_wire::{MapMessage, Message, frame};
+use bytes::Bytes;
+
+pub fn run(input: &[u8]) {
+    if let Some(Ok((head, payload))) = input.first_chunk().copied().map(frame::lengths) {
+        assert!(head + payload <= frame::MOST_BYTES);
+    }
+    // Most inputs would be refused for their surplus, so try each length until one is a message.
+    let payload = Bytes::from_static(&[0; 4096]);
+    for head in (0..=input.len().min(64)).chain([input.len()]).map(|len| &input[..len]) {
+        let decoded =
+            frame::decode(head, payload.clone()).or_else(|_| frame::decode(head, Bytes::new()));
+        if let Ok(message) = decoded {
+            return examine(&message);
+        }
+    }
+}
+
+fn examine(message: &Message) {
+    let mut encoded = Vec::new();
+    let payload = frame::encode(message.clone(), &mut encoded);
+    frame::decode(&encoded[frame::PREFIX_LEN..], payload)
+        .expect("what was decoded can be passed on");
+    match message {
+        Message::Request(request) => {
+            if let Action::Write { write: Write::Blocks(blocks), .. } = &request.action {
+                blocks.verify(request.key);
+            }
+        }
+        Message::Reply(reply) => {
+            if let Outcome::Read(blocks) = &reply.outcome {
+                blocks.verify(ChunkKey::default());
+            }
+        }
+        Message::Map(MapMessage::Delta(delta)) => _ = Map::default().apply(delta),
+        Message::Map(MapMessage::Whole(map)) => _ = map.is_well_formed(),
+        _ => {}
+    }
+}
