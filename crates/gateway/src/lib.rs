@@ -22,6 +22,7 @@ mod schedule;
 mod session;
 mod stats;
 mod steer;
+mod window;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};

@@ -144,7 +144,8 @@ impl Gateway {
     pub(crate) fn send_try(&mut self, now: Time, number: u64, piece: &mut Piece) {
         let map = self.feed.map();
         let group = piece.group(map);
-        let grant = self.volumes[piece.volume.0].grant().expect("a volume with jobs is attached");
+        let volume = &self.volumes[piece.volume.0];
+        let grant = volume.grant().expect("a volume with jobs is attached");
         if piece.interval != group.interval {
             (piece.interval, piece.tries) = (group.interval, 0);
             piece.asked.clear();
@@ -167,13 +168,14 @@ impl Gateway {
             key: piece.key,
             pass: grant.pass,
             acknowledged,
+            flood: piece.window_blocks > 0 && volume.backlog.window.is_flooding(),
             action: piece.action(settled, confirm),
         };
         self.out.push_back((Peer::Node(node), Message::Request(request)));
     }
 
     pub(crate) fn handle_reply(&mut self, now: Time, from: NodeId, reply: Reply) {
-        let Reply { number, incarnation, epoch, outcome } = reply;
+        let Reply { number, incarnation, epoch, crowded, outcome } = reply;
         if !self.session.is(incarnation) {
             return;
         }
@@ -185,6 +187,9 @@ impl Gateway {
         };
         if piece.sent_to(from).is_none() {
             return;
+        }
+        if crowded {
+            self.volumes[piece.volume.0].backlog.window.handle_crowded(now);
         }
         let (is_read, is_latest) = (piece.is_read(), epoch == piece.latest_epoch);
         match outcome {
@@ -239,7 +244,7 @@ impl Gateway {
     }
 
     pub(crate) fn finish(&mut self, now: Time, piece: Piece, result: Result<(), CommandError>) {
-        self.release_window(&piece);
+        self.release_window(now, &piece);
         let job = &mut self.jobs[piece.job.0];
         job.pieces -= 1;
         job.error = job.error.or(result.err());

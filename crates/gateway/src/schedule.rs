@@ -15,12 +15,12 @@ use crate::attach::VolumeSlot;
 use crate::command::{JobSlot, Kind};
 use crate::limit::Limiter;
 use crate::piece::{Piece, Work};
+use crate::window::Window;
 use crate::{Gateway, Timer, cut};
 
 /// Commands of up to this many bytes are small.
 const SMALL_BYTES: u64 = 32 << 10;
-/// The blocks of large commands that one volume may have in flight.
-const WINDOW_BLOCKS: u32 = 1024;
+
 /// The blocks of large commands that are cut before the lane looks for other work.
 const TURN_BLOCKS: u32 = 128;
 
@@ -29,7 +29,7 @@ pub struct Backlog {
     limiter: Limiter,
     limited: VecDeque<JobSlot>,
     large: VecDeque<JobSlot>,
-    blocks_in_flight: u32,
+    pub window: Window,
     /// When a timer will wake the volume for its limits.
     alarm: Time,
     is_ready: bool,
@@ -41,7 +41,7 @@ impl Backlog {
     }
 
     fn next_large(&self) -> Option<JobSlot> {
-        self.large.front().copied().filter(|_| self.blocks_in_flight < WINDOW_BLOCKS)
+        self.large.front().copied().filter(|_| self.window.has_room())
     }
 }
 
@@ -60,9 +60,12 @@ impl Gateway {
     }
 
     /// Gives back the share of its volume's window that `piece` held.
-    pub(crate) fn release_window(&mut self, piece: &Piece) {
+    pub(crate) fn release_window(&mut self, now: Time, piece: &Piece) {
+        if piece.window_blocks == 0 {
+            return;
+        }
         let backlog = &mut self.volumes[piece.volume.0].backlog;
-        backlog.blocks_in_flight -= u32::from(piece.window_blocks);
+        backlog.window.handle_answer(now, piece.window_blocks, now - piece.latest().1);
         if backlog.next_large().is_some() {
             self.wake_volume(piece.volume);
         }
@@ -110,7 +113,7 @@ impl Gateway {
                 backlog.large.push_back(slot);
                 continue;
             }
-            while let Some(piece) = self.cut_piece(slot) {
+            while let Some(piece) = self.cut_piece(slot, MOST_BLOCKS) {
                 self.launch(now, piece);
             }
             self.complete_if_done(now, slot);
@@ -119,7 +122,8 @@ impl Gateway {
 
     /// Sends one piece, and returns how many blocks of the window it took.
     fn send_large(&mut self, now: Time, slot: JobSlot) -> u32 {
-        let piece = self.cut_piece(slot);
+        let most_blocks = self.volumes[self.jobs[slot.0].volume.0].backlog.window.next_piece(now);
+        let piece = self.cut_piece(slot, most_blocks);
         let job = &self.jobs[slot.0];
         let backlog = &mut self.volumes[job.volume.0].backlog;
         if job.is_cut() {
@@ -129,21 +133,21 @@ impl Gateway {
             self.complete_if_done(now, slot);
             return 0;
         };
-        piece.window_blocks = cut::span_of(&piece.range).count.min(MOST_BLOCKS);
-        let blocks = u32::from(piece.window_blocks);
-        backlog.blocks_in_flight += blocks;
+        let blocks = cut::span_of(&piece.range).count.min(most_blocks);
+        piece.window_blocks = blocks;
+        backlog.window.handle_sent(blocks);
         self.launch(now, piece);
-        blocks
+        blocks.into()
     }
 
-    fn cut_piece(&mut self, slot: JobSlot) -> Option<Piece> {
+    fn cut_piece(&mut self, slot: JobSlot, most_blocks: u16) -> Option<Piece> {
         let job = &mut self.jobs[slot.0];
         if job.is_cut() || job.error.is_some() {
             job.cursor = job.range.end;
             return None;
         }
         let grant = self.volumes[job.volume.0].grant().expect("a volume with jobs is attached");
-        let range = cut::first_piece(&job.kind, job.cursor..job.range.end, MOST_BLOCKS);
+        let range = cut::first_piece(&job.kind, job.cursor..job.range.end, most_blocks);
         let key = ChunkKey::at(grant.volume, range.start);
         let work = match &job.kind {
             Kind::Read(_) => Work::Read { sums_only: false, salvage: None },

@@ -65,12 +65,13 @@ pub(crate) struct Receipt {
     pub incarnation: Incarnation,
     pub number: u64,
     pub epoch: Epoch,
+    pub crowded: bool,
 }
 
 impl Receipt {
-    pub fn new(gateway: GatewayId, request: &Request) -> Self {
+    pub fn new(gateway: GatewayId, request: &Request, crowded: bool) -> Self {
         let Request { incarnation, number, epoch, .. } = *request;
-        Self { gateway, incarnation, number, epoch }
+        Self { gateway, incarnation, number, epoch, crowded }
     }
 }
 
@@ -119,8 +120,8 @@ impl Context {
     }
 
     pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {
-        let Receipt { gateway, incarnation, number, epoch } = receipt;
-        let reply = Reply { number, incarnation, epoch, outcome };
+        let Receipt { gateway, incarnation, number, epoch, crowded } = receipt;
+        let reply = Reply { number, incarnation, epoch, crowded, outcome };
         self.out.push_back((Peer::Gateway(gateway), Message::Reply(reply)));
     }
 

@@ -5,6 +5,7 @@
 //! that was stirred act once on all that it has heard.
 
 mod context;
+mod crowd;
 mod group;
 mod health;
 mod held;
@@ -27,6 +28,7 @@ use ballast_wire::replica::{Body, Envelope, Lead};
 use ballast_wire::{Machine, Message};
 
 use crate::context::{Context, Receipt};
+use crate::crowd::Crowd;
 use crate::group::Groups;
 use crate::held::Held;
 use crate::pacing::Gate;
@@ -52,6 +54,7 @@ pub struct Node {
     session: Session,
     groups: Groups,
     held: Held,
+    crowd: Crowd,
     gate: Gate,
     next_tick: Time,
 }
@@ -63,6 +66,7 @@ impl Node {
             session: Session::new(config),
             groups: Groups::default(),
             held: Held::default(),
+            crowd: Crowd::default(),
             gate: Gate::default(),
             next_tick: Time(0),
         }
@@ -142,7 +146,8 @@ impl Node {
 
     fn request(&mut self, gateway: GatewayId, request: Request) {
         let cx = &mut self.cx;
-        let receipt = Receipt::new(gateway, &request);
+        let crowded = self.crowd.admit(cx.now, request.key.volume, request.flood);
+        let receipt = Receipt::new(gateway, &request, crowded);
         let Some(key) = self.session.key().filter(|_| request.epoch <= cx.map().epoch) else {
             return self.held.push(
                 cx,

@@ -128,7 +128,7 @@ impl Rig {
 
     pub fn reply(&mut self, from: NodeId, request: &Request, outcome: Outcome) {
         let &Request { number, incarnation, epoch, .. } = request;
-        let reply = Reply { number, incarnation, epoch, outcome };
+        let reply = Reply { number, incarnation, epoch, crowded: false, outcome };
         self.deliver(Peer::Node(from), Message::Reply(reply));
     }
 
