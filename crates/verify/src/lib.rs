@@ -3,10 +3,12 @@
 //! This crate uses no code of the system that it measures, so that it shares no mistake with it.
 
 pub mod bench;
+pub mod check;
 pub mod cluster;
 pub mod nbd;
 pub mod pattern;
 pub mod plot;
+pub mod scenario;
 
 /// Maps over `items` on at most `threads` threads, and keeps their order.
 fn in_parallel<T: Sync, R: Send>(

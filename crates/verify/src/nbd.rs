@@ -5,8 +5,9 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
@@ -23,7 +24,7 @@ const REPLY_MAGIC: u32 = 0x6744_6698;
 const REPLY_HEADER: usize = 16;
 
 /// Long enough for a gateway to take a volume over from one that has died.
-const OPEN_LIMIT: Duration = Duration::from_secs(60);
+const PATIENCE: Duration = Duration::from_secs(60);
 /// The input buffer starts small, as there may be thousands, and grows to this while it fills.
 const AMPLE_INPUT: usize = 256 << 10;
 
@@ -41,7 +42,7 @@ pub enum Error {
     Protocol,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub enum Command {
     Read = 0,
     Write = 1,
@@ -67,7 +68,7 @@ pub struct Connection<T> {
 impl<T> Connection<T> {
     pub fn open(uri: &str) -> Result<Self, Error> {
         let (socket, export) = dial(uri)?;
-        set_socket_timeout(&socket, Timeout::Recv, Some(OPEN_LIMIT)).map_err(io::Error::from)?;
+        set_socket_timeout(&socket, Timeout::Recv, Some(PATIENCE)).map_err(io::Error::from)?;
         let mut socket = File::from(socket);
         let size = negotiate(&mut socket, export)?;
         let (output, input, in_flight) = (Vec::new(), vec![0; 8192], Slab::new());
@@ -113,6 +114,14 @@ impl<T> Connection<T> {
         Ok(())
     }
 
+    /// Sleeps until there is something to receive or room to send, for `limit` at most.
+    pub fn wait(&self, limit: Duration) -> Result<(), Error> {
+        let output = if self.unsent() > 0 { PollFlags::OUT } else { PollFlags::empty() };
+        let watched = &mut [PollFd::new(&self.socket, PollFlags::IN | output)];
+        unless_busy(poll(watched, limit.try_into().ok().as_ref()))?;
+        Ok(())
+    }
+
     /// Reads from the socket once, and hands over each reply that is now whole.
     pub fn receive(&mut self, mut handle: impl FnMut(T, Reply)) -> Result<(), Error> {
         let room = &mut self.input[self.received..];
@@ -148,6 +157,28 @@ impl<T> Connection<T> {
     /// Closes the connection, and returns the requests that were never answered.
     pub fn abandon(self) -> impl Iterator<Item = T> {
         self.in_flight.into_iter().map(|(_, (_, tag))| tag)
+    }
+}
+
+impl Connection<()> {
+    /// Makes one request and waits for its answer. `data` is what a write sends or a read gets.
+    pub fn exchange(
+        &mut self,
+        command: Command,
+        offset: u64,
+        data: &mut [u8],
+    ) -> Result<Result<(), u32>, Error> {
+        let room = self.submit(command, offset, data.len() as u32, ());
+        room.copy_from_slice(&data[..room.len()]);
+        let (deadline, mut answer) = (Instant::now() + PATIENCE, None);
+        while answer.is_none() && Instant::now() < deadline {
+            self.send()?;
+            self.wait(Duration::from_secs(1))?;
+            self.receive(|(), reply| {
+                answer = Some(reply.map(|read| data[..read.len()].copy_from_slice(read)));
+            })?;
+        }
+        answer.ok_or(Error::Io(io::ErrorKind::TimedOut.into()))
     }
 }
 

@@ -7,8 +7,7 @@ use ballast_history::Stamp;
 
 pub const SECTOR: usize = 512;
 pub const BLOCK: usize = 4096;
-/// Opens every sector, so that a disk's bytes can be searched for them.
-pub const SIGNATURE: [u8; 4] = *b"\xb1\xa5\x7d\x0c";
+const SIGNATURE: [u8; 4] = *b"\xb1\xa5\x7d\x0c";
 
 const HEADER: usize = 16;
 
@@ -44,6 +43,12 @@ impl Pattern {
     pub fn identify(self, offset: u64, data: &[u8]) -> impl Iterator<Item = Content> {
         let sectors = data.as_chunks::<SECTOR>().0.iter().zip((offset..).step_by(SECTOR));
         sectors.map(move |(sector, offset)| self.identify_sector(offset, sector))
+    }
+
+    /// Where in its volume a sector that was found on a disk says that it belongs.
+    pub fn claimed_offset(sector: &[u8]) -> Option<u64> {
+        let number = sector.strip_prefix(&SIGNATURE)?.first_chunk()?;
+        Some(u64::from(u32::from_le_bytes(*number)) * SECTOR as u64)
     }
 
     fn identify_sector(self, offset: u64, sector: &[u8; SECTOR]) -> Content {

@@ -242,7 +242,7 @@ impl Target {
             (0..self.volumes.get()).map(|n| format!("{}-{n}", self.prefix)).collect();
         let mut gateways = self.gateway.clone();
         if let Some(cluster) = cluster.filter(|_| gateways.is_empty()) {
-            gateways.extend(cluster.processes().into_iter().filter_map(|process| process.nbd));
+            gateways = cluster.gateways();
         }
         ensure!(
             !gateways.is_empty(),

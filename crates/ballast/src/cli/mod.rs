@@ -5,6 +5,7 @@ mod node;
 mod output;
 mod settings;
 mod status;
+mod verify;
 mod vhost;
 mod volume;
 mod wait;
@@ -88,6 +89,8 @@ enum Command {
     },
     /// Measure latency under load, checking every answer
     Bench(Box<bench::Bench>),
+    /// Cause faults under load, and check that no client ever gets a wrong answer
+    Verify(verify::Verify),
     /// Run one monitor, node or gateway
     #[command(subcommand)]
     Daemon(Daemon),
@@ -106,6 +109,7 @@ impl Cli {
             Command::Config(command) => command.run(options),
             Command::Scrub { wait } => status::scrub(options, wait),
             Command::Bench(bench) => bench.run(options),
+            Command::Verify(verify) => verify.run(options),
             Command::Daemon(daemon) => daemon.run(),
         }
     }

@@ -26,6 +26,7 @@ use serde::Deserialize;
 pub use commands::{Groups, Member, Scrub, Status, output_of};
 pub use disk::{Backup, Injector, send_order};
 use network::Network;
+pub use network::has_namespaces;
 pub use process::Usage;
 use process::{Family, Handle};
 pub use script::Action;
@@ -183,10 +184,14 @@ impl Cluster {
         self.with_process(name, |process, _| Ok(process.clone()))
     }
 
+    /// Each gateway's NBD URI.
+    pub fn gateways(&self) -> Vec<String> {
+        self.processes().into_iter().filter_map(|process| process.nbd).collect()
+    }
+
     /// The NBD URI of a volume on a gateway.
     pub fn uri(&self, gateway: usize, volume: &str) -> String {
-        let nbd = self.process(&format!("gateway-{gateway}")).ok().and_then(|p| p.nbd);
-        format!("{}/{volume}", nbd.expect("no such gateway"))
+        format!("{}/{volume}", self.gateways()[gateway])
     }
 
     pub fn log(&self, name: &str) -> String {
@@ -213,7 +218,8 @@ impl Cluster {
         self.find_processes()
     }
 
-    fn find_processes(&self) -> Result<()> {
+    /// Reads `cluster.json` again, which knows nothing of [`Cluster::restart`].
+    pub fn find_processes(&self) -> Result<()> {
         let announcement = fs::read(self.dir.join(ANNOUNCEMENT))?;
         let Announcement { processes } = serde_json::from_slice(&announcement)?;
         let processes = processes.into_iter().map(|p| Handle::of(p.pid).map(|handle| (p, handle)));
@@ -262,6 +268,12 @@ impl Cluster {
     /// Sends SIGKILL, and waits for the process to be gone.
     pub fn kill(&self, name: &str) -> Result<()> {
         self.with_process(name, |_, handle| handle.end(Signal::KILL))
+    }
+
+    /// Sends SIGKILL to each at nearly one instant, and does not wait.
+    pub fn strike(&self, names: &[impl AsRef<str>]) -> Result<()> {
+        let strike = |name| self.with_process(name, |_, handle| handle.signal(Signal::KILL));
+        names.iter().map(AsRef::as_ref).try_for_each(strike)
     }
 
     /// Sends SIGTERM, and waits for the process to be gone.

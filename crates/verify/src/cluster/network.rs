@@ -72,8 +72,7 @@ pub enum Network {
 
 impl Network {
     pub fn enter() -> Result<Self> {
-        // SAFETY: only unsharing the descriptor table can invalidate another thread's descriptors.
-        if unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.is_ok() {
+        if move_to_new_namespace() {
             output_of(Command::new("ip").args(["link", "set", "lo", "up"]))?;
             return Ok(Self::Private);
         }
@@ -104,6 +103,16 @@ impl Network {
     pub fn heal(&self) -> Result<()> {
         if self.is_private() { nft("flush chain ip cuts input") } else { Ok(()) }
     }
+}
+
+/// Whether clusters get networks of their own here.
+pub fn has_namespaces() -> bool {
+    std::thread::spawn(move_to_new_namespace).join().unwrap_or(false)
+}
+
+fn move_to_new_namespace() -> bool {
+    // SAFETY: only unsharing the descriptor table can invalidate another thread's descriptors.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.is_ok()
 }
 
 fn nft(script: &str) -> Result<()> {

@@ -1,0 +1,84 @@
+//! Faults drawn at random, which overlap one another and each other's recovery.
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::trial::{Trial, sleep};
+use super::{Needs, Result, Scenario, scenario};
+use crate::cluster::Action;
+
+pub const ALL: &[Scenario] = &[
+    scenario("random-mix", "kills, pauses, sick disks and drains, two at a time", without_cuts)
+        .losing_gateways(),
+    scenario("random-mix-with-cuts", "the same, with cuts among them", with_cuts)
+        .needing(Needs::Cuts)
+        .losing_gateways(),
+];
+
+const FAULTS: usize = 40;
+const AT_ONCE: usize = 2;
+
+/// Each fault and its undoing. `NODE` is a node, `ANY` is any process, and `OTHER` is another.
+const ANYWHERE: &[(&str, &str)] = &[
+    ("kill NODE", "restart NODE"),
+    ("kill ANY", "restart ANY"),
+    ("stop NODE", "restart NODE"),
+    ("pause NODE", "resume NODE"),
+    ("pause ANY", "resume ANY"),
+    ("disk NODE stall", "disk NODE heal"),
+    ("disk NODE slow 30 30 0.5", "disk NODE heal"),
+    ("disk NODE eio 0.05", "disk NODE heal"),
+    ("ballast node drain NODE", "ballast node undrain NODE"),
+];
+const CUTS: &[(&str, &str)] = &[
+    ("isolate NODE", "heal-links"),
+    ("isolate ANY", "heal-links"),
+    ("cut NODE OTHER", "heal-links"),
+    ("cut NODE OTHER", "heal-links"),
+    ("lose ANY 10", "heal-links"),
+];
+
+fn without_cuts(trial: &Trial) -> Result {
+    mix(trial, ANYWHERE)
+}
+
+fn with_cuts(trial: &Trial) -> Result {
+    mix(trial, &[ANYWHERE, CUTS].concat())
+}
+
+fn mix(trial: &Trial, menu: &[(&str, &str)]) -> Result {
+    let mut random = SmallRng::seed_from_u64(trial.seed);
+    trial.cluster.run("config set rebuild-after 3s")?;
+    let mut in_force: Vec<(String, String)> = Vec::new();
+    for _ in 0..FAULTS {
+        let (fault, undoing) = menu.choose(&mut random).expect("a menu");
+        let mut spared = trial.cluster.others("");
+        spared.retain(|name| in_force.iter().all(|(victim, _)| victim != name));
+        let other = spared.swap_remove(random.random_range(0..spared.len()));
+        spared.retain(|name| !fault.contains("NODE") || name.starts_with("node"));
+        let victim = spared.choose(&mut random).expect("a process");
+        let aim = |text: &str| {
+            text.replace("NODE", victim).replace("ANY", victim).replace("OTHER", &other)
+        };
+        perform(trial, &aim(fault))?;
+        in_force.push((victim.clone(), aim(undoing)));
+        sleep(random.random_range(0.05..1.5));
+        while in_force.len() >= AT_ONCE || !in_force.is_empty() && random.random() {
+            perform(trial, &in_force.swap_remove(random.random_range(0..in_force.len())).1)?;
+            sleep(random.random_range(0.0..0.5));
+        }
+    }
+    in_force.iter().try_for_each(|(_, undoing)| perform(trial, undoing))?;
+    // An order may have been lost for want of a quorum.
+    trial.leader()?;
+    trial.each(&trial.cluster.names("node"), |it, node| it.run(&format!("node undrain {node}")))?;
+    Ok(())
+}
+
+/// Other faults may rightly keep an operator's command from working.
+fn perform(trial: &Trial, words: &str) -> Result {
+    let action: Action = words.parse().expect("the menu is well formed");
+    let result = action.perform(Some(&trial.cluster));
+    if words.starts_with("ballast") { Ok(()) } else { Ok(result?) }
+}

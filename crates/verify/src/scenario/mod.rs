@@ -1,0 +1,146 @@
+//! Faults done to real processes under a recorded load, each with what must hold through it.
+//!
+//! Every scenario ends alike: the cluster must become healthy unaided, everything is read back, a
+//! scrub must find the copies in agreement, and the record is judged. Time limits here are generous,
+//! and only tell slow from stuck. Speed is measured in benchmarks.
+
+mod disks;
+mod gateways;
+mod links;
+mod mix;
+mod monitors;
+mod nodes;
+mod rot;
+mod trial;
+mod upkeep;
+
+use std::path::PathBuf;
+
+use crate::check::{Stuck, Summary, Violation};
+use crate::{bench, cluster, nbd};
+use trial::Trial;
+pub use trial::{Clients, Tolerance};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Cluster(#[from] cluster::Error),
+    #[error(transparent)]
+    Nbd(#[from] nbd::Error),
+    #[error(transparent)]
+    Bench(#[from] bench::Error),
+    #[error("{1}, {0}")]
+    Stuck(Stuck, String),
+    #[error("WRONG ANSWER: {0}")]
+    Violation(#[from] Violation),
+    #[error("{0}")]
+    Broken(String),
+}
+
+type Result<T = (), E = Error> = std::result::Result<T, E>;
+
+fn require(holds: bool, otherwise: impl ToString) -> Result {
+    if holds { Ok(()) } else { Err(Error::Broken(otherwise.to_string())) }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{error}{}", evidence.as_ref().map_or(String::new(), |it| format!("\nlogs and history: {}", it.display())))]
+pub struct Failure {
+    pub error: Box<Error>,
+    pub evidence: Option<PathBuf>,
+}
+
+/// What is the same for every scenario of a run.
+#[derive(Clone, Debug)]
+pub struct Setting {
+    pub program: PathBuf,
+    /// A FUSE injector to use in place of the built-in one. See [`cluster::Injector::Fuse`].
+    pub fuse: Option<PathBuf>,
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Needs {
+    Nothing,
+    Cuts,
+    BuiltInInjector,
+    FuseInjector,
+}
+
+#[derive(Clone, Copy)]
+pub struct Scenario {
+    pub name: &'static str,
+    pub about: &'static str,
+    play: fn(&Trial) -> Result,
+    needs: Needs,
+    nodes: usize,
+    monitors: usize,
+    disk_size: u64,
+    /// There is enough data that moving it takes a while.
+    bulky: bool,
+    tolerance: Tolerance,
+}
+
+/// A scenario on the usual cluster, where clients see neither errors nor broken connections.
+const fn scenario(name: &'static str, about: &'static str, play: fn(&Trial) -> Result) -> Scenario {
+    Scenario {
+        name,
+        about,
+        play,
+        needs: Needs::Nothing,
+        nodes: 6,
+        monitors: 3,
+        disk_size: 2 << 30,
+        bulky: false,
+        tolerance: Tolerance { disconnects: false, error: None },
+    }
+}
+
+impl Scenario {
+    const fn on_three_nodes(self) -> Self {
+        Self { nodes: 3, ..self }
+    }
+
+    const fn needing(self, needs: Needs) -> Self {
+        Self { needs, ..self }
+    }
+
+    const fn bulky(self) -> Self {
+        Self { bulky: true, ..self }
+    }
+
+    const fn losing_gateways(self) -> Self {
+        Self { tolerance: Tolerance { disconnects: true, ..self.tolerance }, ..self }
+    }
+
+    pub fn all() -> impl Iterator<Item = &'static Self> {
+        let families = [nodes::ALL, links::ALL, disks::ALL, rot::ALL, monitors::ALL];
+        families.into_iter().chain([gateways::ALL, upkeep::ALL, mix::ALL]).flatten()
+    }
+
+    /// How many this machine can play side by side: each keeps up to four cores busy.
+    pub fn at_once() -> usize {
+        std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4))
+    }
+
+    /// Why it cannot be played here, if it cannot.
+    pub fn obstacle(&self, setting: &Setting) -> Option<&'static str> {
+        match self.needs {
+            Needs::Cuts if !cluster::has_namespaces() => Some("cutting links needs root"),
+            Needs::FuseInjector if setting.fuse.is_none() => Some("needs a FUSE injector"),
+            Needs::BuiltInInjector if setting.fuse.is_some() => Some("needs the built-in injector"),
+            _ => None,
+        }
+    }
+
+    /// Moves the calling thread into the cluster's network namespace.
+    pub fn play(&self, setting: &Setting) -> Result<Summary, Failure> {
+        let failure = |error| Failure { error: Box::new(error), evidence: None };
+        let trial = Trial::start(self, setting).map_err(failure)?;
+        let played = trial.serves("at the start").and_then(|()| (self.play)(&trial));
+        let settled = played.and_then(|()| trial.settle());
+        trial.conclude(settled, self.tolerance)
+    }
+}

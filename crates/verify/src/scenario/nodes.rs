@@ -1,0 +1,162 @@
+//! Nodes that die, pause and return.
+
+use super::trial::{Trial, sleep};
+use super::{Needs, Result, Scenario, require, scenario};
+use crate::cluster::Cluster;
+
+pub const ALL: &[Scenario] = &[
+    scenario("no-fault", "overlapping, partial and trimming writes, with no fault", no_fault),
+    scenario("kill-node", "each member of a group is killed in turn, and returns", kill_node),
+    scenario("restart-at-once", "a node is back before anyone has missed it", restart_at_once),
+    scenario("kill-everything", "every process is killed at once, and `up` runs again", kill_all)
+        .losing_gateways(),
+    scenario("power-loss", "disks lose unsynced sectors: one, and then all", power_loss)
+        .needing(Needs::FuseInjector)
+        .losing_gateways(),
+    scenario("pause-primary", "a primary wakes to find itself replaced", pause_primary),
+    scenario("pause-in-rebalance", "a node pauses for 40 s during a drain", pause_in_rebalance)
+        .bulky(),
+    scenario("two-of-three", "two of three nodes are down: no write is taken", two_of_three)
+        .on_three_nodes(),
+    scenario("two-of-six", "two members are down: no write until a second copy", two_of_six),
+    scenario(
+        "one-after-another",
+        "the last to hold the newest data returns last",
+        one_after_another,
+    )
+    .on_three_nodes(),
+];
+
+fn no_fault(trial: &Trial) -> Result {
+    sleep(5.0);
+    let status = trial.cluster.status()?;
+    require(status.is_healthy(), format!("with no fault, status is {status:?}"))
+}
+
+fn kill_node(trial: &Trial) -> Result {
+    for node in &trial.probed()? {
+        trial.cluster.kill(node)?;
+        trial.serves("with a node dead")?;
+        trial.audit("with a node dead")?;
+        let status = trial.wait_until("a node down", |status| status.is(node, "down"))?;
+        require(status.groups.degraded > 0, "a node is dead, but no group is degraded")?;
+        trial.cluster.restart(node)?;
+        trial.heals("after a node's return")?;
+    }
+    Ok(())
+}
+
+fn restart_at_once(trial: &Trial) -> Result {
+    let [primary, backup, _] = &trial.probed()?;
+    for round in 0..12 {
+        trial.cluster.restart(if round % 3 == 2 { backup } else { primary })?;
+        sleep(0.07 * f64::from(round));
+    }
+    Ok(())
+}
+
+fn kill_all(trial: &Trial) -> Result {
+    for _ in 0..4 {
+        trial.cluster.kill_all()?;
+        trial.cluster.up()?;
+        trial.serves("after every process was killed")?;
+    }
+    Ok(())
+}
+
+fn power_loss(trial: &Trial) -> Result {
+    let cluster = &trial.cluster;
+    let cut_power = |nodes: &[String], victims: &[String], seed: u64| {
+        trial.each(nodes, |it, node| it.disk_fault(node, "stall"))?;
+        cluster.strike(victims)?;
+        trial.each(nodes, |it, node| it.disk_fault(node, &format!("powerloss {seed}")))?;
+        trial.each(nodes, |it, node| it.disk_fault(node, "heal")).map(drop)
+    };
+    trial.every_disk("volatile on")?;
+    for round in 0..4 {
+        trial.heals("before a power loss")?;
+        let one = &trial.probed()?[round % 3..][..1];
+        cut_power(one, one, trial.seed + round as u64)?;
+        cluster.restart(&one[0])?;
+        sleep(0.4 * round as f64);
+        cut_power(&cluster.names("node"), &cluster.others(""), trial.seed + round as u64)?;
+        cluster.kill_all()?;
+        cluster.up()?;
+    }
+    Ok(())
+}
+
+fn pause_primary(trial: &Trial) -> Result {
+    for seconds in [0.1, 0.2, 0.3, 0.5, 1.0, 4.0] {
+        let [primary, ..] = &trial.probed()?;
+        trial.cluster.pause(primary)?;
+        sleep(seconds);
+        trial.cluster.resume(primary)?;
+        trial.heals("after a pause")?;
+    }
+    Ok(())
+}
+
+fn pause_in_rebalance(trial: &Trial) -> Result {
+    trial.every_disk("limit 40 0")?;
+    let before = trial.cluster.status()?.bytes_copied;
+    trial.cluster.run("node drain node-5")?;
+    trial.wait_until("data on the move", |it| it.groups.moving > 0 && it.bytes_copied > before)?;
+    trial.cluster.pause("node-0")?;
+    let paused = std::time::Instant::now();
+    trial.serves("with a node paused")?;
+    trial.audit("with a node paused")?;
+    sleep((40.0 - paused.elapsed().as_secs_f64()).max(0.0));
+    trial.cluster.resume("node-0")?;
+    trial.heals("after the pause")?;
+    trial.every_disk("limit 0 0")?;
+    trial.cluster.run("node undrain node-5")?;
+    Ok(())
+}
+
+fn two_of_three(trial: &Trial) -> Result {
+    for survivor in 0..3 {
+        let mut dead = trial.probed()?.to_vec();
+        dead.remove(survivor);
+        let kill = || trial.each(&dead, Cluster::kill).map(drop);
+        trial.probe_refuses_writes("with one node left", kill)?;
+        trial.wait_until("every group stalled", |it| it.groups.stalled == it.groups.total)?;
+        trial.cluster.restart(&dead[survivor % 2])?;
+        trial.serves("with a second node back")?;
+        trial.cluster.restart(&dead[1 - survivor % 2])?;
+        trial.heals("with all three back")?;
+    }
+    Ok(())
+}
+
+/// The spare nodes' disks are stalled at first, so no second copy can be complete. Once writes go
+/// on, the survivor is killed too, which proves that the second copy was.
+fn two_of_six(trial: &Trial) -> Result {
+    let members = trial.probed()?;
+    let mut spare = trial.cluster.names("node");
+    spare.retain(|node| !members.contains(node));
+    trial.probe_refuses_writes("with one copy", || {
+        trial.cluster.strike(&members[..2])?;
+        trial.each(&spare, |it, node| it.disk_fault(node, "stall"))?;
+        trial.each(&members[..2], Cluster::kill).map(drop)
+    })?;
+    trial.each(&spare, |it, node| it.disk_fault(node, "heal"))?;
+    trial.serves("when a second copy could be made")?;
+    trial.wait_until("no group with one copy", |it| it.groups.one_copy + it.groups.stalled == 0)?;
+    trial.cluster.kill(&members[2])?;
+    trial.audit("with all three first members dead")?;
+    trial.each(&members, Cluster::restart).map(drop)
+}
+
+fn one_after_another(trial: &Trial) -> Result {
+    let [first, second, third] = &trial.probed()?;
+    trial.cluster.kill(first)?;
+    trial.serves("with one node dead")?;
+    trial.probe_refuses_writes("with only an outdated node alive", || {
+        trial.each(&[second, third], Cluster::kill)?;
+        Ok(trial.cluster.restart(first)?)
+    })?;
+    trial.cluster.restart(second)?;
+    sleep(2.0);
+    Ok(trial.cluster.restart(third)?)
+}

@@ -1,0 +1,210 @@
+//! A cluster under the usual recorded load, and what a scenario may demand of it.
+
+use std::fs::File;
+use std::thread;
+use std::time::Duration;
+
+use super::{Error, Failure, Result, Scenario, Setting, require};
+use crate::check::{Footprint, History, Load, Subject, Summary};
+use crate::cluster::{Cluster, Injector, Options, Status};
+
+/// For service to resume, and for the cluster to heal.
+pub const SERVICE_LIMIT: Duration = Duration::from_secs(30);
+pub const HEALING_LIMIT: Duration = Duration::from_secs(180);
+/// How long a group that must refuse writes is watched.
+const VIGIL: Duration = Duration::from_secs(6);
+
+/// The volumes, by index. The probe is one chunk, so that a scenario can aim at its group.
+pub const PROBE: usize = 0;
+/// On the first gateway, through two connections.
+pub const BUSY: usize = 1;
+/// On the last gateway, through one connection.
+pub const LONE: usize = 2;
+/// On both.
+pub const SHARED: usize = 3;
+/// The number of the client of [`LONE`].
+pub const LONE_CLIENT: usize = 3;
+pub const RATE: f64 = 700.0;
+
+/// What clients may meet besides delay.
+#[derive(Clone, Copy)]
+pub struct Tolerance {
+    pub disconnects: bool,
+    pub error: Option<u32>,
+}
+
+/// The usual volumes, with the usual clients at work on them.
+pub struct Clients {
+    pub load: Load,
+    pub volumes: Vec<String>,
+}
+
+impl Clients {
+    pub fn start(
+        cluster: &Cluster,
+        gateways: &[String],
+        prefix: &str,
+        bulky: bool,
+        seed: u64,
+    ) -> Result<Self> {
+        let reach = if bulky { 1 << 20 } else { 64 << 10 };
+        let subjects =
+            [("probe", 1), ("busy", 48), ("lone", 32), ("shared", 32)].map(|(name, chunks)| {
+                let footprint = Footprint { chunks, reach };
+                Subject { name: format!("{prefix}{name}"), shared: name == "shared", footprint }
+            });
+        for Subject { name, shared, footprint } in &subjects {
+            let (size, sharing) = (footprint.volume_size(), if *shared { "--shared" } else { "" });
+            cluster.run(&format!("volume create {name} --size {size} {sharing}"))?;
+        }
+        let volumes = subjects.iter().map(|subject| subject.name.clone()).collect();
+        let load = Load::new(subjects.into(), seed);
+        let (first, last) = (&gateways[0], &gateways[gateways.len() - 1]);
+        for (subject, gateway) in [(PROBE, first), (BUSY, first), (BUSY, first), (LONE, last)] {
+            load.add_client(subject, gateway, RATE);
+        }
+        for gateway in gateways {
+            load.add_client(SHARED, gateway, RATE);
+        }
+        Ok(Self { load, volumes })
+    }
+
+    pub fn serves(&self, when: &str) -> Result {
+        self.load.serves(SERVICE_LIMIT).map_err(|stuck| Error::Stuck(stuck, when.into()))
+    }
+
+    /// Has everything read back.
+    pub fn audit(&self, when: &str) -> Result {
+        self.load.audit(2 * SERVICE_LIMIT).map_err(|stuck| Error::Stuck(stuck, when.into()))
+    }
+}
+
+impl Tolerance {
+    pub fn judge(self, history: &History) -> Result<Summary> {
+        let summary = history.judge()?;
+        let errors = &summary.errors;
+        let tolerated = errors.keys().all(|number| Some(*number) == self.error);
+        require(tolerated, format!("clients got I/O errors (number: times): {errors:?}"))?;
+        let broken = history.sessions.iter().find(|session| session.broke.is_some());
+        require(self.disconnects || broken.is_none(), format!("a connection broke: {broken:?}"))?;
+        Ok(summary)
+    }
+}
+
+pub struct Trial {
+    pub clients: Clients,
+    pub cluster: Cluster,
+    pub seed: u64,
+}
+
+impl Trial {
+    pub fn start(scenario: &Scenario, setting: &Setting) -> Result<Self> {
+        let Scenario { nodes, monitors, disk_size, bulky, .. } = *scenario;
+        let injector = setting.fuse.clone().map_or(Injector::BuiltIn, Injector::Fuse);
+        let usual = Options::new(&setting.program);
+        let cluster =
+            Options { nodes, monitors, gateways: 2, disk_size, injector, ..usual }.start()?;
+        let clients = Clients::start(&cluster, &cluster.gateways(), "", bulky, setting.seed)?;
+        Ok(Self { clients, cluster, seed: setting.seed })
+    }
+
+    pub fn serves(&self, when: &str) -> Result {
+        self.clients.serves(when)
+    }
+
+    pub fn audit(&self, when: &str) -> Result {
+        self.clients.audit(when)
+    }
+
+    pub fn wait_until(&self, what: &str, ready: impl FnMut(&Status) -> bool) -> Result<Status> {
+        Ok(self.cluster.wait_until(what, HEALING_LIMIT, ready)?)
+    }
+
+    /// Waits for the cluster to be whole again, and for all to be read back.
+    pub fn heals(&self, when: &str) -> Result {
+        self.serves(when)?;
+        self.wait_until(&format!("a healthy cluster {when}"), Status::is_healthy)?;
+        self.audit(when)
+    }
+
+    /// The members of the probe's group, primary first.
+    pub fn probed(&self) -> Result<[String; 3]> {
+        let acting = self.cluster.acting("probe", 0)?;
+        acting.try_into().map_err(|it| Error::Broken(format!("the probe's group is {it:?}")))
+    }
+
+    pub fn leader(&self) -> Result<String> {
+        let status = self.wait_until("a leader", |status| status.leader().is_some())?;
+        Ok(status.leader().unwrap_or_default().into())
+    }
+
+    /// Does something to each of several processes.
+    pub fn each<T>(
+        &self,
+        names: &[impl AsRef<str>],
+        action: impl Fn(&Cluster, &str) -> crate::cluster::Result<T>,
+    ) -> Result<Vec<T>> {
+        names.iter().map(|name| Ok(action(&self.cluster, name.as_ref())?)).collect()
+    }
+
+    pub fn every_disk(&self, order: &str) -> Result {
+        self.each(&self.cluster.names("node"), |it, node| it.disk_fault(node, order)).map(drop)
+    }
+
+    /// For a while from now, writes must be sent to the probe and none acknowledged. They go
+    /// through a connection opened before `fault`, and idle until then, so none waits behind others.
+    pub fn probe_refuses_writes(&self, when: &str, fault: impl FnOnce() -> Result) -> Result {
+        let load = &self.clients.load;
+        let witness = load.add_client(PROBE, &self.cluster.gateways()[0], RATE);
+        self.serves("before the fault")?;
+        load.hold(witness, true);
+        self.serves("before the fault")?;
+        fault()?;
+        let since = load.now();
+        load.hold(witness, false);
+        thread::sleep(VIGIL);
+        let (sent, acknowledged) = load.writes_since(PROBE, since);
+        require(acknowledged == 0, format!("{acknowledged} writes were acknowledged {when}"))?;
+        require(sent > 0, format!("no write was tried {when}"))
+    }
+
+    pub fn settle(&self) -> Result {
+        self.heals("at the end")?;
+        let scrub = self.cluster.scrub()?;
+        require(
+            scrub.checked > 0 && scrub.corrupt == 0,
+            format!("the last scrub found {scrub:?}"),
+        )?;
+        self.cluster.processes().iter().try_for_each(|process| {
+            require(self.cluster.is_alive(&process.name)?, format!("{} has died", process.name))
+        })
+    }
+
+    /// A wrong answer is the graver finding, and a panic the likelier cause of any other.
+    pub fn conclude(self, played: Result, tolerance: Tolerance) -> Result<Summary, Failure> {
+        let Self { clients, cluster, .. } = self;
+        let history = clients.load.finish();
+        let verdict = match tolerance.judge(&history) {
+            Err(Error::Violation(violation)) => Err(violation.into()),
+            judged => no_panic(&cluster).and(played).and(judged),
+        };
+        let save = || {
+            let folder = cluster.save_logs().ok()?;
+            history.write_to(File::create(folder.join("history.jsonl")).ok()?).ok()?;
+            Some(folder)
+        };
+        verdict.map_err(|error| Failure { error: Box::new(error), evidence: save() })
+    }
+}
+
+fn no_panic(cluster: &Cluster) -> Result {
+    cluster.processes().iter().try_for_each(|process| {
+        let log = cluster.log(&process.name);
+        let panic: Vec<_> = log.lines().skip_while(|it| !it.contains("panicked")).take(2).collect();
+        require(panic.is_empty(), format!("{}: {}", process.name, panic.join(" ")))
+    })
+}
+
+pub fn sleep(seconds: f64) {
+    thread::sleep(Duration::from_secs_f64(seconds));
+}
