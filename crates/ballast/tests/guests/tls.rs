@@ -72,11 +72,11 @@ fn tls_carries_data_and_keeps_out_everyone_else() {
     refused(&mut command(&cluster, &format!("qemu-img info {plain}")), "requires TLS");
     refused(&mut command(&cluster, &format!("nbdinfo --list {}", cluster.uri(0, ""))), "");
     assert!(Raw::open(&plain).is_err());
-    sh(
-        &cluster,
-        "mkdir nameless; cp ours/ca-cert.pem nameless; cat ours/ca-cert.pem >>theirs/ca-cert.pem",
-    );
-    for folder in ["nameless", "theirs"] {
-        refused(&mut command(&cluster, &format!("qemu-img info {}", with(folder))), "TLS");
-    }
+    sh(&cluster, "mkdir nameless; cp ours/ca-cert.pem nameless");
+    refused(&mut command(&cluster, &format!("qemu-img info {}", with("nameless"))), "TLS");
+    // QEMU will not show a certificate from an authority that it does not trust, but libnbd will.
+    let secure = plain.replace("nbd:", "nbds:");
+    let nbdinfo = |folder| format!("nbdinfo '{secure}?tls-certificates={folder}'");
+    sh(&cluster, &format!("cp ours/ca-cert.pem theirs; {}", nbdinfo("ours")));
+    refused(&mut command(&cluster, &nbdinfo("theirs")), "");
 }

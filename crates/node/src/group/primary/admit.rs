@@ -186,6 +186,12 @@ impl Primary {
             Write::Fence => return Ok(Op::Noop),
             Write::Zero(span) => return Ok(Op::Zero(*span)),
             Write::Blocks(blocks) => blocks.clone(),
+            // The ragged end of a trim must not take a slot, least of all in a full cluster.
+            Write::Partial { block, data, .. }
+                if version == Position::ZERO && data.iter().all(|&byte| byte == 0) =>
+            {
+                return Ok(Op::Zero(Span::block(*block)));
+            }
             Write::Partial { block, offset, data, .. } => {
                 self.admission.merges.merge(cx, replica, key, *block, usize::from(*offset), data)?
             }
