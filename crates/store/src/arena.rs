@@ -18,15 +18,15 @@ pub struct Arena {
     current: BytesMut,
     /// Full slabs, oldest first.
     used: VecDeque<BytesMut>,
-}
-
-impl Default for Arena {
-    fn default() -> Self {
-        Self { current: aligned(SLAB_BYTES), used: VecDeque::new() }
-    }
+    most_slabs: usize,
 }
 
 impl Arena {
+    /// It keeps up to `bytes` for reuse.
+    pub fn new(bytes: usize) -> Self {
+        Self { current: aligned(SLAB_BYTES), used: VecDeque::new(), most_slabs: bytes / SLAB_BYTES }
+    }
+
     pub fn copy(&mut self, bytes: &[u8]) -> Bytes {
         self.join(&[bytes])
     }
@@ -52,13 +52,12 @@ impl Arena {
     }
 
     fn next_slab(&mut self) -> BytesMut {
-        for _ in 0..self.used.len().min(4) {
-            let mut slab = self.used.pop_front().expect("counted");
-            if slab.try_reclaim(SLAB_BYTES + BLOCK_SIZE) {
-                return align(slab);
-            }
-            self.used.push_back(slab);
+        let is_free = |slab: &mut BytesMut| slab.try_reclaim(SLAB_BYTES + BLOCK_SIZE);
+        let free = self.used.pop_front_if(is_free);
+        if self.used.len() >= self.most_slabs {
+            // Whoever still holds its blocks will free it.
+            self.used.pop_front();
         }
-        aligned(SLAB_BYTES)
+        free.map_or_else(|| aligned(SLAB_BYTES), align)
     }
 }

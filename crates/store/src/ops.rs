@@ -32,7 +32,7 @@ impl Purpose {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Ops {
     ready: VecDeque<Io>,
     purposes: FxHashMap<IoId, Purpose>,
@@ -40,6 +40,13 @@ pub struct Ops {
     /// For buffers that live no longer than their write.
     pub scratch: Arena,
     pub stats: Stats,
+}
+
+impl Default for Ops {
+    fn default() -> Self {
+        let (ready, purposes, stats) = Default::default();
+        Self { ready, purposes, issued: 0, scratch: Arena::new(4 << 20), stats }
+    }
 }
 
 impl Ops {

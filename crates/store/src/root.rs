@@ -79,12 +79,15 @@ impl Root {
     pub fn fills(&self, block: &[u8]) -> bool {
         let holds =
             |sector| matches!(Self::decode(sector), Some(Ok(root)) if root.number >= self.number);
-        block.chunks_exact(SECTOR_SIZE).all(holds)
+        !block.is_empty() && block.chunks_exact(SECTOR_SIZE).all(holds)
     }
 
+    /// One of them may be unreadable, and is then empty.
     pub fn read_blocks(device: &mut dyn Device) -> Result<[Bytes; 2], OpenError> {
-        let [first, second] = ROOTS.map(|block| device.read(block * BLOCK, BLOCK_SIZE));
-        Ok([first?, second?])
+        match ROOTS.map(|block| device.read(block * BLOCK, BLOCK_SIZE)) {
+            [Err(error), Err(_)] => Err(error.into()),
+            blocks => Ok(blocks.map(Result::unwrap_or_default)),
+        }
     }
 
     pub fn write(&self, device: &mut dyn Device) -> Result<(), OpenError> {

@@ -40,7 +40,7 @@ enum Phase {
 
 impl Scrub {
     pub fn new(checkpoints: &Checkpoints) -> Self {
-        let frames = checkpoints.image().frames.iter().copied().map(Target::Frame);
+        let frames = checkpoints.frames().iter().copied().map(Target::Frame);
         let targets = frames.chain(ROOTS.map(Target::Root)).collect();
         Self { root: *checkpoints.root(), targets, phase: Phase::Ready, found: Scrubbed::default() }
     }
@@ -74,7 +74,7 @@ impl Scrub {
     /// `bytes` is empty after an error.
     pub fn handle_read(&mut self, bytes: &Bytes, checkpoints: &Checkpoints) {
         let is_sound = match std::mem::replace(&mut self.phase, Phase::Ready) {
-            Phase::Reading(Target::Root(_)) => !bytes.is_empty() && self.root.fills(bytes),
+            Phase::Reading(Target::Root(_)) => self.root.fills(bytes),
             // The image has been replaced meanwhile, and its area may be in use again.
             _ if checkpoints.root().image.number != self.root.image.number => {
                 return self.targets.clear();

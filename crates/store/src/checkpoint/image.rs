@@ -47,7 +47,6 @@ impl Item for ImageItem {
 #[derive(Clone, Debug, Default)]
 pub struct Image {
     pub root: ImageRoot,
-    /// For scrub to check the disk against.
     pub frames: Vec<Header>,
 }
 
@@ -74,6 +73,7 @@ pub enum Step {
 
 #[derive(Debug)]
 pub struct Writer {
+    /// With only the frames that this checkpoint adds.
     pub image: Image,
     /// For a new image, the end of the slots. Otherwise only those that changed are written.
     every_slot_until: Option<Slot>,
@@ -84,16 +84,15 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn append_to(mut image: Image, logs: &Logs) -> Self {
-        image.root.latest = image.root.blocks;
+    pub fn append_to(old: ImageRoot, logs: &Logs) -> Self {
+        let image = Image { root: ImageRoot { latest: old.blocks, ..old }, frames: Vec::new() };
         let logs = logs.iter().map(|(&group, log)| (group, log.clone())).collect();
         Self { image, every_slot_until: None, next_slot: Slot(0), logs, records: 0 }
     }
 
-    pub fn replace(old: &Image, logs: &Logs, slots: Slot) -> Self {
-        let root = ImageRoot { number: old.root.number + 1, ..ImageRoot::default() };
-        let image = Image { root, frames: Vec::new() };
-        Self { every_slot_until: Some(slots), ..Self::append_to(image, logs) }
+    pub fn replace(old: ImageRoot, logs: &Logs, slots: Slot) -> Self {
+        let root = ImageRoot { number: old.number + 1, ..ImageRoot::default() };
+        Self { every_slot_until: Some(slots), ..Self::append_to(root, logs) }
     }
 
     pub fn is_new_image(&self) -> bool {

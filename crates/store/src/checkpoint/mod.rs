@@ -20,6 +20,7 @@ use self::image::{Image, Step, Writer};
 use crate::Core;
 use crate::device::IoClass;
 use crate::direct::Direct;
+use crate::frame::Header;
 use crate::layout::{BLOCK, Place, ROOTS, Slot};
 use crate::ops::Purpose;
 use crate::pacing::{self, Progress, Urgency};
@@ -57,7 +58,8 @@ enum Phase {
 pub struct Checkpoints {
     /// The last that is durable.
     root: Root,
-    image: Image,
+    /// Those of its image, for scrub to check the disk against.
+    frames: Vec<Header>,
     /// One for each closed generation.
     cuts: VecDeque<Cut>,
     /// The clock when the open generation began.
@@ -76,10 +78,10 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(root: Root, image: Image, opened: u64) -> Self {
+    pub fn new(root: Root, frames: Vec<Header>, opened: u64) -> Self {
         Self {
             root,
-            image,
+            frames,
             cuts: VecDeque::new(),
             opened,
             asked: 0,
@@ -97,8 +99,8 @@ impl Checkpoints {
         &self.root
     }
 
-    pub fn image(&self) -> &Image {
-        &self.image
+    pub fn frames(&self) -> &[Header] {
+        &self.frames
     }
 
     pub fn closed(&self) -> usize {
@@ -246,9 +248,9 @@ impl Checkpoints {
         self.fold.end();
         let Cut { logs, slots, .. } = &self.cuts[0];
         if std::mem::take(&mut self.needs_new_image) {
-            Writer::replace(&self.image, logs, *slots)
+            Writer::replace(self.root.image, logs, *slots)
         } else {
-            Writer::append_to(self.image.clone(), logs)
+            Writer::append_to(self.root.image, logs)
         }
     }
 
@@ -287,7 +289,11 @@ impl Checkpoints {
     }
 
     fn finish(&mut self, image: Image, core: &mut Core) -> Phase {
-        (self.root, self.image) = (self.next_root(&image), image);
+        if image.root.number != self.root.image.number {
+            self.frames.clear();
+        }
+        self.root = self.next_root(&image);
+        self.frames.extend(image.frames);
         self.cuts.pop_front();
         core.journal.release(self.root.point.journal);
         core.state.dirty.retire();

@@ -75,7 +75,7 @@ impl Store {
         // A process that was killed may have left writes in the disk's cache.
         device.flush()?;
         let root = open_root(device)?;
-        let mut arena = Arena::default();
+        let mut arena = Arena::new((root.layout.generation_blocks() * BLOCK) as usize * 5 / 2);
         let load::Loaded { mut state, sums, image, is_intact } =
             load::load(device, &root, &mut arena)?;
         let mut replay = Replay::new(device, &root);
@@ -103,7 +103,7 @@ impl Store {
                 ops: Ops::default(),
                 most_loose_sums: config.loose_checksums.min(layout.most_loose_sums()),
             },
-            checkpoints: Checkpoints::new(root, image, extent.start),
+            checkpoints: Checkpoints::new(root, image.frames, extent.start),
             reads: Default::default(),
             direct: Default::default(),
             scrub: None,

@@ -1,5 +1,9 @@
 //! The store on a simulated disk.
 
+mod costs;
+mod damage;
+mod disks;
+mod hostile;
 mod model;
 mod power_cuts;
 mod rig;

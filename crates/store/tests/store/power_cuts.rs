@@ -52,9 +52,8 @@ fn again_and_again() {
     for_seeds(48, |seed| {
         let mut run = Workload::new(seed);
         for _ in 0..40 {
-            for _ in 0..*[3, 30, 300].get(run.rng.random_range(0..3)).unwrap() {
-                run.step();
-            }
+            let steps = [3, 30, 300][run.rng.random_range(0..3)];
+            run.steps(steps);
             let mut disk = run.rig.disk.clone();
             match run.rng.random() {
                 true => disk.power_cut(run.rng.random()),
@@ -76,9 +75,7 @@ fn again_and_again() {
 fn a_long_run_ends_with_everything_durable() {
     for_seeds(8, |seed| {
         let mut run = Workload::new(seed);
-        for _ in 0..20_000 {
-            run.step();
-        }
+        run.steps(20_000);
         let ticket = run.rig.store.sync();
         run.rig.checkpoint();
         assert!(run.rig.store.durable() >= ticket && run.rig.store.backlog() == 0);

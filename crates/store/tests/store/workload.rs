@@ -22,6 +22,7 @@ pub struct Workload {
     reads: BTreeMap<ReadId, (ChunkKey, Want, Vec<Checksum>)>,
     /// How often a step completes an operation. When it is low, work piles up.
     disk_speed: f64,
+    is_damage_allowed: bool,
     tags: u64,
 }
 
@@ -33,7 +34,7 @@ impl Workload {
         let disk_speed = *[0.3, 0.55, 0.7, 0.85].choose(&mut rng).unwrap();
         let (model, reads) = (Model::default(), BTreeMap::new());
         let history = [(None, model.clone())].into();
-        Self { rig, rng, model, history, reads, disk_speed, tags: 0 }
+        Self { rig, rng, model, history, reads, disk_speed, is_damage_allowed: false, tags: 0 }
     }
 
     /// Carries on from a store that has been opened again.
@@ -41,6 +42,14 @@ impl Workload {
         self.history = [(None, model.clone())].into();
         self.reads.clear();
         (self.rig, self.model) = (rig, model);
+    }
+
+    pub fn allow_damage(&mut self) {
+        self.is_damage_allowed = true;
+    }
+
+    pub fn steps(&mut self, count: usize) {
+        (0..count).for_each(|_| _ = self.step());
     }
 
     /// Says whether it did anything to the disk.
@@ -69,7 +78,10 @@ impl Workload {
         assert_eq!(store.free_chunks(), store.capacity_chunks() - self.model.claims().len() as u32);
         while let Some((id, blocks)) = store.poll_read() {
             let (key, want, expected) = self.reads.remove(&id).unwrap();
-            assert_eq!(blocks.sums.as_slice(), expected);
+            assert_eq!(blocks.sums.len(), expected.len());
+            for (&got, sum) in blocks.sums.iter().zip(expected) {
+                assert!(got == sum || self.is_damage_allowed && got == Checksum::DAMAGED);
+            }
             assert!(if want == Want::Data { blocks.verify(key) } else { blocks.data.is_empty() });
         }
         let is_durable =
@@ -142,7 +154,8 @@ impl Workload {
             }
             13 => store.checkpoint(),
             14 => {
-                assert!(store.poll_scrub().is_none_or(|found| found.repaired == 0));
+                let repaired = store.poll_scrub().map_or(0, |found| found.repaired);
+                assert!(repaired == 0 || self.is_damage_allowed);
                 store.scrub_metadata();
             }
             _ => return Some(store.sync()),

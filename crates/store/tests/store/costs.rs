@@ -1,0 +1,93 @@
+//! What the store asks of its disk, and when.
+
+use ballast_map::{CHUNK_SIZE, ChunkKey, GroupId, Span};
+use ballast_store::device::{IoClass, IoOp};
+use ballast_store::{Config, Want};
+use ballast_wire::{Checksum, CopyState, Op, Position, Requests};
+
+use crate::rig::{GROUP, KEY, Rig, blocks};
+
+fn roomy() -> Rig {
+    Rig::format(1 << 30, Config::for_disk(1 << 30)).with_group()
+}
+
+#[test]
+fn a_batch_of_writes_waits_for_one_durable_write() {
+    let mut rig = roomy();
+    let tickets = [1, 7, 600].map(|at| rig.apply(KEY, Op::Write(blocks(KEY, Span::block(at), 1))));
+    let io = rig.store.poll_io().unwrap();
+    assert!(io.class == IoClass::Journal && matches!(io.op, IoOp::Write { durable: true, .. }));
+    assert!(rig.store.poll_io().is_none() && rig.store.durable() < tickets[0]);
+    rig.store.handle_io(io.id, Ok(Default::default()));
+    assert!(rig.store.durable() >= tickets[2] && rig.store.poll_io().is_none());
+}
+
+#[test]
+fn a_commit_or_an_idle_checkpoint_writes_nothing() {
+    let mut rig = roomy();
+    let entry = rig.next_entry(GROUP, KEY, Op::Write(blocks(KEY, Span::block(0), 1)));
+    rig.store.append(GROUP, entry).unwrap();
+    rig.checkpoint();
+    rig.store.checkpoint();
+    rig.store.commit(GROUP, 1);
+    assert!(rig.store.poll_io().is_none());
+}
+
+#[test]
+fn a_hot_block_goes_to_its_slot_once() {
+    let mut rig = roomy();
+    (0..100).for_each(|tag| drop(rig.write(KEY, Span::block(0), tag)));
+    let before = rig.store.stats().writes;
+    rig.checkpoint();
+    // The block, the image and two roots.
+    assert_eq!(rig.store.stats().writes - before, 4);
+}
+
+#[test]
+fn a_rebuilt_chunk_is_written_once() {
+    let mut rig = roomy();
+    rig.store.set_state(GROUP, CopyState::Incomplete);
+    rig.store.set_version(KEY, Position::UNSYNCED).unwrap();
+    let whole = blocks(KEY, Span::WHOLE, 1);
+    rig.store.patch(KEY, whole.clone());
+    assert!(rig.store.backlog() >= CHUNK_SIZE as usize && rig.store.is_patching(GROUP));
+    rig.store.set_version(KEY, Position { sequence: 1, ..Position::ZERO }).unwrap();
+    rig.store.set_state(GROUP, CopyState::Complete);
+    rig.checkpoint();
+    assert!(rig.store.stats().bytes_written < CHUNK_SIZE * 21 / 20);
+    assert_eq!(rig.after_power_cut(0).read(KEY, Span::WHOLE, Want::Data), whole);
+}
+
+#[test]
+fn a_stalled_tail_outlives_many_laps_of_the_journal() {
+    let mut rig = Rig::tiny();
+    rig.store.split(1);
+    let keys = || (0..).map(|index| ChunkKey { index, ..KEY });
+    let [busy, stalled] = [0, 1].map(|id| keys().find(|key| key.group(1) == GroupId(id)).unwrap());
+    rig.store.reset(GroupId(1), CopyState::Complete, Position::ZERO, Requests::default());
+    let write = Op::Write(blocks(stalled, Span { first: 0, count: 64 }, 1));
+    let entry = rig.next_entry(GroupId(1), stalled, write);
+    rig.store.append(GroupId(1), entry.clone()).unwrap();
+    (0..500).for_each(|tag| drop(rig.write(busy, Span::block(tag), tag.into())));
+    assert!(rig.store.stats().checkpoints > 20);
+    assert_eq!(rig.after_power_cut(0).store.log(GroupId(1)).unwrap().tail, [entry]);
+}
+
+#[test]
+fn a_freed_slot_is_free_at_once_and_shows_nothing_of_its_last_tenant() {
+    let mut rig = Rig::tiny();
+    let key = |index| ChunkKey { index, ..KEY };
+    let capacity = rig.store.capacity_chunks();
+    (0..capacity).for_each(|index| drop(rig.write(key(index), Span { first: 0, count: 40 }, 1)));
+    rig.checkpoint();
+    assert!(rig.store.set_version(key(capacity), Position::UNSYNCED).is_err());
+
+    rig.apply(KEY, Op::Zero(Span::WHOLE));
+    assert_eq!(rig.store.free_chunks(), 1);
+    rig.write(key(capacity), Span::block(1000), 2);
+    for _ in 0..2 {
+        let found = rig.read(key(capacity), Span { first: 0, count: 40 }, Want::Data);
+        assert!(found.sums.iter().all(|sum| *sum == Checksum::HOLE) && found.data.is_empty());
+        rig.checkpoint();
+    }
+}

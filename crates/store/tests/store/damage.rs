@@ -1,0 +1,239 @@
+//! Whatever the disk does to the store's bytes, it shows: never stale data, never a false hole.
+
+use ballast_map::{ChunkKey, Incarnation, Span};
+use ballast_store::device::{Device, IoClass, IoOp};
+use ballast_store::testing::{Mishap, SimDisk};
+use ballast_store::{Config, ReadId, Scrubbed, Store, Want};
+use ballast_wire::{Checksum, CopyState, Op, Position};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::model::{Model, WINDOW};
+use crate::power_cuts::for_seeds;
+use crate::rig::{DISK_SIZE, GROUP, KEY, Rig, blocks};
+use crate::workload::Workload;
+
+const ONE: Span = Span { first: 5, count: 1 };
+
+/// Every checksum goes to its page at the next checkpoint.
+fn rig_with_pages() -> Rig {
+    Rig::format(DISK_SIZE, Config { loose_checksums: 0, ..Config::tiny() }).with_group()
+}
+
+/// Settles, and returns the offsets of the writes of one class. The first `lost` of them are lost.
+fn watch(rig: &mut Rig, class: IoClass, lost: usize) -> Vec<u64> {
+    let mut offsets = Vec::new();
+    while let Some(io) = rig.store.poll_io() {
+        if let IoOp::Write { offset, .. } = io.op
+            && io.class == class
+        {
+            if offsets.len() < lost {
+                rig.disk.mishandle_next_write(Mishap::Lost);
+            }
+            offsets.push(offset);
+        }
+        let id = io.id;
+        rig.disk.submit(io);
+        rig.complete(id);
+    }
+    offsets
+}
+
+/// Writes one block, and returns where its checkpoint puts the data, page, image and both roots.
+fn write_through(rig: &mut Rig, tag: u64, lost: usize) -> [u64; 5] {
+    rig.write(KEY, ONE, tag);
+    rig.store.checkpoint();
+    watch(rig, IoClass::Apply, lost).try_into().unwrap()
+}
+
+fn scrub(rig: &mut Rig) -> Scrubbed {
+    rig.store.scrub_metadata();
+    rig.settle();
+    rig.store.poll_scrub().unwrap()
+}
+
+fn sum(rig: &mut Rig, span: Span, want: Want) -> Checksum {
+    rig.read(KEY, span, want).sums[0]
+}
+
+#[test]
+fn a_flipped_block_reads_damaged_until_it_is_patched() {
+    let mut rig = Rig::tiny();
+    let written = rig.write(KEY, Span { first: 4, count: 3 }, 1);
+    rig.checkpoint();
+    for offset in rig.disk.find(&written.slice(ONE).data) {
+        rig.disk.flip_bit(offset, 777);
+    }
+    let found = rig.read(KEY, written.span(), Want::Data);
+    assert_eq!(found.sums[..], [written.sums[0], Checksum::DAMAGED, written.sums[2]]);
+    assert!(found.verify(KEY));
+    assert_eq!(sum(&mut rig, ONE, Want::Verified), Checksum::DAMAGED);
+
+    rig.store.patch(KEY, written.slice(ONE));
+    rig.settle();
+    assert_eq!(rig.after_power_cut(0).read(KEY, written.span(), Want::Data), written);
+}
+
+#[test]
+fn losing_both_a_block_and_its_page_shows() {
+    let mut rig = rig_with_pages();
+    // Twice, so that both sides of the page hold something plausible.
+    write_through(&mut rig, 1, 0);
+    write_through(&mut rig, 2, 0);
+    write_through(&mut rig, 1, 2);
+    assert_eq!(sum(&mut rig, ONE, Want::Data), Checksum::DAMAGED);
+    assert_eq!(sum(&mut rig.after_power_cut(0), ONE, Want::Data), Checksum::DAMAGED);
+    write_through(&mut rig, 3, 2);
+    assert_eq!(sum(&mut rig.after_power_cut(0), ONE, Want::Data), Checksum::DAMAGED);
+}
+
+#[test]
+fn a_damaged_page_is_no_hole_and_heals_block_by_block() {
+    let mut rig = rig_with_pages();
+    let [_, page, ..] = write_through(&mut rig, 1, 0);
+    rig.disk.write(page, &[0; 4096]).unwrap();
+    assert!(sum(&mut rig, ONE, Want::Data).has_bytes(), "the cache has the page");
+    assert_eq!(sum(&mut rig, ONE, Want::Verified), Checksum::DAMAGED);
+
+    let mut rig = rig.after_power_cut(1);
+    rig.disk.write(page, &[0; 4096]).unwrap();
+    let written = rig.write(KEY, Span::block(4), 2);
+    rig.store.patch(KEY, ballast_wire::Blocks::filled(Span::block(6), Checksum::HOLE));
+    rig.checkpoint();
+    let found = rig.after_power_cut(0).read(KEY, Span { first: 4, count: 3 }, Want::Verified);
+    assert_eq!(found.sums[..], [written.sums[0], Checksum::DAMAGED, Checksum::HOLE]);
+}
+
+#[test]
+fn a_damaged_batch_is_told_from_a_torn_end() {
+    let mut rig = Rig::tiny();
+    let mut batches = Vec::new();
+    for tag in 0..3 {
+        rig.apply(KEY, Op::Write(blocks(KEY, ONE, tag)));
+        batches.extend(watch(&mut rig, IoClass::Journal, 0));
+    }
+    rig.disk.flip_bit(batches[2] + 4096, 0);
+    assert!(!rig.after_power_cut(0).store.was_damaged());
+
+    rig.disk.flip_bit(batches[1] + 4096, 0);
+    let mut rig = rig.after_power_cut(0);
+    assert!(rig.store.was_damaged());
+    assert_eq!(rig.read(KEY, ONE, Want::Data), blocks(KEY, ONE, 0));
+    rig.checkpoint();
+
+    let mut rig = rig.after_power_cut(0);
+    rig.store.set_incarnation(Incarnation(2));
+    assert!(rig.store.was_damaged());
+    rig.settle();
+    assert!(!rig.store.was_damaged() && !rig.after_power_cut(0).store.was_damaged());
+}
+
+#[test]
+fn a_damaged_image_keeps_the_data_but_trusts_none_of_it() {
+    let mut rig = rig_with_pages();
+    write_through(&mut rig, 1, 0);
+    rig.write(ChunkKey { index: 1, ..KEY }, ONE, 2);
+    rig.store.checkpoint();
+    let image = watch(&mut rig, IoClass::Apply, 0)[2];
+    rig.disk.flip_bit(image + 60, 0);
+
+    let mut rig = rig.after_power_cut(0).after_power_cut(0);
+    assert!(rig.store.was_damaged());
+    assert_eq!(rig.store.log(GROUP).unwrap().state, CopyState::Incomplete);
+    assert_eq!(rig.store.chunks(GROUP, None).collect::<Vec<_>>(), [(KEY, Position::UNSYNCED)]);
+    assert_eq!(rig.read(KEY, ONE, Want::Data), blocks(KEY, ONE, 1));
+}
+
+#[test]
+fn scrub_counts_and_rewrites_damaged_metadata() {
+    let mut rig = rig_with_pages();
+    let [_, _, image, root, _] = write_through(&mut rig, 1, 0);
+    assert_eq!(scrub(&mut rig), Scrubbed { checked: 3, repaired: 0 });
+    rig.disk.flip_bit(image + 60, 0);
+    rig.disk.flip_bit(root + 2000, 0);
+    assert_eq!(scrub(&mut rig).repaired, 2);
+    assert_eq!(scrub(&mut rig).repaired, 0);
+    assert!(!rig.after_power_cut(0).store.was_damaged());
+}
+
+#[test]
+fn one_sector_of_the_roots_is_enough() {
+    let mut rig = rig_with_pages();
+    let [.., first, second] = write_through(&mut rig, 1, 0);
+    rig.disk.write(first, &[0xff; 4096]).unwrap();
+    (0..7).for_each(|sector| rig.disk.flip_bit(second + sector * 512 + 20, 0));
+    let mut rig = Rig::open(rig.disk, rig.config);
+    assert!(!rig.store.was_damaged());
+    assert_eq!(scrub(&mut rig).repaired, 0);
+}
+
+#[test]
+fn a_read_error_is_damage_and_a_write_error_is_final() {
+    let mut rig = Rig::tiny();
+    let written = rig.write(KEY, ONE, 1);
+    rig.checkpoint();
+    let fail_next = |rig: &mut Rig| {
+        rig.submit();
+        let id = rig.disk.in_flight().next().unwrap();
+        rig.store.handle_io(id, rig.disk.fail(id));
+    };
+    rig.store.read(ReadId(1), KEY, ONE, Want::Data);
+    fail_next(&mut rig);
+    assert!(rig.store.poll_read().unwrap().1.is_damaged());
+    assert!(rig.store.stats().read_errors == 1 && !rig.store.is_faulty());
+
+    let ticket = rig.store.sync();
+    rig.submit();
+    rig.store.sync();
+    fail_next(&mut rig);
+    rig.store.sync();
+    rig.checkpoint();
+    assert!(rig.store.is_faulty() && rig.store.durable() < ticket);
+    assert_eq!(rig.read(KEY, ONE, Want::Data), written);
+}
+
+/// Flips a bit now, or spoils the next write.
+fn harm(run: &mut Workload) {
+    let somewhere = *run.rig.disk.written().choose(&mut run.rng).unwrap();
+    let disk: &mut SimDisk = &mut run.rig.disk;
+    match run.rng.random_range(0..4) {
+        0 => disk.flip_bit(somewhere, run.rng.random_range(0..8 * 100)),
+        1 => disk.flip_bit(somewhere, run.rng.random_range(0..8 * 4096)),
+        2 => disk.mishandle_next_write(Mishap::Lost),
+        _ => disk.mishandle_next_write(Mishap::Misdirected(somewhere)),
+    }
+}
+
+#[test]
+fn random_harm_never_gives_a_wrong_answer() {
+    for_seeds(400, |seed| {
+        let mut run = Workload::new(seed);
+        run.allow_damage();
+        for _ in 0..run.rng.random_range(1..4) {
+            run.steps(300);
+            harm(&mut run);
+        }
+        let steps = run.rng.random_range(20..200);
+        run.steps(steps);
+        // The journal's last batch cannot be told from a torn one, so let it be an empty one.
+        for _ in 0..3 {
+            run.rig.store.sync();
+            run.rig.settle();
+        }
+        let mut disk = run.rig.disk.clone();
+        disk.power_cut(seed);
+        let Ok(store) = Store::open(&mut disk, &run.rig.config) else { return };
+        let mut rig = Rig { store, disk, config: run.rig.config.clone() };
+        let found = Model::of(&mut rig);
+        if rig.store.was_damaged() {
+            return;
+        }
+        assert_eq!(found.logs, run.model.logs, "seed {seed}");
+        assert!(found.chunks.keys().eq(run.model.chunks.keys()), "seed {seed}");
+        for &key in found.chunks.keys() {
+            assert!([run.model.version(key), Position::UNSYNCED].contains(&found.version(key)));
+            let mut pairs = found.sums(key, WINDOW).into_iter().zip(run.model.sums(key, WINDOW));
+            assert!(pairs.all(|(got, sum)| got == sum || got == Checksum::DAMAGED), "seed {seed}");
+        }
+    });
+}
