@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS};
+use ballast_wire::MOST_BLOCKS;
 use serde::{Deserialize, Serialize};
 
 pub const BLOCK: u64 = BLOCK_SIZE as u64;
@@ -18,6 +19,8 @@ pub const HEAD_BLOCKS: u64 = MIB;
 /// Twice the largest entry.
 pub const LEAST_JOURNAL_BLOCKS: u64 = MIB / 2;
 const MOST_JOURNAL_BLOCKS: u64 = 1024 * MIB;
+/// Up to 256 TiB of a disk is used.
+const SLOT_BITS: u32 = 26;
 
 pub const PAGE_SUMS: u16 = (BLOCK_SIZE / size_of::<u64>()) as u16;
 pub const SLOT_PAGES: usize = (CHUNK_BLOCKS / PAGE_SUMS) as usize;
@@ -71,6 +74,11 @@ impl Page {
     }
 }
 
+/// The most that an image needs for the slots before `end`.
+pub fn index_blocks(end: Slot, loose_sums: usize) -> u64 {
+    (u64::from(end.0) * IMAGE_SLOT_BYTES + loose_sums as u64 * IMAGE_SUM_BYTES).div_ceil(BLOCK)
+}
+
 /// Fixed when the disk is formatted. All else follows from these two numbers, so the arithmetic
 /// below is part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,19 +88,22 @@ pub struct Layout {
 }
 
 impl Layout {
+    pub fn new(journal_bytes: u64, slots: u32) -> Self {
+        let blocks = (journal_bytes / BLOCK).clamp(LEAST_JOURNAL_BLOCKS, MOST_JOURNAL_BLOCKS);
+        Self { journal_blocks: blocks, slots }
+    }
+
     /// As many slots as fit, if any does.
-    pub fn new(disk_bytes: u64, journal_bytes: u64) -> Option<Self> {
-        let journal_blocks =
-            (journal_bytes / BLOCK).clamp(LEAST_JOURNAL_BLOCKS, MOST_JOURNAL_BLOCKS);
-        let chunks = disk_bytes / BLOCK / u64::from(CHUNK_BLOCKS);
-        let most = Self { journal_blocks, slots: u32::try_from(chunks).unwrap_or(u32::MAX) };
-        let room = (disk_bytes / BLOCK).checked_sub(most.slots_start())?;
-        let slots = u32::try_from(room / u64::from(CHUNK_BLOCKS)).unwrap_or(u32::MAX);
-        (slots > 0).then_some(Self { journal_blocks, slots })
+    pub fn filling(disk_bytes: u64, journal_bytes: u64) -> Option<Self> {
+        let fits = |slots| Self::new(journal_bytes, slots).disk_bytes() <= disk_bytes;
+        let bits = (0..SLOT_BITS).rev().map(|bit| 1 << bit);
+        let slots = bits.fold(0, |slots, bit| if fits(slots | bit) { slots | bit } else { slots });
+        (slots > 0).then(|| Self::new(journal_bytes, slots))
     }
 
     pub fn is_valid(self) -> bool {
         (LEAST_JOURNAL_BLOCKS..=MOST_JOURNAL_BLOCKS).contains(&self.journal_blocks)
+            && self.slots >> SLOT_BITS == 0
     }
 
     pub fn disk_bytes(self) -> u64 {
@@ -113,6 +124,11 @@ impl Layout {
         (self.journal_blocks / 4).clamp(MIB, 32 * MIB)
     }
 
+    /// The budget, and one of the largest entries for each group. A group that writes has a slot.
+    pub fn most_tail_blocks(self) -> u64 {
+        self.tail_blocks() + u64::from(self.slots.min(256)) * u64::from(MOST_BLOCKS)
+    }
+
     pub fn most_loose_sums(self) -> usize {
         (self.journal_blocks * 32) as usize
     }
@@ -121,11 +137,10 @@ impl Layout {
         HEAD_BLOCKS..HEAD_BLOCKS + self.journal_blocks + self.most_batch_blocks()
     }
 
-    /// Room for the whole index twice, and for full tails with as much again for request ids.
+    /// Room for the whole index twice, for the longest tails, and a tail budget for request ids.
     pub fn image_blocks(self) -> u64 {
-        let index = u64::from(self.slots) * IMAGE_SLOT_BYTES
-            + self.most_loose_sums() as u64 * IMAGE_SUM_BYTES;
-        2 * index.div_ceil(BLOCK) + 2 * self.tail_blocks()
+        let index = index_blocks(Slot(self.slots), self.most_loose_sums());
+        2 * index + self.most_tail_blocks() * 17 / 16 + self.tail_blocks()
     }
 
     /// Images take turns in two areas.
@@ -155,12 +170,12 @@ mod tests {
     use crate::Config;
 
     fn layout(size: u64) -> Option<Layout> {
-        Layout::new(size, Config::for_disk(size).journal_bytes)
+        Layout::filling(size, Config::for_disk(size).journal_bytes)
     }
 
     #[test]
     fn every_size_fits_its_disk() {
-        for (size, slots) in [(32 << 20, 4), (64 << 20, 12), (4 << 30, 1000), (10 << 40, 2_610_000)]
+        for (size, slots) in [(32 << 20, 4), (64 << 20, 11), (4 << 30, 950), (10 << 40, 2_610_000)]
         {
             let layout = layout(size).unwrap();
             assert!(layout.disk_bytes() <= size);

@@ -76,6 +76,11 @@ impl Config {
         }
     }
 
+    /// The size of a disk that holds so many chunks.
+    pub fn disk_bytes_for(&self, chunks: u32) -> u64 {
+        layout::Layout::new(self.journal_bytes, chunks).disk_bytes()
+    }
+
     /// The smallest sizes that work.
     pub fn tiny() -> Self {
         let journal_bytes = layout::LEAST_JOURNAL_BLOCKS * layout::BLOCK;

@@ -103,9 +103,15 @@ impl Store {
         self.core.journal.backlog() + self.direct.backlog() + surplus * generation
     }
 
-    /// How many bytes of data all tails together may hold. The caller keeps within it.
+    /// How many bytes of data all tails together should hold.
     pub fn tail_budget(&self) -> usize {
         (self.core.layout.tail_blocks() * BLOCK) as usize
+    }
+
+    /// How many they may hold: enough for every group to have one entry beyond the budget. The
+    /// caller keeps within it, or checkpoints do not fit and the store becomes faulty.
+    pub fn tail_limit(&self) -> usize {
+        (self.core.layout.most_tail_blocks() * BLOCK) as usize
     }
 
     /// How many bytes of data all tails together do hold, with a little added for each entry.

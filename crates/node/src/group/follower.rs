@@ -161,10 +161,11 @@ impl Follower {
 
     /// A group may always have one entry in flight, or groups could wait for each other for ever.
     fn has_room(&self, cx: &Context, replica: &Replica, entry: &Entry) -> bool {
-        let fits = cx.store.tail_bytes() + entry.data_len() <= cx.store.tail_budget();
+        let is_first = replica.log(cx).tail.is_empty();
+        let most = if is_first { cx.store.tail_limit() } else { cx.store.tail_budget() };
         let allocates =
             || matches!(entry.op, Op::Write(_)) && cx.store.version(entry.key) == Position::ZERO;
-        (fits || replica.log(cx).tail.is_empty())
+        cx.store.tail_bytes() + entry.data_len() <= most
             && (self.stage == Stage::Backup || cx.store.backlog() < MOST_LEARNER_BACKLOG)
             && (self.stage != Stage::Learning || !allocates() || cx.space.can_repair(&cx.store))
     }

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use ballast_map::CHUNK_SIZE;
 
 use super::damage::Damage;
 use super::nemesis::Fault;
@@ -87,7 +86,7 @@ fn draw_spec(dice: &mut Dice, tight: bool) -> Spec {
         gateways: dice.pick(&[1, 2, 2, 3]),
         racks: if nodes > 3 { dice.pick(&[0, 0, 0, 3, 4]) } else { 0 },
         most_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
-        disk_bytes: 2 * store.journal_bytes + (chunks + 1) * CHUNK_SIZE,
+        disk_bytes: store.disk_bytes_for(chunks as u32),
         store,
         disk: DiskModel { read: service, write: service, ..DiskModel::default() },
         save: latency(dice, micros(100), millis(8)),

@@ -1,8 +1,8 @@
 //! A checkpoint's third step: add the index and the logs to the image.
 //!
 //! An image begins with every slot. Each checkpoint then appends the slots that changed and all
-//! the logs, tails included: that is how a stalled group's entries outlive the journal. When its
-//! area is full, a new image begins in the other.
+//! the logs, tails included: that is how a stalled group's entries outlive the journal. When it
+//! has grown long, a new image begins in the other area.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -21,7 +21,7 @@ use crate::Core;
 use crate::device::IoClass;
 use crate::direct::Direct;
 use crate::frame::Header;
-use crate::layout::{BLOCK, Place, ROOTS, Slot};
+use crate::layout::{BLOCK, Place, ROOTS, Slot, index_blocks};
 use crate::ops::Purpose;
 use crate::pacing::{self, Progress, Urgency};
 use crate::read::{Fence, Reads};
@@ -151,7 +151,7 @@ impl Checkpoints {
                     (Phase::Draining, false)
                 }
                 Phase::Draining if self.drain(core) => (Phase::Folding, false),
-                Phase::Folding if self.fold(core) => (Phase::Imaging(self.writer()), false),
+                Phase::Folding if self.fold(core) => (Phase::Imaging(self.writer(core)), false),
                 Phase::Imaging(writer) => (self.write_image(writer, core)?, false),
                 Phase::Flushing(image) => (self.write_root(image, core), false),
                 Phase::Rooting(image) => (self.finish(image, core), false),
@@ -244,10 +244,13 @@ impl Checkpoints {
         false
     }
 
-    fn writer(&mut self) -> Writer {
+    fn writer(&mut self, core: &Core) -> Writer {
         self.fold.end();
         let Cut { logs, slots, .. } = &self.cuts[0];
-        if std::mem::take(&mut self.needs_new_image) {
+        // Start-up reads the whole image, so it is replaced once most of it is out of date.
+        let fresh = index_blocks(*slots, core.sums.weight());
+        let is_stale = self.root.image.blocks > 2 * fresh + core.layout.generation_blocks();
+        if std::mem::take(&mut self.needs_new_image) || is_stale {
             Writer::replace(self.root.image, logs, *slots)
         } else {
             Writer::append_to(self.root.image, logs)
@@ -268,7 +271,7 @@ impl Checkpoints {
             Step::Overflow if writer.is_new_image() => Err(Overflow),
             Step::Overflow => {
                 self.needs_new_image = true;
-                Ok(Phase::Imaging(self.writer()))
+                Ok(Phase::Imaging(self.writer(core)))
             }
         }
     }

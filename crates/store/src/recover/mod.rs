@@ -61,7 +61,8 @@ impl Store {
     /// Writes only the root. The salt makes whatever else is on the disk meaningless.
     pub fn format(device: &mut dyn Device, label: Label, config: &Config) -> Result<(), OpenError> {
         let size = device.size();
-        let layout = Layout::new(size, config.journal_bytes).ok_or(OpenError::TooSmall(size))?;
+        let layout =
+            Layout::filling(size, config.journal_bytes).ok_or(OpenError::TooSmall(size))?;
         let [first, second] = read_roots(device)?;
         let salt = crc(&[&first[..], &second, &label.disk.0.to_le_bytes()].concat());
         let journal = layout.journal();

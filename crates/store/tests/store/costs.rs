@@ -74,6 +74,18 @@ fn a_stalled_tail_outlives_many_laps_of_the_journal() {
 }
 
 #[test]
+fn tails_at_their_limit_fit_every_checkpoint() {
+    let mut rig = Rig::format(256 << 20, Config::for_disk(256 << 20)).with_group();
+    while rig.store.tail_bytes() < rig.store.tail_limit() {
+        let write = Op::Write(blocks(KEY, Span { first: 1, count: 64 }, 1));
+        rig.store.append(GROUP, rig.next_entry(GROUP, KEY, write)).unwrap();
+        rig.checkpoint();
+    }
+    assert!(!rig.store.is_faulty());
+    assert_eq!(rig.after_power_cut(0).store.log(GROUP), rig.store.log(GROUP));
+}
+
+#[test]
 fn a_freed_slot_is_free_at_once_and_shows_nothing_of_its_last_tenant() {
     let mut rig = Rig::tiny();
     let key = |index| ChunkKey { index, ..KEY };

@@ -112,7 +112,7 @@ impl Primary {
     /// Our tails are about a third of those on our disk; the backups' primaries use the rest.
     fn has_room_in_tail(&self, cx: &Context) -> bool {
         let budget = cx.store.tail_budget();
-        self.in_flight.is_empty()
+        (self.in_flight.is_empty() && cx.store.tail_bytes() < cx.store.tail_limit())
             || (self.in_flight.len() < MOST_ENTRIES_IN_FLIGHT
                 && cx.store.tail_bytes() < budget / 2
                 && self.in_flight.iter().map(|entry| entry.bytes).sum::<usize>()
