@@ -1,0 +1,86 @@
+//! A write path under test, and the store as one.
+
+use std::collections::VecDeque;
+
+use ballast_map::{ChunkKey, ClusterId, DiskId, Epoch, GroupId, NodeId, Span, VolumeId};
+use ballast_store::device::{Io, IoId};
+use ballast_store::{Config, Label, ReadId, Store, Ticket, Want};
+use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
+use bytes::Bytes;
+
+use crate::disk::Disk;
+
+const GROUP_BITS: u8 = 7;
+
+/// Chunks are numbered across volumes of 4 GiB.
+pub fn key(chunk: u32) -> ChunkKey {
+    ChunkKey::new(VolumeId(chunk >> 10), chunk & 1023)
+}
+
+pub trait Engine {
+    fn write(&mut self, chunk: u32, blocks: Blocks);
+    /// Whether the oldest write has become durable. If so it is now committed.
+    fn poll_write(&mut self) -> bool;
+    fn read(&mut self, id: ReadId, chunk: u32, span: Span);
+    fn poll_read(&mut self) -> Option<(ReadId, Blocks)>;
+    fn poll_io(&mut self) -> Option<Io>;
+    fn handle_io(&mut self, id: IoId, bytes: Bytes);
+    fn recover(&mut self, disk: &mut Disk);
+}
+
+pub struct InPlace {
+    pub store: Store,
+    config: Config,
+    tail: VecDeque<(Ticket, GroupId, u64)>,
+}
+
+impl InPlace {
+    pub fn format(disk: &mut Disk, config: Config) -> Self {
+        let label = Label { cluster: ClusterId(1), node: NodeId(1), disk: DiskId(1) };
+        Store::format(disk, label, &config).expect("it formats");
+        let mut store = Store::open(disk, &config).expect("it opens");
+        store.reset(GroupId(0), CopyState::Complete, Position::ZERO, Requests::default());
+        store.split(GROUP_BITS);
+        Self { store, config, tail: VecDeque::new() }
+    }
+}
+
+impl Engine for InPlace {
+    fn write(&mut self, chunk: u32, blocks: Blocks) {
+        let key = key(chunk);
+        let group = key.group(GROUP_BITS);
+        let log = self.store.log(group).expect("every group has a log");
+        let position = Position { interval: Epoch(1), sequence: log.last().sequence + 1 };
+        let earlier = log.tail.iter().rfind(|entry| entry.key == key);
+        let previous = earlier.map_or_else(|| self.store.version(key), |entry| entry.position);
+        let entry = Entry { position, request: None, key, previous, op: Op::Write(blocks) };
+        let ticket = self.store.append(group, entry).expect("the data fits");
+        self.tail.push_back((ticket, group, position.sequence));
+    }
+
+    fn poll_write(&mut self) -> bool {
+        let done = self.tail.pop_front_if(|(ticket, ..)| *ticket <= self.store.durable());
+        done.map(|(_, group, sequence)| self.store.commit(group, sequence)).is_some()
+    }
+
+    fn read(&mut self, id: ReadId, chunk: u32, span: Span) {
+        self.store.read(id, key(chunk), span, Want::Data);
+    }
+
+    fn poll_read(&mut self) -> Option<(ReadId, Blocks)> {
+        self.store.poll_read()
+    }
+
+    fn poll_io(&mut self) -> Option<Io> {
+        self.store.poll_io()
+    }
+
+    fn handle_io(&mut self, id: IoId, bytes: Bytes) {
+        self.store.handle_io(id, Ok(bytes));
+    }
+
+    fn recover(&mut self, disk: &mut Disk) {
+        self.store = Store::open(disk, &self.config).expect("it opens");
+        assert!(!self.store.was_damaged());
+    }
+}
