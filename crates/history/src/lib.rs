@@ -47,8 +47,8 @@ pub enum Outcome {
     Done(u64),
     /// It took effect by this time, or never will.
     Failed(u64),
-    /// No answer came. It may take effect at any time or never, but not after an operation of a
-    /// client that connected later than `fenced`. `u64::MAX` if nothing fences it.
+    /// No answer came. It may take effect at any time or never, but not after a client that
+    /// connected later than `fenced` has used any of its sectors. `u64::MAX` if nothing fences it.
     Unknown { fenced: u64 },
 }
 

@@ -4,6 +4,7 @@
 //! - A read that matches the block is placed at once, as it changes nothing.
 //! - A write that nobody saw is placed just before the first write that hides it.
 //! - A write that nobody saw and that need not have happened is left out.
+//! - A trim that need not have happened is left out only once it is in the way.
 //! - A stamp is not overwritten while a read that saw it has yet to be placed.
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -81,6 +82,11 @@ impl<'a> Step<'a> {
             && matches!(&self.op.kind, Kind::Read(seen) if seen[sector] == stamp)
     }
 
+    fn fences(&self, later: &Self) -> bool {
+        let (own, other) = (&self.op.sectors, &later.op.sectors);
+        self.fenced < later.op.connected && own.start < other.end && other.start < own.end
+    }
+
     fn covers(&self, other: &Self) -> bool {
         let (own, other) = (&self.op.sectors, &other.op.sectors);
         own.start <= other.start && other.end <= own.end
@@ -116,16 +122,16 @@ impl<'a> Search<'a> {
     fn place_reads(&self, state: &mut State) {
         loop {
             self.open_more(state);
-            let fence = self.fence(state, None);
-            let before = state.open.len();
-            state.open.retain(|at| {
+            let fits = |at: &usize| {
                 let step = &self.steps[*at];
-                let matches = step.op.sectors.clone().all(|at| step.saw(at, state.block[at]));
-                !matches || step.op.connected > fence
-            });
-            if state.open.len() == before {
+                step.op.sectors.clone().all(|sector| step.saw(sector, state.block[sector]))
+                    && !self.is_fenced(state, *at)
+            };
+            let left: Vec<_> = state.open.iter().copied().filter(|at| !fits(at)).collect();
+            if left.len() == state.open.len() {
                 return;
             }
+            state.open = left;
         }
     }
 
@@ -138,10 +144,9 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Clients that connected after this time must wait for an open write.
-    fn fence(&self, state: &State, except: Option<usize>) -> u64 {
-        let others = state.open.iter().filter(|at| Some(**at) != except);
-        others.map(|at| self.steps[*at].fenced).min().unwrap_or(u64::MAX)
+    /// Whether a step must wait until some open write has been placed or left out.
+    fn is_fenced(&self, state: &State, at: usize) -> bool {
+        state.open.iter().any(|other| *other != at && self.steps[*other].fences(&self.steps[at]))
     }
 
     /// Pushes each possible next state, the likeliest last.
@@ -150,7 +155,7 @@ impl<'a> Search<'a> {
         choices.sort_by_key(|at| std::cmp::Reverse(self.steps[*at].end));
         for at in choices {
             stack.extend(self.place_write(state, at));
-            if self.steps[at].optional {
+            if self.steps[at].optional && self.holds_up(state, &self.steps[at]) {
                 let mut skipped = state.clone();
                 skipped.open.retain(|other| *other != at);
                 stack.push(skipped);
@@ -158,21 +163,25 @@ impl<'a> Search<'a> {
         }
     }
 
+    fn holds_up(&self, state: &State, step: &Step) -> bool {
+        self.steps.get(state.next).is_some_and(|next| step.end < next.op.start)
+            || state.open.iter().any(|other| step.fences(&self.steps[*other]))
+    }
+
     fn place_write(&self, state: &State, at: usize) -> Option<State> {
         let step = &self.steps[at];
         let Kind::Write(stamp) = step.op.kind else { return None };
-        let fence = self.fence(state, Some(at));
         let mut sectors = step.op.sectors.clone();
-        if step.op.connected > fence || sectors.any(|sector| self.is_awaited(state, sector)) {
+        if self.is_fenced(state, at) || sectors.any(|sector| self.is_awaited(state, sector)) {
             return None;
         }
-        let fence = self.fence(state, None);
-        let is_hidden =
-            |other: &Step| other.unseen && step.covers(other) && other.op.connected <= fence;
+        let is_hidden = |other: usize| {
+            self.steps[other].unseen && step.covers(&self.steps[other]) && !self.is_fenced(state, other)
+        };
         let mut after = state.clone();
         after.block[step.op.sectors.clone()].fill(stamp);
-        after.open.retain(|other| *other != at && !is_hidden(&self.steps[*other]));
-        Some(after)
+        after.open.retain(|other| *other != at && !is_hidden(*other));
+        (!step.optional || after.block != state.block).then_some(after)
     }
 
     /// Whether a read that has not been placed saw what `sector` holds, which can never return.

@@ -52,7 +52,9 @@ fn a_long_stall_on_a_hot_block_is_decided() {
 fn brute_force(block: [Stamp; SECTORS], left: &[Op]) -> bool {
     let precedes = |a: &Op, b: &Op| match a.outcome {
         Done(end) | Failed(end) => end < b.start,
-        Unknown { fenced } => fenced < b.connected,
+        Unknown { fenced } => {
+            fenced < b.connected && a.sectors.clone().any(|sector| b.sectors.contains(&sector))
+        }
     };
     left.is_empty()
         || left.iter().enumerate().any(|(at, op)| {

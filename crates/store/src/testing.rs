@@ -117,6 +117,11 @@ impl SimDisk {
         self.mishap = Some(mishap);
     }
 
+    /// Takes back [`SimDisk::mishandle_next_write`], if no write has come since.
+    pub fn forget_mishap(&mut self) {
+        self.mishap = None;
+    }
+
     /// `bit` counts from the byte at `offset`.
     pub fn flip_bit(&mut self, offset: u64, bit: u64) {
         let offset = offset + bit / 8;

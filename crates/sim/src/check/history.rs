@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ballast_gateway::{Answer, Command, CommandError, Segment};
 use ballast_history::{Kind, Op, Outcome, Stamp, Violation, check_block};
-use ballast_map::Time;
+use ballast_map::{GatewayId, Time};
 
 use super::sector::{self, BLOCK_SECTORS, SECTOR_SIZE};
 use crate::world::Connection;
@@ -37,15 +37,20 @@ pub struct Request {
 
 struct Session {
     volume: Arc<str>,
+    gateway: GatewayId,
     opened: Time,
     /// When the first connection opened that none of this one's writes may land behind.
     fenced: Time,
+    /// The same, among the connections on its own gateway.
+    fenced_locally: Time,
 }
 
 #[derive(Default)]
 pub struct History {
     sessions: Vec<Session>,
     requests: Vec<Request>,
+    /// On these volumes a connection fences only its forerunners on the same gateway.
+    pub(crate) ever_shared: BTreeSet<String>,
 }
 
 /// The requests that touched each block that matters.
@@ -83,22 +88,33 @@ impl History {
     /// Panics unless every block was linearizable, and no gateway wrote behind its successor.
     pub fn check(&self) {
         for ((volume, block), requests) in self.by_block(Intent::Read) {
-            let ops: Vec<Op> = requests.iter().map(|request| self.op(request, block)).collect();
-            if let Err(violation) = check_block(&ops) {
-                let (Violation::NotLinearizable(at) | Violation::Undecided(at)) = violation;
-                let near = &requests[at.saturating_sub(12)..requests.len().min(at + 4)];
-                let near: Vec<String> = near.iter().map(|request| request.timed()).collect();
-                let (culprit, near) = (requests[at], near.join("\n"));
-                panic!(
-                    "not linearizable: block {block} of {volume}: {violation}, {culprit}\n{near}"
-                );
+            if self.ever_shared.contains(volume) {
+                let gateways = requests.iter().map(|it| self.sessions[it.connection.0].gateway);
+                for gateway in gateways.collect::<BTreeSet<_>>() {
+                    self.check_block(volume, block, &requests, Some(gateway));
+                }
+            } else {
+                self.check_block(volume, block, &requests, None);
+                self.check_successors(&requests);
             }
-            self.check_successors(&requests);
         }
     }
 
-    pub(crate) fn connect(&mut self, volume: Arc<str>) -> Connection {
-        self.sessions.push(Session { volume, opened: Time::NEVER, fenced: Time::NEVER });
+    /// With a `scope`, only the fences among that gateway's connections count.
+    fn check_block(&self, volume: &str, block: u64, requests: &[&Request], scope: Option<GatewayId>) {
+        let ops: Vec<Op> = requests.iter().map(|request| self.op(request, block, scope)).collect();
+        if let Err(violation) = check_block(&ops) {
+            let (Violation::NotLinearizable(at) | Violation::Undecided(at)) = violation;
+            let near = &requests[at.saturating_sub(12)..requests.len().min(at + 8)];
+            let near: Vec<String> = near.iter().map(|request| request.timed()).collect();
+            let (culprit, near) = (requests[at], near.join("\n"));
+            panic!("not linearizable: block {block} of {volume}: {violation}, {culprit}\n{near}");
+        }
+    }
+
+    pub(crate) fn connect(&mut self, volume: Arc<str>, gateway: GatewayId) -> Connection {
+        let [opened, fenced, fenced_locally] = [Time::NEVER; 3];
+        self.sessions.push(Session { volume, gateway, opened, fenced, fenced_locally });
         Connection(self.sessions.len() - 1)
     }
 
@@ -107,9 +123,12 @@ impl History {
     }
 
     /// No write of `connection` may land behind a request of one that opens from now on.
-    pub(crate) fn fence(&mut self, now: Time, connection: Connection) {
-        let fenced = &mut self.sessions[connection.0].fenced;
-        *fenced = Time(now.0 - 1).min(*fenced);
+    pub(crate) fn fence(&mut self, now: Time, connection: Connection, by: GatewayId) {
+        let (session, before) = (&mut self.sessions[connection.0], Time(now.0 - 1));
+        session.fenced = session.fenced.min(before);
+        if session.gateway == by {
+            session.fenced_locally = session.fenced_locally.min(before);
+        }
     }
 
     pub(crate) fn begin(
@@ -174,8 +193,13 @@ impl History {
         blocks
     }
 
-    fn op(&self, request: &Request, block: u64) -> Op {
+    fn op(&self, request: &Request, block: u64, scope: Option<GatewayId>) -> Op {
         let session = &self.sessions[request.connection.0];
+        let (connected, fenced) = match scope {
+            None => (session.opened, session.fenced),
+            Some(gateway) if gateway == session.gateway => (session.opened, session.fenced_locally),
+            Some(_) => (Time(0), Time::NEVER),
+        };
         let base = block * BLOCK_SECTORS;
         let within = |sector: u64| sector.saturating_sub(base).min(BLOCK_SECTORS) as usize;
         let seen = |at: usize| {
@@ -183,7 +207,7 @@ impl History {
             index.and_then(|index| request.seen.get(index as usize)).copied().unwrap_or_default()
         };
         Op {
-            connected: session.opened.0,
+            connected: connected.0,
             start: request.start.0,
             sectors: within(request.sectors.start)..within(request.sectors.end),
             kind: request
@@ -192,7 +216,7 @@ impl History {
             outcome: match request.answer {
                 Some((end, Ok(()))) => Outcome::Done(end.0),
                 Some((end, Err(_))) => Outcome::Failed(end.0),
-                None => Outcome::Unknown { fenced: session.fenced.0 },
+                None => Outcome::Unknown { fenced: fenced.0 },
             },
         }
     }
@@ -203,7 +227,7 @@ impl History {
         let writes = requests.iter().filter(|it| it.stamp().is_some() && it.done().is_some());
         for write in writes.filter(|write| write.start > session(write).fenced) {
             let mut successors =
-                requests.iter().filter(|it| session(it).opened > session(write).fenced);
+                requests.iter().filter(|it| session(it).opened > session(write).fenced && session(it).gateway != session(write).gateway);
             if let Some(earlier) =
                 successors.find(|it| it.done().is_some_and(|end| end < write.start))
             {

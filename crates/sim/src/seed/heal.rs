@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use ballast_map::{NodeState, Peer};
-use ballast_monitor::admin::{NodeOrder, Order, Query, Reply, Request, VolumeOrder};
+use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Reply, Request, VolumeOrder};
+use ballast_wire::control::AttachError;
 
 use super::nemesis::Nemesis;
 use super::outage::Remedy;
@@ -28,9 +29,13 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     cluster.live_connections().collect::<Vec<_>>().into_iter().for_each(|it| cluster.hang_up(it));
     workload.forget_guests();
     read_back(cluster, workload);
-    // A probation may outlast any patience, and is no concern of this test.
-    readmit(cluster);
-    assert!(cluster.becomes_clean(PATIENCE), "no convergence: not clean\n{}", cluster.describe());
+    let limit = cluster.now() + PATIENCE;
+    while !cluster.becomes_clean(seconds(1)) {
+        assert!(cluster.now() < limit, "no convergence: not clean\n{}", cluster.describe());
+        // A probation may outlast any patience, and is no concern of this test.
+        readmit(cluster);
+        revive(cluster);
+    }
     if let Some(victim) = nemesis.saboteur.victim().filter(|node| cluster.ledger.is_excused(*node))
     {
         scrub(cluster);
@@ -43,6 +48,7 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
 fn revive(cluster: &mut Cluster) {
     for peer in cluster.peers().collect::<Vec<_>>() {
         if let Peer::Node(node) = peer {
+            cluster.disk_mut(node).contents.forget_mishap();
             Remedy::Cure(node).apply(cluster);
         }
         cluster.start(peer);
@@ -79,12 +85,15 @@ fn read_back(cluster: &mut Cluster, workload: &Workload) {
         panic!("not a list")
     };
     for name in volumes.into_iter().map(|volume| volume.name) {
-        let connection = open(cluster, &name);
+        let Some(connection) = open(cluster, &name, workload) else { continue };
         for window in workload.windows() {
             cluster.submit(connection, Intent::Read, window);
         }
-        wait(cluster, "a final read is left waiting", |cluster| cluster.waiting().next().is_none());
-        assert!(is_open(cluster, connection), "a gateway was ended after the faults");
+        finish(cluster, connection);
+        if let Some(sectors) = workload.surplus() {
+            cluster.submit(connection, Intent::Zero, sectors);
+            finish(cluster, connection);
+        }
         cluster.hang_up(connection);
         if !workload.uses(&name) {
             insist(cluster, Request::Order(Order::Volume { name, order: VolumeOrder::Delete }));
@@ -92,18 +101,23 @@ fn read_back(cluster: &mut Cluster, workload: &Workload) {
     }
 }
 
-fn open(cluster: &mut Cluster, name: &str) -> Connection {
+fn finish(cluster: &mut Cluster, connection: Connection) {
+    wait(cluster, "a final request is left waiting", |cluster| cluster.waiting().next().is_none());
+    assert!(is_open(cluster, connection), "a gateway was ended after the faults");
+}
+
+/// Nothing if the volume was abandoned, and the order to delete it has only now got through.
+fn open(cluster: &mut Cluster, name: &str, workload: &Workload) -> Option<Connection> {
     let limit = cluster.now() + PATIENCE;
     loop {
         let connection = cluster.connect(gateway(0), name);
-        wait(cluster, "a volume is left opening", |it| {
-            *it.state_of(connection) != ConnectionState::Opening
-        });
-        if is_open(cluster, connection) {
-            return connection;
+        let is_decided = |it: &Cluster| *it.state_of(connection) != ConnectionState::Opening;
+        wait(cluster, "a volume is left opening", is_decided);
+        match cluster.state_of(connection) {
+            ConnectionState::Open => return Some(connection),
+            ConnectionState::Refused(AttachError::Unknown) if !workload.uses(name) => return None,
+            state => assert!(cluster.now() < limit, "no convergence: {name} is {state:?}"),
         }
-        let state = cluster.state_of(connection);
-        assert!(cluster.now() < limit, "no convergence: a volume cannot be opened: {state:?}");
         cluster.run_for(millis(100));
     }
 }
@@ -113,6 +127,7 @@ fn insist(cluster: &mut Cluster, request: Request) -> Reply {
     loop {
         match cluster.ask(request.clone()) {
             Ok(reply) => return reply,
+            Err(Error::NotFound(_)) => return Reply::Done,
             Err(error) => assert!(cluster.now() < limit, "no convergence: {error}: {request:?}"),
         }
         cluster.run_for(millis(100));

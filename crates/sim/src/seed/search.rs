@@ -1,7 +1,6 @@
 //! Runs many seeds side by side, and gathers what they reached and which of them failed.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -27,7 +26,7 @@ pub struct Summary {
 }
 
 /// Stops early once `most_failures` seeds have failed.
-pub fn search(seeds: Range<u64>, threads: usize, most_failures: usize) -> Summary {
+pub fn search(seeds: impl Iterator<Item = u64> + Send, threads: usize, most_failures: usize) -> Summary {
     let shared = Mutex::new((seeds, Summary::default()));
     let next = |done: Option<Result<Report, Failure>>| {
         let (seeds, summary) = &mut *shared.lock().expect("seeds run outside the lock");

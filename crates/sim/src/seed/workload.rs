@@ -164,6 +164,11 @@ impl Workload {
         (0..self.mix.chunks).map(|chunk| self.window(chunk))
     }
 
+    /// What must be trimmed before every group is sure to fit its home.
+    pub fn surplus(&self) -> Option<Range<u64>> {
+        self.mix.tight.then(|| 0..self.mix.chunks * CHUNK_SECTORS)
+    }
+
     /// For when every connection has been closed.
     pub fn forget_guests(&mut self) {
         self.volumes.iter_mut().for_each(|volume| volume.guests.clear());

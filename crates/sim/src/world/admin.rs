@@ -104,10 +104,10 @@ impl Cluster {
         match order {
             Order::CreateVolumes(volumes) => {
                 let shared = volumes.iter().filter(|volume| volume.shared);
-                self.guests.ever_shared.extend(shared.map(|volume| volume.name.clone()));
+                self.history.ever_shared.extend(shared.map(|volume| volume.name.clone()));
             }
             Order::Volume { name, order: VolumeOrder::Share(true) } => {
-                self.guests.ever_shared.insert(name.clone());
+                self.history.ever_shared.insert(name.clone());
             }
             _ => {}
         }

@@ -41,7 +41,6 @@ pub(super) struct Guests {
     live: BTreeMap<(GatewayId, ClientId), Connection>,
     by_volume: BTreeMap<Arc<str>, Vec<Connection>>,
     waiting: BTreeSet<RequestNumber>,
-    pub ever_shared: BTreeSet<String>,
 }
 
 impl Cluster {
@@ -49,7 +48,7 @@ impl Cluster {
     pub fn connect(&mut self, gateway: GatewayId, volume: &str) -> Connection {
         let client = self.call(gateway, |machine, now| machine.open(now, volume));
         let volume = Arc::<str>::from(volume);
-        let connection = self.history.connect(volume.clone());
+        let connection = self.history.connect(volume.clone(), gateway);
         self.trace.note(
             self.now,
             format_args!("{connection:?} opens {volume} on gateway {}", gateway.number),
@@ -170,14 +169,14 @@ impl Cluster {
         let new = &self.guests.all[connection.0];
         for other in &self.guests.by_volume[&new.volume] {
             if self.supersedes(new, &self.guests.all[other.0]) {
-                self.history.fence(self.now, *other);
+                self.history.fence(self.now, *other, new.gateway);
             }
         }
         self.guests.all[connection.0].opened = self.now;
         self.set_state(connection, ConnectionState::Open);
     }
 
-    /// Whether it is promised that no write of `old` lands once `new` has been served.
+    /// Whether no write of `old` may land once `new` has been served, unless the volume is shared.
     fn supersedes(&self, new: &Guest, old: &Guest) -> bool {
         let own = self.gateway(new.gateway).and_then(|it| it.map().gateways.get(&new.gateway));
         if own.is_none() || own != self.map().gateways.get(&new.gateway) {
@@ -186,7 +185,7 @@ impl Cluster {
         } else if old.gateway == new.gateway {
             old.closed < new.asked
         } else {
-            old.opened < new.asked && !self.guests.ever_shared.contains(&*new.volume)
+            old.opened < new.asked
         }
     }
 

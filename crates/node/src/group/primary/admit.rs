@@ -193,7 +193,13 @@ impl Primary {
                 return Ok(Op::Zero(Span::block(*block)));
             }
             Write::Partial { block, offset, data, .. } => {
-                self.admission.merges.merge(cx, replica, key, *block, usize::from(*offset), data)?
+                let offset = usize::from(*offset);
+                let whole = self.admission.merges.merge(cx, replica, key, *block, offset, data)?;
+                // An unaligned trim comes as zeroes, and must work on a full cluster too.
+                if whole.data.iter().all(|byte| *byte == 0) {
+                    return Ok(Op::Zero(Span::block(*block)));
+                }
+                whole
             }
         };
         if version == Position::ZERO {

@@ -1,0 +1,34 @@
+//! Random runs. See `docs/simulator.md`.
+
+use ballast_sim::seed::{run, search};
+use ballast_sim::world::Trace;
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[test]
+fn two_thousand_seeds_pass_and_reach_the_rare_cases() {
+    let summary = search(0..2000, cores(), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    let wanted = include_str!("reached.txt").lines().filter(|line| !line.starts_with('#'));
+    let missed: Vec<_> = wanted.filter(|line| !summary.reached.contains_key(*line)).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:#?}");
+}
+
+#[test]
+fn the_seeds_that_once_failed_pass() {
+    let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let seeds = lines.flat_map(|line| line.split(':').next().unwrap_or_default().split_whitespace());
+    let summary = search(seeds.map(|seed| seed.parse().expect("a seed")), cores(), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        let elsewhere = std::thread::spawn(move || run(seed, Trace::default()));
+        let traced = run(seed, Trace::to(|_, _| {}));
+        assert_eq!(traced, elsewhere.join().expect("it passes"), "seed {seed}");
+    }
+}
