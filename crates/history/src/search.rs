@@ -2,7 +2,8 @@
 //!
 //! Unique stamps keep it close to linear. None of these shortcuts loses an order:
 //! - A read that matches the block is placed at once, as it changes nothing.
-//! - A write that nobody saw is placed just before the first write that hides it.
+//! - A stamp that no later read saw is [`SPENT`], so that the orders which led to it are one state.
+//! - A write that nobody saw is placed as soon as it would leave no trace.
 //! - A write that nobody saw and that need not have happened is left out.
 //! - A trim that need not have happened is left out only once it is in the way.
 //! - A stamp is not overwritten while a read that saw it has yet to be placed.
@@ -14,6 +15,8 @@ use crate::{Kind, Op, Outcome, SECTORS, Stamp, Violation};
 /// How many states may be visited beyond a few for each operation.
 const SPARE_STATES: usize = 2_000_000;
 
+const SPENT: Stamp = Stamp(u64::MAX);
+
 /// Checks one block's history, in any order, from a start of all zeroes.
 pub fn check_block(history: &[Op]) -> Result<(), Violation> {
     let search = Search::new(history);
@@ -21,7 +24,7 @@ pub fn check_block(history: &[Op]) -> Result<(), Violation> {
     let mut visited = FxHashSet::default();
     let mut furthest = (0, 0);
     while let Some(mut state) = stack.pop() {
-        search.place_reads(&mut state);
+        search.place_harmless(&mut state);
         let Some(due) = search.most_urgent(&state) else { return Ok(()) };
         if !visited.insert(state.clone()) {
             continue;
@@ -86,11 +89,6 @@ impl<'a> Step<'a> {
         let (own, other) = (&self.op.sectors, &later.op.sectors);
         self.fenced < later.op.connected && own.start < other.end && other.start < own.end
     }
-
-    fn covers(&self, other: &Self) -> bool {
-        let (own, other) = (&self.op.sectors, &other.op.sectors);
-        own.start <= other.start && other.end <= own.end
-    }
 }
 
 fn sightings(op: &Op) -> impl Iterator<Item = (Stamp, usize)> {
@@ -119,13 +117,20 @@ impl<'a> Search<'a> {
         owed.min_by_key(|at| self.steps[*at].end)
     }
 
-    fn place_reads(&self, state: &mut State) {
+    fn place_harmless(&self, state: &mut State) {
         loop {
             self.open_more(state);
+            for sector in 0..SECTORS {
+                if state.block[sector] != Stamp::ZEROES && !self.is_awaited(state, sector) {
+                    state.block[sector] = SPENT;
+                }
+            }
             let fits = |at: &usize| {
                 let step = &self.steps[*at];
-                step.op.sectors.clone().all(|sector| step.saw(sector, state.block[sector]))
-                    && !self.is_fenced(state, *at)
+                step.op.sectors.clone().all(|sector| {
+                    let stamp = state.block[sector];
+                    if step.unseen { stamp == SPENT } else { step.saw(sector, stamp) }
+                }) && !self.is_fenced(state, *at)
             };
             let left: Vec<_> = state.open.iter().copied().filter(|at| !fits(at)).collect();
             if left.len() == state.open.len() {
@@ -152,7 +157,7 @@ impl<'a> Search<'a> {
     /// Pushes each possible next state, the likeliest last.
     fn branch(&self, state: &State, stack: &mut Vec<State>) {
         let mut choices = state.open.clone();
-        choices.sort_by_key(|at| std::cmp::Reverse(self.steps[*at].end));
+        choices.sort_by_key(|at| std::cmp::Reverse((self.steps[*at].end, *at)));
         for at in choices {
             stack.extend(self.place_write(state, at));
             if self.steps[at].optional && self.holds_up(state, &self.steps[at]) {
@@ -176,7 +181,10 @@ impl<'a> Search<'a> {
             return None;
         }
         let is_hidden = |other: usize| {
-            self.steps[other].unseen && step.covers(&self.steps[other]) && !self.is_fenced(state, other)
+            let leaves_no_trace = |it| step.op.sectors.contains(&it) || state.block[it] == SPENT;
+            self.steps[other].unseen
+                && self.steps[other].op.sectors.clone().all(leaves_no_trace)
+                && !self.is_fenced(state, other)
         };
         let mut after = state.clone();
         after.block[step.op.sectors.clone()].fill(stamp);

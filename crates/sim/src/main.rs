@@ -45,11 +45,7 @@ fn main() -> ExitCode {
             }
         }
         Command::Replay { seed } => {
-            tracing_subscriber::fmt()
-                .without_time()
-                
-                .with_max_level(tracing::Level::DEBUG)
-                .init();
+            tracing_subscriber::fmt().without_time().with_max_level(tracing::Level::DEBUG).init();
             let report = seed::run(seed, Trace::printed());
             println!("seed {seed} passed, with digest {:016x}", report.digest);
         }

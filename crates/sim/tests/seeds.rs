@@ -19,7 +19,8 @@ fn two_thousand_seeds_pass_and_reach_the_rare_cases() {
 #[test]
 fn the_seeds_that_once_failed_pass() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    let seeds = lines.flat_map(|line| line.split(':').next().unwrap_or_default().split_whitespace());
+    let seeds =
+        lines.flat_map(|line| line.split(':').next().unwrap_or_default().split_whitespace());
     let summary = search(seeds.map(|seed| seed.parse().expect("a seed")), cores(), 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }

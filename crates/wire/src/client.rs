@@ -23,8 +23,8 @@ pub struct Request {
     /// The last position that the gateway saw this group acknowledge. It saves a backup from
     /// asking for the commit point, and exposes a member whose disk is old.
     pub acknowledged: Position,
-/// The volume has been sending large commands without a break.
-pub flood: bool,
+    /// The volume has been sending large commands without a break.
+    pub flood: bool,
     pub action: Action,
 }
 
@@ -70,8 +70,8 @@ pub struct Reply {
     /// The request's `epoch`, which tells the answers to different tries apart.
     pub epoch: Epoch,
     /// Other volumes, which are not flooding, use this node too. A flood must yield to them.
-pub crowded: bool,
-pub outcome: Outcome,
+    pub crowded: bool,
+    pub outcome: Outcome,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

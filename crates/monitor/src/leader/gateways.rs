@@ -190,6 +190,7 @@ impl Gateways {
             return Some(ToGateway::Done { incarnation, token });
         }
         if state.holder(gateway, incarnation, id).is_some_and(|holder| holder.token >= token) {
+            self.changed.iter_mut().for_each(|changed| _ = changed.insert(id));
             return answer(Ok(state.grant(gateway, incarnation, id, volume)));
         }
         let rivals = state.rivals(volume, gateway);
@@ -231,7 +232,7 @@ impl Gateways {
         self.last_reminder = Time(0);
     }
 
-    /// Tells holders of changes that they have not heeded.
+    /// Tells holders of changes that they have not heeded, and of grants that they may not want.
     pub fn remind(&mut self, world: &mut World) {
         let (now, state) = (world.now, world.state);
         if now - self.last_reminder < REMIND_EVERY {
@@ -244,8 +245,10 @@ impl Gateways {
             || state.gateways.values().flat_map(|gateway| &gateway.volumes).copied().collect();
         self.changed.get_or_insert_with(all).retain(|&id| {
             let Some(volume) = state.catalogue.get(id) else { return false };
-            let behind =
-                state.users_of(volume).filter(|it| volume.holders[it].heeded < volume.revision);
+            let behind = state.users_of(volume).filter(|gateway| {
+                let holder = volume.holders[gateway];
+                !holder.accepted || holder.heeded < volume.revision
+            });
             let remind = |gateway| {
                 let incarnation = volume.holders[&gateway].incarnation;
                 let grant = state.grant(gateway, incarnation, id, volume);

@@ -34,6 +34,8 @@ pub struct Holder {
     pub token: u64,
     /// The latest revision of the volume that the gateway is known to act on.
     pub heeded: u64,
+    /// The gateway has said that it has the grant. It may have given up before that came.
+    pub accepted: bool,
 }
 
 impl Gateway {
@@ -128,6 +130,7 @@ impl State {
             GatewayCommand::Heeded { volume, revision } => {
                 let latest = self.catalogue.get(volume).map_or(0, |volume| volume.revision);
                 if let Some(holder) = self.holder_mut(id, life, volume) {
+                    holder.accepted |= revision >= holder.heeded;
                     holder.heeded = holder.heeded.max(revision.min(latest));
                 }
             }
@@ -150,7 +153,9 @@ impl State {
         let volume = self.catalogue.get_mut(volume_id).expect("just seen");
         // A stray grant from an earlier attachment must be older than this one.
         volume.revision += u64::from(volume.holders.keys().all(|holder| *holder == id));
-        volume.holders.insert(id, Holder { incarnation, token, heeded: volume.revision });
+        volume
+            .holders
+            .insert(id, Holder { incarnation, token, heeded: volume.revision, accepted: false });
     }
 
     fn end_gateway(&mut self, id: GatewayId, incarnation: Incarnation) {

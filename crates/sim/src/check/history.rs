@@ -101,7 +101,13 @@ impl History {
     }
 
     /// With a `scope`, only the fences among that gateway's connections count.
-    fn check_block(&self, volume: &str, block: u64, requests: &[&Request], scope: Option<GatewayId>) {
+    fn check_block(
+        &self,
+        volume: &str,
+        block: u64,
+        requests: &[&Request],
+        scope: Option<GatewayId>,
+    ) {
         let ops: Vec<Op> = requests.iter().map(|request| self.op(request, block, scope)).collect();
         if let Err(violation) = check_block(&ops) {
             let (Violation::NotLinearizable(at) | Violation::Undecided(at)) = violation;
@@ -226,8 +232,10 @@ impl History {
         let session = |request: &Request| &self.sessions[request.connection.0];
         let writes = requests.iter().filter(|it| it.stamp().is_some() && it.done().is_some());
         for write in writes.filter(|write| write.start > session(write).fenced) {
-            let mut successors =
-                requests.iter().filter(|it| session(it).opened > session(write).fenced && session(it).gateway != session(write).gateway);
+            let mut successors = requests.iter().filter(|it| {
+                session(it).opened > session(write).fenced
+                    && session(it).gateway != session(write).gateway
+            });
             if let Some(earlier) =
                 successors.find(|it| it.done().is_some_and(|end| end < write.start))
             {

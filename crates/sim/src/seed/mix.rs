@@ -52,7 +52,7 @@ impl Mix {
             rebuild_after: dice.pick(&[millis(100), seconds(1), seconds(3), seconds(300)]),
             rounds: dice.pick(&[1, 1, 1, 2]),
             round,
-            faults: draw_faults(dice),
+            faults: draw_faults(dice, tight),
             fault_gap: round / dice.pick(&[6, 12, 25, 50]),
             longest_fault: dice.pick(&[millis(300), seconds(2), seconds(8), seconds(16)]),
             most_at_once: dice.pick(&[1, 2, 2, 3, 3, 5, 8]),
@@ -95,10 +95,11 @@ fn draw_spec(dice: &mut Dice, tight: bool) -> Spec {
     }
 }
 
-fn draw_faults(dice: &mut Dice) -> Vec<(Fault, u64)> {
+fn draw_faults(dice: &mut Dice, tight: bool) -> Vec<(Fault, u64)> {
     let outages = Outage::ALL.map(|(outage, weight)| (Fault::Outage(outage), weight));
     let mut faults = some_of(dice, &outages);
-    if dice.chance(0.5) {
+    // A full cluster may have no room for the copies that a damaged disk has lost.
+    if dice.chance(0.5) && !tight {
         faults.extend(some_of(dice, &Damage::ALL.map(|damage| (Fault::Damage(damage), 2))));
     }
     if dice.chance(0.7) {

@@ -26,7 +26,11 @@ pub struct Summary {
 }
 
 /// Stops early once `most_failures` seeds have failed.
-pub fn search(seeds: impl Iterator<Item = u64> + Send, threads: usize, most_failures: usize) -> Summary {
+pub fn search(
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
+    most_failures: usize,
+) -> Summary {
     let shared = Mutex::new((seeds, Summary::default()));
     let next = |done: Option<Result<Report, Failure>>| {
         let (seeds, summary) = &mut *shared.lock().expect("seeds run outside the lock");

@@ -193,13 +193,7 @@ impl Primary {
                 return Ok(Op::Zero(Span::block(*block)));
             }
             Write::Partial { block, offset, data, .. } => {
-                let offset = usize::from(*offset);
-                let whole = self.admission.merges.merge(cx, replica, key, *block, offset, data)?;
-                // An unaligned trim comes as zeroes, and must work on a full cluster too.
-                if whole.data.iter().all(|byte| *byte == 0) {
-                    return Ok(Op::Zero(Span::block(*block)));
-                }
-                whole
+                self.admission.merges.merge(cx, replica, key, *block, usize::from(*offset), data)?
             }
         };
         if version == Position::ZERO {
