@@ -8,6 +8,7 @@ pub mod admin;
 mod consensus;
 mod desk;
 mod durable;
+mod health;
 mod history;
 mod leader;
 mod monitor;

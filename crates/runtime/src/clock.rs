@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 use ballast_map::Time;
 use rustix::time::{
@@ -15,6 +16,12 @@ const NANOS_PER_SECOND: u64 = 1_000_000_000;
 pub fn now() -> Time {
     let time = clock_gettime(ClockId::Boottime);
     Time(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
+}
+
+/// The processor time that the calling thread has used. Unlike [`now`], it takes a system call.
+pub fn cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Becomes readable no later than the earliest deadline that it was given.

@@ -16,7 +16,7 @@ mod reactor;
 mod signal;
 pub mod trust;
 
-pub use clock::now;
+pub use clock::{cpu_time, now};
 pub use disk::{Disk, DiskError, DiskQueue};
 pub use mailbox::{Mailbox, Sender, Waker};
 pub use mio::Interest;

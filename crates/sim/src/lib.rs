@@ -8,6 +8,7 @@
 //! `docs/simulator.md` has the fault model, and how to replay a seed.
 
 pub mod check;
+pub mod gray;
 pub mod load;
 pub mod seed;
 pub mod world;

@@ -29,7 +29,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(volume, change_volume))
         .routes(routes!(locate))
-        .routes(routes!(change_node))
+        .routes(routes!(explain_node, change_node))
         .routes(routes!(ok_to_stop))
         .routes(routes!(settings, set))
         .routes(routes!(scrub))
@@ -99,6 +99,12 @@ async fn change_volume(
 #[utoipa::path(get, path = "/v1/volumes/{name}/{offset}", responses((status = OK, body = Location)))]
 async fn locate(session: Session, Path((name, offset)): Path<(String, u64)>) -> Answer {
     session.query(Query::Locate { name, offset }).await
+}
+
+/// One node's latency beside its peers', who accused it, its history, and when it may return
+#[utoipa::path(get, path = "/v1/nodes/{name}", responses((status = OK, body = Explanation)))]
+async fn explain_node(session: Session, Path(name): Path<String>) -> Answer {
+    session.query(Query::Explain { name }).await
 }
 
 /// Drain, reweight, sideline, remove or give up on a node

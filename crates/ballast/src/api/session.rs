@@ -72,6 +72,7 @@ fn respond(reply: Reply) -> Response {
         Reply::Volume(volume) => Json(volume).into_response(),
         Reply::Locate(location) => Json(location).into_response(),
         Reply::OkToStop(advice) => Json(advice).into_response(),
+        Reply::Explain(explanation) => Json(explanation).into_response(),
         Reply::Settings(settings) => Json(settings).into_response(),
         Reply::Events(events) => Json(events).into_response(),
         Reply::Members(members) => Json(members).into_response(),

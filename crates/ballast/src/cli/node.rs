@@ -1,10 +1,12 @@
 //! `ballast node`.
 
-use anyhow::{Context, ensure};
-use ballast_monitor::admin::{NodeOrder, NodeStatus, Status, StopAdvice};
+use anyhow::ensure;
+use ballast_monitor::admin::{
+    DiskFigures, Explanation, NodeCondition, NodeOrder, NodeStatus, Status, StopAdvice,
+};
 
 use super::output::{confirm, fields, table, word};
-use super::status::{describe_event, events_after};
+use super::status::describe_event;
 use super::{Options, wait};
 use crate::local::{self, DiskArgs};
 use crate::units::{count, show_seconds, show_size};
@@ -88,7 +90,7 @@ impl Node {
         };
         match self {
             Self::List => options.show(&client.get::<Status>(&["status"])?.nodes, |all| list(all)),
-            Self::Explain { name } => explain(options, &name),
+            Self::Explain { name } => options.show(&client.get(&["nodes", &name])?, explain),
             Self::Add { disks, wait } => {
                 let names = local::add_node(options.cluster()?, &disks)?;
                 finish(wait, format!("Added {}.", names.join(", ")))
@@ -139,20 +141,45 @@ fn list(nodes: &[NodeStatus]) -> String {
     table(header, nodes.iter().map(row))
 }
 
-fn explain(options: &Options, name: &str) -> anyhow::Result<()> {
-    let client = options.client()?;
-    let nodes = client.get::<Status>(&["status"])?.nodes;
-    let node =
-        nodes.iter().find(|node| node.name == name).context(format!("no such node {name}"))?;
-    let mut history = events_after(&client, 0)?;
-    history.retain(|event| event.subject == name);
-    options.show(&serde_json::json!({ "node": node, "history": history }), |_| {
-        let facts = fields(&[
-            ("node", format!("{name}, on {} in {}, at {}", node.host, node.rack, node.address)),
-            ("state", format!("{} for {}", state(node), show_seconds(node.seconds_in_state))),
-            ("reason", node.reason.clone().unwrap_or("none".into())),
-            ("sidelined", count(node.times_sidelined as usize, "time")),
-        ]);
-        facts + "\n" + &history.iter().map(describe_event).collect::<String>()
-    })
+fn explain(explanation: &Explanation) -> String {
+    let Explanation { node, peers, accusers, history, .. } = explanation;
+    let accusers: Vec<_> =
+        accusers.iter().map(|it| format!("{} ({} ms late)", it.name, it.late_ms)).collect();
+    let facts = fields(&[
+        ("node", format!("{}, on {} in {}, at {}", node.name, node.host, node.rack, node.address)),
+        ("state", format!("{} for {}", state(node), show_seconds(node.seconds_in_state))),
+        ("reason", node.reason.clone().unwrap_or("none".into())),
+        ("outlook", outlook(explanation)),
+        ("accused by", if accusers.is_empty() { "nobody".into() } else { accusers.join(", ") }),
+        ("sidelined", count(node.times_sidelined as usize, "time")),
+    ]);
+    let row = |(who, disk): (&str, &DiskFigures)| {
+        let [a, b, c, d] =
+            [disk.read_p50_us, disk.read_p99_us, disk.write_p50_us, disk.write_p99_us]
+                .map(|micros| format!("{:.2} ms", micros as f64 / 1000.0));
+        [who.into(), a, b, c, d, disk.operations_per_second.to_string()]
+    };
+    let header = ["DISK", "READ P50", "READ P99", "WRITE P50", "WRITE P99", "OPS/S"];
+    let disks = table(
+        header,
+        [(node.name.as_str(), &node.disk), ("its peers", peers)].into_iter().map(row),
+    );
+    [facts, disks, history.iter().map(describe_event).collect()].join("\n")
+}
+
+fn outlook(explanation: &Explanation) -> String {
+    match (explanation.seconds_to_return, explanation.node.state) {
+        (Some(seconds), _) => {
+            format!("on probation; returns after {} more without a fault", show_seconds(seconds))
+        }
+        (None, NodeCondition::Up) if explanation.suspect => {
+            "being compared closely with its peers".into()
+        }
+        (None, NodeCondition::Up) if explanation.busy => {
+            "busy, which is not held against it".into()
+        }
+        (None, NodeCondition::Up) => "in good standing".into(),
+        (None, NodeCondition::Sidelined) => "out until its disk works, or `node readmit`".into(),
+        (None, NodeCondition::Down) => "returns when it answers again".into(),
+    }
 }

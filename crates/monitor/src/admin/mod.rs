@@ -46,6 +46,9 @@ pub enum Query {
     OkToStop {
         nodes: Vec<String>,
     },
+    Explain {
+        name: String,
+    },
     Settings,
     Events {
         after: u64,
@@ -167,6 +170,7 @@ pub enum Reply {
     Volume(VolumeDetail),
     Locate(Location),
     OkToStop(StopAdvice),
+    Explain(Box<Explanation>),
     Settings(Settings),
     Events(Vec<Event>),
     Members(Vec<Member>),

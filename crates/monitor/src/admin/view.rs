@@ -86,6 +86,42 @@ pub struct NodeStatus {
     pub homes: u32,
     pub acting: u32,
     pub primaries: u32,
+    pub disk: DiskFigures,
+}
+
+/// Over the last five to ten seconds, as the node timed its own disk. Zero if it has not said.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DiskFigures {
+    pub read_p50_us: u64,
+    pub read_p99_us: u64,
+    pub write_p50_us: u64,
+    pub write_p99_us: u64,
+    pub operations_per_second: u64,
+}
+
+/// Why a node is, or is not, thought to be slow.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    pub node: NodeStatus,
+    /// The median of each figure over the other nodes that are up.
+    pub peers: DiskFigures,
+    /// It has so much to do that slowness is not held against it just now.
+    pub busy: bool,
+    /// It is being measured closely, beside a panel of its peers.
+    pub suspect: bool,
+    pub accusers: Vec<Accuser>,
+    /// The verdicts that are still remembered. Each doubles its probation.
+    pub offences: u32,
+    /// If it is on probation, and stays faultless from now on.
+    pub seconds_to_return: Option<u64>,
+    pub history: Vec<Event>,
+}
+
+/// A primary that found a node late to acknowledge, and by how much over about two seconds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Accuser {
+    pub name: String,
+    pub late_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

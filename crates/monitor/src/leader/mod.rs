@@ -27,6 +27,7 @@ use ballast_wire::{MapMessage, Message, Outbox};
 use crate::admin::{Key, Request};
 use crate::consensus::{Consensus, TICK};
 use crate::desk::Errand;
+use crate::health::Health;
 use crate::history::History;
 use crate::state::{Command, NodeCommand, State};
 
@@ -80,6 +81,7 @@ pub struct Leader {
     cuts: cuts::Cuts,
     gateways: gateways::Gateways,
     groups: groups::Groups,
+    health: Health,
     liveness: liveness::Liveness,
     operator: operator::Operator,
     progress: progress::Progress,
@@ -100,6 +102,7 @@ impl Leader {
             cuts: Default::default(),
             gateways: Default::default(),
             groups: Default::default(),
+            health: Health::default(),
             liveness: liveness::Liveness::new(term),
             operator: Default::default(),
             progress: Default::default(),
@@ -151,6 +154,11 @@ impl Leader {
                     self.cuts.hear_answer(world.now, node, self.liveness.patience());
                 }
                 self.progress.hear(node, heartbeat);
+            }
+            FromNode::Vitals(vitals) => {
+                self.health.handle_vitals(world.now, world.state, node, &vitals);
+                self.health.advance(world.now, world.state, world.outbox);
+                self.has_news |= self.health.has_verdicts();
             }
             FromNode::Groups(statuses) => self.groups.hear(world.state, node, statuses),
             FromNode::Promote(promotions) => {
@@ -225,6 +233,7 @@ impl Leader {
     pub fn tick(&mut self, world: &mut World) {
         self.has_ticked = true;
         self.liveness.inquire(world);
+        self.health.advance(world.now, world.state, world.outbox);
         self.gateways.remind(world);
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
@@ -256,6 +265,7 @@ impl Leader {
             self.rebuild.decide(world, &mut commands);
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
         }
+        self.health.decide(&mut commands);
         self.groups.decide(has_ticked, &mut commands);
         self.gateways.decide(world, &mut commands);
         self.serve_operator(world, &mut commands);

@@ -22,6 +22,12 @@ impl Leader {
             Query::Volume { name } => Reply::Volume(detail(state, name)?),
             Query::Locate { name, offset } => Reply::Locate(locate(state, name, *offset)?),
             Query::OkToStop { nodes } => Reply::OkToStop(self.advise_on_stopping(state, nodes)?),
+            Query::Explain { name } => {
+                let id = state.find_node(name)?;
+                let status = self.status(world).nodes.into_iter().find(|node| node.id == id.0);
+                let status = status.expect("the status lists every node");
+                Reply::Explain(Box::new(self.health.explain(world.now, state, id, status)))
+            }
             Query::Settings => Reply::Settings(Settings {
                 rebuild_after: state.policy.rebuild_after,
                 isolation: state.map.settings.isolation,

@@ -91,6 +91,7 @@ impl Leader {
             homes: holdings.homes,
             acting: holdings.acting,
             primaries: holdings.primaries,
+            disk: self.health.disk_figures(id),
         }
     }
 

@@ -1,5 +1,7 @@
 //! A node's life: booting, going down and coming back, being sidelined, being cut off.
 
+use std::time::Duration;
+
 use ballast_map::{Change, DiskId, GroupId, Incarnation, NodeId, NodeInfo, NodeState, Peer};
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, DiskAge};
@@ -7,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{NodeCommand, Progress, State};
 use crate::admin::EventKind;
+use crate::health::policy;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
@@ -25,6 +28,9 @@ pub struct Node {
     pub faulty: bool,
     pub sideline: Option<Sideline>,
     pub times_sidelined: u32,
+    /// The verdicts that still lengthen its probation, and when the last was.
+    pub offences: u32,
+    offended_ms: u64,
     /// When its state in the map last changed.
     pub since_ms: u64,
     pub draining: bool,
@@ -66,6 +72,8 @@ impl Node {
             faulty: false,
             sideline: None,
             times_sidelined: 0,
+            offences: 0,
+            offended_ms: 0,
             since_ms: 0,
             draining: false,
             out: false,
@@ -130,6 +138,7 @@ impl State {
         node.progress.mark = if stale { Mark { incarnation, records: 0 } } else { boot.mark };
         self.bytes_copied_before += std::mem::take(&mut node.progress.bytes_copied);
         if node.disk != boot.disk {
+            node.offences = 0;
             node.sideline = node.sideline.take().filter(|sideline| sideline.by_operator);
         }
         self.step.homes_outdated |= (&node.host, &node.rack, node.capacity_chunks)
@@ -175,11 +184,16 @@ impl State {
             }
             NodeCommand::Faulty if !node.faulty => {
                 node.faulty = true;
-                node.times_sidelined += u32::from(node.sideline.is_none());
+
                 if is_alive {
                     node.presence = Presence::Missing;
                 }
-                self.touch(id, EventKind::Sidelined, "its disk has failed");
+                // The verdict outlasts a restart, so a disk that fails now and then serves a probation.
+                let reason = "its disk has failed";
+                if node.sideline.is_some() {
+                    return self.touch(id, EventKind::Down, reason);
+                }
+                self.sideline(id, Sideline { reason: reason.into(), by_operator: false });
             }
             NodeCommand::Sideline { reason } if isolation && node.state() == NodeState::Up => {
                 self.sideline(id, Sideline { reason, by_operator: false });
@@ -193,9 +207,14 @@ impl State {
     }
 
     pub(super) fn sideline(&mut self, id: NodeId, sideline: Sideline) {
-        let reason = sideline.reason.clone();
+        let (Sideline { reason, by_operator }, unix_ms) = (sideline.clone(), self.step.unix_ms);
         let node = self.node_mut(id);
         if node.sideline.replace(sideline).is_none() {
+            if !by_operator {
+                let since = Duration::from_millis(unix_ms.saturating_sub(node.offended_ms));
+                (node.offences, node.offended_ms) =
+                    (policy::offences_after(node.offences, since), unix_ms);
+            }
             node.times_sidelined += 1;
             self.touch(id, EventKind::Sidelined, reason);
         }

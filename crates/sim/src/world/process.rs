@@ -29,6 +29,7 @@ pub(super) struct Process {
     pub inbox: Vec<Input>,
     next_turn: Time,
     busy_until: Time,
+    cpu_time: std::time::Duration,
     idle_turns: u32,
 }
 
@@ -71,6 +72,7 @@ impl Process {
             inbox: Vec::new(),
             next_turn: Time::NEVER,
             busy_until: Time(0),
+            cpu_time: Default::default(),
             idle_turns: 0,
         }
     }
@@ -152,6 +154,10 @@ impl Cluster {
         let local = process.clock.read(self.now);
         let inputs = process.inbox.len() as u32;
         process.busy_until = self.now + process.cpu.each_input * inputs;
+        process.cpu_time += process.cpu.each_input * inputs;
+        if let Role::Node { machine: Some(node), .. } = &mut process.role {
+            node.handle_cpu_time(process.cpu_time);
+        }
         for input in process.inbox.drain(..) {
             process.role.handle(local, input);
         }

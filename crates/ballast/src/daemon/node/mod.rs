@@ -20,6 +20,8 @@ use crate::config::NodeConfig;
 
 /// How long a node that was told to stop waits to be relieved. There may be nobody to relieve it.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
+/// How often the node is told how much processor time it has used.
+const CPU_READING: Duration = Duration::from_millis(5);
 
 pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
     let keyring = Keyring::new(Credential::load(&config.credential)?)?;
@@ -52,7 +54,8 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         nonce: rand::random(),
     };
     let node = Node::new(node_config.clone(), store);
-    NodeDaemon { node, node_config, reactor, disk, revival, keyring }.serve()
+    NodeDaemon { node, node_config, reactor, disk, revival, next_cpu_reading: Time(0), keyring }
+        .serve()
 }
 
 struct NodeDaemon {
@@ -61,6 +64,7 @@ struct NodeDaemon {
     reactor: Reactor,
     disk: DiskQueue,
     revival: Revival,
+    next_cpu_reading: Time,
     keyring: Keyring,
 }
 
@@ -99,6 +103,10 @@ impl NodeDaemon {
         let epoch = self.node.map().epoch;
         let mut now = self.reactor.wait(&mut self.node, deadline.min(self.disk.poll_timeout()))?;
         self.collect(now);
+        if now >= self.next_cpu_reading {
+            self.next_cpu_reading = now + CPU_READING;
+            self.node.handle_cpu_time(ballast_runtime::cpu_time());
+        }
         loop {
             self.node.advance(now);
             while let Some(io) = self.node.poll_io(now) {

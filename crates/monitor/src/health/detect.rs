@@ -1,0 +1,197 @@
+//! Whether one series is slow against its peers over the same time: a pure function.
+//!
+//! There are three ways to be slow, and each rule sees one that the others miss. Every threshold
+//! is either a share of time, or a multiple of what the peers show, so none depends on the hardware.
+
+use std::fmt;
+use std::time::Duration;
+
+use ballast_map::Time;
+use ballast_wire::vitals::{self, MOST_HARM};
+
+use super::series::{SPANS, STEADY, Series};
+
+/// The harm, in seconds, that convicts within each span where the peers show none.
+const ENOUGH_HARM: [f64; 3] = [0.08, 0.2, 0.35];
+/// A node may do this many times the harm of its peers, wait for wait.
+const MARGIN: f64 = 4.0;
+/// Hiccups that peers have had lately are no evidence now. This share of them is allowed for.
+const HICCUPS: f64 = 0.25;
+/// An idle peer's few waits are not multiplied by more than this.
+const MOST_SCALING: f64 = 16.0;
+/// One wait that lasts this long convicts by itself.
+const STALL: Duration = Duration::from_millis(250);
+
+/// What a series times, and why it is being judged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Case {
+    /// From outside a short pause looks like a slow link, so a link must be slow for longer.
+    pub is_link: bool,
+    /// The longest span still holds the offence itself.
+    pub is_probation: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Finding {
+    /// One or more convicts.
+    pub strength: f64,
+    pub symptom: Symptom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Symptom {
+    /// Some waits are long.
+    Late { span: Duration, harm: Duration, peers: Duration },
+    /// Most waits are somewhat long.
+    Steady { median: Duration, peers: Duration },
+    /// One wait does not end.
+    Stalled(Duration),
+}
+
+pub fn detector() -> &'static str {
+    static NAME: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    NAME.get_or_init(|| std::env::var("BALLAST_DETECTOR").unwrap_or_default())
+}
+
+/// The strongest finding against `own`.
+pub fn judge(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding {
+    match detector() {
+        "median" => return steady(own, peers),
+        "timeout" => {
+            let strength = own.totals(now, 0).harm / 0.02;
+            return Finding { strength, symptom: Symptom::Stalled(own.stalled) };
+        }
+        _ => {}
+    }
+    let spans = usize::from(case.is_link)..SPANS.len() - usize::from(case.is_probation);
+    let steady = (detector() != "harm").then(|| steady(own, peers));
+    let findings = spans.map(|span| late(now, own, peers, span));
+    findings.chain(steady).fold(stalled(now, own, peers), Finding::stronger)
+}
+
+fn late(now: Time, own: &Series, peers: &[&Series], span: usize) -> Finding {
+    let totals = own.totals(now, span);
+    let expected = among(peers, |peer| {
+        let theirs = peer.totals(now, span);
+        theirs.harm * (totals.waits / theirs.waits.max(1.0)).clamp(1.0, MOST_SCALING)
+    });
+    let hiccups = among(peers, |peer| peer.totals(now, SPANS.len() - 1).harm) * HICCUPS;
+    // Half of the margin comes off the evidence, so that a node like its peers is not even suspect.
+    let allowance = expected * MARGIN / 2.0;
+    let strength = (totals.blame - allowance) / (ENOUGH_HARM[span] + hiccups + allowance);
+    let [harm, peers] = [totals.blame, expected].map(Duration::from_secs_f64);
+    Finding { strength, symptom: Symptom::Late { span: SPANS[span], harm, peers } }
+}
+
+fn steady(own: &Series, peers: &[&Series]) -> Finding {
+    let usual = among(peers, |peer| peer.median);
+    let lead = own.slow_for.saturating_sub(among(peers, |peer| peer.slow_for));
+    let strength =
+        if own.median > vitals::bar(usual) { lead.div_duration_f64(STEADY) } else { 0.0 };
+    Finding { strength, symptom: Symptom::Steady { median: own.median, peers: usual } }
+}
+
+fn stalled(now: Time, own: &Series, peers: &[&Series]) -> Finding {
+    let limit = STALL.max(vitals::bar(among(peers, |peer| peer.median)) * 8);
+    let is_alone = among(peers, |peer| peer.totals(now, 0).harm) < MOST_HARM.as_secs_f64() / 2.0;
+    let strength = if is_alone { own.stalled.div_duration_f64(limit) } else { 0.0 };
+    Finding { strength, symptom: Symptom::Stalled(own.stalled) }
+}
+
+/// What the worst third of the peers reach. So a few sick peers hide nobody, and when many are
+/// slow together nobody stands out.
+fn among<T: PartialOrd + Default + Copy>(peers: &[&Series], value: impl Fn(&Series) -> T) -> T {
+    let mut values: Vec<T> = peers.iter().map(|peer| value(peer)).collect();
+    values.sort_by(|a, b| b.partial_cmp(a).expect("evidence is never NaN"));
+    values.get(peers.len().saturating_sub(1) / 3).copied().unwrap_or_default()
+}
+
+impl Finding {
+    fn stronger(self, other: Self) -> Self {
+        if other.strength > self.strength { other } else { self }
+    }
+}
+
+impl fmt::Display for Symptom {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Late { span, harm, peers } => write!(
+                f,
+                "were late by {harm:.0?} in all over about {span:?}, against its peers' {peers:.0?}"
+            ),
+            Self::Steady { median, peers } => {
+                write!(f, "took {median:.1?} at the median, against its peers' {peers:.1?}")
+            }
+            Self::Stalled(wait) => write!(f, "went unanswered for {wait:.0?}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_wire::vitals::Timing;
+
+    use super::super::series::Reading;
+    use super::*;
+
+    const FAST: u64 = 100;
+    const DISK: Case = Case { is_link: false, is_probation: false };
+
+    /// Reports every 20 ms on waits that take `micros(n)` and start at least 1 ms apart.
+    fn series(until: Time, micros: impl Fn(u64) -> u64) -> Series {
+        let (window, bar) = (Duration::from_millis(20), vitals::bar(Duration::from_micros(FAST)));
+        let (mut series, mut now, mut began, mut n) = (Series::default(), Time(0), Time(0), 0);
+        while now < until {
+            now = now + window;
+            let mut timing = Timing::default();
+            while began + Duration::from_micros(micros(n)) <= now {
+                timing.waits.record(Duration::from_micros(micros(n)));
+                (began, n) = (began + Duration::from_micros(micros(n).max(1000)), n + 1);
+            }
+            timing.pending = now - began;
+            series.record(now, &timing, Reading { window, bar, excused: Duration::ZERO });
+        }
+        series
+    }
+
+    fn convicts(
+        millis: u64,
+        own: impl Fn(u64) -> u64,
+        peers: impl Fn(u64) -> u64,
+        case: Case,
+    ) -> bool {
+        let now = Time(millis * 1_000_000);
+        judge(now, &series(now, own), &[&series(now, peers); 8], case).strength >= 1.0
+    }
+
+    #[test]
+    fn the_worse_the_fault_the_sooner_the_verdict() {
+        assert!(convicts(100, |_| 50_000, |_| FAST, DISK));
+        assert!(!convicts(400, |_| 1000, |_| FAST, DISK));
+        assert!(convicts(620, |_| 1000, |_| FAST, DISK));
+        let rarely = |n| if n % 1000 == 0 { 50_000 } else { FAST };
+        assert!(!convicts(4000, rarely, |_| FAST, DISK));
+        assert!(convicts(12_000, rarely, |_| FAST, DISK));
+    }
+
+    #[test]
+    fn one_hiccup_is_forgiven_and_a_hang_is_not() {
+        let once = |micros| move |n| if n == 0 { micros } else { FAST };
+        assert!(!convicts(200, once(200_000), |_| FAST, DISK));
+        assert!(convicts(260, once(9_000_000), |_| FAST, DISK));
+    }
+
+    #[test]
+    fn nobody_stands_out_when_all_are_slow() {
+        for micros in [1000, 50_000, 9_000_000] {
+            assert!(!convicts(2000, |_| micros, |_| micros, DISK));
+        }
+    }
+
+    #[test]
+    fn a_link_gets_longer() {
+        let link = Case { is_link: true, ..DISK };
+        assert!(!convicts(140, |_| 50_000, |_| FAST, link));
+        assert!(convicts(300, |_| 50_000, |_| FAST, link));
+    }
+}

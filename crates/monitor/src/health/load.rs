@@ -1,0 +1,151 @@
+//! Telling a node that is merely busy from one that is sick.
+//!
+//! Both keep tenants waiting. But a busy disk gets through work as fast as any, and a sick one does
+//! not; a busy thread uses its processor, and a starved one cannot. Sidelining a busy node would
+//! only hand its load to the next.
+
+use std::time::Duration;
+
+use ballast_map::Time;
+use ballast_wire::vitals::{Effort, Work};
+
+use super::series::Fading;
+
+/// Over how long present rates, the usual demand and peak rates are taken.
+const PRESENT: Duration = Duration::from_millis(100);
+const USUAL: Duration = Duration::from_secs(3);
+const PEAK: Duration = Duration::from_secs(5);
+/// This many bytes weigh as much as one more operation.
+const OPERATION_BYTES: f64 = 16384.0;
+/// How long one turn of a busy thread may keep a finished operation waiting.
+const BUSY_TURN: Duration = Duration::from_millis(16);
+
+#[derive(Clone, Debug, Default)]
+pub struct Load {
+    /// Sums over the present. Times are in seconds.
+    elapsed: Fading,
+    busy: Fading,
+    cpu: Fading,
+    operations: Fading,
+    bytes: Fading,
+    demand: Fading,
+    /// Sums over the recent time in which the node was not suspect.
+    calm_elapsed: f64,
+    calm_demand: f64,
+    peak_operations: Fading,
+    peak_bytes: Fading,
+}
+
+/// Of one node, or the median of each over all of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rates {
+    /// The most that the disk has lately done in a busy second.
+    pub peak_operations: f64,
+    pub peak_bytes: f64,
+    /// What is asked of it, in small operations a second.
+    pub demand: f64,
+    /// The share of a processor that the node uses.
+    pub cpu: f64,
+}
+
+/// The longest waits that load explains.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Excuse {
+    pub disk: Duration,
+    pub links: Duration,
+}
+
+impl Load {
+    pub fn record(&mut self, now: Time, window: Duration, effort: &Effort, is_suspect: bool) {
+        let Work { operations, bytes } = effort.demand;
+        let demand = operations as f64 + bytes as f64 / OPERATION_BYTES;
+        self.elapsed.add(now, PRESENT, window.as_secs_f64());
+        self.busy.add(now, PRESENT, effort.busy.as_secs_f64());
+        self.cpu.add(now, PRESENT, effort.cpu.as_secs_f64());
+        self.operations.add(now, PRESENT, effort.done.operations as f64);
+        self.bytes.add(now, PRESENT, effort.done.bytes as f64);
+        self.demand.add(now, PRESENT, demand);
+        self.peak_operations.raise_to(now, PEAK, effort.peak.operations as f64);
+        self.peak_bytes.raise_to(now, PEAK, effort.peak.bytes as f64);
+        if !is_suspect {
+            let kept = super::series::fade(window, USUAL);
+            self.calm_elapsed = self.calm_elapsed * kept + window.as_secs_f64();
+            self.calm_demand = self.calm_demand * kept + demand;
+        }
+    }
+
+    /// As of the last report, which was at `then`.
+    pub fn rates(&self, then: Time) -> Rates {
+        let elapsed = self.elapsed.get(then, PRESENT).max(1e-6);
+        Rates {
+            peak_operations: self.peak_operations.get(then, PEAK),
+            peak_bytes: self.peak_bytes.get(then, PEAK),
+            demand: self.demand.get(then, PRESENT) / elapsed,
+            cpu: self.cpu.get(then, PRESENT) / elapsed,
+        }
+    }
+
+    pub fn operations_per_second(&self, then: Time) -> f64 {
+        self.operations.get(then, PRESENT) / self.elapsed.get(then, PRESENT).max(1e-6)
+    }
+
+    pub fn excuse(&self, now: Time, typical: Rates) -> Excuse {
+        if super::detect::detector() == "no-excuses" {
+            return Excuse::default();
+        }
+        let own = self.rates(now);
+        let busy = self.busy.get(now, PRESENT);
+        let keeps_pace =
+            |done: Fading, peak: f64| peak > 0.0 && done.get(now, PRESENT) > busy * peak / 2.0;
+        let is_flat_out = keeps_pace(self.operations, typical.peak_operations)
+            || keeps_pace(self.bytes, typical.peak_bytes);
+        let is_computing = own.cpu > 0.7 || own.cpu > (typical.cpu * 1.1).max(0.3);
+        // A cap on a disk or a link shows only when it is reached, so peers' peaks say nothing of it.
+        let has_surged = own.demand * self.calm_elapsed > self.calm_demand * 1.5;
+        let disk = if is_flat_out || (has_surged && own.demand > typical.demand * 2.0) {
+            Duration::MAX
+        } else if is_computing {
+            BUSY_TURN
+        } else {
+            Duration::ZERO
+        };
+        let is_swamped = is_computing || (has_surged && own.demand > typical.demand);
+        Excuse { disk, links: if is_swamped { Duration::MAX } else { Duration::ZERO } }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TYPICAL: Rates =
+        Rates { peak_operations: 20_000.0, peak_bytes: 2e8, demand: 2000.0, cpu: 0.05 };
+
+    /// A disk that has long done 2,000 small operations a second, and now does so many while busy
+    /// all the time.
+    fn excuse_at(per_second: u64) -> Duration {
+        let (mut load, mut now, window) = (Load::default(), Time(0), Duration::from_millis(250));
+        for (per_second, is_suspect) in
+            [(2000, false); 20].into_iter().chain([(per_second, true); 2])
+        {
+            let done = Work { operations: per_second / 4, bytes: per_second * 1024 };
+            let busy = if is_suspect { window } else { window / 10 };
+            now = now + window;
+            load.record(
+                now,
+                window,
+                &Effort { busy, done, demand: done, ..Effort::default() },
+                is_suspect,
+            );
+        }
+        load.excuse(now, TYPICAL).disk
+    }
+
+    #[test]
+    fn a_disk_that_is_always_busy_is_excused_only_by_what_it_gets_done() {
+        assert_eq!(excuse_at(19_000), Duration::MAX);
+        assert_eq!(excuse_at(5000), Duration::MAX);
+        assert_eq!(excuse_at(2000), Duration::ZERO);
+        assert_eq!(excuse_at(0), Duration::ZERO);
+    }
+}

@@ -1,0 +1,243 @@
+//! Finding the nodes that are slow, and deciding when they may return.
+//!
+//! Each node's reports are added to its `record`, less what its `load` explains. A little evidence
+//! opens a `trial`, in which the suspect and a panel of its peers are measured side by side. The
+//! `verdict` applies the rules of `detect` to that, within the `policy`. Only verdicts go through
+//! Raft: a new leader starts with no evidence, and needs a few reports to have enough.
+
+mod detect;
+mod explain;
+mod load;
+pub mod policy;
+mod record;
+mod series;
+mod trial;
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{NodeId, NodeState, Peer, Time};
+use ballast_wire::control::ToNode;
+use ballast_wire::vitals::{self, Timing, Vitals, Watch};
+use ballast_wire::{Message, Outbox};
+
+use self::record::{Norms, Record};
+use self::series::{Reading, SPANS};
+use self::trial::Trials;
+use self::verdict::Charge;
+use crate::state::{Command, NodeCommand, State};
+
+const REVIEW: Duration = Duration::from_millis(100);
+/// The strengths of evidence that open a trial, and that start a probation over.
+const SUSPECT: f64 = 0.15;
+const RELAPSE: f64 = 0.5;
+/// Strong evidence opens a trial even when weak evidence has filled half of the places.
+const MOST_DISK_TRIALS: usize = 32;
+const MOST_LINK_TRIALS: usize = 4;
+/// Late acknowledgements open a trial at this many seconds of harm, and thrice the typical node's.
+const LATENESS: f64 = 0.02;
+/// How long a verdict gets to go through Raft before it is proposed again.
+const PROPOSE_AGAIN: Duration = Duration::from_millis(200);
+/// A node on probation that has not reported for this long is not proving anything.
+const UNHEARD: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Health {
+    records: BTreeMap<NodeId, Record>,
+    norms: Norms,
+    trials: Trials,
+    /// What each node was last asked to measure, and when.
+    watches: BTreeMap<NodeId, (Watch, Time)>,
+    next_review: Time,
+    has_new_trial: bool,
+    verdicts: Vec<Command>,
+}
+
+impl Health {
+    pub fn handle_vitals(&mut self, now: Time, state: &State, node: NodeId, vitals: &Vitals) {
+        if state.incarnation_of(node) != Some(vitals.incarnation) || !is_plausible(vitals) {
+            return;
+        }
+        let is_suspect = self.trials.is_suspect(node);
+        self.records.entry(node).or_default().record_disk(now, vitals, &self.norms, is_suspect);
+        for (late, harm) in vitals.late.iter().filter(|(late, _)| state.nodes.contains_key(late)) {
+            // One stall delays many entries, but costs only its own length.
+            let harm = (*harm).min(vitals.window).as_secs_f64();
+            let accusers = &mut self.records.entry(*late).or_default().accusers;
+            accusers.entry(node).or_default().add(now, SPANS[1], harm);
+        }
+        self.record_links(now, node, vitals);
+        if !state.map.settings.isolation {
+            return;
+        }
+        self.consider_disk(now, state, node);
+        for (pinged, _) in &vitals.links {
+            self.consider_links(now, state, *pinged);
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, state: &State, out: &mut Outbox) {
+        let is_due = now >= self.next_review;
+        if is_due {
+            self.next_review = now + REVIEW;
+            self.review(now, state);
+        }
+        if std::mem::take(&mut self.has_new_trial) || is_due {
+            self.send_watches(now, state, out);
+        }
+    }
+
+    pub fn has_verdicts(&self) -> bool {
+        !self.verdicts.is_empty()
+    }
+
+    pub fn decide(&mut self, commands: &mut Vec<Command>) {
+        commands.append(&mut self.verdicts);
+    }
+
+    fn record_links(&mut self, now: Time, witness: NodeId, vitals: &Vitals) {
+        let Some(controls) = self.trials.witnesses.get(&witness) else { return };
+        for (node, waits) in &vitals.links {
+            let Some(excused) = self.records.get(node).map(|record| record.excuse.links) else {
+                continue;
+            };
+            let links = &mut self.records.get_mut(&witness).expect("it has just reported").links;
+            let usual = controls.iter().filter_map(|it| links.get(it)).map(|link| link.median);
+            let usual = usual.filter(|median| !median.is_zero()).min();
+            let bar = vitals::bar(usual.unwrap_or(waits.quantile(0.5)));
+            let timing = Timing { waits: waits.clone(), pending: Duration::ZERO };
+            let reading = Reading { window: vitals.window, bar, excused };
+            links.entry(*node).or_default().record(now, &timing, reading);
+        }
+    }
+
+    fn consider_disk(&mut self, now: Time, state: &State, node: NodeId) {
+        let strength = self.charge_disk(now, node, false).map_or(0.0, |it| it.finding.strength);
+        if self.weigh(now, state, node, strength) {
+            let most = if strength < RELAPSE { MOST_DISK_TRIALS / 2 } else { MOST_DISK_TRIALS };
+            self.has_new_trial |= self.trials.disks.open(now, node, most);
+            if let Some(charge) = self.charge_disk(now, node, true) {
+                self.convict(now, state, node, charge);
+            }
+        }
+    }
+
+    fn consider_links(&mut self, now: Time, state: &State, node: NodeId) {
+        if self.trials.is_pinged(node)
+            && let Some(charge) = self.charge_links(now, node)
+            && self.weigh(now, state, node, charge.finding.strength)
+        {
+            self.trials.links.open(now, node, MOST_LINK_TRIALS);
+            self.convict(now, state, node, charge);
+        }
+    }
+
+    /// Starts a probation over if the evidence calls for it. Returns whether it calls for a trial.
+    fn weigh(&mut self, now: Time, state: &State, node: NodeId, strength: f64) -> bool {
+        let clean_since = self.records.get_mut(&node).and_then(|it| it.clean_since.as_mut());
+        if let Some(since) = clean_since.filter(|_| strength >= RELAPSE) {
+            *since = now;
+        }
+        strength >= SUSPECT && state.map.state_of(node) == NodeState::Up
+    }
+
+    fn convict(&mut self, now: Time, state: &State, node: NodeId, charge: Charge) {
+        if charge.finding.strength < 1.0 || self.is_being_judged(now, node) {
+            return;
+        }
+        let is_out = |(id, node): &(&NodeId, &crate::state::Node)| {
+            node.state() == NodeState::Sidelined || self.is_being_judged(now, **id)
+        };
+        if state.nodes.iter().filter(is_out).count() < policy::budget(state.nodes.len()) {
+            let reason = charge.describe(now, &self.records[&node], state);
+            return self.propose(now, state, node, NodeCommand::Sideline { reason });
+        }
+        // A node that is sick now needs the place more than one that only was.
+        let clean = self.records.iter().filter_map(|(id, it)| Some((it.clean_since?, *id)));
+        if let Some((_, other)) = clean.min().filter(|(since, _)| now - *since >= SPANS[1]) {
+            self.readmit(now, state, other);
+        }
+    }
+
+    fn review(&mut self, now: Time, state: &State) {
+        self.records.retain(|node, _| state.nodes.contains_key(node));
+        self.records.values_mut().for_each(|record| record.forget_old(now));
+        let is_up = |node: &NodeId| state.map.state_of(*node) == NodeState::Up;
+        let up = || self.records.iter().filter(|(node, _)| is_up(node));
+        self.norms = Norms::of(now, &up().map(|(_, record)| record).collect::<Vec<_>>());
+
+        let mut late: Vec<_> = up().map(|(node, record)| (record.lateness(now), *node)).collect();
+        late.retain(|(harm, _)| *harm >= LATENESS + 3.0 * self.norms.lateness);
+        late.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        for (_, node) in late.into_iter().filter(|_| state.map.settings.isolation) {
+            self.trials.links.open(now, node, MOST_LINK_TRIALS.min(state.nodes.len() / 3));
+        }
+        self.review_probations(now, state);
+    }
+
+    fn review_probations(&mut self, now: Time, state: &State) {
+        self.trials.probationers.clear();
+        for (&id, node) in &state.nodes {
+            let record = self.records.entry(id).or_default();
+            let by_verdict = node.sideline.as_ref().is_some_and(|sideline| !sideline.by_operator);
+            if !(by_verdict && node.state() == NodeState::Sidelined) {
+                if record.clean_since.take().is_some() && node.sideline.is_none() {
+                    self.forgive(id);
+                }
+                continue;
+            }
+            self.trials.probationers.push(id);
+            let since = record.clean_since.filter(|_| now - record.heard < UNHEARD).unwrap_or(now);
+            record.clean_since = Some(since);
+            if now - since >= policy::probation(node.offences) {
+                self.readmit(now, state, id);
+            }
+        }
+    }
+
+    fn readmit(&mut self, now: Time, state: &State, node: NodeId) {
+        if !self.is_being_judged(now, node) {
+            self.propose(now, state, node, NodeCommand::Readmit);
+        }
+    }
+
+    fn forgive(&mut self, node: NodeId) {
+        self.records.values_mut().for_each(|witness| _ = witness.links.remove(&node));
+        self.records.entry(node).or_default().forgive();
+    }
+
+    fn is_being_judged(&self, now: Time, node: NodeId) -> bool {
+        let judged = self.records.get(&node).and_then(|record| record.judged);
+        judged.is_some_and(|then| now - then < PROPOSE_AGAIN)
+    }
+
+    fn propose(&mut self, now: Time, state: &State, node: NodeId, verdict: NodeCommand) {
+        self.records.entry(node).or_default().judged = Some(now);
+        let incarnation = state.incarnation_of(node).expect("the node is on the map");
+        self.verdicts.push(Command::Node(node, incarnation, verdict));
+    }
+
+    fn send_watches(&mut self, now: Time, state: &State, out: &mut Outbox) {
+        let mut sent = std::mem::take(&mut self.watches);
+        for (node, watch) in self.trials.convene(now, state) {
+            let is_in_force =
+                |(old, at): &(Watch, Time)| *old == watch && now - *at < Watch::LASTS / 3;
+            let standing = sent.remove(&node).filter(is_in_force).unwrap_or_else(|| {
+                out.push_back((Peer::Node(node), Message::ToNode(ToNode::Watch(watch.clone()))));
+                (watch, now)
+            });
+            self.watches.insert(node, standing);
+        }
+    }
+}
+
+/// A node may lie, but must not be able to overflow the arithmetic or fill the memory.
+fn is_plausible(vitals: &Vitals) -> bool {
+    let times = [vitals.window, vitals.reads.pending, vitals.writes.pending];
+    let links = vitals.links.iter().map(|(_, waits)| waits);
+    let mut waits = [&vitals.reads.waits, &vitals.writes.waits].into_iter().chain(links);
+    times.iter().all(|time| time.as_secs() < 1 << 32)
+        && vitals.late.len() + vitals.links.len() <= 256
+        && waits.all(|waits| waits.count() < 1 << 32)
+}

@@ -1,0 +1,130 @@
+//! All that the leader has heard from one node, and about it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{NodeId, Time};
+use ballast_wire::Histogram;
+use ballast_wire::vitals::{self, Vitals};
+
+use super::load::{Excuse, Load, Rates};
+use super::series::{Fading, Reading, SPANS, Series};
+
+/// What a failed read counts as.
+const ERROR_HARM: Duration = Duration::from_millis(25);
+/// The percentiles that an operator sees cover between one and two of these.
+const SHOWN: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Reads,
+    Writes,
+}
+
+pub const KINDS: [Kind; 2] = [Kind::Reads, Kind::Writes];
+
+#[derive(Default)]
+pub struct Record {
+    pub heard: Time,
+    disk: [Series; 2],
+    pub load: Load,
+    pub excuse: Excuse,
+    pub errors: Fading,
+    /// Its pings of other nodes.
+    pub links: BTreeMap<NodeId, Series>,
+    /// The harm that each primary has put down to its late acknowledgements.
+    pub accusers: BTreeMap<NodeId, Fading>,
+    /// Since when it has been faultless, while it is on probation.
+    pub clean_since: Option<Time>,
+    /// When a verdict on it was last proposed.
+    pub judged: Option<Time>,
+    shown: [[Histogram; 2]; 2],
+    shown_since: Time,
+}
+
+/// What is ordinary in this cluster just now: the median over its nodes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Norms {
+    medians: [Duration; 2],
+    pub rates: Rates,
+    pub lateness: f64,
+}
+
+impl Record {
+    pub fn series(&self, kind: Kind) -> &Series {
+        &self.disk[kind as usize]
+    }
+
+    pub fn record_disk(&mut self, now: Time, vitals: &Vitals, norms: &Norms, is_suspect: bool) {
+        self.heard = now;
+        self.load.record(now, vitals.window, &vitals.effort, is_suspect);
+        self.excuse = self.load.excuse(now, norms.rates);
+        if now - self.shown_since >= SHOWN {
+            self.shown = [Default::default(), std::mem::take(&mut self.shown[0])];
+            self.shown_since = now;
+        }
+        for (kind, timing) in [&vitals.reads, &vitals.writes].into_iter().enumerate() {
+            // Until the cluster's norm is known, a node is held to its own.
+            let usual = Some(norms.medians[kind]).filter(|usual| !usual.is_zero());
+            let bar = vitals::bar(usual.unwrap_or(timing.waits.quantile(0.5)));
+            let reading = Reading { window: vitals.window, bar, excused: self.excuse.disk };
+            self.disk[kind].record(now, timing, reading);
+            self.shown[0][kind].add(&timing.waits);
+        }
+        self.errors.add(now, SPANS[2], vitals.read_errors.into());
+        self.disk[Kind::Reads as usize].penalize(now, ERROR_HARM * vitals.read_errors.min(100));
+    }
+
+    /// How much harm primaries have lately put down to it, in seconds.
+    pub fn lateness(&self, now: Time) -> f64 {
+        self.accusers.values().map(|harm| harm.get(now, SPANS[1])).sum()
+    }
+
+    pub fn recent_waits(&self, kind: Kind) -> Histogram {
+        let mut waits = self.shown[0][kind as usize].clone();
+        waits.add(&self.shown[1][kind as usize]);
+        waits
+    }
+
+    /// Wipes the slate, as its probation ends.
+    pub fn forgive(&mut self) {
+        self.disk = Default::default();
+        self.accusers.clear();
+        self.clean_since = None;
+    }
+
+    pub fn forget_old(&mut self, now: Time) {
+        self.links.retain(|_, link| now - link.updated < SPANS[2]);
+        // An operator will want to know who accused a node that is out.
+        self.accusers
+            .retain(|_, harm| self.clean_since.is_some() || harm.get(now, SPANS[1]) > 1e-4);
+    }
+}
+
+impl Norms {
+    pub fn of(now: Time, records: &[&Record]) -> Self {
+        let median = |value: &dyn Fn(&Record) -> f64| {
+            let mut values: Vec<f64> = records.iter().map(|record| value(record)).collect();
+            let middle = values.len() / 2;
+            if values.is_empty() {
+                0.0
+            } else {
+                *values.select_nth_unstable_by(middle, f64::total_cmp).1
+            }
+        };
+        let rate =
+            |value: fn(Rates) -> f64| median(&|record| value(record.load.rates(record.heard)));
+        Self {
+            medians: KINDS.map(|kind| {
+                Duration::from_secs_f64(median(&|record| record.series(kind).median.as_secs_f64()))
+            }),
+            rates: Rates {
+                peak_operations: rate(|rates| rates.peak_operations),
+                peak_bytes: rate(|rates| rates.peak_bytes),
+                demand: rate(|rates| rates.demand),
+                cpu: rate(|rates| rates.cpu),
+            },
+            lateness: median(&|record| record.lateness(now)),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Scores the detector of slow nodes on every shape of fault, on every kind of hardware.
+//!
+//! `cargo run --profile sim -p ballast-sim --example gray -- [--seeds 5] [--shape hang]`
+
+use std::time::Duration;
+
+use ballast_sim::gray::{Hardware, Outcome, SHAPES, Ward};
+use ballast_sim::load::Profile;
+use clap::Parser;
+use rayon::prelude::*;
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value_t = 3)]
+    seeds: u64,
+    #[arg(long, default_value_t = 9)]
+    nodes: u32,
+    #[arg(long, default_value_t = 4000.0)]
+    rate: f64,
+    /// The length of each incident
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// Only the shapes, and the hardware, whose names contain this
+    #[arg(long, default_value = "")]
+    shape: String,
+    #[arg(long, default_value = "")]
+    hardware: String,
+}
+
+fn main() {
+    let options = Options::parse();
+    let shapes = SHAPES.iter().filter(|shape| shape.name.contains(&options.shape));
+    let hardware =
+        Hardware::ALL.into_iter().filter(|it| format!("{it:?}").contains(&options.hardware));
+    let rows: Vec<_> =
+        shapes.flat_map(|shape| hardware.clone().map(move |it| (shape, it))).collect();
+    let profile = Profile { requests_per_second: options.rate, ..Profile::default() };
+    let run = |&(shape, hardware)| -> Vec<Outcome> {
+        let ward = |seed| Ward::new(hardware, seed, options.nodes, profile.clone());
+        let suffer = |seed| ward(seed).suffer(shape, Duration::from_secs(options.seconds));
+        (0..options.seeds).into_par_iter().map(suffer).collect()
+    };
+    let outcomes: Vec<_> = rows.par_iter().map(run).collect();
+
+    println!(
+        "shape                hardware     caught false flaps  detection    p99  p99.9     stall hedged"
+    );
+    for ((shape, hardware), outcomes) in rows.iter().zip(&outcomes) {
+        print_row(shape.name, &format!("{hardware:?}"), outcomes);
+    }
+    print_row("all", "", &outcomes.concat());
+}
+
+/// Counts are summed, and of everything else the worst is shown.
+fn print_row(shape: &str, hardware: &str, outcomes: &[Outcome]) {
+    let sum = |field: fn(&Outcome) -> u32| outcomes.iter().map(field).sum::<u32>();
+    let worst = |field: fn(&Outcome) -> f64| outcomes.iter().map(field).fold(0.0, f64::max);
+    println!(
+        "{shape:20} {hardware:11} {:3}/{:<3} {:5} {:5} {:8.0}ms {:5.2}x {:5.2}x {:7.0}ms {:5.1}%",
+        sum(|it| it.caught),
+        sum(|it| it.sick),
+        sum(|it| it.false_verdicts),
+        sum(|it| it.flaps),
+        worst(|it| it.detection.unwrap_or_default().as_secs_f64() * 1e3),
+        worst(|it| it.p99_ratio),
+        worst(|it| it.p999_ratio),
+        worst(|it| it.longest_stall.as_secs_f64() * 1e3),
+        worst(|it| it.hedged_share * 100.0),
+    );
+}

@@ -1,0 +1,136 @@
+//! Gray failures, and healthy troubles that look like them, to hold the detector against.
+
+mod shapes;
+
+use std::time::Duration;
+
+use ballast_map::{NodeId, NodeState, Time};
+
+pub use self::shapes::{SHAPES, Shape};
+use crate::load::{Load, Profile, Samples};
+use crate::world::{Cluster, DiskModel, Latency, Spec, micros, millis, seconds};
+
+/// How often the map is looked at.
+const STEP: Duration = millis(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hardware {
+    /// Disks of 100 µs, and a round trip of 0.1 ms.
+    Fast,
+    /// Disks of 5 ms.
+    SlowDisks,
+    /// A round trip of 3 ms, with a tail.
+    SlowNetwork,
+    /// Fast, but every disk and process now and then loses some milliseconds.
+    Noisy,
+}
+
+/// A cluster under load, with a node picked to suffer.
+pub struct Ward {
+    pub cluster: Cluster,
+    pub load: Load,
+    pub patient: NodeId,
+    /// The nodes that deserve a verdict.
+    pub sick: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    pub sick: u32,
+    pub caught: u32,
+    /// Verdicts on sick nodes after the first.
+    pub flaps: u32,
+    pub false_verdicts: u32,
+    /// From the onset until every sick node was sidelined.
+    pub detection: Option<Duration>,
+    /// Against the healthy cluster: the worst volume's p99, and the fleet's p99.9.
+    pub p99_ratio: f64,
+    pub p999_ratio: f64,
+    pub longest_stall: Duration,
+    pub hedged_share: f64,
+}
+
+impl Hardware {
+    pub const ALL: [Self; 4] = [Self::Fast, Self::SlowDisks, Self::SlowNetwork, Self::Noisy];
+
+    fn spec(self, seed: u64, nodes: u32) -> Spec {
+        let mut spec = Spec { seed, nodes, ..Spec::default() };
+        match self {
+            Self::Fast => {}
+            Self::SlowDisks => spec.disk = DiskModel::around(millis(5)),
+            Self::SlowNetwork => {
+                spec.link = Latency::around(micros(1500)).with_spikes(0.01, millis(4))
+            }
+            Self::Noisy => {
+                spec.disk.read = spec.disk.read.with_spikes(0.0002, millis(20));
+                spec.disk.write = spec.disk.write.with_spikes(0.0002, millis(20));
+                spec.cpu.wake = spec.cpu.wake.with_spikes(0.002, millis(4));
+            }
+        }
+        spec
+    }
+}
+
+impl Ward {
+    pub fn new(hardware: Hardware, seed: u64, nodes: u32, profile: Profile) -> Self {
+        let mut cluster = Cluster::serving(hardware.spec(seed, nodes));
+        let mut load = Load::attach(&mut cluster, profile);
+        load.prefill(&mut cluster);
+        load.run(&mut cluster, seconds(1));
+        let patient = cluster.nodes().nth((seed % u64::from(nodes)) as usize).expect("it exists");
+        Self { cluster, load, patient, sick: Vec::new() }
+    }
+
+    pub fn is_sidelined(&self, node: NodeId) -> bool {
+        self.cluster.map().state_of(node) == NodeState::Sidelined
+    }
+
+    /// Runs the load, calls `each_step` with the time since the start, and returns the samples.
+    pub fn run(
+        &mut self,
+        length: Duration,
+        mut each_step: impl FnMut(&mut Self, Duration),
+    ) -> Samples {
+        let (start, mut samples) = (self.cluster.now(), Samples::default());
+        while self.cluster.now() - start < length {
+            each_step(self, self.cluster.now() - start);
+            samples.0.extend(self.load.run(&mut self.cluster, STEP).0);
+        }
+        samples
+    }
+
+    /// Measures the healthy cluster, and then an incident of `length`.
+    pub fn suffer(&mut self, shape: &Shape, length: Duration) -> Outcome {
+        let healthy = self.run(length.min(seconds(10)), |_, _| {});
+        let (onset, mut detected) = (self.cluster.now(), None::<Time>);
+        let counters = self.cluster.gateway(crate::world::gateway(0)).expect("it is up").counters();
+        let mut incident = self.run(length, |ward, age| {
+            (shape.inject)(ward, age);
+            if !ward.sick.is_empty() && ward.sick.iter().all(|node| ward.is_sidelined(*node)) {
+                detected.get_or_insert(ward.cluster.now());
+            }
+        });
+        incident.0.extend(self.load.drain(&mut self.cluster).0);
+        self.cluster.history.check();
+        let ratio =
+            |of: &dyn Fn(&Samples) -> Duration| of(&incident).div_duration_f64(of(&healthy));
+        let mut outcome = Outcome {
+            sick: self.sick.len() as u32,
+            detection: detected.map(|time| time - onset),
+            p99_ratio: ratio(&|samples| samples.worst_volume(0.99, 300)),
+            p999_ratio: ratio(&|samples| samples.quantile(0.999)),
+            longest_stall: incident.quantile(1.0),
+            hedged_share: counters.hedges as f64 / counters.reads as f64,
+            ..Outcome::default()
+        };
+        for node in self.cluster.status().expect("the monitors answer").nodes {
+            if self.sick.contains(&NodeId(node.id)) {
+                outcome.caught += node.times_sidelined.min(1);
+                outcome.flaps += node.times_sidelined.saturating_sub(1);
+            } else {
+                outcome.false_verdicts += node.times_sidelined;
+            }
+        }
+        outcome
+    }
+}

@@ -1,0 +1,155 @@
+//! The shapes that the fail-slow studies found, and their innocent doubles.
+
+use std::time::Duration;
+
+use ballast_map::NodeId;
+
+use super::Ward;
+use crate::load::{Load, Profile};
+use crate::world::{Ailment, gateway, micros, millis, seconds};
+
+pub struct Shape {
+    pub name: &'static str,
+    /// Called every few milliseconds with the incident's age, which is at first zero.
+    pub inject: fn(&mut Ward, Duration),
+}
+
+/// A shape that is set up once, at the onset.
+macro_rules! shape {
+    ($name:literal, |$ward:ident| $body:expr) => {
+        Shape {
+            name: $name,
+            inject: |$ward, age| {
+                if age.is_zero() {
+                    $body;
+                }
+            },
+        }
+    };
+}
+
+const SLOW: Duration = millis(50);
+
+pub const SHAPES: &[Shape] = &[
+    shape!("slow", |ward| ward.sicken(Ailment::Slow(SLOW))),
+    shape!("mild", |ward| ward
+        .sicken(Ailment::Slow(ward.cluster.spec.disk.write.floor * 3 + millis(1)))),
+    shape!("decay", |ward| ward.sicken(Ailment::Decay { delay: SLOW, over: seconds(40) })),
+    shape!("some operations", |ward| ward
+        .sicken(Ailment::Sometimes { share: 0.05, delay: SLOW * 2 })),
+    shape!("few operations", |ward| ward
+        .sicken(Ailment::Sometimes { share: 0.003, delay: SLOW * 2 })),
+    shape!("only reads", |ward| ward.sicken(Ailment::SlowReads(SLOW))),
+    shape!("only writes", |ward| ward.sicken(Ailment::SlowWrites(SLOW))),
+    shape!("stop and go", |ward| ward
+        .sicken(Ailment::StopAndGo { stop: millis(100), go: millis(900) })),
+    shape!("bandwidth collapse", |ward| ward
+        .sicken(Ailment::Throttled { bytes_per_second: 2 << 20 })),
+    shape!("hang", |ward| ward.sicken(Ailment::Hang)),
+    shape!("errors", |ward| ward.sicken(Ailment::Errors { reads: 0.05, writes: 0.05 })),
+    shape!("read errors", |ward| ward.sicken(Ailment::Errors { reads: 0.1, writes: 0.0 })),
+    shape!("alternating", |ward| ward.sicken(Ailment::Alternating {
+        delay: SLOW,
+        bad: millis(50),
+        good: millis(50)
+    })),
+    shape!("slow link", |ward| {
+        let patient = ward.blame();
+        ward.cluster.network.port(patient).delay = millis(10);
+    }),
+    shape!("lossy link", |ward| {
+        let patient = ward.blame();
+        ward.cluster.network.port(patient).packet_loss = 0.02;
+    }),
+    shape!("starved processor", |ward| {
+        let patient = ward.blame();
+        let cpu = ward.cluster.cpu(patient);
+        cpu.wake = cpu.wake.with_spikes(0.1, millis(80));
+    }),
+    shape!("two at once", |ward| {
+        ward.sicken(Ailment::Slow(SLOW));
+        ward.patient = ward.another();
+        ward.sicken(Ailment::Slow(SLOW));
+    }),
+    Shape { name: "bursts", inject: bursts },
+    Shape { name: "overload", inject: overload },
+    Shape { name: "hot node", inject: hot_node },
+    shape!("all slow", |ward| ward.afflict_all(Ailment::Slow(SLOW))),
+    shape!("all a little slow", |ward| ward.afflict_all(Ailment::Slow(millis(2)))),
+    shape!("all sometimes slow", |ward| ward
+        .afflict_all(Ailment::Sometimes { share: 0.003, delay: SLOW })),
+    shape!("slow gateway", |ward| ward.cluster.network.port(gateway(0)).delay = millis(100)),
+    Shape { name: "one hiccup", inject: one_hiccup },
+    Shape { name: "pause", inject: pause },
+];
+
+impl Ward {
+    fn blame(&mut self) -> NodeId {
+        self.sick.push(self.patient);
+        self.patient
+    }
+
+    pub fn sicken(&mut self, ailment: Ailment) {
+        let patient = self.blame();
+        self.cluster.afflict(patient, Some(ailment));
+    }
+
+    pub fn another(&self) -> NodeId {
+        self.cluster.nodes().find(|node| *node != self.patient).expect("there are several")
+    }
+
+    fn afflict_all(&mut self, ailment: Ailment) {
+        for node in self.cluster.nodes().collect::<Vec<_>>() {
+            self.cluster.afflict(node, Some(ailment));
+        }
+    }
+
+    fn limit_disks(&mut self, operations_per_second: u64) {
+        for node in self.cluster.nodes().collect::<Vec<_>>() {
+            let model = &mut self.cluster.disk_mut(node).model;
+            model.operations_per_second = Some(operations_per_second);
+            model.bytes_per_second = Some(operations_per_second * 10_000);
+        }
+    }
+}
+
+fn bursts(ward: &mut Ward, age: Duration) {
+    let is_burst = age.as_millis() % 2000 < 200;
+    (ward.load.profile.requests_per_second, ward.load.profile.burst) =
+        if is_burst { (20_000.0, 32) } else { (2000.0, 1) };
+}
+
+/// The load rises until the busiest disks, and then all of them, cannot keep up.
+fn overload(ward: &mut Ward, age: Duration) {
+    if age.is_zero() {
+        ward.limit_disks(2500);
+    }
+    ward.load.profile.requests_per_second = 3000.0 + 1000.0 * (age.as_secs_f64() % 10.0);
+}
+
+/// Everything goes to one chunk, so three disks are saturated and the rest idle.
+fn hot_node(ward: &mut Ward, age: Duration) {
+    if age.is_zero() {
+        ward.limit_disks(2500);
+        let profile = Profile { volumes: 1, chunks_per_volume: 1, ..ward.load.profile.clone() };
+        ward.load.drain(&mut ward.cluster);
+        ward.load = Load::attach(&mut ward.cluster, Profile { blocks_per_chunk: 1024, ..profile });
+    }
+}
+
+fn one_hiccup(ward: &mut Ward, age: Duration) {
+    if age.is_zero() {
+        let once = Ailment::StopAndGo { stop: millis(150), go: seconds(3600) };
+        ward.cluster.afflict(ward.patient, Some(once));
+    }
+}
+
+/// For a tenth of a second, and later for three seconds.
+fn pause(ward: &mut Ward, age: Duration) {
+    let pauses = [micros(0)..millis(100), seconds(1)..seconds(4)];
+    if !pauses.iter().any(|pause| pause.contains(&age)) {
+        ward.cluster.resume(ward.patient);
+    } else {
+        ward.cluster.pause(ward.patient);
+    }
+}
