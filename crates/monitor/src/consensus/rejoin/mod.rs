@@ -9,7 +9,10 @@
 //! reporting. So each start also takes a new *life*, numbered above any that the others know of, and
 //! a report counts only if its sender has durably noted that life. Every message carries the lives
 //! that its sender knows, and whoever learns of a new one forgets all that the old one told it.
-//! `tests/rejoin_model.rs` finds the failure without lives, and none with them.
+//! The `model` module finds the failure without lives, and none with them.
+
+#[cfg(test)]
+mod model;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -1,0 +1,238 @@
+//! Every way in which one monitor can lose its disk during two terms, with votes in flight.
+//!
+//! Monitor 0 is the one that goes back. Monitors 1 and 2 may both stand in term 1, and 2 again in
+//! term 2; a leader writes one entry. Any request that was ever sent may arrive at any later time,
+//! and so may any answer: a candidate wins, or a leader commits, with any quorum of the answers sent.
+
+use std::collections::BTreeMap;
+
+use ballast_map::MonitorId;
+use rustc_hash::FxHashSet;
+
+use super::{Report, floor};
+
+/// Candidate and term.
+const BALLOTS: [(usize, u8); 3] = [(1, 1), (2, 1), (2, 2)];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rule {
+    TrustTheDisk,
+    Reports,
+    ReportsAndLives,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Monitor {
+    term: u8,
+    has_voted: bool,
+    /// Bit `t` is the entry of term `t`, so a larger log is a more up-to-date one.
+    log: u8,
+    /// Its term and log when it reported to monitor 0, and so learned of that one's new life.
+    report: Option<(u8, u8)>,
+}
+
+/// Each monitor's answer, if it has sent one: whether it then knew of the new life.
+type Answers = [Option<bool>; 5];
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Ballot {
+    /// The log with which the candidate stood.
+    log: Option<u8>,
+    votes: Answers,
+    won: bool,
+    acknowledgements: Answers,
+    committed: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct World {
+    monitors: [Monitor; 5],
+    ballots: [Ballot; 3],
+    has_crashed: bool,
+    is_rejoining: bool,
+    floor: u8,
+}
+
+struct Model {
+    size: usize,
+    rule: Rule,
+}
+
+impl World {
+    fn knows(&self, at: usize) -> bool {
+        self.monitors[at].report.is_some() || at == 0 && self.has_crashed
+    }
+
+    fn enter(&mut self, at: usize, term: u8) -> Option<&mut Monitor> {
+        let monitor = &mut self.monitors[at];
+        if term > monitor.term {
+            (monitor.term, monitor.has_voted) = (term, false);
+        }
+        (monitor.term == term && !(at == 0 && self.is_rejoining)).then_some(monitor)
+    }
+
+    fn vote(mut self, at: usize, ballot: usize) -> Option<Self> {
+        let (candidate, term) = BALLOTS[ballot];
+        if at == candidate {
+            self.ballots[ballot].log = Some(self.monitors[at].log);
+        }
+        let (log, floor) = (self.ballots[ballot].log?, if at == 0 { self.floor } else { 0 });
+        let monitor =
+            self.enter(at, term).filter(|it| !it.has_voted && log >= it.log.max(floor))?;
+        monitor.has_voted = true;
+        let knows = self.knows(at);
+        self.ballots[ballot].votes[at].get_or_insert(knows);
+        Some(self)
+    }
+
+    fn append(mut self, at: usize, ballot: usize) -> Option<Self> {
+        let log = self.ballots[ballot].log.filter(|_| self.ballots[ballot].won)?;
+        self.enter(at, BALLOTS[ballot].1)?.log = log | 1 << BALLOTS[ballot].1;
+        let knows = self.knows(at);
+        self.ballots[ballot].acknowledgements[at].get_or_insert(knows);
+        Some(self)
+    }
+
+    fn report(mut self, at: usize) -> Option<Self> {
+        let monitor = &mut self.monitors[at];
+        monitor.report.get_or_insert((monitor.term, monitor.log));
+        (self.is_rejoining && at != 0).then_some(self)
+    }
+
+    /// Forgets what can no longer matter, and which of the two last monitors is which.
+    fn simplified(mut self, size: usize) -> Self {
+        for (ballot, (candidate, term)) in self.ballots.iter_mut().zip(BALLOTS) {
+            let is_over = self.monitors[candidate].term > term;
+            if ballot.won || is_over {
+                ballot.votes = Answers::default();
+            }
+            if ballot.committed || is_over || term == 2 {
+                ballot.acknowledgements = Answers::default();
+            }
+        }
+        if !self.is_rejoining {
+            self.monitors.iter_mut().for_each(|it| it.report = it.report.and(Some((0, 0))));
+        }
+        let all_about = |at: usize| {
+            (self.monitors[at], self.ballots.map(|it| (it.votes[at], it.acknowledgements[at])))
+        };
+        if size == 5 && all_about(3) > all_about(4) {
+            self.monitors.swap(3, 4);
+            for ballot in &mut self.ballots {
+                ballot.votes.swap(3, 4);
+                ballot.acknowledgements.swap(3, 4);
+            }
+        }
+        self
+    }
+
+    fn violation(&self) -> Option<&'static str> {
+        let [first, rival, later] = self.ballots;
+        if first.won && rival.won {
+            return Some("two leaders in one term");
+        }
+        let is_lost = (first.committed || rival.committed) && later.won && later.log == Some(0);
+        is_lost.then_some("a committed entry is lost")
+    }
+}
+
+impl Model {
+    /// With lives, an answer from monitor 0's old life is dropped as soon as the counter, or any
+    /// other answer that it counts, knows of the new one.
+    fn has_quorum(&self, world: &World, ballot: usize, answers: &Answers) -> bool {
+        let (counter, term) = BALLOTS[ballot];
+        let count = |counts: fn(&Option<bool>) -> bool, from| {
+            answers[from..].iter().filter(|it| counts(it)).count()
+        };
+        let is_void = self.rule == Rule::ReportsAndLives && answers[0] == Some(false);
+        let with_old_life =
+            if world.knows(counter) { 0 } else { count(|it| *it == Some(false), 0) };
+        let counted = count(Option::is_some, usize::from(is_void)).max(with_old_life);
+        world.monitors[counter].term == term && counted * 2 > self.size
+    }
+
+    fn conclude(&self, mut world: World, index: usize) -> World {
+        let ballot = world.ballots[index];
+        world.ballots[index].won |= self.has_quorum(&world, index, &ballot.votes);
+        world.ballots[index].committed |= self.has_quorum(&world, index, &ballot.acknowledgements);
+        world.append(BALLOTS[index].0, index).unwrap_or(world)
+    }
+
+    fn crash(&self, mut world: World) -> Option<World> {
+        (world.monitors[0], world.is_rejoining) =
+            (Monitor::default(), self.rule != Rule::TrustTheDisk);
+        (!std::mem::replace(&mut world.has_crashed, true)).then_some(world)
+    }
+
+    fn rejoin(&self, mut world: World) -> Option<World> {
+        world.is_rejoining.then_some(())?;
+        let ids = || (0..self.size as u64).map(MonitorId);
+        let voters: BTreeMap<_, _> = ids().map(|id| (id, ([127, 0, 0, 1], 1).into())).collect();
+        let report = |(term, log): (u8, u8)| Report {
+            term: term.into(),
+            last: (log.into(), 1),
+            voters: voters.clone(),
+        };
+        let reports =
+            ids().zip(world.monitors).filter_map(|(id, it)| Some((id, report(it.report?))));
+        let floor = floor(MonitorId(0), &report((0, 0)), &reports.collect(), &voters)?;
+        world.monitors[0] =
+            Monitor { term: floor.term as u8, has_voted: true, ..Monitor::default() };
+        (world.is_rejoining, world.floor) = (false, floor.last.0 as u8);
+        Some(world)
+    }
+
+    fn successors(&self, world: World) -> Vec<World> {
+        let mut next = vec![self.crash(world), self.rejoin(world)];
+        next.extend((0..self.size).map(|at| world.report(at)));
+        for ballot in 0..BALLOTS.len() {
+            next.push(Some(self.conclude(world, ballot)));
+            next.extend(
+                (0..self.size).flat_map(|at| [world.vote(at, ballot), world.append(at, ballot)]),
+            );
+        }
+        next.into_iter()
+            .flatten()
+            .map(|next| next.simplified(self.size))
+            .filter(|next| *next != world)
+            .collect()
+    }
+
+    /// What can go wrong, in order.
+    fn violations(&self) -> Vec<&'static str> {
+        let (mut seen, mut stack, mut found) =
+            (FxHashSet::default(), vec![World::default()], Vec::new());
+        while let Some(world) = stack.pop().filter(|_| found.len() < 2) {
+            match world.violation() {
+                Some(violation) if found.contains(&violation) => {}
+                Some(violation) => found.push(violation),
+                None => {
+                    stack.extend(self.successors(world).into_iter().filter(|it| seen.insert(*it)))
+                }
+            }
+        }
+        println!("{} monitors: {} states", self.size, seen.len());
+        found.sort_unstable();
+        found
+    }
+}
+
+const BOTH: [&str; 2] = ["a committed entry is lost", "two leaders in one term"];
+
+#[test]
+fn plain_raft_fails_with_an_old_disk() {
+    assert_eq!(Model { size: 3, rule: Rule::TrustTheDisk }.violations(), BOTH);
+}
+
+#[test]
+fn reports_alone_serve_three_monitors_but_not_five() {
+    assert!(Model { size: 3, rule: Rule::Reports }.violations().is_empty());
+    assert_eq!(Model { size: 5, rule: Rule::Reports }.violations(), BOTH);
+}
+
+#[test]
+fn reports_and_lives_are_safe() {
+    for size in 3..=5 {
+        assert!(Model { size, rule: Rule::ReportsAndLives }.violations().is_empty());
+    }
+}

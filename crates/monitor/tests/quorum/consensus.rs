@@ -1,0 +1,180 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ballast_map::MonitorId;
+use ballast_monitor::admin::{Error, Key, MonitorState, Order, Query, Reply, Request};
+use ballast_monitor::{Monitor, Stored, StoredError};
+
+use crate::harness::{Quorum, info};
+use crate::{create, seconds};
+
+fn volumes(quorum: &mut Quorum, at: u64) -> Result<BTreeSet<String>, Error> {
+    let Reply::Volumes(all) = quorum.ask(at, Request::Query(Query::Volumes))? else { panic!() };
+    Ok(all.into_iter().map(|volume| volume.name).collect())
+}
+
+#[test]
+fn a_leader_that_is_cut_off_gives_no_stale_answer() {
+    let mut quorum = Quorum::new(3, 1);
+    let leader = quorum.leader().unwrap();
+    quorum.seat(leader).is_cut_off = true;
+    assert_eq!(volumes(&mut quorum, leader), Err(Error::NoQuorum));
+    assert_eq!(quorum.ask(leader % 3 + 1, create("a")), Ok(Reply::Done));
+}
+
+#[test]
+fn an_order_retried_under_its_key_takes_effect_once() {
+    let mut quorum = Quorum::new(3, 2);
+    for at in 1..=3 {
+        quorum.submit(at, Key(7), create("a"));
+        quorum.run(seconds(1));
+        assert_eq!(quorum.answer(Key(7)), Some(Ok(Reply::Done)));
+    }
+    assert!(matches!(quorum.ask(1, create("a")), Err(Error::Exists(_))));
+}
+
+#[test]
+fn old_or_empty_disks_never_make_a_majority() {
+    for (is_empty, survivor) in [(false, 1), (false, 3), (true, 1), (true, 3)] {
+        let mut quorum = Quorum::new(3, 3);
+        let stale = [2, 4 - survivor];
+        let disks =
+            stale.map(|id| if is_empty { Stored::default() } else { quorum.seat(id).disk.clone() });
+        quorum.ask(1, create("a")).unwrap();
+        quorum.run(seconds(1));
+        quorum.kill(survivor);
+        for (id, disk) in stale.into_iter().zip(disks) {
+            quorum.seat(id).disk = disk;
+            quorum.start(id);
+        }
+        assert_eq!(volumes(&mut quorum, 2), Err(Error::NoQuorum));
+        assert_eq!(quorum.state_of(2), Some(MonitorState::CatchingUp));
+        quorum.start(survivor);
+        assert_eq!(volumes(&mut quorum, 2).unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn the_log_stays_short_and_an_empty_monitor_catches_up_from_a_snapshot() {
+    let mut quorum = Quorum::new(3, 4);
+    for count in 0..600 {
+        quorum.ask(1, create(&format!("v{count}"))).unwrap();
+    }
+    assert!(quorum.seat(1).disk.log.len() < 400);
+    quorum.seat(1).disk = Stored::default();
+    quorum.start(1);
+    quorum.run(seconds(3));
+    quorum.kill(2);
+    assert_eq!(volumes(&mut quorum, 1).unwrap().len(), 600);
+}
+
+#[test]
+fn every_monitor_can_be_replaced() {
+    let mut quorum = Quorum::new(3, 5);
+    quorum.ask(1, create("a")).unwrap();
+    for (old, new) in [(1, 4), (2, 5), (3, 6)] {
+        let add = Order::AddMonitor { id: MonitorId(new), monitor: info(new) };
+        quorum.ask(3, Request::Order(add)).unwrap();
+        quorum.start(new);
+        quorum.run(seconds(3));
+        quorum.ask(new, Request::Order(Order::RemoveMonitor { name: info(old).name })).unwrap();
+        quorum.run(seconds(3));
+        quorum.kill(old);
+    }
+    // Its configuration names only monitors that have gone, so it must wait to be found.
+    quorum.seat(5).disk = Stored::default();
+    quorum.start(5);
+    quorum.run(seconds(4));
+    quorum.kill(4);
+    assert_eq!(volumes(&mut quorum, 6).unwrap().len(), 1);
+    let again = Order::AddMonitor { id: MonitorId(1), monitor: info(1) };
+    assert!(matches!(quorum.ask(6, Request::Order(again)), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn a_sole_founder_that_has_lost_its_disk_does_not_found_a_second_cluster() {
+    let mut quorum = Quorum::new(1, 6);
+    quorum.ask(1, create("a")).unwrap();
+    for id in [2, 3] {
+        let add = Order::AddMonitor { id: MonitorId(id), monitor: info(id) };
+        quorum.ask(1, Request::Order(add)).unwrap();
+        quorum.start(id);
+        quorum.run(seconds(3));
+    }
+    quorum.seat(1).disk = Stored::default();
+    quorum.start(1);
+    quorum.run(seconds(3));
+    assert_eq!(volumes(&mut quorum, 1).unwrap().len(), 1);
+}
+
+#[test]
+fn a_backup_restores_the_catalogue_and_damage_is_noticed() {
+    let mut quorum = Quorum::new(3, 7);
+    quorum.ask(1, create("a")).unwrap();
+    let Ok(Reply::Backup(backup)) = quorum.ask(1, Request::Query(Query::Backup)) else { panic!() };
+    let config = quorum.config(2);
+    assert!(matches!(Stored::restore(&backup[1..], &config), Err(StoredError::Damaged)));
+    let restored = Stored::restore(&backup, &config).unwrap();
+    let torn = Stored { snapshot: restored.snapshot.slice(..40), ..restored.clone() };
+    assert!(matches!(Monitor::new(config, torn, quorum.now), Err(StoredError::Damaged)));
+    for id in 1..=3 {
+        quorum.seat(id).disk = if id == 2 { restored.clone() } else { Stored::default() };
+        quorum.start(id);
+    }
+    assert_eq!(volumes(&mut quorum, 3).unwrap().len(), 1);
+}
+
+/// Any monitor may crash or be cut off, and one of them may also go back to any earlier disk.
+#[test]
+fn no_confirmed_order_is_lost_under_random_faults() {
+    let seeds = std::env::var("SEEDS").map_or(150, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let size = 3 + seed % 2 * 2;
+        let mut quorum = Quorum::new(size, seed << 32);
+        let forgetful = 1 + quorum.random() % size;
+        let mut old_disks = vec![Stored::default()];
+        quorum.mishaps = 6 + seed % 50;
+        for step in 0..100 {
+            let id = 1 + quorum.random() % size;
+            match quorum.random() % 10 {
+                0 => quorum.kill(id),
+                1 => quorum.seat(id).is_cut_off = true,
+                2 => {
+                    let pick = quorum.random() as usize % old_disks.len();
+                    quorum.seat(forgetful).disk = old_disks[pick].clone();
+                    quorum.start(forgetful);
+                }
+                3 | 4 => heal(&mut quorum),
+                _ if quorum.state_of(id).is_some() => {
+                    quorum.submit(id, Key(step), create(&format!("v{step}")))
+                }
+                _ => {}
+            }
+            old_disks.push(quorum.seat(forgetful).disk.clone());
+            let wait = Duration::from_millis(quorum.random() % 400);
+            quorum.run(wait);
+        }
+        quorum.mishaps = 0;
+        heal(&mut quorum);
+        quorum.run(seconds(5));
+        let present =
+            volumes(&mut quorum, 1).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        for step in 0..100 {
+            match quorum.answer(Key(step)) {
+                Some(Ok(_)) => assert!(present.contains(&format!("v{step}")), "seed {seed}"),
+                answer => {
+                    assert!(matches!(answer, None | Some(Err(Error::NoQuorum))), "seed {seed}")
+                }
+            }
+        }
+    }
+}
+
+fn heal(quorum: &mut Quorum) {
+    for id in 1..=quorum.seats.len() as u64 {
+        quorum.seat(id).is_cut_off = false;
+        if quorum.state_of(id).is_none() {
+            quorum.start(id);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Real monitors on a network that delays, loses and reorders, with disks that can go back.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ballast_map::{MonitorId, Peer, Time, mix};
+use ballast_monitor::admin::{Answer, Key, MonitorInfo, MonitorState, Request};
+use ballast_monitor::{Config, Founding, Monitor, Save, Stored};
+use ballast_wire::{Machine, Message};
+
+const STEP: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Seat {
+    pub monitor: Option<Monitor>,
+    pub disk: Stored,
+    pub is_cut_off: bool,
+    writing: Option<Save>,
+}
+
+#[derive(Default)]
+pub struct Quorum {
+    pub now: Time,
+    pub seats: BTreeMap<u64, Seat>,
+    /// One message in so many is lost, and one is held for up to a second. Zero for none.
+    pub mishaps: u64,
+    /// What was sent to nodes and gateways.
+    pub sent: Vec<(Peer, Message)>,
+    founders: u64,
+    seed: u64,
+    messages: u64,
+    network: BTreeMap<(Time, u64), (u64, u64, Message)>,
+    answers: BTreeMap<Key, Answer>,
+}
+
+pub fn info(id: u64) -> MonitorInfo {
+    MonitorInfo { name: format!("m{id}"), address: SocketAddr::from(([127, 0, 0, id as u8], 1)) }
+}
+
+impl Quorum {
+    pub fn new(founders: u64, seed: u64) -> Self {
+        let mut quorum = Self { founders, seed, ..Self::default() };
+        (1..=founders).for_each(|id| quorum.start(id));
+        quorum.run(Duration::from_secs(2));
+        quorum
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.seed = mix(self.seed.wrapping_add(1));
+        self.seed
+    }
+
+    pub fn config(&mut self, id: u64) -> Config {
+        let monitors = (1..=self.founders).map(|id| (MonitorId(id), info(id))).collect();
+        let seed = std::array::from_fn(|_| self.random() as u8);
+        Config {
+            id: MonitorId(id),
+            monitors,
+            seed,
+            unix_ms_at_zero: 0,
+            founding: Founding::default(),
+        }
+    }
+
+    pub fn seat(&mut self, id: u64) -> &mut Seat {
+        self.seats.entry(id).or_default()
+    }
+
+    pub fn start(&mut self, id: u64) {
+        let (config, now) = (self.config(id), self.now);
+        let seat = self.seat(id);
+        (seat.monitor, seat.writing) =
+            (Some(Monitor::new(config, seat.disk.clone(), now).unwrap()), None);
+    }
+
+    pub fn kill(&mut self, id: u64) {
+        self.seat(id).monitor = None;
+    }
+
+    pub fn state_of(&self, id: u64) -> Option<MonitorState> {
+        self.seats[&id].monitor.as_ref().map(Monitor::state)
+    }
+
+    pub fn leader(&self) -> Option<u64> {
+        self.seats.keys().copied().find(|id| self.state_of(*id) == Some(MonitorState::Leader))
+    }
+
+    pub fn deliver(&mut self, to: u64, from: Peer, message: Message) {
+        let now = self.now;
+        if let Some(monitor) = &mut self.seat(to).monitor {
+            monitor.handle_message(now, from, message);
+        }
+    }
+
+    pub fn submit(&mut self, at: u64, key: Key, request: Request) {
+        let now = self.now;
+        self.seat(at).monitor.as_mut().unwrap().handle_admin(now, key, request);
+    }
+
+    pub fn answer(&mut self, key: Key) -> Option<Answer> {
+        self.answers.remove(&key)
+    }
+
+    pub fn ask(&mut self, at: u64, request: Request) -> Answer {
+        let key = Key(self.random());
+        self.submit(at, key, request);
+        loop {
+            self.run(STEP);
+            if let Some(answer) = self.answer(key) {
+                return answer;
+            }
+        }
+    }
+
+    pub fn run(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.now = self.now + STEP;
+            while let Some(next) = self.network.first_entry().filter(|it| it.key().0 <= self.now) {
+                let (from, to, message) = next.remove();
+                if !self.seat(from).is_cut_off && !self.seat(to).is_cut_off {
+                    self.deliver(to, Peer::Monitor(MonitorId(from)), message);
+                }
+            }
+            self.seats.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.turn(id));
+        }
+    }
+
+    fn turn(&mut self, id: u64) {
+        let is_written = self.random().is_multiple_of(2);
+        let Some(Seat { monitor: Some(monitor), disk, writing, .. }) = self.seats.get_mut(&id)
+        else {
+            return;
+        };
+        if let Some(save) = writing.take_if(|_| is_written) {
+            disk.apply(save);
+            monitor.handle_saved(self.now);
+        }
+        monitor.advance(self.now);
+        *writing = writing.take().or_else(|| monitor.poll_save());
+        self.answers.extend(std::iter::from_fn(|| monitor.poll_admin()));
+        for (to, message) in std::iter::from_fn(|| monitor.poll_transmit()).collect::<Vec<_>>() {
+            match to {
+                Peer::Monitor(to) => self.send(id, to.0, message),
+                _ => self.sent.push((to, message)),
+            }
+        }
+    }
+
+    fn send(&mut self, from: u64, to: u64, message: Message) {
+        let delay = match self.random().checked_rem(self.mishaps) {
+            Some(0) => return,
+            Some(1) => Duration::from_millis(self.random() % 1000),
+            _ => Duration::ZERO,
+        };
+        self.messages += 1;
+        let key = (self.now + delay, self.messages);
+        self.network.insert(key, (from, to, message));
+    }
+}

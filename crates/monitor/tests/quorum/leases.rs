@@ -1,0 +1,146 @@
+use std::time::Duration;
+
+use ballast_map::{GatewayId, Incarnation, Peer};
+use ballast_monitor::admin::{Answer, Error, Order, Reply, Request, VolumeOrder};
+use ballast_wire::Message;
+use ballast_wire::control::{AttachError, FromGateway, Grant, ToGateway};
+
+use crate::harness::Quorum;
+use crate::{create, seconds};
+
+const MOMENT: Duration = Duration::from_millis(250);
+
+/// Speaks for one incarnation of a gateway, about the volume `v`.
+#[derive(Clone, Copy)]
+struct Gateway(GatewayId, Incarnation);
+
+fn cluster() -> Quorum {
+    let mut quorum = Quorum::new(3, 0);
+    quorum.ask(1, create("v")).unwrap();
+    quorum
+}
+
+fn order(quorum: &mut Quorum, order: VolumeOrder) -> Answer {
+    quorum.ask(1, Request::Order(Order::Volume { name: "v".into(), order }))
+}
+
+impl Gateway {
+    fn boot(quorum: &mut Quorum, number: u32) -> Self {
+        let gateway = Self(GatewayId { number, lane: 0 }, Incarnation(0));
+        let boot = FromGateway::Boot { nonce: quorum.random(), name: format!("g{number}") };
+        gateway.say(quorum, boot);
+        let Some(ToGateway::Welcome { incarnation, .. }) = gateway.last_heard(quorum) else {
+            panic!()
+        };
+        Self(gateway.0, incarnation)
+    }
+
+    fn say(self, quorum: &mut Quorum, message: FromGateway) {
+        quorum.deliver(
+            quorum.leader().unwrap(),
+            Peer::Gateway(self.0),
+            Message::FromGateway(message),
+        );
+        quorum.run(MOMENT);
+    }
+
+    fn last_heard(self, quorum: &Quorum) -> Option<ToGateway> {
+        quorum.sent.iter().rev().find_map(|sent| match sent {
+            (to, Message::ToGateway(message)) if *to == Peer::Gateway(self.0) => {
+                Some(message.clone())
+            }
+            _ => None,
+        })
+    }
+
+    fn attach(self, quorum: &mut Quorum, token: u64) -> Option<Result<Grant, AttachError>> {
+        self.say(quorum, FromGateway::Attach { incarnation: self.1, token, name: "v".into() });
+        self.outcome(quorum, token)
+    }
+
+    fn outcome(self, quorum: &Quorum, asked: u64) -> Option<Result<Grant, AttachError>> {
+        let ToGateway::Attached { token, result, .. } = self.last_heard(quorum)? else {
+            return None;
+        };
+        (token == asked).then_some(result)
+    }
+
+    fn renew_for(self, quorum: &mut Quorum, duration: Duration) {
+        for sent in 0..duration.div_duration_f32(MOMENT) as u64 {
+            self.say(quorum, FromGateway::Renew { incarnation: self.1, sent });
+        }
+    }
+}
+
+#[test]
+fn a_volume_opens_on_one_gateway_at_a_time_but_moves_without_an_error() {
+    let quorum = &mut cluster();
+    let (first, second) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
+    let grant = first.attach(quorum, 1).unwrap().unwrap();
+    assert_eq!(second.attach(quorum, 1), None);
+    first.renew_for(quorum, seconds(1));
+    assert_eq!(second.outcome(quorum, 1), Some(Err(AttachError::InUse("g1".into()))));
+
+    assert_eq!(second.attach(quorum, 2), None);
+    first.say(quorum, FromGateway::Detach { incarnation: first.1, token: 2, volume: grant.volume });
+    let moved = second.outcome(quorum, 2).unwrap().unwrap();
+    assert!(moved.exclusive && moved.fence == grant.fence);
+
+    second
+        .say(quorum, FromGateway::Detach { incarnation: second.1, token: 3, volume: grant.volume });
+    assert_eq!(first.attach(quorum, 1), None, "a stray copy of the first attach");
+    assert_eq!(order(quorum, VolumeOrder::Delete), Ok(Reply::Done));
+}
+
+#[test]
+fn a_silent_holder_is_waited_out_afresh_by_a_new_leader_and_then_ended() {
+    let quorum = &mut cluster();
+    let (first, second) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
+    let grant = first.attach(quorum, 1).unwrap().unwrap();
+    quorum.run(seconds(4));
+    quorum.kill(quorum.leader().unwrap());
+    quorum.run(seconds(1));
+    second.attach(quorum, 1);
+    quorum.run(seconds(3));
+    assert_eq!(second.outcome(quorum, 1), None);
+    quorum.run(seconds(3));
+    assert!(second.outcome(quorum, 1).unwrap().unwrap().fence > grant.epoch);
+    first.renew_for(quorum, MOMENT);
+    assert_eq!(first.last_heard(quorum), Some(ToGateway::Ended { incarnation: first.1 }));
+}
+
+#[test]
+fn a_restarted_gateway_takes_its_volume_back_at_once_but_another_must_wait() {
+    let quorum = &mut cluster();
+    let grant = Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().unwrap();
+    let again = Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().unwrap();
+    assert!(again.fence > grant.epoch);
+
+    Gateway::boot(quorum, 1);
+    let other = Gateway::boot(quorum, 2);
+    assert_eq!(other.attach(quorum, 1), None);
+    quorum.run(seconds(5));
+    assert!(other.outcome(quorum, 1).unwrap().is_ok());
+}
+
+#[test]
+fn a_volume_is_shared_only_once_its_lease_has_been_given_up() {
+    let quorum = &mut cluster();
+    let (first, second) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
+    first.attach(quorum, 1);
+    order(quorum, VolumeOrder::Share(true)).unwrap();
+    assert_eq!(second.attach(quorum, 1), None);
+    let Some(ToGateway::Changed { grant, .. }) = first.last_heard(quorum) else { panic!() };
+    let Grant { volume, revision, exclusive: false, .. } = grant else { panic!() };
+    first.say(quorum, FromGateway::Heeded { incarnation: first.1, volume, revision });
+    assert!(!second.outcome(quorum, 1).unwrap().unwrap().exclusive);
+}
+
+#[test]
+fn a_gateway_opens_only_what_is_granted_to_it() {
+    let quorum = &mut cluster();
+    order(quorum, VolumeOrder::Grant(Some(vec!["g2".into()]))).unwrap();
+    assert_eq!(Gateway::boot(quorum, 1).attach(quorum, 1), Some(Err(AttachError::Forbidden)));
+    assert!(Gateway::boot(quorum, 2).attach(quorum, 1).unwrap().is_ok());
+    assert!(matches!(order(quorum, VolumeOrder::Resize(512)), Err(Error::Refused(_))));
+}

@@ -1,0 +1,18 @@
+//! Whole monitors, through their public interface. The simulator adds real nodes and gateways.
+
+mod consensus;
+mod harness;
+mod leases;
+
+use std::time::Duration;
+
+use ballast_monitor::admin::{NewVolume, Order, Request};
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn create(name: &str) -> Request {
+    let volume = NewVolume { name: name.into(), size: 1 << 20, shared: false };
+    Request::Order(Order::CreateVolumes(vec![volume]))
+}
