@@ -2,8 +2,11 @@
 //!
 //! A cut is a complaint that goes on while the accused answers the monitor's inquiries. It is healed
 //! when the complaints have stopped for a while, which doubles each time that it comes back.
+//!
+//! Quarrels between many unrelated pairs at once are what an overloaded cluster looks like, as in a
+//! cold start. Moving primaries would add to the load, so in such an *uproar* a cut must last longer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{NodeId, Peer, Time};
@@ -13,6 +16,9 @@ use crate::state::Command;
 
 /// A complaint that is not repeated within this long is over.
 const REPEAT: Duration = Duration::from_millis(400);
+/// This many quarrels with no party in common make an uproar, which lasts this long after them.
+const UPROAR: (usize, Duration) = (3, Duration::from_secs(2));
+const PROOF_IN_UPROAR: Duration = Duration::from_secs(8);
 const FIRST_HOLD: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 6;
 /// How long a pair's past cuts count against it.
@@ -23,13 +29,15 @@ pub struct Cuts {
     /// By accused, then accuser.
     quarrels: BTreeMap<NodeId, BTreeMap<Peer, Quarrel>>,
     past: BTreeMap<(Peer, NodeId), Past>,
+    uproar_until: Time,
 }
 
 struct Quarrel {
     last_complaint: Time,
     /// When the accused first answered the monitor.
     answered: Option<Time>,
-    is_proven: bool,
+    /// For how long the complaints had gone on after that, when it last answered.
+    lasted: Duration,
 }
 
 #[derive(Default)]
@@ -46,21 +54,44 @@ impl Cuts {
             self.past.entry((from, to)).or_default().last_complaint = now;
             return true;
         }
-        let fresh = Quarrel { last_complaint: now, answered: None, is_proven: false };
+        let fresh = Quarrel { last_complaint: now, answered: None, lasted: Duration::ZERO };
         self.quarrels.entry(to).or_default().entry(from).or_insert(fresh).last_complaint = now;
         false
     }
 
-    /// An accused node has answered an inquiry, as it should within `patience`.
-    pub fn hear_answer(&mut self, now: Time, node: NodeId, patience: Duration) {
+    /// An accused node has answered an inquiry.
+    pub fn hear_answer(&mut self, now: Time, node: NodeId) {
         for quarrel in self.quarrels.get_mut(&node).into_iter().flat_map(BTreeMap::values_mut) {
             let answered = *quarrel.answered.get_or_insert(now);
-            quarrel.is_proven |= quarrel.last_complaint - answered >= patience;
+            quarrel.lasted = quarrel.last_complaint - answered;
         }
     }
 
-    pub fn decide(&mut self, world: &World, commands: &mut Vec<Command>) {
+    pub fn is_uproar(&self, now: Time) -> bool {
+        now < self.uproar_until
+    }
+
+    /// Only those whose accused has shown itself alive count: many nodes may really die at once.
+    fn has_unrelated_quarrels(&self) -> bool {
+        let mut parties = BTreeSet::new();
+        self.quarrels.iter().any(|(&to, quarrels)| {
+            let mut accusers = quarrels.iter().filter(|(_, quarrel)| quarrel.answered.is_some());
+            if !parties.contains(&Peer::Node(to))
+                && let Some((&from, _)) = accusers.find(|(from, _)| !parties.contains(*from))
+            {
+                parties.extend([from, Peer::Node(to)]);
+            }
+            parties.len() >= 2 * UPROAR.0
+        })
+    }
+
+    /// A node should answer within `patience`.
+    pub fn decide(&mut self, world: &World, patience: Duration, commands: &mut Vec<Command>) {
         let now = world.now;
+        if self.has_unrelated_quarrels() {
+            self.uproar_until = now + UPROAR.1;
+        }
+        let proof = if self.is_uproar(now) { PROOF_IN_UPROAR } else { patience };
         for &(from, to) in &world.state.cuts {
             let past = self.past.entry((from, to)).or_default();
             if now - past.last_complaint >= FIRST_HOLD * (1 << past.times_healed) {
@@ -71,11 +102,12 @@ impl Cuts {
         self.past.retain(|_, past| now - past.last_complaint < MEMORY);
         self.quarrels.retain(|&to, quarrels| {
             quarrels.retain(|&from, quarrel| {
-                if quarrel.is_proven {
+                let is_proven = quarrel.lasted >= proof;
+                if is_proven {
                     self.past.entry((from, to)).or_default().last_complaint = now;
                     commands.push(Command::Cut { from, to, healed: false });
                 }
-                !quarrel.is_proven && now - quarrel.last_complaint < REPEAT
+                !is_proven && now - quarrel.last_complaint < REPEAT
             });
             !quarrels.is_empty()
         });

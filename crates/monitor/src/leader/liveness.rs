@@ -167,7 +167,7 @@ impl Liveness {
         std::mem::take(&mut self.is_deaf)
     }
 
-    pub fn decide(&mut self, world: &World, commands: &mut Vec<Command>) {
+    pub fn decide(&mut self, world: &World, is_uproar: bool, commands: &mut Vec<Command>) {
         let (now, nodes) = (world.now, &world.state.nodes);
         if self.watches.len() != nodes.len() {
             nodes.keys().for_each(|node| _ = self.watches.entry(*node).or_default());
@@ -175,7 +175,7 @@ impl Liveness {
                 nodes.contains_key(node) || now - watch.heard.unwrap_or_default() < MEMORY
             });
         }
-        let climate = self.climate(world);
+        let climate = self.climate(world, is_uproar);
         if now - self.deaf_checked > UNACCUSED.2 {
             self.deaf_checked = now;
             self.is_deaf =
@@ -203,7 +203,7 @@ impl Liveness {
         }
     }
 
-    fn climate(&self, world: &World) -> Climate {
+    fn climate(&self, world: &World, is_uproar: bool) -> Climate {
         let (mut up, mut silent) = (0, 0);
         for (node, watch) in &self.watches {
             if world.state.map.is_alive(*node) {
@@ -212,7 +212,7 @@ impl Liveness {
             }
         }
         Climate {
-            patience: self.patience(),
+            patience: if is_uproar { PATIENCE.1 } else { self.patience() },
             in_grace: world.now - self.last_arrival < GRACE.0 && world.now - Time(0) < GRACE.1,
             has_doubts: silent > 0 && silent * 5 >= up * 2,
             hears_nobody: silent == up,

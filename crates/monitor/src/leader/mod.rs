@@ -151,7 +151,7 @@ impl Leader {
             }
             FromNode::Heartbeat(heartbeat) if incarnation == Some(heartbeat.incarnation) => {
                 if self.liveness.hear(world, node, &heartbeat) {
-                    self.cuts.hear_answer(world.now, node, self.liveness.patience());
+                    self.cuts.hear_answer(world.now, node);
                 }
                 self.progress.hear(node, heartbeat);
             }
@@ -258,10 +258,10 @@ impl Leader {
         self.log_events(world.state);
         self.boots.welcome(world, &mut self.liveness);
         if has_ticked {
-            self.liveness.decide(world, &mut commands);
+            self.liveness.decide(world, self.cuts.is_uproar(world.now), &mut commands);
             self.progress.decide(world, !commands.is_empty(), &mut commands);
             self.boots.decide(world, &self.progress, &mut commands);
-            self.cuts.decide(world, &mut commands);
+            self.cuts.decide(world, self.liveness.patience(), &mut commands);
             self.rebuild.decide(world, &mut commands);
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
         }

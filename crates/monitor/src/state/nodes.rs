@@ -99,7 +99,7 @@ impl Node {
         let is_current = boot.disk == self.disk && boot.mark >= self.progress.mark;
         match is_current {
             true if !boot.damaged => DiskAge::Current,
-            _ if boot.mark == Mark::default() => DiskAge::Blank,
+            _ if boot.mark.incarnation == Incarnation(0) => DiskAge::Blank,
             _ => DiskAge::Old,
         }
     }

@@ -26,6 +26,7 @@ fn order(quorum: &mut Quorum, order: VolumeOrder) -> Answer {
 
 impl Gateway {
     fn boot(quorum: &mut Quorum, number: u32) -> Self {
+        quorum.sent.clear();
         let gateway = Self(GatewayId { number, lane: 0 }, Incarnation(0));
         let boot = FromGateway::Boot { nonce: quorum.random(), name: format!("g{number}") };
         gateway.say(quorum, boot);
@@ -44,13 +45,16 @@ impl Gateway {
         quorum.run(MOMENT);
     }
 
-    fn last_heard(self, quorum: &Quorum) -> Option<ToGateway> {
-        quorum.sent.iter().rev().find_map(|sent| match sent {
-            (to, Message::ToGateway(message)) if *to == Peer::Gateway(self.0) => {
-                Some(message.clone())
-            }
+    /// The latest first.
+    fn heard(self, quorum: &Quorum) -> impl Iterator<Item = ToGateway> {
+        quorum.sent.iter().rev().filter_map(move |sent| match sent {
+            (to, Message::ToGateway(it)) if *to == Peer::Gateway(self.0) => Some(it.clone()),
             _ => None,
         })
+    }
+
+    fn last_heard(self, quorum: &Quorum) -> Option<ToGateway> {
+        self.heard(quorum).next()
     }
 
     fn attach(self, quorum: &mut Quorum, token: u64) -> Option<Result<Grant, AttachError>> {
@@ -59,10 +63,10 @@ impl Gateway {
     }
 
     fn outcome(self, quorum: &Quorum, asked: u64) -> Option<Result<Grant, AttachError>> {
-        let ToGateway::Attached { token, result, .. } = self.last_heard(quorum)? else {
-            return None;
-        };
-        (token == asked).then_some(result)
+        self.heard(quorum).find_map(|message| match message {
+            ToGateway::Attached { token, result, .. } if token == asked => Some(result),
+            _ => None,
+        })
     }
 
     fn renew_for(self, quorum: &mut Quorum, duration: Duration) {
@@ -88,6 +92,7 @@ fn a_volume_opens_on_one_gateway_at_a_time_but_moves_without_an_error() {
 
     second
         .say(quorum, FromGateway::Detach { incarnation: second.1, token: 3, volume: grant.volume });
+    quorum.sent.clear();
     assert_eq!(first.attach(quorum, 1), None, "a stray copy of the first attach");
     assert_eq!(order(quorum, VolumeOrder::Delete), Ok(Reply::Done));
 }

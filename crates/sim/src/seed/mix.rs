@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-
 use super::damage::Damage;
 use super::nemesis::Fault;
 use super::operator::Chore;

@@ -23,9 +23,14 @@ use crate::config::MonitorConfig;
 /// How long a leader that was told to stop waits for another to take over.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 
+const PRIORITY: i32 = -15;
+
 type Question = (Key, Request, oneshot::Sender<Answer>);
 
 pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
+    // On a machine that it shares with hundreds of nodes, a fair share of the processor is too
+    // little to keep a quorum. Only a privileged process is granted this.
+    rustix::process::setpriority_process(None, PRIORITY).ok();
     let keyring = Keyring::new(Credential::load(&config.credential)?)?;
     let reactor = Reactor::new(ReactorConfig {
         keyring: keyring.clone(),
