@@ -12,7 +12,7 @@ use ballast_wire::Blocks;
 use bytes::Bytes;
 
 use crate::device::IoClass;
-use crate::layout::{Place, Slot};
+use crate::layout::Place;
 use crate::ops::Purpose;
 use crate::read::{Fence, Reads};
 use crate::{Core, Ticket, pacing};
@@ -38,6 +38,7 @@ struct Run {
     order: Order,
     key: ChunkKey,
     places: Range<Place>,
+    offset: u64,
     data: Bytes,
     is_done: bool,
 }
@@ -62,16 +63,20 @@ impl Direct {
         Some(run.order.ticket)
     }
 
-    pub fn push(&mut self, order: Order, key: ChunkKey, slot: Slot, mut blocks: Blocks) {
-        let mut place = slot.place(blocks.first);
-        let alike = blocks.sums.chunk_by(|a, b| a.has_bytes() == b.has_bytes());
-        for sums in alike.flat_map(|sums| sums.chunks(pacing::MOST_DIRECT_BLOCKS)) {
-            let places = place..place.plus(sums.len());
-            place = places.end;
-            if sums[0].has_bytes() {
-                let data = blocks.data.split_to(sums.len() * BLOCK_SIZE);
+    pub fn push(&mut self, order: Order, key: ChunkKey, blocks: Blocks, core: &Core) {
+        let Blocks { first, sums, mut data } = blocks;
+        let mut place = core.state.index.find(key).expect("it is unsynced").place(first);
+        let mut sums = &sums[..];
+        while let Some(has_bytes) = sums.first().map(|sum| sum.has_bytes()) {
+            let most = pacing::MOST_DIRECT_BLOCKS.min(place.left_in_segment());
+            let count =
+                sums.iter().take(most).take_while(|sum| sum.has_bytes() == has_bytes).count();
+            let (places, offset) = (place..place.plus(count), core.offset_of(place));
+            (place, sums) = (places.end, &sums[count..]);
+            if has_bytes {
+                let data = data.split_to(count * BLOCK_SIZE);
                 self.bytes += data.len();
-                self.runs.push_back(Run { order, key, places, data, is_done: false });
+                self.runs.push_back(Run { order, key, places, offset, data, is_done: false });
             }
         }
     }
@@ -79,7 +84,7 @@ impl Direct {
     /// `draining` is what the checkpoint has in flight.
     pub fn pump(&mut self, core: &mut Core, reads: &Reads, draining: &[Range<Place>]) {
         while self.issued < pacing::direct_depth(self.runs.len())
-            && let Some(Run { order, places, data, .. }) = self.runs.get(self.issued)
+            && let Some(Run { order, places, offset, data, .. }) = self.runs.get(self.issued)
         {
             let in_flight = self.runs.iter().take(self.issued).map(|run| &run.places);
             if order.ticket > core.journal.durable()
@@ -89,9 +94,8 @@ impl Direct {
                 return;
             }
             core.state.dirty.supersede(order.generation, places.clone());
-            let (purpose, offset) =
-                (Purpose::Direct(places.start), core.layout.offset_of(places.start));
-            core.ops.write_durably(purpose, IoClass::Background, offset, vec![data.clone()]);
+            let purpose = Purpose::Direct(places.start);
+            core.ops.write_durably(purpose, IoClass::Background, *offset, vec![data.clone()]);
             self.issued += 1;
         }
     }

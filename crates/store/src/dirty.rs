@@ -10,8 +10,9 @@ use ballast_map::BLOCK_SIZE;
 use ballast_wire::Checksum;
 use bytes::Bytes;
 
+use crate::extents::Extents;
 use crate::index::{Chunk, Index};
-use crate::layout::{Place, Slot};
+use crate::layout::{Extent, Place, Segment, Slot};
 
 #[derive(Clone, Debug)]
 pub struct Block {
@@ -27,6 +28,10 @@ pub struct Generation {
     pub blocks: BTreeMap<Place, Block>,
     /// The slots that changed, with what each held when the generation began.
     pub touched: BTreeMap<Slot, Chunk>,
+    /// The segments that moved, with where each was when the generation began.
+    moved: BTreeMap<Segment, Extent>,
+    /// Extents that went out of use. The last checkpoint still counts on them.
+    released: Vec<Extent>,
 }
 
 #[derive(Debug)]
@@ -64,14 +69,24 @@ impl Dirty {
         self.generations.push_back(Generation::default());
     }
 
-    pub fn retire(&mut self) {
+    /// Returns the extents that are now spare.
+    pub fn retire(&mut self) -> Vec<Extent> {
         assert!(self.generations.len() > 1, "the open generation is never checkpointed");
-        self.generations.pop_front();
         self.retired += 1;
+        self.generations.pop_front().expect("just counted").released
     }
 
     pub fn touch(&mut self, slot: Slot, before: Chunk) {
         self.open().touched.entry(slot).or_insert(before);
+    }
+
+    pub fn note_move(&mut self, segment: Segment, from: Extent) {
+        self.open().moved.entry(segment).or_insert(from);
+        self.release(from);
+    }
+
+    pub fn release(&mut self, extent: Extent) {
+        self.open().released.push(extent);
     }
 
     pub fn put(&mut self, place: Place, block: Block) {
@@ -89,6 +104,13 @@ impl Dirty {
         let mut later = self.generations.iter().skip(1);
         let before = later.find_map(|generation| generation.touched.get(&slot));
         before.copied().unwrap_or_else(|| index.get(slot))
+    }
+
+    /// Where `segment` was when the oldest generation was closed.
+    pub fn extent_at_cut(&self, segment: Segment, extents: &Extents) -> Extent {
+        let mut later = self.generations.iter().skip(1);
+        let before = later.find_map(|generation| generation.moved.get(&segment));
+        before.copied().unwrap_or_else(|| extents.of(segment))
     }
 
     /// Keeps the generations before `number` from writing `places`.

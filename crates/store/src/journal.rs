@@ -55,9 +55,16 @@ struct Flight {
     is_done: bool,
 }
 
+/// The oldest records whose bytes go elsewhere than the journal, and are not there yet.
+#[derive(Clone, Copy, Debug)]
+pub struct Outside {
+    pub patch: Option<Ticket>,
+    pub entry: Option<Ticket>,
+}
+
 /// What recovery found of the journal.
 #[derive(Clone, Copy, Debug)]
-pub struct Extent {
+pub struct Found {
     pub start: u64,
     pub end: u64,
     pub last: Ticket,
@@ -66,7 +73,7 @@ pub struct Extent {
 }
 
 impl Journal {
-    pub fn new(layout: Layout, salt: u64, found: Extent) -> Self {
+    pub fn new(layout: Layout, salt: u64, found: Found) -> Self {
         Self {
             layout,
             salt,
@@ -123,6 +130,10 @@ impl Journal {
         self.open.push(record);
         self.is_wanted |= !matches!(record, Record::Commit { .. });
         self.last.0 += 1;
+        if matches!(record, Record::Place { .. }) {
+            // What is in the batch already should not wait for the large entries to come.
+            self.seal();
+        }
         self.last
     }
 
@@ -149,14 +160,14 @@ impl Journal {
         self.start = position;
     }
 
-    /// `unlanded` is the oldest direct patch that is not yet in its slot.
-    pub fn pump(&mut self, unlanded: Option<Ticket>, ops: &mut Ops) {
+    pub fn pump(&mut self, outside: Outside, ops: &mut Ops) {
         while self.in_flight.len() < MOST_IN_FLIGHT {
             if self.sealed.is_empty() && self.is_wanted {
                 self.seal();
             }
             let Some(batch) = self.sealed.front() else { return };
-            let is_gated = unlanded.is_some_and(|patch| Some(patch) <= batch.gate);
+            let is_gated = outside.patch.is_some_and(|patch| Some(patch) <= batch.gate)
+                || outside.entry.is_some_and(|entry| entry <= batch.last);
             if is_gated || self.is_full() || self.is_jammed() {
                 return;
             }

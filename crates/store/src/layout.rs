@@ -1,7 +1,7 @@
 //! Where things lie on the disk. Everything is counted in blocks.
 //!
 //! ```text
-//! | roots | journal | overrun | image A | image B | checksum pages | slots ...
+//! | roots | journal | overrun | image A | image B | checksum pages | extents ...
 //! ```
 
 use std::ops::Range;
@@ -24,8 +24,11 @@ const SLOT_BITS: u32 = 26;
 
 pub const PAGE_SUMS: u16 = (BLOCK_SIZE / size_of::<u64>()) as u16;
 pub const SLOT_PAGES: usize = (CHUNK_BLOCKS / PAGE_SUMS) as usize;
+/// The largest entry fills one.
+pub const SEGMENT_BLOCKS: u16 = 64;
+pub const SLOT_SEGMENTS: usize = (CHUNK_BLOCKS / SEGMENT_BLOCKS) as usize;
 /// The most that an image spends on a slot, and on each of its loose checksums.
-const IMAGE_SLOT_BYTES: u64 = 64;
+const IMAGE_SLOT_BYTES: u64 = 144;
 const IMAGE_SUM_BYTES: u64 = 10;
 
 /// Room for one chunk.
@@ -40,7 +43,19 @@ pub struct Place(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Page(pub u64);
 
+/// A sixteenth of a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Segment(pub u32);
+
+/// Room on the disk for one segment. Each segment starts out in the extent with its own number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Extent(pub u32);
+
 impl Slot {
+    pub fn segments(self) -> [Segment; SLOT_SEGMENTS] {
+        std::array::from_fn(|at| self.place(at as u16 * SEGMENT_BLOCKS).segment())
+    }
+
     pub fn place(self, block: u16) -> Place {
         Place(u64::from(self.0) * u64::from(CHUNK_BLOCKS) + u64::from(block))
     }
@@ -55,6 +70,15 @@ impl Slot {
 }
 
 impl Place {
+    pub fn segment(self) -> Segment {
+        Segment((self.0 / u64::from(SEGMENT_BLOCKS)) as u32)
+    }
+
+    /// Counting this block.
+    pub fn left_in_segment(self) -> usize {
+        usize::from(SEGMENT_BLOCKS - self.within_page() % SEGMENT_BLOCKS)
+    }
+
     pub fn page(self) -> Page {
         Page(self.0 / u64::from(PAGE_SUMS))
     }
@@ -72,11 +96,6 @@ impl Page {
     pub fn slot(self) -> Slot {
         Slot((self.0 / SLOT_PAGES as u64) as u32)
     }
-}
-
-/// The most that an image needs for the slots before `end`.
-pub fn index_blocks(end: Slot, loose_sums: usize) -> u64 {
-    (u64::from(end.0) * IMAGE_SLOT_BYTES + loose_sums as u64 * IMAGE_SUM_BYTES).div_ceil(BLOCK)
 }
 
 /// Fixed when the disk is formatted. All else follows from these two numbers, so the arithmetic
@@ -107,7 +126,17 @@ impl Layout {
     }
 
     pub fn disk_bytes(self) -> u64 {
-        self.offset_of(Slot(self.slots).place(0))
+        self.offset_of_extent(Extent(self.extents()))
+    }
+
+    pub fn segments(self) -> u32 {
+        self.slots * SLOT_SEGMENTS as u32
+    }
+
+    /// The spare ones are enough for full tails and two generations of large writes.
+    pub fn extents(self) -> u32 {
+        let spare = (self.journal_blocks + self.tail_blocks()) / u64::from(SEGMENT_BLOCKS);
+        self.segments() + spare as u32
     }
 
     /// A checkpoint is due after this much of the journal.
@@ -139,8 +168,9 @@ impl Layout {
 
     /// Room for the whole index twice, for the longest tails, and a tail budget for request ids.
     pub fn image_blocks(self) -> u64 {
-        let index = index_blocks(Slot(self.slots), self.most_loose_sums());
-        2 * index + self.most_tail_blocks() * 17 / 16 + self.tail_blocks()
+        let index = u64::from(self.slots) * IMAGE_SLOT_BYTES
+            + self.most_loose_sums() as u64 * IMAGE_SUM_BYTES;
+        2 * index.div_ceil(BLOCK) + self.most_tail_blocks() * 17 / 16 + self.tail_blocks()
     }
 
     /// Images take turns in two areas.
@@ -154,11 +184,16 @@ impl Layout {
         (self.image(1).end + page.0 * 2 + side) * BLOCK
     }
 
-    pub fn offset_of(self, place: Place) -> u64 {
-        (self.slots_start() + place.0) * BLOCK
+    pub fn offset_of_extent(self, extent: Extent) -> u64 {
+        (self.extents_start() + u64::from(extent.0) * u64::from(SEGMENT_BLOCKS)) * BLOCK
     }
 
-    fn slots_start(self) -> u64 {
+    /// `extent` is that of the place's segment.
+    pub fn offset_of(self, place: Place, extent: Extent) -> u64 {
+        self.offset_of_extent(extent) + place.0 % u64::from(SEGMENT_BLOCKS) * BLOCK
+    }
+
+    fn extents_start(self) -> u64 {
         let pages = u64::from(self.slots) * SLOT_PAGES as u64 * 2;
         (self.image(1).end + pages).next_multiple_of(MIB)
     }
@@ -175,7 +210,7 @@ mod tests {
 
     #[test]
     fn every_size_fits_its_disk() {
-        for (size, slots) in [(32 << 20, 4), (64 << 20, 11), (4 << 30, 950), (10 << 40, 2_610_000)]
+        for (size, slots) in [(32 << 20, 3), (64 << 20, 10), (4 << 30, 940), (10 << 40, 2_610_000)]
         {
             let layout = layout(size).unwrap();
             assert!(layout.disk_bytes() <= size);

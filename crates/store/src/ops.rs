@@ -6,16 +6,19 @@ use ballast_map::BLOCK_SIZE;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use crate::Stats;
 use crate::arena::Arena;
 use crate::device::{Io, IoClass, IoId, IoOp};
 use crate::layout::{Page, Place};
+use crate::{Stats, Ticket};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     /// The batch at this position.
     Journal(u64),
-    ReadData(u64),
+    /// The bytes of the entry with this ticket, to a spare extent.
+    Place(Ticket),
+    /// A read, and which of its pieces.
+    ReadData(u64, usize),
     ReadPage(u64, Page),
     Direct(Place),
     Drain(Place),
@@ -28,7 +31,7 @@ pub enum Purpose {
 
 impl Purpose {
     pub fn is_read(self) -> bool {
-        matches!(self, Self::ReadData(_) | Self::ReadPage(..) | Self::FoldRead(_) | Self::Scrub)
+        matches!(self, Self::ReadData(..) | Self::ReadPage(..) | Self::FoldRead(_) | Self::Scrub)
     }
 }
 
@@ -37,19 +40,17 @@ pub struct Ops {
     ready: VecDeque<Io>,
     purposes: FxHashMap<IoId, Purpose>,
     issued: u64,
-    /// For buffers that live no longer than their write.
+    /// For buffers that live about as long as their write.
     pub scratch: Arena,
     pub stats: Stats,
 }
 
-impl Default for Ops {
-    fn default() -> Self {
-        let (ready, purposes, stats) = Default::default();
-        Self { ready, purposes, issued: 0, scratch: Arena::new(4 << 20), stats }
-    }
-}
-
 impl Ops {
+    pub fn new(scratch: Arena) -> Self {
+        let (ready, purposes, stats) = Default::default();
+        Self { ready, purposes, issued: 0, scratch, stats }
+    }
+
     pub fn read(&mut self, purpose: Purpose, class: IoClass, offset: u64, blocks: usize) {
         let len = blocks * BLOCK_SIZE;
         self.stats.reads += 1;

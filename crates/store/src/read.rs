@@ -15,7 +15,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::cache::Cache;
 use crate::device::IoClass;
 use crate::dirty::Block;
-use crate::layout::{PAGE_SUMS, Page, Slot};
+use crate::layout::{BLOCK, PAGE_SUMS, Page, Slot};
 use crate::ops::Purpose;
 use crate::sums::{Seal, sum_in};
 use crate::{Core, ReadId, Want};
@@ -47,10 +47,16 @@ struct Read {
     /// For each block of the span. Nothing while its checksum page is being read.
     blocks: SmallVec<[Option<Block>; 1]>,
     pages: SmallVec<[(Page, Seal); 1]>,
-    /// Which of `blocks` are read from the slot, and what came back.
-    fetched: Range<usize>,
-    data: Bytes,
+    pieces: SmallVec<[Piece; 1]>,
     in_flight: usize,
+}
+
+/// Some of a read's blocks that lie together on the disk.
+#[derive(Debug)]
+struct Piece {
+    blocks: Range<usize>,
+    offset: u64,
+    data: Bytes,
 }
 
 impl Reads {
@@ -70,10 +76,7 @@ impl Reads {
         let Request { id, key, span, want, class } = request;
         assert!(span.is_valid());
         let Some(slot) = core.state.index.find(key) else {
-            let sums = smallvec![Checksum::HOLE; usize::from(span.count)];
-            return self
-                .done
-                .push_back((id, Blocks { first: span.first, sums, data: Bytes::new() }));
+            return self.done.push_back((id, Blocks::filled(span, Checksum::HOLE)));
         };
         let mut read = Read::new(request, slot);
         read.look_up(core);
@@ -83,13 +86,12 @@ impl Reads {
             core.ops.read(Purpose::ReadPage(self.begun, page), class, offset, 1);
         }
         if want != Want::Sums {
-            read.fetched = read.in_slot();
+            read.plan(core);
         }
-        if !read.fetched.is_empty() {
-            let offset = core.layout.offset_of(slot.place(span.first).plus(read.fetched.start));
-            core.ops.read(Purpose::ReadData(self.begun), class, offset, read.fetched.len());
+        for (at, Piece { blocks, offset, .. }) in read.pieces.iter().enumerate() {
+            core.ops.read(Purpose::ReadData(self.begun, at), class, *offset, blocks.len());
         }
-        read.in_flight = read.pages.len() + usize::from(!read.fetched.is_empty());
+        read.in_flight = read.pages.len() + read.pieces.len();
         if read.in_flight == 0 {
             self.done.push_back((id, read.finish()));
         } else {
@@ -98,8 +100,8 @@ impl Reads {
     }
 
     /// `bytes` is empty after an error.
-    pub fn handle_data(&mut self, number: u64, bytes: Bytes) {
-        self.advance(number, |read| read.data = bytes);
+    pub fn handle_data(&mut self, number: u64, piece: usize, bytes: Bytes) {
+        self.advance(number, |read| read.pieces[piece].data = bytes);
     }
 
     pub fn handle_page(&mut self, number: u64, page: Page, bytes: &[u8], cache: &mut Cache) {
@@ -126,8 +128,7 @@ impl Reads {
 impl Read {
     fn new(request: Request, slot: Slot) -> Self {
         let blocks = smallvec![None; usize::from(request.span.count)];
-        let (pages, data) = (SmallVec::new(), Bytes::new());
-        Self { request, slot, blocks, pages, fetched: 0..0, data, in_flight: 0 }
+        Self { request, slot, blocks, pages: smallvec![], pieces: smallvec![], in_flight: 0 }
     }
 
     /// Takes what memory knows, newest first, and notes the pages that must supply the rest.
@@ -187,14 +188,20 @@ impl Read {
         }
     }
 
-    /// The shortest run that holds every block whose bytes may be needed from the slot.
-    fn in_slot(&self) -> Range<usize> {
-        let needed = |block: &Option<Block>| {
-            block.as_ref().is_none_or(|block| block.sum.has_bytes() && block.bytes.is_none())
-        };
-        let (first, last) =
-            (self.blocks.iter().position(needed), self.blocks.iter().rposition(needed));
-        first.zip(last).map_or(0..0, |(first, last)| first..last + 1)
+    /// Finds the fewest pieces that hold every block whose bytes may be needed from the slot.
+    fn plan(&mut self, core: &Core) {
+        for (at, block) in self.blocks.iter().enumerate() {
+            if block.as_ref().is_some_and(|block| !block.sum.has_bytes() || block.bytes.is_some()) {
+                continue;
+            }
+            let offset = core.offset_of(self.slot.place(self.request.span.first).plus(at));
+            match self.pieces.last_mut() {
+                Some(last) if last.offset + (at - last.blocks.start) as u64 * BLOCK == offset => {
+                    last.blocks.end = at + 1;
+                }
+                _ => self.pieces.push(Piece { blocks: at..at + 1, offset, data: Bytes::new() }),
+            }
+        }
     }
 
     fn finish(self) -> Blocks {
@@ -222,8 +229,9 @@ impl Read {
 
     fn bytes(&self, at: usize) -> Option<&[u8]> {
         self.in_memory(at).map(|bytes| &bytes[..]).or_else(|| {
-            let start = at.checked_sub(self.fetched.start)? * BLOCK_SIZE;
-            self.data.get(start..start + BLOCK_SIZE)
+            let piece = self.pieces.iter().find(|piece| piece.blocks.contains(&at))?;
+            let start = (at - piece.blocks.start) * BLOCK_SIZE;
+            piece.data.get(start..start + BLOCK_SIZE)
         })
     }
 
@@ -235,8 +243,11 @@ impl Read {
         {
             return bytes.clone();
         }
-        if present().eq(self.fetched.clone()) && present().all(|at| self.in_memory(at).is_none()) {
-            return self.data;
+        if let [piece] = &self.pieces[..]
+            && present().eq(piece.blocks.clone())
+            && present().all(|at| self.in_memory(at).is_none())
+        {
+            return piece.data.clone();
         }
         let mut data = BytesMut::with_capacity(present().count() * BLOCK_SIZE);
         present().for_each(|at| data.extend_from_slice(self.bytes(at).expect("it was verified")));

@@ -5,6 +5,7 @@ use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Item;
+use crate::layout::Extent;
 
 /// Records say what was asked, not what came of it. Recovery gets the same result by giving them
 /// to the same code, starting from a checkpoint that is exact.
@@ -13,6 +14,12 @@ pub enum Record {
     Append {
         group: GroupId,
         entry: Entry,
+    },
+    /// An append whose bytes were durable in a spare extent before this record was written.
+    Place {
+        group: GroupId,
+        entry: Entry,
+        extent: Extent,
     },
     Commit {
         group: GroupId,

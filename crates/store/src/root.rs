@@ -46,6 +46,8 @@ pub struct Point {
 pub struct ImageRoot {
     pub number: u64,
     pub blocks: u64,
+    /// Where the first checkpoint's frames end: those that hold every slot.
+    pub base: u64,
     /// Where the last checkpoint's frames begin. Logs before that are out of date.
     pub latest: u64,
     /// Of every frame's CRC, so that a frame which was never written is missed.
@@ -114,7 +116,7 @@ impl Root {
         let Point { ticket, journal, life, group_bits, .. } = self.point;
         let counters = [self.number, self.image.number, ticket.0, journal, life];
         self.layout.is_valid()
-            && self.image.blocks <= self.layout.image_blocks()
+            && self.image.blocks.max(self.image.base) <= self.layout.image_blocks()
             && group_bits <= crate::state::MOST_GROUP_BITS
             && counters.iter().all(|&counter| counter <= crate::frame::MOST_COUNT)
     }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use crate::Log;
 use crate::dirty::{Block, Dirty};
+use crate::extents::{Extents, Holding, fills_a_segment, name_of};
 use crate::index::{Chunk, Index};
 use crate::layout::Slot;
 use crate::record::Record;
@@ -33,6 +34,7 @@ pub enum Refusal {
 pub struct State {
     pub logs: Logs,
     pub index: Index,
+    pub extents: Extents,
     pub dirty: Dirty,
     pub incarnation: Incarnation,
     pub damaged: bool,
@@ -46,6 +48,10 @@ impl State {
         let (is_valid, needs_slot) = match record {
             Record::Append { group, entry } => {
                 (self.follows(*group, entry), matches!(entry.op, Op::Write(_)).then_some(entry.key))
+            }
+            Record::Place { group, entry, extent } => {
+                let is_spare = self.extents.spare.contains(extent);
+                (is_spare && fills_a_segment(entry) && self.follows(*group, entry), Some(entry.key))
             }
             Record::SetVersion { key, version } => {
                 (true, (*version != Position::ZERO).then_some(*key))
@@ -70,6 +76,13 @@ impl State {
     pub fn apply(&mut self, record: Record) {
         match record {
             Record::Append { group, entry } => self.append(group, entry),
+            Record::Place { group, entry, extent } => {
+                // An entry comes without its bytes only from the disk.
+                let holding = Holding { extent, is_written: entry.data_len() == 0 };
+                self.extents.spare.remove(&extent);
+                self.extents.held.insert(name_of(&entry), holding);
+                self.append(group, entry);
+            }
             Record::Commit { group, sequence } => self.commit(group, sequence),
             Record::Truncate { group, sequence } => self.truncate(group, Some(sequence)),
             Record::Reset { group, state, commit, requests } => {
@@ -135,8 +148,18 @@ impl State {
         let before = slot.map_or(Position::ZERO, |slot| self.index.get(slot).version);
         let slot = self.set_version(entry.key, slot, entry.version_after(before));
         self.refund(&entry);
+        let holding = self.take_holding(&entry);
         match (slot, entry.op) {
-            (Some(slot), Op::Write(blocks)) => self.write(slot, blocks),
+            (Some(slot), Op::Write(mut blocks)) => {
+                if let Some(Holding { extent, is_written }) = holding {
+                    let segment = slot.place(blocks.first).segment();
+                    self.dirty.note_move(segment, self.extents.exchange(segment, extent));
+                    if is_written {
+                        blocks.data = Bytes::new();
+                    }
+                }
+                self.write(slot, blocks);
+            }
             (Some(slot), Op::Zero(span)) => {
                 let sums = span.blocks().map(|_| Checksum::HOLE).collect();
                 self.write(slot, Blocks { first: span.first, sums, data: Bytes::new() });
@@ -152,7 +175,14 @@ impl State {
                 log.tail.pop_back_if(|last| Some(last.position.sequence) > sequence)
         {
             self.refund(&entry);
+            if let Some(holding) = self.take_holding(&entry) {
+                self.dirty.release(holding.extent);
+            }
         }
+    }
+
+    fn take_holding(&mut self, entry: &Entry) -> Option<Holding> {
+        fills_a_segment(entry).then(|| self.extents.held.remove(&name_of(entry)))?
     }
 
     fn remove(&mut self, group: GroupId) {
@@ -204,7 +234,7 @@ impl State {
         Some(slot)
     }
 
-    /// The data is missing when a direct patch is replayed: it is in the slot or nowhere.
+    /// The data is missing if it does not have to be written to the slot.
     fn write(&mut self, slot: Slot, Blocks { first, sums, mut data }: Blocks) {
         for (sum, block) in sums.into_iter().zip(first..) {
             let bytes = (sum.has_bytes() && !data.is_empty()).then(|| data.split_to(BLOCK_SIZE));
@@ -214,16 +244,24 @@ impl State {
     }
 
     fn charge(&mut self, entry: &Entry) {
-        self.tail_bytes += entry.data_len() + ENTRY_OVERHEAD;
+        self.tail_bytes += weight(entry);
         if matches!(entry.op, Op::Write(_)) {
             self.index.add_writer(entry.key);
         }
     }
 
     fn refund(&mut self, entry: &Entry) {
-        self.tail_bytes -= entry.data_len() + ENTRY_OVERHEAD;
+        self.tail_bytes -= weight(entry);
         if matches!(entry.op, Op::Write(_)) {
             self.index.remove_writer(entry.key);
         }
+    }
+}
+
+/// Not by its bytes, which an entry in an extent lacks while the journal is being replayed.
+fn weight(entry: &Entry) -> usize {
+    match &entry.op {
+        Op::Write(blocks) => ENTRY_OVERHEAD + blocks.sums.len() * BLOCK_SIZE,
+        _ => ENTRY_OVERHEAD,
     }
 }

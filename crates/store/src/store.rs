@@ -12,12 +12,14 @@ use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
 use crate::device::{Io, IoClass, IoId, IoResult};
 use crate::direct::{Direct, Order};
+use crate::extents::{fills_a_segment, name_of};
 use crate::frame::Item;
-use crate::journal::Journal;
-use crate::layout::{BLOCK, Layout};
+use crate::journal::{Journal, Outside};
+use crate::layout::{BLOCK, Extent, Layout, Place};
 use crate::ops::{Ops, Purpose};
+use crate::place::Placing;
 use crate::read::{Reads, Request};
-use crate::record::Record;
+use crate::record::{Record, payload_of};
 use crate::scrub::Scrub;
 use crate::state::{Refusal, State};
 use crate::sums::Sums;
@@ -35,6 +37,10 @@ pub(crate) struct Core {
 }
 
 impl Core {
+    pub fn offset_of(&self, place: Place) -> u64 {
+        self.layout.offset_of(place, self.state.extents.of(place.segment()))
+    }
+
     /// Advances as work for checkpoints piles up, in blocks of the journal or their like.
     pub fn clock(&self) -> u64 {
         self.journal.end() + self.state.unjournalled / 2
@@ -45,6 +51,7 @@ pub struct Store {
     pub(crate) core: Core,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) reads: Reads,
+    pub(crate) placing: Placing,
     pub(crate) direct: Direct,
     pub(crate) scrub: Option<Scrub>,
     /// For data, which lives until its checkpoint.
@@ -100,7 +107,10 @@ impl Store {
         // Trims fill generations without filling the journal, which otherwise holds them to four.
         let surplus = self.checkpoints.closed().saturating_sub(4);
         let generation = (self.core.layout.generation_blocks() * BLOCK) as usize;
-        self.core.journal.backlog() + self.direct.backlog() + surplus * generation
+        self.core.journal.backlog()
+            + self.placing.backlog()
+            + self.direct.backlog()
+            + surplus * generation
     }
 
     /// How many bytes of data all tails together should hold.
@@ -162,7 +172,10 @@ impl Store {
 
     /// Adds to the tail, and reserves a slot if applying the entry could need one.
     pub fn append(&mut self, group: GroupId, entry: Entry) -> Result<Ticket, NoSpace> {
-        self.try_record(Record::Append { group, entry })
+        match self.core.state.extents.spare.first() {
+            Some(&extent) if fills_a_segment(&entry) => self.place(group, entry, extent),
+            _ => self.try_record(Record::Append { group, entry }),
+        }
     }
 
     /// Discards the entries after `sequence`.
@@ -310,13 +323,14 @@ impl Store {
         };
         let core = &mut self.core;
         match purpose {
-            Purpose::ReadData(read) => self.reads.handle_data(read, bytes),
+            Purpose::ReadData(read, piece) => self.reads.handle_data(read, piece, bytes),
             Purpose::ReadPage(read, page) => {
                 self.reads.handle_page(read, page, &bytes, &mut core.cache)
             }
             // What the disk says of its writes can no longer be believed.
             _ if self.is_faulty => {}
             Purpose::Journal(position) => self.handle_journalled(position),
+            Purpose::Place(ticket) => self.placing.handle_written(ticket, core),
             Purpose::Direct(first) => self.direct.handle_written(first, core),
             Purpose::Scrub => {
                 self.scrub.as_mut().expect("it is reading").handle_read(&bytes, &self.checkpoints);
@@ -347,18 +361,28 @@ impl Store {
         Ok(ticket)
     }
 
+    fn place(
+        &mut self,
+        group: GroupId,
+        mut entry: Entry,
+        extent: Extent,
+    ) -> Result<Ticket, NoSpace> {
+        let name = name_of(&entry);
+        let (_, blocks) = payload_of(&mut entry).expect("it fills a segment");
+        blocks.data = self.core.ops.scratch.copy(&blocks.data);
+        let data = blocks.data.clone();
+        let ticket = self.try_record(Record::Place { group, entry, extent })?;
+        self.placing.push(ticket, name, extent, data);
+        Ok(ticket)
+    }
+
     fn patch_directly(&mut self, key: ChunkKey, mut blocks: Blocks) {
-        let slot = self.core.state.index.find(key).expect("it has a version");
         blocks.data = self.core.ops.scratch.copy(&blocks.data);
         let ticket = self.record(Record::Direct { key, blocks: blocks.clone() });
         self.core.state.unjournalled += blocks.data.len() as u64 / BLOCK;
         let generation = self.core.state.dirty.open_number();
-        self.direct.push(
-            Order { ticket, generation, fence: self.reads.fence() },
-            key,
-            slot,
-            blocks,
-        );
+        let order = Order { ticket, generation, fence: self.reads.fence() };
+        self.direct.push(order, key, blocks, &self.core);
     }
 
     fn await_patches(&mut self, group: GroupId, state: CopyState) {
@@ -374,16 +398,18 @@ impl Store {
         if self.is_faulty {
             return;
         }
-        let Self { core, checkpoints, reads, direct, scrub, .. } = self;
-        let unlanded = direct.oldest().map(|patch| patch.ticket);
-        core.journal.pump(unlanded, &mut core.ops);
+        let Self { core, checkpoints, reads, placing, direct, scrub, .. } = self;
+        let patch = direct.oldest().map(|patch| patch.ticket);
+        let outside = Outside { patch, entry: placing.oldest() };
+        core.journal.pump(outside, &mut core.ops);
+        placing.pump(core);
         direct.pump(core, reads, checkpoints.draining());
         if let Some(scrub) = scrub {
             scrub.pump(core, checkpoints);
         }
         let outcome = checkpoints.pump(core, reads, direct);
         // The checkpoint may have made room, or sealed a batch.
-        core.journal.pump(unlanded, &mut core.ops);
+        core.journal.pump(outside, &mut core.ops);
         if outcome.is_err() || core.journal.is_jammed() {
             self.fail(&OpenError::Overflow);
         }

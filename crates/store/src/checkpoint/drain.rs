@@ -40,7 +40,7 @@ impl Drain {
         }
         let mut blocks = generation.blocks.range(self.cursor..).peekable();
         let Some(&(&first, _)) = blocks.peek() else { return 0 };
-        let run = blocks.take(pacing::MOST_DRAIN_BLOCKS).enumerate();
+        let run = blocks.take(pacing::MOST_DRAIN_BLOCKS.min(first.left_in_segment())).enumerate();
         let parts: Vec<_> = run
             .map_while(|(at, (&place, block))| {
                 block.bytes.as_ref().filter(|_| place == first.plus(at))
@@ -52,7 +52,8 @@ impl Drain {
         if parts.is_empty() {
             Self::settle(first..self.cursor, core);
         } else {
-            core.ops.write(Purpose::Drain(first), core.layout.offset_of(first), parts);
+            let extent = core.state.dirty.extent_at_cut(first.segment(), &core.state.extents);
+            core.ops.write(Purpose::Drain(first), core.layout.offset_of(first, extent), parts);
             self.in_flight.push(first..self.cursor);
             self.load += pacing::cost(count);
         }

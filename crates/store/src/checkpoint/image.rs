@@ -11,13 +11,15 @@ use ballast_map::{ChunkKey, GroupId};
 use ballast_wire::Blocks;
 use serde::{Deserialize, Serialize};
 
+use super::Cut;
+use crate::extents::{Held, fills_a_segment, name_of};
 use crate::frame::{Builder, Header, Item, Stamp, crc};
 use crate::index::Chunk;
-use crate::layout::{BLOCK, SLOT_PAGES, Slot};
+use crate::layout::{BLOCK, Extent, SLOT_PAGES, SLOT_SEGMENTS, Slot};
 use crate::ops::Purpose;
 use crate::record::Record;
 use crate::root::ImageRoot;
-use crate::state::Logs;
+use crate::state::State;
 use crate::sums::{Loose, Seal};
 use crate::{Core, Log};
 
@@ -30,6 +32,8 @@ pub enum ImageItem {
         slot: Slot,
         chunk: Chunk,
         pages: [(Seal, Loose); SLOT_PAGES],
+        /// Nothing while every segment is where it began.
+        extents: Option<[Extent; SLOT_SEGMENTS]>,
     },
     /// A log is written as the records that would make it.
     Log(Record),
@@ -79,20 +83,28 @@ pub struct Writer {
     every_slot_until: Option<Slot>,
     next_slot: Slot,
     logs: VecDeque<(GroupId, Arc<Log>)>,
+    held: Held,
     /// How many records of the first log are written.
     records: usize,
 }
 
 impl Writer {
-    pub fn append_to(old: ImageRoot, logs: &Logs) -> Self {
+    pub(super) fn append_to(old: ImageRoot, cut: &Cut) -> Self {
         let image = Image { root: ImageRoot { latest: old.blocks, ..old }, frames: Vec::new() };
-        let logs = logs.iter().map(|(&group, log)| (group, log.clone())).collect();
-        Self { image, every_slot_until: None, next_slot: Slot(0), logs, records: 0 }
+        let logs = cut.logs.iter().map(|(&group, log)| (group, log.clone())).collect();
+        Self {
+            image,
+            every_slot_until: None,
+            next_slot: Slot(0),
+            logs,
+            held: cut.held.clone(),
+            records: 0,
+        }
     }
 
-    pub fn replace(old: ImageRoot, logs: &Logs, slots: Slot) -> Self {
+    pub(super) fn replace(old: ImageRoot, cut: &Cut) -> Self {
         let root = ImageRoot { number: old.number + 1, ..ImageRoot::default() };
-        Self { every_slot_until: Some(slots), ..Self::append_to(root, logs) }
+        Self { every_slot_until: Some(cut.slots), ..Self::append_to(root, cut) }
     }
 
     pub fn is_new_image(&self) -> bool {
@@ -122,6 +134,9 @@ impl Writer {
         let offset = (core.layout.image(number).start + position) * BLOCK;
         core.ops.write(Purpose::Checkpoint, offset, parts);
         self.image.add(header);
+        if self.is_new_image() {
+            self.image.root.base = self.image.root.blocks;
+        }
         Step::Wrote
     }
 
@@ -135,7 +150,10 @@ impl Writer {
         self.next_slot = Slot(slot.0 + 1);
         let chunk = core.state.dirty.chunk_at_cut(slot, &core.state.index);
         let pages = slot.pages().map(|page| (core.sums.seal(page), core.sums.loose(page).to_vec()));
-        Some(ImageItem::Slot { slot, chunk, pages })
+        let State { dirty, extents, .. } = &core.state;
+        let extents = slot.segments().map(|segment| dirty.extent_at_cut(segment, extents));
+        let has_moved = extents != slot.segments().map(|segment| Extent(segment.0));
+        Some(ImageItem::Slot { slot, chunk, pages, extents: has_moved.then_some(extents) })
     }
 
     fn next_record(&mut self) -> Option<ImageItem> {
@@ -145,7 +163,13 @@ impl Writer {
                 let requests = log.requests.clone();
                 Record::Reset { group, state: log.state, commit: log.commit, requests }
             }
-            Some(at) => Record::Append { group, entry: log.tail[at].clone() },
+            Some(at) => {
+                let entry = log.tail[at].clone();
+                match self.held.get(&name_of(&entry)).filter(|_| fills_a_segment(&entry)) {
+                    Some(holding) => Record::Place { group, entry, extent: holding.extent },
+                    None => Record::Append { group, entry },
+                }
+            }
         };
         self.records += 1;
         if self.records > log.tail.len() {

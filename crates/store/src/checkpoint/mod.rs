@@ -20,8 +20,9 @@ use self::image::{Image, Step, Writer};
 use crate::Core;
 use crate::device::IoClass;
 use crate::direct::Direct;
+use crate::extents::Held;
 use crate::frame::Header;
-use crate::layout::{BLOCK, Place, ROOTS, Slot, index_blocks};
+use crate::layout::{BLOCK, Place, ROOTS, Slot};
 use crate::ops::Purpose;
 use crate::pacing::{self, Progress, Urgency};
 use crate::read::{Fence, Reads};
@@ -37,6 +38,7 @@ pub struct Overflow;
 struct Cut {
     point: Point,
     logs: Logs,
+    held: Held,
     slots: Slot,
     clock: u64,
 }
@@ -151,7 +153,7 @@ impl Checkpoints {
                     (Phase::Draining, false)
                 }
                 Phase::Draining if self.drain(core) => (Phase::Folding, false),
-                Phase::Folding if self.fold(core) => (Phase::Imaging(self.writer(core)), false),
+                Phase::Folding if self.fold(core) => (Phase::Imaging(self.writer()), false),
                 Phase::Imaging(writer) => (self.write_image(writer, core)?, false),
                 Phase::Flushing(image) => (self.write_root(image, core), false),
                 Phase::Rooting(image) => (self.finish(image, core), false),
@@ -187,8 +189,9 @@ impl Checkpoints {
             damaged: state.damaged,
             group_bits: state.index.group_bits(),
         };
-        let (logs, slots) = (state.logs.clone(), state.index.high_water());
-        self.cuts.push_back(Cut { point, logs, slots, clock: self.opened });
+        let (logs, held, slots) =
+            (state.logs.clone(), state.extents.held.clone(), state.index.high_water());
+        self.cuts.push_back(Cut { point, logs, held, slots, clock: self.opened });
         state.dirty.close();
     }
 
@@ -244,16 +247,15 @@ impl Checkpoints {
         false
     }
 
-    fn writer(&mut self, core: &Core) -> Writer {
+    fn writer(&mut self) -> Writer {
         self.fold.end();
-        let Cut { logs, slots, .. } = &self.cuts[0];
+        let Root { image, layout, .. } = self.root;
         // Start-up reads the whole image, so it is replaced once most of it is out of date.
-        let fresh = index_blocks(*slots, core.sums.weight());
-        let is_stale = self.root.image.blocks > 2 * fresh + core.layout.generation_blocks();
+        let is_stale = image.blocks > 2 * image.base + layout.generation_blocks();
         if std::mem::take(&mut self.needs_new_image) || is_stale {
-            Writer::replace(self.root.image, logs, *slots)
+            Writer::replace(image, &self.cuts[0])
         } else {
-            Writer::append_to(self.root.image, logs)
+            Writer::append_to(image, &self.cuts[0])
         }
     }
 
@@ -271,7 +273,7 @@ impl Checkpoints {
             Step::Overflow if writer.is_new_image() => Err(Overflow),
             Step::Overflow => {
                 self.needs_new_image = true;
-                Ok(Phase::Imaging(self.writer(core)))
+                Ok(Phase::Imaging(self.writer()))
             }
         }
     }
@@ -299,7 +301,7 @@ impl Checkpoints {
         self.frames.extend(image.frames);
         self.cuts.pop_front();
         core.journal.release(self.root.point.journal);
-        core.state.dirty.retire();
+        core.state.extents.spare.extend(core.state.dirty.retire());
         core.ops.stats.checkpoints += 1;
         if self.cuts.is_empty() && self.is_asked(core) {
             self.cut(core);

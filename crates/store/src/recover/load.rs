@@ -1,5 +1,6 @@
 //! Reads the image that the root names.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use ballast_map::GroupId;
@@ -8,9 +9,10 @@ use ballast_wire::{CopyState, Position, Requests};
 use crate::arena::Arena;
 use crate::checkpoint::image::{Image, ImageItem};
 use crate::device::Device;
+use crate::extents::Extents;
 use crate::frame::{Item, Reader};
 use crate::index::{Chunk, Index};
-use crate::layout::{PAGE_SUMS, Slot};
+use crate::layout::{Extent, Layout, PAGE_SUMS, Slot};
 use crate::record::Record;
 use crate::root::{ImageRoot, Root};
 use crate::state::State;
@@ -27,18 +29,19 @@ pub struct Loaded {
 struct Loader {
     chunks: Vec<Chunk>,
     sums: Sums,
+    extents: Extents,
     logs: Vec<Record>,
     slots: u32,
     is_intact: bool,
 }
 
 pub fn load(device: &mut dyn Device, root: &Root, arena: &mut Arena) -> io::Result<Loaded> {
-    let ImageRoot { number, blocks, latest, .. } = root.image;
+    let ImageRoot { number, blocks, base, latest, .. } = root.image;
     let start = root.layout.image(number).start;
     let mut reader = Reader::new(device, start..start + blocks, Image::stream(number, root.salt));
-    let mut image = Image::default();
-    (image.root.number, image.root.latest) = (number, latest);
-    let mut loader = Loader::new(root.layout.slots);
+    let start = ImageRoot { number, base, latest, ..ImageRoot::default() };
+    let mut image = Image { root: start, frames: Vec::new() };
+    let mut loader = Loader::new(root.layout);
     let mut at = 0;
     while at < blocks {
         let Some(header) = reader.header(at)?.filter(|header| header.stamp().position == at) else {
@@ -56,14 +59,15 @@ pub fn load(device: &mut dyn Device, root: &Root, arena: &mut Arena) -> io::Resu
 }
 
 impl Loader {
-    fn new(slots: u32) -> Self {
+    fn new(layout: Layout) -> Self {
+        let (slots, extents) = (layout.slots, Extents::new(layout));
         let chunks = Vec::with_capacity(slots as usize);
-        Self { chunks, sums: Sums::new(slots), logs: Vec::new(), slots, is_intact: true }
+        Self { chunks, sums: Sums::new(slots), extents, logs: Vec::new(), slots, is_intact: true }
     }
 
     fn take(&mut self, item: ImageItem, is_latest: bool, arena: &mut Arena) {
         match item {
-            ImageItem::Slot { slot, chunk, pages } => {
+            ImageItem::Slot { slot, chunk, pages, extents } => {
                 let in_order = |loose: &[(u16, _)]| {
                     loose.is_sorted_by(|a, b| a.0 < b.0)
                         && loose.iter().all(|sum| sum.0 < PAGE_SUMS)
@@ -75,6 +79,10 @@ impl Loader {
                 let at = slot.0 as usize;
                 self.chunks.resize(self.chunks.len().max(at + 1), Chunk::default());
                 self.chunks[at] = chunk;
+                for (at, segment) in slot.segments().into_iter().enumerate() {
+                    self.extents
+                        .exchange(segment, extents.map_or(Extent(segment.0), |all| all[at]));
+                }
                 for (page, (seal, loose)) in slot.pages().into_iter().zip(pages) {
                     self.sums.set(page, seal, loose);
                 }
@@ -93,8 +101,10 @@ impl Loader {
         let (index, repeats) = Index::new(self.slots, root.point.group_bits, self.chunks);
         repeats.iter().for_each(|&slot| self.sums.empty(slot));
         let (incarnation, damaged) = (root.point.incarnation, root.point.damaged);
-        let mut state = State { index, incarnation, damaged, ..State::default() };
-        let mut is_intact = self.is_intact && repeats.is_empty();
+        let mut is_intact = self.extents.find_spares(root.layout);
+        is_intact &= self.is_intact && repeats.is_empty();
+        let mut state =
+            State { index, extents: self.extents, incarnation, damaged, ..State::default() };
         for record in self.logs {
             match state.check(&record) {
                 Ok(()) => state.apply(record),
@@ -111,7 +121,7 @@ impl Loader {
 /// Any chunk may be missing or out of date. The rest is kept, since catch-up then compares
 /// checksums and fetches only the blocks that differ.
 fn distrust(state: &mut State) {
-    let mut groups: std::collections::BTreeSet<GroupId> = state.logs.keys().copied().collect();
+    let mut groups: BTreeSet<GroupId> = state.logs.keys().copied().collect();
     for slot in (0..state.index.high_water().0).map(Slot) {
         let chunk = state.index.get(slot);
         if chunk.is_allocated() {

@@ -4,6 +4,7 @@
 //! it replays stays in memory as one generation, and goes to the slots once the node is serving.
 
 mod load;
+mod outside;
 mod replay;
 
 use std::collections::VecDeque;
@@ -83,11 +84,11 @@ impl Store {
         if is_intact {
             replay.apply(&mut state, &mut arena)?;
         }
-        let (extent, is_cut_short) = replay.finish()?;
-        let mut findings = replay::unlanded(device, root.layout, &state)?;
-        if is_cut_short || state.damaged {
-            findings.insert(0, Record::Damaged);
-        }
+        let (found, is_cut_short) = replay.finish()?;
+        let mut findings =
+            Vec::from_iter((is_cut_short || state.damaged).then_some(Record::Damaged));
+        findings.extend(outside::load_tails(device, root.layout, &mut state)?);
+        findings.extend(outside::check_patches(device, root.layout, &state)?);
         // They are applied before they are journalled, as a full journal means a checkpoint first.
         findings.iter().for_each(|record| state.apply(record.clone()));
 
@@ -100,16 +101,17 @@ impl Store {
                 state,
                 sums,
                 cache: Cache::new(config.checksum_cache_bytes),
-                journal: Journal::new(layout, root.salt, extent),
-                ops: Ops::default(),
+                journal: Journal::new(layout, root.salt, found),
+                ops: Ops::new(Arena::new((layout.tail_blocks() * BLOCK) as usize + (4 << 20))),
                 most_loose_sums: config.loose_checksums.min(layout.most_loose_sums()),
             },
-            checkpoints: Checkpoints::new(root, image.frames, extent.start),
+            checkpoints: Checkpoints::new(root, image.frames, found.start),
             reads: Default::default(),
+            placing: Default::default(),
             direct: Default::default(),
             scrub: None,
             arena,
-            changed: extent.last,
+            changed: found.last,
             is_faulty: false,
         };
         if !is_intact {

@@ -59,18 +59,42 @@ fn a_rebuilt_chunk_is_written_once() {
 }
 
 #[test]
+fn a_large_write_is_written_once() {
+    let mut rig = roomy();
+    let segment = |at: u16| Span { first: at % 16 * 64, count: 64 };
+    let written: Vec<_> = (0..128)
+        .map(|at| {
+            let blocks = blocks(KEY, segment(at), at.into());
+            rig.store.append(GROUP, rig.next_entry(GROUP, KEY, Op::Write(blocks.clone()))).unwrap();
+            rig.settle();
+            rig.store.commit(GROUP, u64::MAX);
+            blocks.data
+        })
+        .collect();
+    rig.checkpoint();
+    assert!(rig.store.stats().bytes_written < 8 * CHUNK_SIZE * 21 / 20);
+    assert_eq!(
+        rig.after_power_cut(0).read(KEY, Span::WHOLE, Want::Data).data,
+        written[112..].concat()
+    );
+}
+
+#[test]
 fn a_stalled_tail_outlives_many_laps_of_the_journal() {
     let mut rig = Rig::tiny();
     rig.store.split(1);
     let keys = || (0..).map(|index| ChunkKey { index, ..KEY });
     let [busy, stalled] = [0, 1].map(|id| keys().find(|key| key.group(1) == GroupId(id)).unwrap());
     rig.store.reset(GroupId(1), CopyState::Complete, Position::ZERO, Requests::default());
-    let write = Op::Write(blocks(stalled, Span { first: 0, count: 64 }, 1));
-    let entry = rig.next_entry(GroupId(1), stalled, write);
-    rig.store.append(GroupId(1), entry.clone()).unwrap();
+    let entries = [0, 1].map(|first| {
+        let write = Op::Write(blocks(stalled, Span { first, count: 64 }, 1));
+        let entry = rig.next_entry(GroupId(1), stalled, write);
+        rig.store.append(GroupId(1), entry.clone()).unwrap();
+        entry
+    });
     (0..500).for_each(|tag| drop(rig.write(busy, Span::block(tag), tag.into())));
     assert!(rig.store.stats().checkpoints > 20);
-    assert_eq!(rig.after_power_cut(0).store.log(GroupId(1)).unwrap().tail, [entry]);
+    assert_eq!(rig.after_power_cut(0).store.log(GroupId(1)).unwrap().tail, entries);
 }
 
 #[test]

@@ -129,6 +129,17 @@ fn a_damaged_batch_is_told_from_a_torn_end() {
 }
 
 #[test]
+fn a_damaged_extent_in_a_tail_is_damage() {
+    let mut rig = Rig::tiny();
+    let write = Op::Write(blocks(KEY, Span { first: 64, count: 64 }, 1));
+    rig.store.append(GROUP, rig.next_entry(GROUP, KEY, write)).unwrap();
+    let extent = watch(&mut rig, IoClass::Journal, 0)[0];
+    rig.disk.flip_bit(extent + 9000, 0);
+    let store = rig.after_power_cut(0).after_power_cut(0).store;
+    assert!(store.was_damaged() && store.log(GROUP).unwrap().tail.is_empty());
+}
+
+#[test]
 fn a_damaged_image_keeps_the_data_but_trusts_none_of_it() {
     let mut rig = rig_with_pages();
     write_through(&mut rig, 1, 0);

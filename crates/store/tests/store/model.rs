@@ -9,8 +9,8 @@ use ballast_wire::{Blocks, Checksum, CopyState, Entry, Op, Position};
 
 use crate::rig::Rig;
 
-/// The blocks that workloads use. They straddle a chunk's two checksum pages.
-pub const WINDOW: Span = Span { first: 470, count: 84 };
+/// The blocks that workloads use. They are two segments, one in each of a chunk's checksum pages.
+pub const WINDOW: Span = Span { first: 448, count: 128 };
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Model {

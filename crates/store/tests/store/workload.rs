@@ -231,9 +231,15 @@ impl Workload {
     }
 
     fn span(&mut self) -> Span {
+        if self.rng.random_bool(0.05) {
+            return Span { first: WINDOW.first + 64 * self.rng.random_range(0..2), count: 64 };
+        }
         let most = *[1, 1, 1, 1, 1, 3, 3, 3, 8, 64].choose(&mut self.rng).unwrap();
         let count = self.rng.random_range(1..=most);
-        Span { first: WINDOW.first + self.rng.random_range(0..=WINDOW.count - count), count }
+        // Near the middle, so that changes often meet.
+        let middle = WINDOW.first + WINDOW.count / 2;
+        let reach = count.max(16);
+        Span { first: self.rng.random_range(middle - reach..=middle + reach - count), count }
     }
 
     fn state(&mut self) -> CopyState {
