@@ -37,7 +37,7 @@ impl ClusterDir {
     pub fn authority(&self) -> anyhow::Result<Authority> {
         if !self.authority_path().exists() {
             let authority = Authority::generate(ClusterId(rand::random()))?;
-            files::replace_secret(&self.authority_path(), &authority.to_pem())?;
+            files::replace_secret(&self.authority_path(), authority.to_pem())?;
         }
         let authority = Authority::from_pem(&files::read(&self.authority_path())?)?;
         self.provide_credential(&authority, Role::Admin, 0, "admin")?;
@@ -55,7 +55,7 @@ impl ClusterDir {
         let path = self.credential_path(name);
         if !path.exists() {
             let credential = authority.issue(role, number, name, config::CREDENTIAL_LIFETIME)?;
-            files::replace_secret(&path, &credential.to_pem())?;
+            files::replace_secret(&path, credential.to_pem())?;
         }
         Ok(())
     }
@@ -70,10 +70,12 @@ impl ClusterDir {
         files::replace(&self.0.join("client.toml"), &toml::to_string(&ClientConfig { monitors })?)
     }
 
-    /// A client that shows `credential`, or else the directory's admin credential.
-    pub fn client(&self, credential: Option<&Path>) -> anyhow::Result<Client> {
-        let monitors = self.monitors()?;
-        let credential = Credential::load(credential.unwrap_or(&self.credential_path("admin")))?;
-        Client::new(Keyring::new(credential)?.client_config(), monitors.into_values())
+    pub fn admin(&self) -> anyhow::Result<Credential> {
+        self.monitors()?;
+        Ok(Credential::load(self.credential_path("admin"))?)
+    }
+
+    pub fn client(&self, credential: Credential) -> anyhow::Result<Client> {
+        Client::new(Keyring::new(credential)?.client_config(), self.monitors()?.into_values())
     }
 }

@@ -1,6 +1,7 @@
 //! One TOML file configures a daemon. Who it is, it learns from its certificate.
 //!
-//! Unknown keys are refused, so that a misspelt setting is never silently ignored.
+//! Unknown keys are refused, so that a misspelt setting is never silently ignored. Relative paths
+//! start from the file's own directory.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -98,8 +99,8 @@ pub struct MonitorConfig {
     /// What no two copies of a group may share. Counts only when the cluster is founded.
     #[serde(default)]
     pub failure_domain: FailureDomain,
-    /// The first groups are made once this many nodes have joined.
-    #[serde(default = "three")]
+    /// The first groups are made once this many nodes have joined; by default, once nodes stop joining.
+    #[serde(default)]
     pub founding_nodes: usize,
     pub metrics: Option<SocketAddr>,
     /// The founders, if this monitor is among them; otherwise the monitors that it joins.
@@ -108,11 +109,7 @@ pub struct MonitorConfig {
     pub log: LogConfig,
 }
 
-fn three() -> usize {
-    3
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 pub struct GatewayConfig {
     pub credential: PathBuf,
@@ -166,6 +163,10 @@ impl From<FailureDomain> for ballast_map::FailureDomain {
 
 /// Where to find the monitors at start-up. After that the map says where they are.
 pub type Monitors = BTreeMap<MonitorId, SocketAddr>;
+
+pub fn founder_name(id: MonitorId) -> String {
+    format!("monitor-{}", id.0.saturating_sub(1))
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]

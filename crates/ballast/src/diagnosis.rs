@@ -1,7 +1,7 @@
 //! What is wrong with a cluster, whom it affects and what to do, in plain words. The worst is first.
 
 use ballast_monitor::admin::{MonitorState, NodeCondition, NodeStatus, Status};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::units::{count, show_seconds};
@@ -9,7 +9,7 @@ use crate::units::{count, show_seconds};
 const NEARLY_FULL_PERCENT: u64 = 85;
 const MOST_NAMES: usize = 5;
 
-#[derive(Debug, Serialize, ToSchema)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Finding {
     /// Tenants notice it now, or one more fault could lose data.
     pub urgent: bool,

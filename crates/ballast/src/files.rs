@@ -2,26 +2,32 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{self, Path};
 
 use anyhow::Context;
+
+/// Where the package's systemd units look for configuration. New files there get the daemons' group.
+pub const SYSTEM_DIR: &str = "/etc/ballast";
 
 pub fn read(path: &Path) -> anyhow::Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-pub fn replace(path: &Path, contents: &str) -> anyhow::Result<()> {
-    replace_with_mode(path, contents, 0o644)
+pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    replace_with_mode(path, contents.as_ref(), 0o644)
 }
 
-/// As [`replace`], for the owner's eyes only.
-pub fn replace_secret(path: &Path, contents: &str) -> anyhow::Result<()> {
-    replace_with_mode(path, contents, 0o600)
+/// As [`replace`], for the owner's eyes only; or in the package's directory, also for its daemons'.
+pub fn replace_secret(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    let is_setgid = |directory: &Path| directory.metadata().is_ok_and(|it| it.mode() & 0o2000 != 0);
+    let mode =
+        if path.starts_with(SYSTEM_DIR) && is_setgid(SYSTEM_DIR.as_ref()) { 0o640 } else { 0o600 };
+    replace_with_mode(path, contents.as_ref(), mode)
 }
 
-fn replace_with_mode(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
-    if fs::read(path).is_ok_and(|present| present == contents.as_bytes()) {
+fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<()> {
+    if fs::read(path).is_ok_and(|present| present == contents) {
         return Ok(());
     }
     let write = || {
@@ -30,7 +36,7 @@ fn replace_with_mode(path: &Path, contents: &str, mode: u32) -> anyhow::Result<(
         let draft = path.with_added_extension(format!("{:08x}.new", rand::random::<u32>()));
         fs::create_dir_all(directory)?;
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(contents.as_bytes())?;
+        file.write_all(contents)?;
         file.sync_all()?;
         fs::rename(&draft, &path)?;
         File::open(directory)?.sync_all()

@@ -36,6 +36,16 @@ pub fn show_seconds(seconds: u64) -> String {
     }
 }
 
+pub fn show_micros(micros: impl Into<u64>) -> String {
+    let micros = micros.into();
+    match micros {
+        0 => "-".into(),
+        1..1000 => format!("{micros} µs"),
+        1000..1_000_000 => format!("{:.1} ms", micros as f64 / 1e3),
+        _ => format!("{:.1} s", micros as f64 / 1e6),
+    }
+}
+
 pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }

@@ -13,7 +13,8 @@ use crate::command::Client;
 use crate::drain::Drain;
 use crate::schedule::Backlog;
 use crate::session::ASK_AGAIN;
-use crate::{ClientId, Event, Gateway, Opened, VolumeStats, catalogue};
+use crate::stats::VolumeMeter;
+use crate::{ClientId, Event, Gateway, Opened, catalogue};
 
 /// A client that moves between gateways may get here before the other has detached.
 const HANDOVER: Duration = Duration::from_secs(1);
@@ -35,7 +36,7 @@ pub struct Volume {
     pub jobs: usize,
     pub backlog: Backlog,
     pub drain: Drain,
-    pub stats: VolumeStats,
+    pub meter: VolumeMeter,
     /// A grant that waits for its map.
     offered: Option<Grant>,
     /// When to speak to the monitor again.

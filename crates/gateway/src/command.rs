@@ -10,6 +10,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::attach::VolumeSlot;
+use crate::stats::Completion;
 use crate::{Answer, ClientId, Command, CommandError, Event, Extent, Gateway, MOST_BYTES, Segment};
 
 /// How much one answer to [`Command::Status`] covers.
@@ -178,11 +179,9 @@ impl Gateway {
         }
         let Some(client) = self.clients.get_mut(&job.client) else { return };
         client.outstanding -= job.weight();
-        let stats = &mut volume.stats;
-        let traffic = if job.kind.is_write() { &mut stats.writes } else { &mut stats.reads };
-        traffic.bytes += job.data_len();
-        traffic.latency.record(now - job.submitted);
-        stats.errors += u64::from(job.error.is_some());
+        let (is_write, failed) = (job.kind.is_write(), job.error.is_some());
+        let (bytes, latency) = (job.data_len(), now - job.submitted);
+        self.meter.record(now, &mut volume.meter, Completion { is_write, bytes, latency, failed });
         let result = job.error.map_or_else(|| Ok(job.kind.into_answer()), Err);
         self.events.push_back(Event::Completed { client: job.client, tag: job.tag, result });
     }

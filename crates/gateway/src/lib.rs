@@ -46,7 +46,8 @@ use hedge::Hedging;
 use liveness::Liveness;
 use piece::Piece;
 use session::Session;
-pub use stats::{Counters, Traffic, VolumeStats};
+use stats::Meter;
+pub use stats::{Counters, Latencies, VolumeStats};
 use steer::Steering;
 
 /// A sweep that is this late means that the lane itself was not running.
@@ -94,6 +95,7 @@ pub struct Gateway {
     out: Outbox,
     events: VecDeque<Event>,
     counters: Counters,
+    meter: Meter,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,6 +129,7 @@ impl Gateway {
             out: Outbox::new(),
             events: VecDeque::new(),
             counters: Counters::default(),
+            meter: Meter::default(),
         }
     }
 
@@ -174,7 +177,11 @@ impl Gateway {
 
     pub fn volumes(&self) -> impl Iterator<Item = (&str, &VolumeStats)> {
         let attached = self.volumes.iter().filter(|(_, volume)| volume.grant().is_some());
-        attached.map(|(_, volume)| (volume.name.as_str(), &volume.stats))
+        attached.map(|(_, volume)| (volume.name.as_str(), &volume.meter.total))
+    }
+
+    pub fn latencies(&self) -> &Latencies {
+        &self.meter.latencies
     }
 
     pub fn counters(&self) -> Counters {
@@ -343,6 +350,7 @@ impl Machine for Gateway {
         self.send_ready(now);
         self.watch_nodes(now);
         self.talk_to_monitor(now);
+        self.report_traffic(now);
     }
 
     fn poll_timeout(&self) -> Time {
@@ -352,7 +360,7 @@ impl Machine for Gateway {
         let timer = self.timers.peek().map_or(Time::NEVER, |Reverse((due, _))| *due);
         let monitor = self.feed.poll_timeout().min(self.session.poll_timeout());
         let volumes = self.catalogue.poll_timeout().min(self.attachments_due);
-        timer.min(self.sweep_due).min(monitor).min(volumes)
+        timer.min(self.sweep_due).min(monitor).min(volumes).min(self.meter.poll_timeout())
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

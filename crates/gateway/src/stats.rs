@@ -1,21 +1,35 @@
-//! What a gateway counts, for metrics.
+//! What a gateway counts, for metrics, and for the report that the dashboard lives on.
 
-use ballast_wire::Histogram;
+use std::mem::take;
+use std::time::Duration;
+
+use ballast_map::Time;
+use ballast_wire::control::FromGateway;
+use ballast_wire::{Histogram, Traffic, VolumeTraffic};
+
+use crate::Gateway;
+
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// The target for p99.
+const LATE: Duration = Duration::from_millis(2);
 
 /// Since the volume was attached.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct VolumeStats {
-    pub reads: Traffic,
+    pub reads: u64,
     /// Zeroing counts as a write of no bytes.
-    pub writes: Traffic,
+    pub writes: u64,
+    pub bytes: u64,
+    /// Commands that took over 2 ms.
+    pub late: u64,
     pub errors: u64,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct Traffic {
-    pub bytes: u64,
-    /// From submission to completion. Its count is the number of commands.
-    pub latency: Histogram,
+#[derive(Default)]
+pub(crate) struct VolumeMeter {
+    pub total: VolumeStats,
+    reported: VolumeStats,
+    unreported: Histogram,
 }
 
 /// Since the gateway started. Counted in pieces, which are what nodes are asked for.
@@ -31,4 +45,68 @@ pub struct Counters {
     pub fences: u64,
     /// Answers to reads that had damaged blocks, or failed their checksums here.
     pub bad_answers: u64,
+}
+
+/// Of commands since the gateway started, from submission to completion.
+#[derive(Clone, Debug, Default)]
+pub struct Latencies {
+    pub reads: Histogram,
+    pub writes: Histogram,
+}
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    pub latencies: Latencies,
+    report_due: Option<Time>,
+}
+
+pub(crate) struct Completion {
+    pub is_write: bool,
+    pub bytes: u64,
+    pub latency: Duration,
+    pub failed: bool,
+}
+
+impl Meter {
+    pub fn record(&mut self, now: Time, volume: &mut VolumeMeter, command: Completion) {
+        let (count, latencies) = match command.is_write {
+            true => (&mut volume.total.writes, &mut self.latencies.writes),
+            false => (&mut volume.total.reads, &mut self.latencies.reads),
+        };
+        *count += 1;
+        latencies.record(command.latency);
+        volume.unreported.record(command.latency);
+        volume.total.bytes += command.bytes;
+        volume.total.late += u64::from(command.latency > LATE);
+        volume.total.errors += u64::from(command.failed);
+        self.report_due.get_or_insert_with(|| now + REPORT_EVERY);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.report_due.unwrap_or(Time::NEVER)
+    }
+}
+
+impl Gateway {
+    pub(crate) fn report_traffic(&mut self, now: Time) {
+        if self.meter.report_due.take_if(|due| *due <= now).is_none() {
+            return;
+        }
+        let mut traffic = Traffic::default();
+        for (_, volume) in &mut self.volumes {
+            let (latency, total) = (take(&mut volume.meter.unreported), volume.meter.total);
+            let before = std::mem::replace(&mut volume.meter.reported, total);
+            let Some(grant) = volume.grant().filter(|_| latency.count() > 0) else { continue };
+            traffic.latency.add(&latency);
+            traffic.volumes.push(VolumeTraffic {
+                volume: grant.volume,
+                reads: (total.reads - before.reads) as u32,
+                writes: (total.writes - before.writes) as u32,
+                bytes: total.bytes - before.bytes,
+                p50_us: latency.quantile(0.5).as_micros() as u32,
+                p99_us: latency.quantile(0.99).as_micros() as u32,
+            });
+        }
+        self.tell_monitor(FromGateway::Traffic(traffic));
+    }
 }

@@ -109,6 +109,11 @@ impl Node {
         self.session.rejection()
     }
 
+    /// Every wait for reads, and for writes, that the monitor has been told of.
+    pub fn disk_waits(&self) -> [ballast_wire::Histogram; 2] {
+        self.cx.health.disk_waits()
+    }
+
     pub fn store(&self) -> &Store {
         &self.cx.store
     }

@@ -187,6 +187,7 @@ pub enum FromGateway {
         token: u64,
         name: String,
     },
+    Traffic(crate::Traffic),
     Complaints(Vec<Complaint>),
 }
 

@@ -12,6 +12,7 @@ mod log;
 mod machine;
 mod map_feed;
 pub mod replica;
+mod traffic;
 pub mod vitals;
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
 pub use machine::{Machine, Outbox};
 pub use map_feed::{MapFeed, MapMessage, MapNews};
+pub use traffic::{Traffic, VolumeTraffic};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {

@@ -9,6 +9,8 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::http::header::{CONTENT_TYPE, HOST};
 use axum::http::{Method, Request, StatusCode};
+use ballast_map::MonitorId;
+use ballast_monitor::admin::Status;
 use ballast_runtime::trust::ANY_MONITOR;
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
@@ -24,11 +26,13 @@ use tokio_rustls::rustls::ClientConfig;
 
 use super::KEY_HEADER;
 use super::error::Problem;
-use crate::config::Ports;
+use crate::config::{Monitors, Ports};
 
 const STAGGER: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
+/// The same, when every monitor turns the connection or the certificate away.
+const HOPELESS_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -42,6 +46,16 @@ pub enum ClientError {
     Conflict(String),
     #[error("the monitor's answer makes no sense: {0}")]
     Malformed(#[from] serde_json::Error),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+enum Trouble {
+    #[error("no answer")]
+    Silent,
+    #[error("up, but without a quorum")]
+    Alone,
+    #[error("{0}")]
+    Failed(String),
 }
 
 pub struct Client {
@@ -79,6 +93,16 @@ impl Client {
         self.post::<serde::de::IgnoredAny>(path, body).map(drop)
     }
 
+    pub fn delete(&self, path: &[&str]) -> Result<(), ClientError> {
+        self.send(Method::DELETE, path, Vec::new()).map(drop)
+    }
+
+    /// The monitors as they are now.
+    pub fn monitors(&self) -> Result<Monitors, ClientError> {
+        let monitors = self.get::<Status>(&["status"])?.monitors;
+        Ok(monitors.iter().map(|monitor| (MonitorId(monitor.id), monitor.address)).collect())
+    }
+
     pub fn send(&self, method: Method, path: &[&str], body: Vec<u8>) -> Result<Bytes, ClientError> {
         let request = Request::builder()
             .method(method)
@@ -91,8 +115,8 @@ impl Client {
     }
 
     async fn race(&self, request: Request<Full<Bytes>>) -> Result<Bytes, ClientError> {
-        let deadline = Instant::now() + GIVE_UP_AFTER;
-        let mut troubles = vec!["no answer".to_owned(); self.monitors.len()];
+        let start = Instant::now();
+        let mut troubles = vec![Trouble::Silent; self.monitors.len()];
         let mut attempts = JoinSet::new();
         let attempt = |index: usize, delay| {
             let exchange = exchange(self.tls.clone(), self.monitors[index], request.clone());
@@ -105,15 +129,17 @@ impl Client {
             attempts.spawn(attempt(index, STAGGER * index as u32));
         }
         loop {
+            let is_hopeless = troubles.iter().all(|it| matches!(it, Trouble::Failed(_)));
+            let deadline = start + if is_hopeless { HOPELESS_AFTER } else { GIVE_UP_AFTER };
             let (index, outcome) = tokio::select! {
                 Some(Ok(finished)) = attempts.join_next() => finished,
                 () = sleep_until(deadline) => break,
             };
             troubles[index] = match outcome {
                 Ok((StatusCode::OK, body)) => return Ok(body),
-                Ok((StatusCode::SERVICE_UNAVAILABLE, _)) => "up, but without a quorum".into(),
+                Ok((StatusCode::SERVICE_UNAVAILABLE, _)) => Trouble::Alone,
                 Ok((status, body)) => return Err(refusal(status, &body)),
-                Err(error) => error.to_string(),
+                Err(error) => Trouble::Failed(format!("{error:#}")),
             };
             attempts.spawn(attempt(index, RETRY_AFTER));
         }

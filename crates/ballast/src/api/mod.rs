@@ -3,13 +3,16 @@
 
 mod client;
 mod error;
+mod members;
 mod routes;
 mod server;
 mod session;
 
 pub use client::{Client, ClientError};
-pub use routes::{ScrubRound, openapi};
-pub use server::{Ask, serve};
+pub use members::{Application, Certified, NewMonitor, NewToken};
+pub use routes::{Report, ScrubRound, openapi};
+pub use server::{Api, Ask, serve};
+pub use session::Session;
 
 /// Names a request, so that it takes effect once however many monitors it reaches.
 const KEY_HEADER: &str = "idempotency-key";

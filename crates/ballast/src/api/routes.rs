@@ -12,12 +12,15 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::Problem;
+use super::members;
 use super::server::Api;
 use super::session::{Answer, Session};
+use crate::diagnosis::Finding;
 
-/// Served by every monitor, on the port after its own, over TLS with a client certificate. Any
-/// monitor answers any request, and never from stale state. Send `Idempotency-Key: NUMBER` with a
-/// change, and it takes effect once however often it is retried.
+const INTRODUCTION: &str = "Served by every monitor, on the port after its own, over TLS with a \
+    client certificate. Any monitor answers any request, and never from stale state. Send \
+    `Idempotency-Key: NUMBER` with a change, and it takes effect once however often it is retried.";
+
 #[derive(OpenApi)]
 #[openapi(info(title = "Ballast admin API", version = "1"), components(schemas(Problem)))]
 struct Description;
@@ -25,6 +28,7 @@ struct Description;
 fn all() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(status))
+        .routes(routes!(activity))
         .routes(routes!(events))
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(volume, change_volume))
@@ -34,6 +38,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(settings, set))
         .routes(routes!(scrub))
         .routes(routes!(backup))
+        .merge(members::routes())
 }
 
 pub fn router() -> Router<Arc<Api>> {
@@ -42,6 +47,7 @@ pub fn router() -> Router<Arc<Api>> {
 
 pub fn openapi() -> openapi::OpenApi {
     let mut description = all().into_openapi();
+    description.info.description = Some(INTRODUCTION.into());
     let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
     let failure =
         ResponseBuilder::new().description("A failure").content("application/json", problem);
@@ -55,10 +61,24 @@ pub fn openapi() -> openapi::OpenApi {
     description
 }
 
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Report {
+    #[serde(flatten)]
+    pub status: Status,
+    /// What is wrong, the worst first.
+    pub findings: Vec<Finding>,
+}
+
 /// The state of the whole cluster
-#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Report)))]
 async fn status(session: Session) -> Answer {
     session.query(Query::Status).await
+}
+
+/// What tenants see: their latency over the last minutes, and the busiest and slowest volumes
+#[utoipa::path(get, path = "/v1/activity", responses((status = OK, body = Activity)))]
+async fn activity(session: Session) -> Answer {
+    session.query(Query::Activity).await
 }
 
 /// Recent verdicts, failovers and orders whose numbers are above `after`, oldest first

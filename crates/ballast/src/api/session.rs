@@ -1,10 +1,13 @@
-//! Who is asking, and whether they may. No handler reaches the monitor except through a [`Session`].
+//! Who is asking, and whether they may. Every path but `join` begins with a [`Session`].
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::FromRequestParts;
+use axum::http::header::HOST;
 use axum::http::request::Parts;
+use axum::http::uri::Authority;
 use axum::response::{IntoResponse, Response};
 use ballast_monitor::admin::{self, Key, Order, Query, Reply, Request};
 use ballast_runtime::trust::Role;
@@ -12,8 +15,10 @@ use serde_json::json;
 
 use super::KEY_HEADER;
 use super::error::ApiError;
-use super::routes::ScrubRound;
-use super::server::{Api, Caller};
+use super::routes::{Report, ScrubRound};
+use super::server::Api;
+use crate::diagnosis::diagnose;
+use crate::http::Caller;
 
 pub type Answer = Result<Response, ApiError>;
 
@@ -27,9 +32,30 @@ impl FromRequestParts<Arc<Api>> for Session {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        let caller: &Caller = parts.extensions.get().expect("every connection has a caller");
-        Ok(Self { api: api.clone(), role: caller.role(&api.keyring, parts)?, key: key_of(parts)? })
+        Ok(Self { api: api.clone(), role: role_of(parts, api)?, key: key_of(parts)? })
     }
+}
+
+/// Asked anew for each request, so that a revocation reaches open connections. The plain port is
+/// open only on loopback.
+fn role_of(parts: &Parts, api: &Api) -> Result<Role, ApiError> {
+    match parts.extensions.get().expect("every connection has a caller") {
+        Caller::Tls(chain) => match api.keyring.identify(chain.as_deref()) {
+            Ok(identity) => Ok(identity.role),
+            Err(error) => Err(ApiError::Unidentified(error.to_string())),
+        },
+        Caller::Plain if names_loopback(parts) => Ok(Role::ReadOnly),
+        Caller::Plain => Err(ApiError::Unidentified("use a loopback address".into())),
+    }
+}
+
+/// A hostile web page can point its own name at a loopback address, but cannot forge this header.
+fn names_loopback(parts: &Parts) -> bool {
+    let host = parts.headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    host.is_some_and(|host| {
+        let address = host.host().trim_matches(['[', ']']).parse::<IpAddr>();
+        host.host() == "localhost" || address.is_ok_and(|address| address.is_loopback())
+    })
 }
 
 fn key_of(parts: &Parts) -> Result<Key, ApiError> {
@@ -47,6 +73,12 @@ fn may(role: Role, request: &Request) -> bool {
 }
 
 impl Session {
+    pub fn as_admin(&self) -> Result<&Api, ApiError> {
+        (self.role == Role::Admin)
+            .then_some(&*self.api)
+            .ok_or(ApiError::Forbidden(self.role.as_str()))
+    }
+
     async fn ask(&self, key: Key, request: Request) -> Result<Reply, ApiError> {
         if !may(self.role, &request) {
             return Err(ApiError::Forbidden(self.role.as_str()));
@@ -67,7 +99,11 @@ impl Session {
 fn respond(reply: Reply) -> Response {
     match reply {
         Reply::Done | Reply::Number(_) => Json(json!({})).into_response(),
-        Reply::Status(status) => Json(status).into_response(),
+        Reply::Status(status) => {
+            Json(Report { findings: diagnose(&status), status: *status }).into_response()
+        }
+        Reply::Activity(activity) => Json(activity).into_response(),
+        Reply::Certificates(certificates) => Json(certificates).into_response(),
         Reply::Volumes(volumes) => Json(volumes).into_response(),
         Reply::Volume(volume) => Json(volume).into_response(),
         Reply::Locate(location) => Json(location).into_response(),
@@ -75,7 +111,6 @@ fn respond(reply: Reply) -> Response {
         Reply::Explain(explanation) => Json(explanation).into_response(),
         Reply::Settings(settings) => Json(settings).into_response(),
         Reply::Events(events) => Json(events).into_response(),
-        Reply::Members(members) => Json(members).into_response(),
         Reply::Backup(bytes) => bytes.into_response(),
         Reply::ScrubRound(round) => Json(ScrubRound { round }).into_response(),
     }

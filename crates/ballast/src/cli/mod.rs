@@ -1,10 +1,14 @@
 //! The command tree. Each command lives in a module of its own.
 
 mod bench;
+mod credential;
+mod manual;
+mod monitor;
 mod node;
 mod output;
 mod settings;
 mod status;
+mod top;
 mod verify;
 mod vhost;
 mod volume;
@@ -13,10 +17,12 @@ mod wait;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use ballast_runtime::trust::Credential;
 
 use crate::api::Client;
 use crate::cluster_dir::ClusterDir;
 use crate::daemon::Daemon;
+use crate::deploy::{self, InitArgs, JoinArgs, Token, TokenArgs};
 use crate::local::{self, UpArgs};
 
 /// A replicated block store that stays fast when disks go slow
@@ -49,8 +55,15 @@ impl Options {
         self.cluster.as_deref().context("which cluster? Pass --cluster DIR, or set BALLAST_CLUSTER")
     }
 
+    fn credential(&self) -> anyhow::Result<Credential> {
+        match &self.credential {
+            Some(path) => Ok(Credential::load(path)?),
+            None => ClusterDir::new(self.cluster()?).admin(),
+        }
+    }
+
     pub fn client(&self) -> anyhow::Result<Client> {
-        ClusterDir::new(self.cluster()?).client(self.credential.as_deref())
+        ClusterDir::new(self.cluster()?).client(self.credential()?)
     }
 }
 
@@ -64,6 +77,8 @@ enum Command {
         #[arg(long)]
         wait: bool,
     },
+    /// Watch nodes and volumes, live
+    Top(top::Top),
     /// List recent verdicts, failovers and orders
     Events {
         /// Go on printing them as they happen
@@ -78,6 +93,9 @@ enum Command {
     /// Inspect, drain and remove nodes
     #[command(subcommand)]
     Node(node::Node),
+    /// Add, remove and back up monitors
+    #[command(subcommand)]
+    Monitor(monitor::Monitor),
     /// Show or change the cluster's settings
     #[command(subcommand)]
     Config(settings::Config),
@@ -91,9 +109,23 @@ enum Command {
     Bench(Box<bench::Bench>),
     /// Cause faults under load, and check that no client ever gets a wrong answer
     Verify(verify::Verify),
+    /// Make a cluster for machines of its own
+    Init(InitArgs),
+    /// Print a token with which nodes or gateways can join, for a time
+    Token(TokenArgs),
+    /// Join a cluster as a node or a gateway
+    Join(JoinArgs),
+    /// Issue, renew and revoke credentials
+    #[command(subcommand)]
+    Credential(credential::Credential),
     /// Run one monitor, node or gateway
     #[command(subcommand)]
     Daemon(Daemon),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+    /// Write the man pages into a directory
+    #[command(hide = true)]
+    ManPages { directory: PathBuf },
 }
 
 impl Cli {
@@ -110,7 +142,18 @@ impl Cli {
             Command::Scrub { wait } => status::scrub(options, wait),
             Command::Bench(bench) => bench.run(options),
             Command::Verify(verify) => verify.run(options),
+            Command::Top(top) => top.run(options),
+            Command::Monitor(command) => command.run(options),
+            Command::Init(args) => options.done(deploy::init(&args)?),
+            Command::Token(args) => {
+                let token = Token::create(&options.client()?, &options.credential()?, &args)?;
+                options.show(&token.to_string(), String::clone)
+            }
+            Command::Join(args) => options.done(deploy::join(&args)?),
+            Command::Credential(command) => command.run(options),
             Command::Daemon(daemon) => daemon.run(),
+            Command::Completions { shell } => manual::completions(shell),
+            Command::ManPages { directory } => manual::man_pages(&directory),
         }
     }
 }

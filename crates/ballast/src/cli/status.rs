@@ -8,17 +8,20 @@ use ballast_monitor::admin::{Event, NodeCondition, RepairProgress, ScrubProgress
 use super::Options;
 use super::output::{fields, word};
 use super::wait::{self, Progress};
-use crate::api::{Client, ScrubRound};
-use crate::diagnosis::{Finding, diagnose};
+use crate::api::{Client, Report, ScrubRound};
+use crate::diagnosis::Finding;
 use crate::units::{count, show_seconds, show_size};
 
 pub fn status(options: &Options, wait: bool) -> anyhow::Result<()> {
     let client = options.client()?;
-    let status = if wait { wait::until_clean(&client)? } else { client.get(&["status"])? };
-    options.show(&status, |status| verdict(&diagnose(status)) + "\n" + &summary(status))
+    if wait {
+        wait::until_clean(&client)?;
+    }
+    let report: Report = client.get(&["status"])?;
+    options.show(&report, |report| verdict(&report.findings) + "\n" + &summary(&report.status))
 }
 
-pub fn verdict(findings: &[Finding]) -> String {
+fn verdict(findings: &[Finding]) -> String {
     let Some(worst) = findings.first() else {
         return "Healthy: all data is served, and has three copies.\n".into();
     };
@@ -32,7 +35,7 @@ pub fn verdict(findings: &[Finding]) -> String {
     })
 }
 
-pub fn summary(status: &Status) -> String {
+fn summary(status: &Status) -> String {
     let nodes = |state| status.nodes.iter().filter(|node| node.state == state).count();
     let monitors = status.monitors.iter().map(|it| format!("{} ({})", it.name, word(it.state)));
     let open: u32 = status.gateways.iter().map(|gateway| gateway.open_volumes).sum();

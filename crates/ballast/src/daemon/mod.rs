@@ -4,10 +4,16 @@ pub mod gateway;
 mod monitor;
 mod node;
 
-use std::path::PathBuf;
+use std::net::TcpListener;
+use std::path::{self, Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use serde::de::DeserializeOwned;
 
 use crate::config::{self, GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
 use crate::logging;
+pub use node::{claim, open_vetted};
 
 #[derive(clap::Subcommand)]
 pub enum Daemon {
@@ -34,22 +40,42 @@ impl Daemon {
         raise_file_limit();
         match self {
             Self::Monitor { config, restore: Some(backup) } => {
-                monitor::restore(&config::load(&config)?, &std::fs::read(backup)?)
+                let backup = std::fs::read(backup)?;
+                monitor::restore(&load(&config)?, &backup)
             }
             Self::Monitor { config, restore: None } => {
-                let config: MonitorConfig = config::load(&config)?;
+                let config: MonitorConfig = load(&config)?;
+                _ = patiently(|| TcpListener::bind(config.listen));
                 logged(&config.log, || monitor::run(&config))
             }
             Self::Node { config, force } => {
-                let config: NodeConfig = config::load(&config)?;
+                let config: NodeConfig = load(&config)?;
                 logged(&config.log, || node::run(&config, force))
             }
             Self::Gateway { config } => {
-                let config: GatewayConfig = config::load(&config)?;
+                let config: GatewayConfig = load(&config)?;
+                _ = patiently(|| config.nbd.map(TcpListener::bind).transpose());
                 logged(&config.log, || gateway::run(&config))
             }
         }
     }
+}
+
+/// Tries for a moment: the kernel frees a killed process's ports and locks after the signal is sent.
+pub fn patiently<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    let deadline = Instant::now() + Duration::from_secs(2);
+    loop {
+        match attempt() {
+            Err(_) if Instant::now() < deadline => thread::sleep(Duration::from_millis(20)),
+            outcome => return outcome,
+        }
+    }
+}
+
+fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let config = config::load(path)?;
+    env::set_current_dir(path::absolute(path)?.parent().unwrap_or(path))?;
+    Ok(config)
 }
 
 fn logged(log: &LogConfig, run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ use ballast_runtime::trust::{self, Authority};
 use serde::Serialize;
 
 use super::plan::{Disk, Plan};
+use crate::api::Client;
 use crate::cluster_dir::ClusterDir;
 use crate::config::{
     FailureDomain, GatewayConfig, LogConfig, MonitorConfig, Monitors, NodeConfig, Ports,
@@ -49,6 +50,10 @@ pub struct Entry {
 impl Plan {
     pub fn cluster_dir(&self) -> ClusterDir {
         ClusterDir::new(&self.dir)
+    }
+
+    pub fn client(&self) -> anyhow::Result<Client> {
+        self.cluster_dir().client(self.cluster_dir().admin()?)
     }
 
     pub fn members(&self) -> impl Iterator<Item = Member<'_>> {
@@ -126,6 +131,10 @@ impl Member<'_> {
             Disk::Given { path } => path.clone(),
             Disk::Created { .. } => self.path("", "disk"),
         }
+    }
+
+    pub fn is_disk_given(&self) -> bool {
+        matches!(self.plan.disks[self.index as usize], Disk::Given { .. })
     }
 
     /// What follows the program's name in `argv`.

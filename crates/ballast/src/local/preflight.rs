@@ -1,26 +1,12 @@
 //! What can be found wrong before any process starts, or any disk is touched.
 
 use std::net::TcpListener;
-use std::thread;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
-use ballast_map::ClusterId;
+use anyhow::anyhow;
+use ballast_map::{ClusterId, NodeId};
 
 use super::member::Member;
-
-/// The kernel frees a killed process's ports and locks a moment after the process is gone.
-const LINGER: Duration = Duration::from_secs(2);
-
-pub fn patiently<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
-    let deadline = Instant::now() + LINGER;
-    loop {
-        match attempt() {
-            Err(_) if Instant::now() < deadline => thread::sleep(Duration::from_millis(20)),
-            outcome => return outcome,
-        }
-    }
-}
+use crate::daemon::{open_vetted, patiently};
 
 pub fn check_ports(member: Member) -> anyhow::Result<()> {
     member.listens_on().into_iter().try_for_each(|address| {
@@ -35,12 +21,14 @@ pub fn check_ports(member: Member) -> anyhow::Result<()> {
 }
 
 pub fn check_disks<'a>(
-    mut nodes: impl Iterator<Item = &'a Member<'a>>,
-    _cluster: ClusterId,
-    _force: bool,
+    nodes: impl Iterator<Item = &'a Member<'a>>,
+    cluster: ClusterId,
+    force: bool,
 ) -> anyhow::Result<()> {
-    nodes.try_for_each(|node| {
-        let disk = node.disk();
-        disk.metadata().map(drop).with_context(|| format!("cannot use {}", disk.display()))
-    })
+    // Each stays locked until all are checked, so that one named twice shows as in use.
+    let mut held = Vec::new();
+    for node in nodes.filter(|node| node.is_disk_given() || node.disk().exists()) {
+        held.push(open_vetted(&node.disk(), Some((cluster, NodeId(node.number() as u32))), force)?);
+    }
+    Ok(())
 }

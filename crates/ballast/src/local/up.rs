@@ -17,7 +17,7 @@ use super::preflight;
 use super::process::{self, Pids};
 use super::readiness::{self, Progress};
 use crate::api::Client;
-use crate::daemon::raise_file_limit;
+use crate::daemon::{patiently, raise_file_limit};
 
 const POLL: Duration = Duration::from_millis(50);
 
@@ -32,7 +32,7 @@ pub fn up(args: &UpArgs) -> anyhow::Result<()> {
     fs::create_dir_all(dir.join("logs"))
         .with_context(|| format!("cannot make {}", dir.display()))?;
     let lock = File::create(dir.join("up.lock"))?;
-    let locked = preflight::patiently(|| lock.try_lock());
+    let locked = patiently(|| lock.try_lock());
     ensure!(locked.is_ok(), "the cluster in {} is already running", dir.display());
     _ = fs::remove_file(dir.join("cluster.json"));
 
@@ -55,7 +55,7 @@ fn run(plan: &mut Plan, force: bool) -> anyhow::Result<()> {
     let members: Vec<_> = plan.members().collect();
     prepare(plan, &members, if plan.founded { &[] } else { &members }, force)?;
     let pids = start(&members, force)?;
-    let client = plan.cluster_dir().client(None)?;
+    let client = plan.client()?;
     let (nodes, founded) = (plan.disks.len(), plan.founded);
     let gateways: Vec<_> = plan.all(Role::Gateway).map(|gateway| gateway.nbd()).collect();
     thread::spawn(move || {
@@ -72,8 +72,8 @@ fn run(plan: &mut Plan, force: bool) -> anyhow::Result<()> {
 fn prepare(plan: &Plan, members: &[Member], new: &[Member], force: bool) -> anyhow::Result<()> {
     let authority = plan.cluster_dir().authority()?;
     let is_node = |member: &&Member| member.role == Role::Node;
-    members.iter().filter(is_node).try_for_each(Member::create_disk)?;
     preflight::check_disks(new.iter().filter(is_node), authority.cluster(), force)?;
+    members.iter().filter(is_node).try_for_each(Member::create_disk)?;
     plan.save()?;
     plan.cluster_dir().set_monitors(plan.monitor_addresses())?;
     members.iter().try_for_each(|member| member.write_files(&authority))
@@ -175,7 +175,7 @@ pub fn add_node(dir: &Path, args: &DiskArgs) -> anyhow::Result<Vec<String>> {
     turn.lock()?;
     let mut plan =
         Plan::load(&dir)?.context("not a local cluster: elsewhere, use `ballast join`")?;
-    let client = plan.cluster_dir().client(None)?;
+    let client = plan.client()?;
     client.get::<Status>(&["status"])?;
 
     let before = plan.disks.len();

@@ -1,39 +1,16 @@
 //! An operator's mistake gets a clear error, and harms neither the cluster nor anyone's data.
 
 use std::fs;
-use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use ballast_map::ClusterId;
 use ballast_runtime::trust::{Authority, Role};
-use ballast_verify::cluster::Cluster;
 
 use crate::raw::Raw;
-use crate::{LIMIT, MIB, PROGRAM, assert_replicas_agree, eventually, noise, refused, sh, start};
-
-/// A daemon's own configuration file.
-pub fn config_of(cluster: &Cluster, name: &str) -> PathBuf {
-    cluster.process(name).unwrap().argv.iter().find(|word| word.ends_with(".toml")).unwrap().into()
-}
-
-/// Another daemon like `name`, but for the settings in `changes`. It is ended if it goes on running.
-pub fn twin(cluster: &Cluster, name: &str, changes: &str) -> Command {
-    let mut config: toml::Table =
-        fs::read_to_string(config_of(cluster, name)).unwrap().parse().unwrap();
-    config.retain(|key, _| !["log", "metrics", "nbd-socket", "vhost"].contains(&key));
-    config.extend(changes.parse::<toml::Table>().unwrap());
-    fs::write(cluster.scratch("twin.toml"), config.to_string()).unwrap();
-    let mut command = Command::new("timeout");
-    command.args([
-        &LIMIT.as_secs().to_string(),
-        PROGRAM,
-        "daemon",
-        name.split('-').next().unwrap(),
-    ]);
-    command.arg("twin.toml").current_dir(cluster.scratch(""));
-    command
-}
+use crate::{
+    LIMIT, MIB, PROGRAM, assert_replicas_agree, eventually, noise, refused, sh, start, twin,
+};
 
 #[test]
 fn a_port_or_a_disk_in_use_stops_the_newcomer_and_not_its_owner() {

@@ -5,9 +5,9 @@ use std::fs;
 use ballast_verify::cluster::Cluster;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 
-use crate::bad_setup::{config_of, twin};
 use crate::raw::Raw;
 use crate::{MIB, command, eventually, noise, refused, sh, start};
+use crate::{config_of, twin};
 
 /// A folder of certificates, named as QEMU and libnbd expect.
 fn make_certificates(cluster: &Cluster, folder: &str) {

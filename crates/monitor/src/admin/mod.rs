@@ -53,7 +53,8 @@ pub enum Query {
     Events {
         after: u64,
     },
-    Members,
+    Activity,
+    Certificates,
     /// Holds secrets, so it is not for read-only credentials.
     Backup,
 }
@@ -94,6 +95,8 @@ pub enum Order {
         role: Role,
         name: String,
     },
+    /// Notes a certificate that has been signed, so that it can be revoked by name.
+    Certify(Certificate),
     /// Adds a certificate's serial number to those that every daemon refuses.
     Revoke {
         serial: u64,
@@ -173,7 +176,8 @@ pub enum Reply {
     Explain(Box<Explanation>),
     Settings(Settings),
     Events(Vec<Event>),
-    Members(Vec<Member>),
+    Activity(Activity),
+    Certificates(Vec<Certificate>),
     /// For [`Stored::restore`](crate::Stored::restore).
     Backup(Bytes),
     ScrubRound(u64),

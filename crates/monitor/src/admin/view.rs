@@ -8,7 +8,7 @@ use ballast_wire::control::Limits;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Role, schema};
+use super::schema;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -185,6 +185,8 @@ pub struct VolumeDetail {
     /// The gateways that may open it, or nothing for all.
     pub granted_to: Option<Vec<String>>,
     pub open_on: Vec<String>,
+    /// Nothing while it is idle.
+    pub activity: Option<VolumeActivity>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -245,8 +247,41 @@ pub enum EventKind {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Member {
-    pub role: Role,
+pub struct Certificate {
+    pub serial: u64,
+    pub role: String,
     pub name: String,
-    pub number: u32,
+    pub revoked: bool,
+}
+
+/// Latencies run from a gateway's taking a request to its answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Activity {
+    /// Nothing while the cluster is idle.
+    pub now: Option<TenantSample>,
+    /// The last few hundred busy seconds under this leader.
+    pub history: Vec<TenantSample>,
+    pub busiest: Vec<VolumeActivity>,
+    pub slowest: Vec<VolumeActivity>,
+}
+
+/// One second, over all volumes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TenantSample {
+    pub unix_ms: u64,
+    pub operations_per_second: u64,
+    pub p50_us: u32,
+    pub p99_us: u32,
+    pub p999_us: u32,
+}
+
+/// One volume's last second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeActivity {
+    pub name: String,
+    pub reads: u32,
+    pub writes: u32,
+    pub bytes: u64,
+    pub p50_us: u32,
+    pub p99_us: u32,
 }

@@ -4,6 +4,7 @@
 //! flight at a time, and each concern is asked for its commands only when the last has been applied.
 //! So each simply compares what it has heard with the state, and batching comes for free.
 
+mod activity;
 mod barrier;
 mod boots;
 mod cuts;
@@ -87,6 +88,7 @@ pub struct Leader {
     progress: progress::Progress,
     publisher: publish::Publisher,
     rebuild: rebuild::Rebuild,
+    tenants: activity::Tenants,
 }
 
 impl Leader {
@@ -108,6 +110,7 @@ impl Leader {
             progress: Default::default(),
             publisher: Default::default(),
             rebuild: Default::default(),
+            tenants: Default::default(),
         }
     }
 
@@ -134,6 +137,9 @@ impl Leader {
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
                 self.hear_complaints(world, from, complaints);
+            }
+            (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Traffic(traffic))) => {
+                self.tenants.hear(world.now, gateway, traffic);
             }
             (Peer::Gateway(gateway), Message::FromGateway(request)) => {
                 self.gateways.note(world, gateway, &request);
@@ -237,6 +243,7 @@ impl Leader {
         self.gateways.remind(world);
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
+        self.tenants.sample(world);
         self.publisher.expire(world.now);
     }
 

@@ -19,7 +19,11 @@ impl Leader {
             Query::Volumes => {
                 Reply::Volumes(state.catalogue.after(None).map(|it| summary(state, it)).collect())
             }
-            Query::Volume { name } => Reply::Volume(detail(state, name)?),
+            Query::Volume { name } => {
+                let activity = self.tenants.of_volume(world, state.catalogue.find(name)?.0);
+                Reply::Volume(VolumeDetail { activity, ..detail(state, name)? })
+            }
+            Query::Activity => Reply::Activity(self.tenants.activity(world)),
             Query::Locate { name, offset } => Reply::Locate(locate(state, name, *offset)?),
             Query::OkToStop { nodes } => Reply::OkToStop(self.advise_on_stopping(state, nodes)?),
             Query::Explain { name } => {
@@ -36,7 +40,7 @@ impl Leader {
             Query::Events { after } => Reply::Events(
                 state.events.iter().filter(|it| it.number > *after).cloned().collect(),
             ),
-            Query::Members => Reply::Members(state.all_members()),
+            Query::Certificates => Reply::Certificates(state.certificates()),
             Query::Backup => Reply::Backup(seal(state)),
         })
     }
@@ -68,6 +72,7 @@ fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
         shared: volume.is_shared(),
         id: id.0,
         limits: volume.limits,
+        activity: None,
         granted_to: volume.granted_to.clone(),
         open_on: state
             .users_of(volume)

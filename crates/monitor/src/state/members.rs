@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::catalogue::check_name;
-use crate::admin::{Error, Member, MonitorInfo, Role};
+use crate::admin::{Certificate, Error, MonitorInfo, Role};
 
 /// Numbers up to here are left to whoever makes certificates without asking, as `up` does.
 const RESERVED: u32 = 100_000;
@@ -19,6 +19,7 @@ pub struct Members {
     tokens: BTreeMap<[u8; 32], Token>,
     enrolled: BTreeMap<(Role, String), u32>,
     issued: u32,
+    certificates: Vec<Certificate>,
     retired_monitors: BTreeSet<MonitorId>,
 }
 
@@ -30,14 +31,28 @@ struct Token {
 }
 
 impl State {
-    pub fn all_members(&self) -> Vec<Member> {
-        let mut all = self.members.enrolled.clone();
-        let monitors = self.monitors.iter().map(|(id, it)| (Role::Monitor, &it.name, id.0 as u32));
-        let nodes = self.nodes.iter().map(|(id, it)| (Role::Node, &it.name, id.0));
-        let gateways = self.gateways.iter().map(|(id, it)| (Role::Gateway, &it.name, id.number));
-        let known = monitors.chain(nodes).chain(gateways);
-        all.extend(known.map(|(role, name, number)| ((role, name.clone()), number)));
-        all.into_iter().map(|((role, name), number)| Member { role, name, number }).collect()
+    fn number_of(&self, role: Role, name: &str) -> Option<u32> {
+        let booted = match role {
+            Role::Monitor => self.find_monitor(name).ok().map(|id| id.0 as u32),
+            Role::Node => self.find_node(name).ok().map(|id| id.0),
+            Role::Gateway => {
+                self.gateways.iter().find(|(_, it)| it.name == name).map(|(id, _)| id.number)
+            }
+        };
+        booted.or_else(|| self.members.enrolled.get(&(role, name.to_owned())).copied())
+    }
+
+    pub(super) fn certify(&mut self, certificate: Certificate) {
+        self.members.certificates.push(certificate);
+    }
+
+    pub fn certificates(&self) -> Vec<Certificate> {
+        let revoked = |it: &Certificate| self.map.settings.revoked.contains(&it.serial);
+        self.members
+            .certificates
+            .iter()
+            .map(|it| Certificate { revoked: revoked(it), ..it.clone() })
+            .collect()
     }
 
     pub(super) fn add_token(&mut self, hash: [u8; 32], role: Role, lifetime: Duration, uses: u32) {
@@ -55,7 +70,7 @@ impl State {
         name: String,
     ) -> Result<u32, Error> {
         check_name(&name)?;
-        let namesake = self.all_members().into_iter().find(|it| it.role == role && it.name == name);
+        let namesake = self.number_of(role, &name);
         if let Some(hash) = hash {
             let token = self.members.tokens.get_mut(&hash);
             let token = token
@@ -66,7 +81,7 @@ impl State {
             }
             token.uses -= 1;
         }
-        Ok(namesake.map(|member| member.number).unwrap_or_else(|| {
+        Ok(namesake.unwrap_or_else(|| {
             self.members.issued += 1;
             self.members.enrolled.insert((role, name), RESERVED + self.members.issued);
             RESERVED + self.members.issued

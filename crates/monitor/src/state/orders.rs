@@ -35,6 +35,7 @@ impl State {
             Order::Enrol { token, role, name } => {
                 return self.enrol(token, role, name).map(Reply::Number);
             }
+            Order::Certify(certificate) => self.certify(certificate),
             Order::Revoke { serial } => {
                 self.change_settings(|settings| _ = settings.revoked.insert(serial));
                 self.record(

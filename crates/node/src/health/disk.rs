@@ -50,6 +50,7 @@ struct Stopwatch {
     in_flight: u32,
     wait: Option<Wait>,
     waits: Histogram,
+    reported: Histogram,
     usual: Usual,
     harm: Duration,
 }
@@ -100,6 +101,7 @@ impl Stopwatch {
 
     fn report(&mut self, awake: Duration) -> Timing {
         self.harm = Duration::ZERO;
+        self.reported.add(&self.waits);
         Timing { waits: take(&mut self.waits), pending: self.pending(awake) }
     }
 }
@@ -178,6 +180,10 @@ impl DiskTimes {
 
     pub fn probe_due(&self, gap: Duration) -> Time {
         self.reads.probe_due(gap).min(self.writes.probe_due(gap))
+    }
+
+    pub fn totals(&self) -> [Histogram; 2] {
+        [self.reads.reported.clone(), self.writes.reported.clone()]
     }
 
     pub fn is_busy(&self) -> bool {

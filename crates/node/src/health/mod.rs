@@ -56,6 +56,10 @@ impl Health {
         self.disk.finished(self.clock.read(now), id, succeeded)
     }
 
+    pub fn disk_waits(&self) -> [ballast_wire::Histogram; 2] {
+        self.disk.totals()
+    }
+
     pub fn poll_probe(&mut self) -> Option<Io> {
         self.disk.probe.take()
     }

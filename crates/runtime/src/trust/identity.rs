@@ -3,6 +3,7 @@
 use std::fmt;
 
 use ballast_map::{ClusterId, GatewayId, MonitorId, NodeId, Peer};
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 
 use super::TrustError;
@@ -20,7 +21,8 @@ pub enum Role {
 }
 
 impl Role {
-    const ALL: [Self; 5] = [Self::Monitor, Self::Node, Self::Gateway, Self::Admin, Self::ReadOnly];
+    pub const ALL: [Self; 5] =
+        [Self::Monitor, Self::Node, Self::Gateway, Self::Admin, Self::ReadOnly];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -72,6 +74,12 @@ impl Identity {
 
     pub(super) fn uri(&self) -> String {
         format!("{}/{}/{}/{}", cluster_uri(self.cluster), self.role, self.number, self.name)
+    }
+
+    /// The holder of the first certificate, whoever signed it.
+    pub fn from_pem(pem: &str) -> Result<Self, TrustError> {
+        let certificate = CertificateDer::from_pem_slice(pem.as_bytes());
+        Self::of(&certificate.map_err(|_| TrustError::Malformed("it has no certificate"))?)
     }
 
     /// Reads a certificate, without asking who signed it.

@@ -9,7 +9,7 @@ use std::mem;
 
 use ballast_gateway::{ClientId, Event, Gateway, Opened, Ticket};
 use ballast_map::Time;
-use ballast_runtime::{Mailbox, Reactor};
+use ballast_runtime::{Keyring, Mailbox, Reactor};
 use ballast_wire::Machine;
 use ballast_wire::control::{AttachError, Listing};
 use rustc_hash::FxHashMap;
@@ -77,11 +77,15 @@ impl Lane {
         }
     }
 
-    pub fn run(mut self, orders: &Mailbox<Order>) -> io::Result<()> {
+    pub fn run(mut self, orders: &Mailbox<Order>, keyring: &Keyring) -> io::Result<()> {
         while !(self.stopping.is_some() && self.seats.is_empty() && self.gateway.is_idle()) {
             let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
             let deadline = if busy { Time(0) } else { self.next_review };
+            let epoch = self.gateway.map().epoch;
             let now = self.reactor.wait(&mut self.gateway, deadline)?;
+            if self.gateway.map().epoch != epoch {
+                keyring.set_revoked(self.gateway.map().settings.revoked.iter().copied());
+            }
             self.take_readiness(now);
             while let Some(order) = orders.take() {
                 order(&mut self, now);

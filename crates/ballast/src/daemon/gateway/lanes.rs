@@ -134,10 +134,11 @@ fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8) -> anyhow::Result<
         nonce: rand::random(),
     });
     let (keyring, source) = (keyring.clone(), config.address);
-    let reactor = Reactor::new(ReactorConfig { keyring, source, listen: None, lane })?;
+    let reactor =
+        Reactor::new(ReactorConfig { keyring: keyring.clone(), source, listen: None, lane })?;
     let (door, orders) = reactor.mailbox();
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
-        if let Err(error) = Lane::new(gateway, reactor).run(&orders) {
+        if let Err(error) = Lane::new(gateway, reactor).run(&orders, &keyring) {
             tracing::error!(lane, "cannot go on: {error}");
             process::exit(1);
         }

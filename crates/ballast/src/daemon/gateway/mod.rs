@@ -24,6 +24,9 @@ use ballast_runtime::trust::{Credential, Keyring, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::GatewayConfig;
+use crate::http::Server;
+use crate::metrics;
+use crate::metrics::gateway::{LaneSnapshot, describe};
 use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
@@ -50,6 +53,11 @@ async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
     let exports = config.vhost.as_deref().map(Exports::bind).transpose()?;
     let count = config.lanes.unwrap_or_else(|| default_lanes(cores()));
     let lanes = Arc::new(Lanes::start(config, &keyring, count)?);
+    let scraped = lanes.clone();
+    metrics::serve(&Server::start(&keyring, &config.credential)?, config.metrics, move || {
+        let lanes = scraped.clone();
+        async move { describe(lanes.ask_all(|lane, _| LaneSnapshot::of(&lane.gateway)).await) }
+    })?;
     tokio::select! {
         () = lobby.serve(&lanes) => {}
         () = Exports::serve_if_any(exports, &lanes) => {}

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use self::disk::StateFile;
 use crate::api;
-use crate::config::MonitorConfig;
+use crate::config::{MonitorConfig, founder_name};
 
 /// How long a leader that was told to stop waits for another to take over.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
@@ -67,7 +67,7 @@ fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<C
         bail!("{} is the credential of {identity}, not of a monitor", config.credential.display());
     };
     let founder = |(&id, &address): (&ballast_map::MonitorId, _)| {
-        (id, MonitorInfo { name: format!("monitor-{}", id.0.saturating_sub(1)), address })
+        (id, MonitorInfo { name: founder_name(id), address })
     };
     let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Ok(Config {
@@ -151,7 +151,9 @@ impl MonitorDaemon {
         self.reactor.transmit(&mut self.monitor);
         while let Some((key, answer)) = self.monitor.poll_admin() {
             // An asker that has hung up needs no answer.
-            self.askers.remove(&key).map(|reply| reply.send(answer));
+            if let Some(reply) = self.askers.remove(&key) {
+                _ = reply.send(answer);
+            }
         }
         if self.monitor.map().epoch != epoch {
             self.keyring.set_revoked(self.monitor.map().settings.revoked.iter().copied());

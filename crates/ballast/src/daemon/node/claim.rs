@@ -1,6 +1,8 @@
 //! Whose disk is this?
 
-use anyhow::ensure;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
 use ballast_map::{ClusterId, DiskId, NodeId};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
@@ -14,22 +16,40 @@ pub fn claim(
     force: bool,
 ) -> anyhow::Result<Store> {
     let config = ballast_store::Config::for_disk(disk.size());
-    let contents = Store::inspect(disk)?;
-    let is_ours = matches!(contents, Contents::Store(label) if (label.cluster, label.node) == (cluster, node));
-    let holds = match contents {
-        Contents::Blank => None,
-        Contents::Store(_) if is_ours => None,
-        Contents::Store(label) if label.cluster == cluster => Some("another node's data"),
-        Contents::Store(_) => Some("another cluster's data"),
-        Contents::Foreign => Some("foreign data"),
-    };
-    if let Some(data) = holds {
-        ensure!(force, "it holds {data}; --force erases that and formats it");
-    }
+    let is_ours = vet(disk, Some((cluster, node)), force)?;
     disk.preallocate()?;
     if !is_ours {
         tracing::info!(bytes = disk.size(), "formatting");
         Store::format(disk, Label { cluster, node, disk: DiskId(rand::random()) }, &config)?;
     }
     Ok(Store::open(disk, &config)?)
+}
+
+/// Opens a disk that [`claim`] would accept for this owner, and changes nothing on it.
+pub fn open_vetted(
+    path: &Path,
+    owner: Option<(ClusterId, NodeId)>,
+    force: bool,
+) -> anyhow::Result<Disk> {
+    let mut disk = Disk::open(path, false)?;
+    vet(&mut disk, owner, force)
+        .with_context(|| format!("cannot use the disk {}", path.display()))?;
+    Ok(disk)
+}
+
+/// Says whether the disk holds its owner's store. Fails if it holds anything else of value.
+fn vet(disk: &mut Disk, owner: Option<(ClusterId, NodeId)>, force: bool) -> anyhow::Result<bool> {
+    let data = match (Store::inspect(disk)?, owner) {
+        (Contents::Blank, _) => return Ok(false),
+        (Contents::Store(label), _) if Some((label.cluster, label.node)) == owner => {
+            return Ok(true);
+        }
+        (Contents::Store(label), Some((ours, _))) if label.cluster != ours => {
+            "another cluster's data"
+        }
+        (Contents::Store(_), _) => "another node's data",
+        (Contents::Foreign, _) => "foreign data",
+    };
+    ensure!(force, "it holds {data}; --force erases that and formats it");
+    Ok(false)
 }

@@ -11,12 +11,15 @@ use ballast_map::{Peer, Time};
 use ballast_node::Node;
 use ballast_runtime::fault::Injector;
 use ballast_runtime::trust::Credential;
-use ballast_runtime::{Disk, DiskQueue, Keyring, Reactor, ReactorConfig, StopSignal, now};
+use ballast_runtime::{Disk, DiskQueue, Keyring, Mailbox, Reactor, ReactorConfig, StopSignal, now};
 use ballast_wire::Machine;
+use tokio::sync::oneshot;
 
-use self::claim::claim;
+pub use self::claim::{claim, open_vetted};
 use self::revival::Revival;
 use crate::config::NodeConfig;
+use crate::http::Server;
+use crate::metrics::{self, Page, node::Snapshot};
 
 /// How long a node that was told to stop waits to be relieved. There may be nobody to relieve it.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
@@ -37,6 +40,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         lane: 0,
     };
     let reactor = Reactor::with_couriers(links, config.couriers.into())?;
+    let scrapes = serve_metrics(config, &keyring, &reactor)?;
     let store = claim(&mut disk, identity.cluster, id, force)
         .with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
 
@@ -54,8 +58,25 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         nonce: rand::random(),
     };
     let node = Node::new(node_config.clone(), store);
-    NodeDaemon { node, node_config, reactor, disk, revival, next_cpu_reading: Time(0), keyring }
+    let next_cpu_reading = Time(0);
+    NodeDaemon { node, node_config, reactor, disk, revival, next_cpu_reading, keyring, scrapes }
         .serve()
+}
+
+type Scrapes = Mailbox<oneshot::Sender<Snapshot>>;
+
+fn serve_metrics(
+    config: &NodeConfig,
+    keyring: &Keyring,
+    reactor: &Reactor,
+) -> anyhow::Result<Scrapes> {
+    let (ask, scrapes) = reactor.mailbox();
+    metrics::serve(&Server::start(keyring, &config.credential)?, config.metrics, move || {
+        let (reply, snapshot) = oneshot::channel();
+        _ = ask.send(reply);
+        async { snapshot.await.map_or_else(|_| Page::default(), Snapshot::describe) }
+    })?;
+    Ok(scrapes)
 }
 
 struct NodeDaemon {
@@ -66,6 +87,7 @@ struct NodeDaemon {
     revival: Revival,
     next_cpu_reading: Time,
     keyring: Keyring,
+    scrapes: Scrapes,
 }
 
 impl NodeDaemon {
@@ -73,6 +95,9 @@ impl NodeDaemon {
         let stop = StopSignal::install(self.reactor.waker())?;
         while !stop.is_raised() {
             self.turn(self.revival.poll_timeout())?;
+            while let Some(reply) = self.scrapes.take() {
+                _ = reply.send(Snapshot::of(&self.node));
+            }
             if self.node.store().is_faulty() {
                 self.revive();
             }

@@ -10,5 +10,8 @@ fn the_openapi_file_is_current() {
         fs::write(path, &current).unwrap();
     }
     let committed = fs::read_to_string(path).unwrap();
-    assert!(committed == current, "run `UPDATE_OPENAPI=1 cargo test -p ballast --test openapi`");
+    assert!(
+        committed == current,
+        "run `UPDATE_OPENAPI=1 cargo test -p ballast --test operators openapi`"
+    );
 }

@@ -1,0 +1,162 @@
+//! The paths that admit members and sign their keys. A private key never leaves its holder.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::response::IntoResponse;
+use ballast_map::MonitorId;
+use ballast_monitor::admin::{self, Certificate, Key, MonitorInfo, Order, Query, Reply, Request};
+use ballast_runtime::trust::{Identity, Role};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::ApiError;
+use super::server::Api;
+use super::session::{Answer, Session};
+use crate::config::CREDENTIAL_LIFETIME;
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(add_token))
+        .routes(routes!(join))
+        .routes(routes!(list_credentials, issue))
+        .routes(routes!(revoke))
+        .routes(routes!(add_monitor))
+        .routes(routes!(remove_monitor))
+}
+
+fn hash(text: &str) -> [u8; 32] {
+    digest(&SHA256, text.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NewToken {
+    /// Drawn at random by the caller: 32 characters or more.
+    pub secret: String,
+    pub role: admin::Role,
+    pub seconds: u64,
+    pub uses: u32,
+}
+
+/// Let nodes or gateways that know a secret join, for a time
+#[utoipa::path(post, path = "/v1/tokens", responses((status = OK)))]
+async fn add_token(session: Session, Json(token): Json<NewToken>) -> Answer {
+    let NewToken { secret, role, seconds, uses } = token;
+    if secret.len() < 32 || role == admin::Role::Monitor {
+        let why = "a token is for nodes or gateways, and its secret has at least 32 characters";
+        return Err(admin::Error::Invalid(why.into()).into());
+    }
+    let lifetime = Duration::from_secs(seconds);
+    session.order(Order::AddToken { hash: hash(&secret), role, lifetime, uses }).await
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Application {
+    /// `monitor`, `node`, `gateway`, `admin` or `read-only`.
+    pub role: String,
+    pub name: String,
+    /// As PEM.
+    pub public_key: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Certified {
+    /// The holder's and the authority's, as PEM. After the private key, they make a credential.
+    pub certificates: String,
+}
+
+/// Join under a new name, with a token's secret instead of a credential
+#[utoipa::path(post, path = "/v1/join/{secret}", responses((status = OK, body = Certified)))]
+async fn join(
+    State(api): State<Arc<Api>>,
+    Path(secret): Path<String>,
+    Json(application): Json<Application>,
+) -> Answer {
+    certify(&api, Some(hash(&secret)), application).await
+}
+
+/// Sign a key. A member that is known by this name keeps its number, so this also renews
+#[utoipa::path(post, path = "/v1/credentials", responses((status = OK, body = Certified)))]
+async fn issue(session: Session, Json(application): Json<Application>) -> Answer {
+    certify(session.as_admin()?, None, application).await
+}
+
+async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -> Answer {
+    let authority = api.authority.as_ref().ok_or(ApiError::NoAuthority)?;
+    let Application { role, name, public_key } = &application;
+    let role = Role::parse(role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
+    let number = match (member_role(role), token) {
+        (Some(role), _) => enrol(api, token, role, &application).await?,
+        (None, None) => 0,
+        (None, Some(_)) => return Err(admin::Error::BadToken.into()),
+    };
+    let certificates = authority.certify(public_key, role, number, name, CREDENTIAL_LIFETIME)?;
+
+    // It is on record before anyone holds it, so whatever is out there can be revoked by name.
+    let serial = Identity::from_pem(&certificates)?.serial;
+    let record = Certificate { serial, role: role.to_string(), name: name.clone(), revoked: false };
+    (api.ask)(Key(rand::random()), Request::Order(Order::Certify(record))).await?;
+    Ok(Json(Certified { certificates }).into_response())
+}
+
+async fn enrol(
+    api: &Api,
+    token: Option<[u8; 32]>,
+    role: admin::Role,
+    Application { name, public_key, .. }: &Application,
+) -> Result<u64, ApiError> {
+    // The key follows from the request. A stranger who could choose it could collect the answer
+    // to somebody else's.
+    let key = hash(&format!("{:?}", (token, role, name, public_key)));
+    let key = Key(u64::from_le_bytes(key[..8].try_into().expect("eight bytes")));
+    match (api.ask)(key, Request::Order(Order::Enrol { token, role, name: name.clone() })).await? {
+        Reply::Number(number) => Ok(number.into()),
+        _ => Err(admin::Error::BadToken.into()),
+    }
+}
+
+fn member_role(role: Role) -> Option<admin::Role> {
+    match role {
+        Role::Monitor => Some(admin::Role::Monitor),
+        Role::Node => Some(admin::Role::Node),
+        Role::Gateway => Some(admin::Role::Gateway),
+        Role::Admin | Role::ReadOnly => None,
+    }
+}
+
+/// The certificates that the monitors have signed, oldest first
+#[utoipa::path(get, path = "/v1/credentials", responses((status = OK, body = Vec<Certificate>)))]
+async fn list_credentials(session: Session) -> Answer {
+    session.query(Query::Certificates).await
+}
+
+/// Have every daemon refuse a certificate, and close the links that were made with it
+#[utoipa::path(delete, path = "/v1/credentials/{serial}", responses((status = OK)))]
+async fn revoke(session: Session, Path(serial): Path<u64>) -> Answer {
+    session.order(Order::Revoke { serial }).await
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NewMonitor {
+    /// The number in its certificate.
+    pub id: u64,
+    #[serde(flatten)]
+    pub monitor: MonitorInfo,
+}
+
+/// Add a monitor, which votes once it has caught up
+#[utoipa::path(post, path = "/v1/monitors", responses((status = OK)))]
+async fn add_monitor(session: Session, Json(new): Json<NewMonitor>) -> Answer {
+    session.order(Order::AddMonitor { id: MonitorId(new.id), monitor: new.monitor }).await
+}
+
+/// Remove a monitor
+#[utoipa::path(delete, path = "/v1/monitors/{name}", responses((status = OK)))]
+async fn remove_monitor(session: Session, Path(name): Path<String>) -> Answer {
+    session.order(Order::RemoveMonitor { name }).await
+}

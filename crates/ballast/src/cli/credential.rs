@@ -1,0 +1,113 @@
+//! `ballast credential`.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::thread;
+
+use anyhow::ensure;
+use ballast_monitor::admin::Certificate;
+use ballast_runtime::trust::{self, Role};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+
+use super::Options;
+use super::output::table;
+use crate::api::Client;
+use crate::cluster_dir::ClusterDir;
+use crate::deploy::obtain;
+use crate::files;
+use crate::http::RENEWAL_POLL;
+use crate::units::count;
+
+#[derive(clap::Subcommand)]
+pub enum Credential {
+    /// List the credentials that the monitors have signed
+    List,
+    /// Make a credential for a person, or a new one for a member
+    Issue {
+        #[arg(value_parser = PossibleValuesParser::new(Role::ALL.map(Role::as_str))
+            .map(|word| Role::parse(&word).expect("a role")))]
+        role: Role,
+        name: String,
+        #[arg(long, short, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Replace a credential in its file; a daemon that uses it changes over by itself
+    Renew {
+        file: PathBuf,
+        /// Then revoke the old one
+        #[arg(long)]
+        revoke_old: bool,
+    },
+    /// Have every daemon refuse a holder's credentials from now on
+    Revoke {
+        #[arg(required_unless_present = "serial")]
+        name: Option<String>,
+        /// Only the credential with this serial number
+        #[arg(long, conflicts_with = "name")]
+        serial: Option<u64>,
+    },
+}
+
+impl Credential {
+    pub fn run(self, options: &Options) -> anyhow::Result<()> {
+        let client = options.client()?;
+        let issue = |role, name: &str, file: &PathBuf| {
+            let credential = obtain(&client, &["credentials"], role, name)?;
+            files::replace_secret(file, credential.to_pem())?;
+            anyhow::Ok(credential.identity().serial)
+        };
+        let (serial, file) = match self {
+            Self::List => {
+                return options.show::<Vec<_>>(&client.get(&["credentials"])?, |all| list(all));
+            }
+            Self::Revoke { name, serial } => return revoke(options, &client, name, serial),
+            Self::Issue { role, name, output } => (issue(role, &name, &output)?, output),
+            Self::Renew { file, revoke_old } => {
+                let old = trust::Credential::load(&file)?.identity().clone();
+                let serial = issue(old.role, &old.name, &file)?;
+                if revoke_old {
+                    thread::sleep(2 * RENEWAL_POLL);
+                    options.client()?.delete(&["credentials", &old.serial.to_string()])?;
+                }
+                (serial, file)
+            }
+        };
+        let text = format!("Wrote {}, with serial number {serial}.", file.display());
+        options.show(&serde_json::json!({ "serial": serial, "file": file }), |_| text)
+    }
+}
+
+fn revoke(
+    options: &Options,
+    client: &Client,
+    name: Option<String>,
+    serial: Option<u64>,
+) -> anyhow::Result<()> {
+    let mut serials = BTreeSet::from_iter(serial);
+    if let Some(name) = name {
+        let signed: Vec<Certificate> = client.get(&["credentials"])?;
+        serials.extend(signed.iter().filter(|it| it.name == name).map(|it| it.serial));
+        // `up` and `init` sign before there is a monitor to tell, and keep what they signed.
+        let first =
+            trust::Credential::load(ClusterDir::new(options.cluster()?).credential_path(&name));
+        serials.extend(first.map(|credential| credential.identity().serial));
+        ensure!(!serials.is_empty(), "no credential is known for {name}");
+    }
+    let own = options.credential()?.identity().serial;
+    ensure!(
+        !serials.contains(&own),
+        "that would revoke the credential in use; use another admin's"
+    );
+    for serial in &serials {
+        client.delete(&["credentials", &serial.to_string()])?;
+    }
+    options.done(format!("Revoked {}.", count(serials.len(), "credential")))
+}
+
+fn list(certificates: &[Certificate]) -> String {
+    let row = |it: &Certificate| {
+        let state = if it.revoked { "revoked" } else { "" };
+        [it.name.clone(), it.role.clone(), it.serial.to_string(), state.into()]
+    };
+    table(["NAME", "ROLE", "SERIAL", ""], certificates.iter().map(row))
+}

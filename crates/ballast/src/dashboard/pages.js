@@ -1,0 +1,148 @@
+// The overview, and a page for each node and volume. Each is drawn anew every second.
+
+import {
+  card, chart, clock, diskTail, duration, figures, heatMap, html, latency, link, median, number, size, soft, table,
+} from './parts.js';
+
+const MARKED = ['sidelined', 'readmitted', 'down', 'up', 'leaving', 'cut', 'rebuilding', 'takeover'];
+const MOST_KEPT = 600;
+
+let status, events = [];
+// The monitors keep the whole cluster's history. One node's or volume's starts when its page opens.
+let samples = [];
+
+async function get(path) {
+  const response = await fetch(`v1/${path}`, {signal: AbortSignal.timeout(8000)});
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+function remember(sample) {
+  samples = [...samples.slice(-MOST_KEPT), {unix_ms: Date.now(), ...sample}];
+  return samples;
+}
+
+const marked = events => events.filter(event => MARKED.includes(event.kind));
+const isNode = name => status.nodes.some(node => node.name === name);
+
+const eventTable = (events, most) => table(['Time', 'Who', 'What'], events.slice(-most).reverse().map(event => [
+  clock(event.unix_ms), isNode(event.subject) ? link('node', event.subject) : event.subject,
+  [event.kind, event.detail].filter(Boolean).join(': '),
+]), 'Nothing has happened.');
+
+const volumeTable = volumes => table(['Volume', 'Requests/s', 'p50', 'p99'], volumes.slice(0, 6).map(volume => [
+  link('volume', volume.name), number(volume.reads + volume.writes), latency(volume.p50_us), latency(volume.p99_us),
+]), 'No volume is busy.');
+
+function health({findings, nodes, groups, volumes, used_bytes, capacity_bytes}, now) {
+  const [kind, title] = !findings.length ? ['good', 'Healthy: all data is served, and has three copies']
+    : findings[0].urgent ? ['bad', 'Needs attention now'] : ['warn', 'Serving, but not whole'];
+  return card(kind, title,
+    findings.map(it => html('p', {}, it.what, ' ', html('span', {class: 'soft'}, `${it.effect} ${it.advice}`))),
+    figures([
+      ['requests a second', number(now?.operations_per_second ?? 0)],
+      ['tenants’ p99', latency(now?.p99_us)],
+      ['nodes up', `${number(nodes.filter(node => node.state === 'up').length)} of ${number(nodes.length)}`],
+      ['groups clean', `${number(groups.clean)} of ${number(groups.total)}`],
+      ['volumes', number(volumes)],
+      ['used', `${size(used_bytes)} of ${size(capacity_bytes)}`],
+    ]));
+}
+
+function repair({groups, repair: {bytes_done, bytes_left, bytes_per_second, seconds_left}, bytes_copied}) {
+  if (!groups.moving) return soft(`Nothing to copy. ${size(bytes_copied)} copied in all.`);
+  const left = seconds_left === null ? '' : `, ${duration(seconds_left)} left`;
+  return [
+    html('progress', {value: bytes_done, max: bytes_done + bytes_left || 1}),
+    soft(`${number(groups.moving)} groups: ${size(bytes_done)} of ${size(bytes_done + bytes_left)} ` +
+      `at ${size(bytes_per_second)}/s${left}`),
+  ];
+}
+
+async function overview() {
+  const activity = await get('activity');
+  const slowest = status.nodes.filter(node => node.state !== 'down').sort((a, b) => diskTail(b) - diskTail(a));
+  return [
+    health(status, activity.now),
+    card('', 'Disk latency by rack (p99)', heatMap(status.nodes)),
+    card('wide', 'Tenant latency', chart(activity.history, {p50: 'p50_us', p99: 'p99_us', 'p99.9': 'p999_us'}, marked(events))),
+    card('third', 'Slowest disks',
+      table(['Node', 'Rack', 'State', 'p99'],
+        slowest.slice(0, 5).map(node => [link('node', node.name), node.rack, node.state, latency(diskTail(node))]), 'No node is up.'),
+      html('br', {}), html('h2', {}, 'Repair'), repair(status)),
+    card('third', 'Slowest volumes', volumeTable(activity.slowest)),
+    card('wide', 'Events', eventTable(events, 6)),
+  ];
+}
+
+async function node(name) {
+  const node = status.nodes.find(node => node.name === name);
+  if (!node) return [card('warn', `There is no node named ${name}`)];
+  const own = events.filter(event => event.subject === name);
+  const peers = field => median(status.nodes.filter(peer => peer !== node && peer.disk[field]).map(peer => peer.disk[field]));
+  const row = (label, field) => [label, latency(node.disk[field]), latency(peers(field))];
+  const history = remember({peers: peers('write_p99_us'), write: node.disk.write_p99_us, read: node.disk.read_p99_us});
+  return [
+    card({up: 'good', sidelined: 'warn', down: 'bad'}[node.state],
+      `${name}: ${node.state} for ${duration(node.seconds_in_state)}${node.draining ? ', draining' : ''}`,
+      node.reason && html('p', {}, node.reason), soft(`On ${node.host} in ${node.rack}, at ${node.address}.`),
+      figures([
+        ['groups acting', node.acting], ['as primary', node.primaries], ['at home here', node.homes],
+        ['used', `${size(node.used_bytes)} of ${size(node.capacity_bytes)}`], ['times sidelined', node.times_sidelined],
+      ])),
+    card('wide', 'Disk p99, since this page was opened', chart(history, {peers: 'peers', write: 'write', read: 'read'}, marked(own))),
+    card('third', 'Beside its peers', table(['', 'This disk', 'Median peer'], [
+      row('read p50', 'read_p50_us'), row('read p99', 'read_p99_us'), row('write p50', 'write_p50_us'), row('write p99', 'write_p99_us'),
+    ])),
+    card('', 'History', eventTable(own, 30)),
+  ];
+}
+
+async function volume(name) {
+  const volume = await get(`volumes/${encodeURIComponent(name)}`);
+  const {reads = 0, writes = 0, bytes = 0, p50_us, p99_us} = volume.activity ?? {};
+  const {operations_per_second, bytes_per_second} = volume.limits;
+  const limits = [operations_per_second && `${number(operations_per_second)} requests/s`, bytes_per_second && `${size(bytes_per_second)}/s`];
+  return [
+    card('', `Volume ${name}`, figures([
+      ['size', size(volume.size)], ['reads a second', number(reads)], ['writes a second', number(writes)],
+      ['a second', size(bytes)], ['p99', latency(p99_us)],
+    ])),
+    card('wide', 'Latency, since this page was opened', chart(remember({p50_us, p99_us}), {p50: 'p50_us', p99: 'p99_us'}, marked(events))),
+    card('third', 'Access', table([], [
+      ['Open on', volume.open_on.join(', ') || 'no gateway'],
+      ['Granted to', volume.granted_to ? volume.granted_to.join(', ') || 'no gateway' : 'any gateway'],
+      ['Shared', volume.shared ? 'yes' : 'no'],
+      ['Limits', limits.filter(Boolean).join(', ') || 'none'],
+    ])),
+  ];
+}
+
+async function draw() {
+  const main = document.querySelector('main'), hash = location.hash, [, page, name] = hash.split('/');
+  let trouble = '';
+  try {
+    const [fresh, news] = await Promise.all([get('status'), get(`events/${events.at(-1)?.number ?? 0}`)]);
+    status = fresh;
+    events = [...events, ...news.filter(event => event.number > (events.at(-1)?.number ?? 0))].slice(-5000);
+    const cards = await ({node, volume}[page] ?? overview)(decodeURIComponent(name));
+    if (hash === location.hash) main.replaceChildren(...cards);
+  } catch (error) {
+    trouble = error.message;
+  }
+  // What is on the page then is old, and must not pass for the present.
+  main.classList.toggle('stale', Boolean(trouble));
+  document.querySelector('#trouble').textContent = trouble;
+}
+
+addEventListener('hashchange', () => { samples = []; draw(); });
+document.querySelector('#find').addEventListener('submit', event => {
+  event.preventDefault();
+  const name = new FormData(event.target).get('name').trim();
+  location.hash = link(isNode(name) ? 'node' : 'volume', name).hash;
+});
+for (;;) {
+  await draw();
+  await new Promise(resolve => setTimeout(resolve, 1000));
+}

@@ -1,0 +1,27 @@
+//! A cluster on machines of its own: making one, joining it, and changing its monitors.
+
+mod join;
+mod monitors;
+mod token;
+
+pub use join::{JoinArgs, join};
+pub use monitors::{InitArgs, NewMonitor, add_monitor, init};
+pub use token::{Token, TokenArgs};
+
+use ballast_runtime::trust::{Credential, KeyRequest, Role};
+
+use crate::api::{Application, Certified, Client};
+
+/// Makes a key here, and has the monitors sign it at `path`.
+pub fn obtain(
+    client: &Client,
+    path: &[&str],
+    role: Role,
+    name: &str,
+) -> anyhow::Result<Credential> {
+    let key = KeyRequest::generate()?;
+    let application =
+        Application { role: role.to_string(), name: name.into(), public_key: key.public_key_pem() };
+    let Certified { certificates } = client.post(path, &application)?;
+    Ok(key.complete(&certificates)?)
+}

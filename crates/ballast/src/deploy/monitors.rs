@@ -1,0 +1,130 @@
+//! `ballast init` and `ballast monitor add`. A monitor holds the authority's key, so no token admits
+//! one: the operator carries a folder of files to its machine.
+
+use std::collections::BTreeSet;
+use std::net::{AddrParseError, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use ballast_map::MonitorId;
+use ballast_monitor::admin::{MonitorInfo, Status};
+use ballast_runtime::trust::{Credential, Role};
+
+use super::obtain;
+use crate::api::{self, Client};
+use crate::cluster_dir::ClusterDir;
+use crate::config::{self, FailureDomain, LogConfig, MonitorConfig, Monitors, Ports};
+use crate::files;
+
+const STATE_DIR: &str = "/var/lib/ballast";
+
+#[derive(clap::Args)]
+pub struct InitArgs {
+    /// Where to keep the cluster's authority and admin credential; what --cluster will name
+    #[arg(long)]
+    dir: PathBuf,
+    /// A monitor's address; give three, or in production five
+    #[arg(long = "monitor", required = true, value_name = "IP[:PORT]", value_parser = address)]
+    monitors: Vec<SocketAddr>,
+    /// What no two copies of a group may share
+    #[arg(long, value_enum, default_value_t)]
+    failure_domain: FailureDomain,
+    /// Where on its machine each monitor keeps its state
+    #[arg(long, value_name = "DIR", default_value = STATE_DIR)]
+    state_dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct NewMonitor {
+    name: String,
+    #[arg(value_name = "IP[:PORT]", value_parser = address)]
+    address: SocketAddr,
+    /// Where on its machine it keeps its state
+    #[arg(long, value_name = "DIR", default_value = STATE_DIR)]
+    state_dir: PathBuf,
+}
+
+fn address(text: &str) -> Result<SocketAddr, AddrParseError> {
+    text.parse().or_else(|_| Ok(SocketAddr::new(text.parse()?, config::PORT)))
+}
+
+/// Returns what to tell the operator.
+pub fn init(args: &InitArgs) -> anyhow::Result<String> {
+    let cluster = ClusterDir::new(&args.dir);
+    ensure!(!cluster.authority_path().exists(), "{} already holds a cluster", args.dir.display());
+    let distinct = BTreeSet::from_iter(&args.monitors).len() == args.monitors.len();
+    ensure!(distinct, "each monitor needs an address of its own");
+    let authority = cluster.authority()?;
+    let monitors: Monitors = (1..).map(MonitorId).zip(args.monitors.iter().copied()).collect();
+    cluster.set_monitors(monitors.clone())?;
+
+    let mut advice = "Made a cluster. It starts once every monitor runs:\n".to_owned();
+    for (id, address) in &monitors {
+        let name = config::founder_name(*id);
+        cluster.provide_credential(&authority, Role::Monitor, id.0, &name)?;
+        let credential = Credential::load(cluster.credential_path(&name))?;
+        let monitor = NewMonitor { name, address: *address, state_dir: args.state_dir.clone() };
+        let config = MonitorConfig {
+            failure_domain: args.failure_domain,
+            ..monitor.config(monitors.clone())
+        };
+        advice += &monitor.write_folder(&args.dir, &credential, &config)?;
+    }
+    Ok(advice + &format!("\nThen: ballast --cluster {} token node", args.dir.display()))
+}
+
+/// Returns what to tell the operator.
+pub fn add_monitor(dir: &Path, client: &Client, new: &NewMonitor) -> anyhow::Result<String> {
+    let cluster = ClusterDir::new(dir);
+    files::read(&cluster.authority_path())?;
+    for monitor in client.get::<Status>(&["status"])?.monitors {
+        let is_other = monitor.name != new.name && monitor.address != new.address;
+        ensure!(is_other, "{} is a monitor, at {}; remove it first", monitor.name, monitor.address);
+    }
+    let credential = obtain(client, &["credentials"], Role::Monitor, &new.name)?;
+    let (id, mut monitors) = (credential.identity().number, client.monitors()?);
+    monitors.insert(MonitorId(id), new.address);
+    let advice = new.write_folder(dir, &credential, &new.config(monitors.clone()))?;
+    let monitor = MonitorInfo { name: new.name.clone(), address: new.address };
+    client.order(&["monitors"], &api::NewMonitor { id, monitor })?;
+    cluster.set_monitors(monitors)?;
+    Ok(format!("Added {}. It votes once it has caught up:\n{advice}", new.name))
+}
+
+impl NewMonitor {
+    fn config(&self, monitors: Monitors) -> MonitorConfig {
+        let ports = Ports(self.address);
+        MonitorConfig {
+            credential: format!("{}.pem", self.name).into(),
+            listen: self.address,
+            state: self.state_dir.join(&self.name),
+            dashboard: Some((Ipv4Addr::LOCALHOST, ports.dashboard().port()).into()),
+            authority: Some("authority.pem".into()),
+            failure_domain: FailureDomain::default(),
+            founding_nodes: 0,
+            metrics: Some(ports.metrics()),
+            monitors,
+            log: LogConfig::default(),
+        }
+    }
+
+    /// Returns what to do with the folder.
+    fn write_folder(
+        &self,
+        dir: &Path,
+        credential: &Credential,
+        config: &MonitorConfig,
+    ) -> anyhow::Result<String> {
+        let (name, folder) = (&self.name, dir.join("monitors").join(&self.name));
+        let authority = files::read(&ClusterDir::new(dir).authority_path())?;
+        files::replace_secret(&folder.join("authority.pem"), &authority)?;
+        files::replace_secret(&folder.join(&config.credential), credential.to_pem())?;
+        files::replace(&folder.join(format!("{name}.toml")), &toml::to_string(config)?)?;
+        Ok(format!(
+            "\n  on {}, from a copy of {}:\n    install -m 640 -g ballast * /etc/ballast/ && \
+             systemctl enable --now ballast-monitor@{name}\n",
+            self.address.ip(),
+            folder.display()
+        ))
+    }
+}

@@ -1,0 +1,83 @@
+//! A join token holds all that a newcomer needs: where the monitors are, how to recognise them,
+//! and a secret that they will honour for a while.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballast_monitor::admin::Role;
+use ballast_runtime::trust::Credential;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use rustls::crypto::aws_lc_rs;
+use rustls::{ClientConfig, RootCertStore};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Client, NewToken};
+use crate::config::Monitors;
+
+const PREFIX: &str = "ballast1.";
+
+#[derive(clap::Args)]
+pub struct TokenArgs {
+    /// What may join with it
+    #[arg(value_parser = ["node", "gateway"])]
+    role: String,
+    /// How long it works
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
+    expires: Duration,
+    /// How many may join with it
+    #[arg(long, default_value_t = 100)]
+    uses: u32,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Token {
+    pub role: Role,
+    pub secret: String,
+    pub monitors: Monitors,
+    /// The authority's certificate, so that the secret is told to no impostor.
+    authority: Vec<u8>,
+}
+
+impl Token {
+    pub fn create(client: &Client, admin: &Credential, args: &TokenArgs) -> anyhow::Result<Self> {
+        let role = if args.role == "node" { Role::Node } else { Role::Gateway };
+        let secret = format!("{:032x}", rand::random::<u128>());
+        let (seconds, uses) = (args.expires.as_secs(), args.uses);
+        client.order(&["tokens"], &NewToken { secret: secret.clone(), role, seconds, uses })?;
+        Ok(Self {
+            role,
+            secret,
+            monitors: client.monitors()?,
+            authority: admin.authority().to_vec(),
+        })
+    }
+
+    /// A client with no credential.
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let mut roots = RootCertStore::empty();
+        roots.add(self.authority.as_slice().into())?;
+        let tls = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Client::new(Arc::new(tls), self.monitors.values().copied())
+    }
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{PREFIX}{}", BASE64.encode(postcard::to_stdvec(self).map_err(|_| fmt::Error)?))
+    }
+}
+
+impl FromStr for Token {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let bytes = text.trim().strip_prefix(PREFIX).and_then(|rest| BASE64.decode(rest).ok());
+        let token = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        token.ok_or("this is not a whole token from `ballast token`")
+    }
+}

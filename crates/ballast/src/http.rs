@@ -1,0 +1,129 @@
+//! Every daemon's one thread for what is not its job: HTTP, and looking after its credential.
+//! Nothing here runs on a data path's thread, or can hold one up.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, future, thread};
+
+use anyhow::Context;
+use axum::{Extension, Router};
+use ballast_runtime::Keyring;
+use ballast_runtime::trust::Credential;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustls::pki_types::CertificateDer;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+const MOST_CONNECTIONS: usize = 256;
+/// How long a client may take over its handshake, or sit idle before a request.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// How soon a daemon notices that its credential's file has been replaced.
+pub const RENEWAL_POLL: Duration = Duration::from_secs(2);
+
+/// The other end of a connection. Each request carries it as an extension.
+#[derive(Clone)]
+pub enum Caller {
+    Tls(Option<Vec<CertificateDer<'static>>>),
+    Plain,
+}
+
+pub struct Server {
+    runtime: Handle,
+    keyring: Keyring,
+}
+
+impl Server {
+    /// It runs for as long as the process lives.
+    pub fn start(keyring: &Keyring, credential: &Path) -> anyhow::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        runtime.spawn(follow_renewals(keyring.clone(), credential.to_owned()));
+        let server = Self { runtime: runtime.handle().clone(), keyring: keyring.clone() };
+        let run = move || runtime.block_on(future::pending::<()>());
+        thread::Builder::new().name("http".into()).spawn(run)?;
+        Ok(server)
+    }
+
+    pub fn serve_plain(&self, address: SocketAddr, router: Router) -> anyhow::Result<()> {
+        self.serve(address, router, None)
+    }
+
+    pub fn serve_tls(&self, address: SocketAddr, router: Router) -> anyhow::Result<()> {
+        self.serve(address, router, Some(self.keyring.clone()))
+    }
+
+    fn serve(
+        &self,
+        address: SocketAddr,
+        router: Router,
+        tls: Option<Keyring>,
+    ) -> anyhow::Result<()> {
+        let _entered = self.runtime.enter();
+        let listener = std::net::TcpListener::bind(address)
+            .with_context(|| format!("cannot listen on {address}"))?;
+        listener.set_nonblocking(true)?;
+        tokio::spawn(accept(TcpListener::from_std(listener)?, router, tls));
+        Ok(())
+    }
+}
+
+async fn follow_renewals(keyring: Keyring, path: PathBuf) {
+    let mut seen = None;
+    loop {
+        sleep(RENEWAL_POLL).await;
+        let modified = fs::metadata(&path).and_then(|file| file.modified()).ok();
+        if std::mem::replace(&mut seen, modified) == modified {
+            continue;
+        }
+        let before = keyring.identity().serial;
+        match Credential::load(&path).and_then(|credential| keyring.renew(credential)) {
+            Ok(()) if keyring.identity().serial == before => {}
+            Ok(()) => tracing::info!(serial = keyring.identity().serial, "credential renewed"),
+            Err(error) => tracing::warn!("keeping the old credential: {error}"),
+        }
+    }
+}
+
+async fn accept(listener: TcpListener, router: Router, tls: Option<Keyring>) {
+    let places = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let connection = greet(stream, router.clone(), tls.clone());
+        tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!("an HTTP connection failed: {error}");
+            }
+            drop(place);
+        });
+    }
+}
+
+async fn greet(stream: TcpStream, router: Router, tls: Option<Keyring>) -> anyhow::Result<()> {
+    stream.set_nodelay(true)?;
+    let Some(keyring) = tls else { return converse(stream, router, Caller::Plain).await };
+    let acceptor = TlsAcceptor::from(keyring.server_config_for_strangers());
+    let stream = timeout(PATIENCE, acceptor.accept(stream)).await??;
+    let caller = Caller::Tls(stream.get_ref().1.peer_certificates().map(<[_]>::to_vec));
+    converse(stream, router, caller).await
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    caller: Caller,
+) -> anyhow::Result<()> {
+    let service = TowerToHyperService::new(router.layer(Extension(caller)));
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE);
+    Ok(http.serve_connection(TokioIo::new(stream), service).await?)
+}

@@ -1,0 +1,69 @@
+//! A gateway's metrics: its lanes' counts, added up.
+
+use std::cmp::Reverse;
+
+use ballast_gateway::{Counters, Gateway, Latencies, VolumeStats};
+
+use super::Page;
+
+/// Only so many volumes get series of their own: those that have done the most.
+const MOST_VOLUMES: usize = 500;
+
+pub struct LaneSnapshot {
+    latencies: Latencies,
+    counters: Counters,
+    volumes: Vec<(String, VolumeStats)>,
+}
+
+impl LaneSnapshot {
+    pub fn of(gateway: &Gateway) -> Self {
+        Self {
+            latencies: gateway.latencies().clone(),
+            counters: gateway.counters(),
+            volumes: gateway.volumes().map(|(name, stats)| (name.to_owned(), *stats)).collect(),
+        }
+    }
+}
+
+type Count<T> = (&'static str, &'static str, fn(&T) -> u64);
+
+const COUNTERS: [Count<Counters>; 4] = [
+    ("gateway_hedges_total", "Reads sent to a second member.", |it| it.hedges),
+    ("gateway_confirmed_reads_total", "Reads made without a lease.", |it| it.confirmed_reads),
+    ("gateway_retries_total", "Requests sent again.", |it| it.retries),
+    ("gateway_bad_answers_total", "Damaged answers, none of them served.", |it| it.bad_answers),
+];
+
+const FOR_EACH_VOLUME: [Count<VolumeStats>; 5] = [
+    ("volume_reads_total", "Reads answered.", |it| it.reads),
+    ("volume_writes_total", "Writes and trims answered.", |it| it.writes),
+    ("volume_bytes_total", "Bytes read and written.", |it| it.bytes),
+    ("volume_late_total", "Requests that took over 2 ms.", |it| it.late),
+    ("volume_errors_total", "Requests that failed.", |it| it.errors),
+];
+
+pub fn describe(lanes: Vec<LaneSnapshot>) -> Page {
+    let mut page = Page::default();
+    let mut all = Latencies::default();
+    for lane in &lanes {
+        all.reads.add(&lane.latencies.reads);
+        all.writes.add(&lane.latencies.writes);
+    }
+    page.family("gateway_request_duration_seconds", "From a guest's request to its answer.")
+        .histogram(&[("kind", "read")], &all.reads)
+        .histogram(&[("kind", "write")], &all.writes);
+    for (name, help, count) in COUNTERS {
+        page.single(name, help, lanes.iter().map(|lane| count(&lane.counters)).sum::<u64>());
+    }
+
+    let mut volumes: Vec<_> = lanes.into_iter().flat_map(|lane| lane.volumes).collect();
+    page.single("gateway_open_volumes", "Volumes attached here.", volumes.len());
+    volumes.sort_by_key(|(_, stats)| Reverse(stats.reads + stats.writes));
+    for (name, help, count) in FOR_EACH_VOLUME {
+        page.family(name, help);
+        for (volume, stats) in volumes.iter().take(MOST_VOLUMES) {
+            page.sample(&[("volume", volume)], count(stats));
+        }
+    }
+    page
+}

@@ -1,0 +1,106 @@
+//! Prometheus metrics. The data path keeps plain counters for itself, and they are put into words
+//! only when someone scrapes.
+//!
+//! Cardinality is bounded: a node has a fixed set of series, a gateway a few for each of its busiest
+//! volumes, and the leading monitor a few for each node that is in trouble.
+
+pub mod gateway;
+pub mod monitor;
+pub mod node;
+
+use std::fmt::{Display, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+use ballast_wire::Histogram;
+
+use crate::http::Server;
+
+/// Bounds that [`Histogram`] has too, so that counts are exact: from 64 µs to 4 s.
+const BOUNDS_MICROS: [u64; 12] =
+    [64, 128, 256, 512, 1024, 2048, 4096, 16_384, 65_536, 262_144, 1 << 20, 1 << 22];
+
+pub fn serve<F: Future<Output = Page> + Send + 'static>(
+    server: &Server,
+    address: Option<SocketAddr>,
+    scrape: impl Fn() -> F + Clone + Send + Sync + 'static,
+) -> anyhow::Result<()> {
+    let handler =
+        move || async move { ([(CONTENT_TYPE, "text/plain; version=0.0.4")], scrape().await.text) };
+    let router = Router::new().route("/metrics", get(handler));
+    address.map_or(Ok(()), |address| server.serve_plain(address, router))
+}
+
+/// One scrape, in Prometheus's text format. Names get the prefix `ballast_`.
+#[derive(Default)]
+pub struct Page {
+    text: String,
+    family: &'static str,
+}
+
+type Labels<'a> = &'a [(&'a str, &'a str)];
+
+impl Page {
+    /// Begins a family. Its type follows from its name, by Prometheus's own conventions.
+    fn family(&mut self, name: &'static str, help: &str) -> &mut Self {
+        let kind = match name {
+            _ if name.ends_with("_total") => "counter",
+            _ if name.ends_with("_duration_seconds") => "histogram",
+            _ => "gauge",
+        };
+        _ = writeln!(self.text, "# HELP ballast_{name} {help}\n# TYPE ballast_{name} {kind}");
+        self.family = name;
+        self
+    }
+
+    fn single(&mut self, name: &'static str, help: &str, value: impl Display) {
+        self.family(name, help).sample(&[], value);
+    }
+
+    fn sample(&mut self, labels: Labels, value: impl Display) -> &mut Self {
+        self.line("", labels, value);
+        self
+    }
+
+    fn histogram(&mut self, labels: Labels, histogram: &Histogram) -> &mut Self {
+        for bound in BOUNDS_MICROS.map(Duration::from_micros) {
+            let le = bound.as_secs_f64().to_string();
+            let below = histogram.buckets().take_while(|(upper, _)| *upper <= bound);
+            let within: u64 = below.map(|(_, count)| count).sum();
+            self.line("_bucket", &[labels, &[("le", &le)]].concat(), within);
+        }
+        self.line("_bucket", &[labels, &[("le", "+Inf")]].concat(), histogram.count());
+        self.line("_sum", labels, histogram.sum().as_secs_f64());
+        self.line("_count", labels, histogram.count());
+        self
+    }
+
+    fn line(&mut self, suffix: &str, labels: Labels, value: impl Display) {
+        let escape =
+            |text: &str| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let labels: Vec<_> =
+            labels.iter().map(|(key, text)| format!("{key}=\"{}\"", escape(text))).collect();
+        let labels =
+            if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
+        _ = writeln!(self.text, "ballast_{}{suffix}{labels} {value}", self.family);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buckets_are_cumulative_and_labels_escaped() {
+        let mut histogram = Histogram::default();
+        [100, 2000, 2100].into_iter().for_each(|it| histogram.record(Duration::from_micros(it)));
+        let mut page = Page::default();
+        page.family("x_duration_seconds", "X.").histogram(&[("a", "\"\n")], &histogram);
+        assert!(page.text.contains("# TYPE ballast_x_duration_seconds histogram\n"));
+        assert!(page.text.contains(r#"_bucket{a="\"\n",le="0.002048"} 2"#), "{}", page.text);
+        assert!(page.text.contains(r#"_bucket{a="\"\n",le="+Inf"} 3"#));
+    }
+}

@@ -1,0 +1,82 @@
+//! Every monitor says whether it can reach a quorum. Only the leader describes the cluster, so that
+//! each figure appears once.
+
+use std::time::Duration;
+
+use ballast_monitor::admin::{Key, MonitorState, NodeCondition, Query, Reply, Request, Status};
+use tokio::time::timeout;
+
+use super::Page;
+use crate::api::Ask;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub async fn scrape(ask: &Ask, id: u64) -> Page {
+    let status =
+        match timeout(PATIENCE, ask(Key(rand::random()), Request::Query(Query::Status))).await {
+            Ok(Ok(Reply::Status(status))) => Some(status),
+            _ => None,
+        };
+    let mut page = Page::default();
+    page.single(
+        "monitor_quorum",
+        "Whether this monitor reaches a quorum.",
+        u8::from(status.is_some()),
+    );
+    let leads = |status: &Status| {
+        status.monitors.iter().any(|it| it.id == id && it.state == MonitorState::Leader)
+    };
+    let status = status.filter(|status| leads(status));
+    page.single("monitor_leader", "Whether this monitor leads.", u8::from(status.is_some()));
+    if let Some(status) = status {
+        describe_data(&mut page, &status);
+        describe_members(&mut page, &status);
+    }
+    page
+}
+
+fn describe_data(page: &mut Page, status: &Status) {
+    let groups = status.groups;
+    page.single("epoch", "The version of the map.", status.epoch);
+    page.family("groups", "Groups by state. One group can be in several.")
+        .sample(&[("state", "all")], groups.total)
+        .sample(&[("state", "clean")], groups.clean)
+        .sample(&[("state", "degraded")], groups.degraded)
+        .sample(&[("state", "one_copy")], groups.one_copy)
+        .sample(&[("state", "stalled")], groups.stalled)
+        .sample(&[("state", "moving")], groups.moving);
+    page.single("volumes", "Volumes in the catalogue.", status.volumes);
+    page.single("capacity_bytes", "The room on all disks.", status.capacity_bytes);
+    page.single("used_bytes", "The room taken, counting every copy.", status.used_bytes);
+    page.single(
+        "copied_bytes_total",
+        "Moved by catch-up, repair and rebalance.",
+        status.bytes_copied,
+    );
+    page.single("repair_left_bytes", "What repair has yet to copy.", status.repair.bytes_left);
+    page.single("lost_blocks", "Blocks known to have no good copy.", status.lost_blocks.len());
+}
+
+fn describe_members(page: &mut Page, status: &Status) {
+    use NodeCondition::{Down, Sidelined, Up};
+    let states = [(Up, "up"), (Sidelined, "sidelined"), (Down, "down")];
+    let nodes = |state| status.nodes.iter().filter(move |node| node.state == state);
+    page.family("nodes", "Nodes by state.");
+    for (state, word) in states {
+        page.sample(&[("state", word)], nodes(state).count());
+    }
+    page.family("node_out_seconds", "For each node that is not up, how long it has been so.");
+    for (state, word) in &states[1..] {
+        for node in nodes(*state) {
+            let labels = [("node", &*node.name), ("rack", &node.rack), ("state", word)];
+            page.sample(&labels, node.seconds_in_state);
+        }
+    }
+    let verdicts: u64 = status.nodes.iter().map(|node| u64::from(node.times_sidelined)).sum();
+    page.single("sidelinings_total", "Verdicts against the present nodes.", verdicts);
+    let absent = status
+        .monitors
+        .iter()
+        .filter(|it| matches!(it.state, MonitorState::Down | MonitorState::CatchingUp));
+    page.single("monitors_absent", "Monitors that are down or catching up.", absent.count());
+}

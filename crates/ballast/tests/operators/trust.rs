@@ -1,0 +1,209 @@
+//! Attempts to do what docs/security.md says cannot be done. Those on the links between daemons
+//! are among the runtime's tests, and those on NBD among the guests'.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use ballast_runtime::trust::Credential;
+use ballast_verify::cluster::{Cluster, Options, output_of};
+use serde_json::Value;
+
+use crate::{
+    Background, LIMIT, MIB, curl, eventually, io, options, path_of, qemu_io, refused, sh, start,
+    twin, under_load,
+};
+
+fn credential(cluster: &Cluster, name: &str) -> String {
+    format!("{}/credentials/{name}.pem", cluster.dir().display())
+}
+
+fn issue(cluster: &Cluster, role: &str, name: &str) {
+    cluster
+        .run(&format!("credential issue {role} {name} -o {}", credential(cluster, name)))
+        .unwrap();
+}
+
+/// A well-formed request for each operation in the OpenAPI file, so that a new one is not forgotten.
+fn every_operation() -> Vec<(String, String)> {
+    let description = serde_json::to_value(ballast::api::openapi()).unwrap();
+    let paths = description["paths"].as_object().unwrap().iter();
+    let all = paths
+        .flat_map(|(path, methods)| methods.as_object().unwrap().iter().map(move |it| (path, it)));
+    let request = |(path, (method, operation)): (&String, (&String, &Value))| {
+        let body = match operation["operationId"].as_str().unwrap() {
+            "create_volumes" => r#"[{"name": "new", "size": 4096, "shared": false}]"#,
+            "change_volume" => r#""delete""#,
+            "change_node" => r#""drain""#,
+            "set" => r#"{"isolation": false}"#,
+            "add_token" => {
+                r#"{"secret": "00000000000000000000000000000000", "role": "node", "seconds": 9, "uses": 9}"#
+            }
+            "issue" | "join" => r#"{"role": "admin", "name": "mole", "public_key": ""}"#,
+            "add_monitor" => r#"{"id": 9, "name": "mole", "address": "127.0.0.9:9"}"#,
+            _ => "{}",
+        };
+        let parts = path.split('/').map(|part| if part.starts_with('{') { "0" } else { part });
+        (
+            format!("-X {} --json '{body}'", method.to_uppercase()),
+            parts.collect::<Vec<_>>().join("/"),
+        )
+    };
+    all.map(request).collect()
+}
+
+#[test]
+fn only_an_admin_changes_anything_and_only_people_read() {
+    let cluster = start();
+    cluster.create_volume("0", MIB).unwrap();
+    issue(&cluster, "read-only", "reader");
+    let dashboard = path_of(&cluster, "monitor-0", "dashboard");
+    for (arguments, path) in every_operation() {
+        let is_allowed = |code: u32| ![401, 403].contains(&code);
+        let reads = arguments.contains("GET") && path != "/v1/backup";
+        let code = curl(&cluster, Some("reader"), &arguments, &path).0;
+        assert_eq!(is_allowed(code), reads, "{arguments} {path}: {code}");
+        let plain = format!(
+            "curl -s --noproxy '*' -o body -w '%{{http_code}}' {arguments} {dashboard}{path}"
+        );
+        assert_eq!(is_allowed(sh(&cluster, &plain).parse().unwrap()), reads, "{plain}");
+        for other in [None, Some("node-0"), Some("gateway-0")] {
+            assert!(!is_allowed(curl(&cluster, other, &arguments, &path).0), "{other:?} at {path}");
+        }
+    }
+    assert_eq!(cluster.json::<Vec<Value>>("volume list").unwrap().len(), 1);
+}
+
+#[test]
+fn the_dashboard_needs_a_credential_beyond_loopback() {
+    let cluster = start();
+    assert_eq!(curl(&cluster, None, "", "/").0, 401);
+    assert!(curl(&cluster, Some("admin"), "", "/").1.contains("<title>Ballast"));
+    let rebound = format!(
+        "curl -s --noproxy '*' -H 'Host: evil.example' {}/v1/status",
+        path_of(&cluster, "monitor-0", "dashboard")
+    );
+    assert!(sh(&cluster, &rebound).contains("use a loopback address"));
+    cluster.kill("monitor-0").unwrap();
+    refused(&mut twin(&cluster, "monitor-0", "dashboard = '0.0.0.0:8080'"), "loopback");
+}
+
+#[test]
+fn a_gateway_reaches_only_the_volumes_granted_to_it() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.run("volume create secret --size 1M --shared").unwrap();
+    cluster.run("volume grant secret gateway-0").unwrap();
+    io(&cluster.uri(0, "secret"), "write -P 9 0 1M");
+    refused(&mut qemu_io(&cluster.uri(1, "secret"), "read 0 4K"), "not granted");
+    assert!(!sh(&cluster, &format!("nbdinfo --list {}", cluster.uri(1, ""))).contains("secret"));
+
+    cluster.run("volume grant secret gateway-1").unwrap();
+    io(&cluster.uri(1, "secret"), "read -P 9 0 1M");
+    refused(&mut qemu_io(&cluster.uri(0, "secret"), "read 0 4K"), "not granted");
+}
+
+#[test]
+fn a_token_admits_only_its_role_under_a_new_name_and_only_for_a_while() {
+    let cluster = start();
+    let token = |arguments: &str| cluster.run(&format!("token gateway {arguments}")).unwrap();
+    let join = |token: &str, name: &str| {
+        let dir = cluster.scratch("joined");
+        cluster.command(&format!("join {token} --name {name} --config-dir {}", dir.display()))
+    };
+    let (once, brief) = (token("--uses 1"), token("--expires 1s"));
+    refused(&mut join(&once, "gateway-0"), "already exists");
+    refused(&mut join(&once[..once.len() / 2], "half"), "not a whole token");
+    output_of(&mut join(&once, "first")).unwrap();
+    refused(&mut join(&once, "second"), "used up");
+    thread::sleep(Duration::from_secs(2));
+    refused(&mut join(&brief, "late"), "expired");
+
+    let secret = "s".repeat(32);
+    let body = format!(r#"{{"secret": "{secret}", "role": "gateway", "seconds": 600, "uses": 9}}"#);
+    assert_eq!(curl(&cluster, Some("admin"), &format!("--json '{body}'"), "/v1/tokens").0, 200);
+    for role in ["admin", "read-only", "monitor", "node"] {
+        let body = format!(r#"--json '{{"role": "{role}", "name": "mole", "public_key": ""}}'"#);
+        assert_eq!(curl(&cluster, None, &body, &format!("/v1/join/{secret}")).0, 401, "{role}");
+    }
+}
+
+#[test]
+fn every_credential_is_renewed_and_the_old_revoked_while_tenants_work() {
+    let cluster = start();
+    let names = [cluster.others(""), vec!["admin".into()]].concat();
+    sh(&cluster, &format!("cp -r {}/credentials old", cluster.dir().display()));
+    let serial =
+        |name: &String| Credential::load(credential(&cluster, name)).unwrap().identity().serial;
+    let renew =
+        |name: &String| format!("0s ballast credential renew {}", credential(&cluster, name));
+    let revoke = |name: &String| format!("0s ballast credential revoke --serial {}", serial(name));
+    let all_renewed = cluster.others("").into_iter().map(|name| {
+        format!(
+            "0s sh until grep -q 'credential renewed' {}/logs/{name}.log; do sleep 0.1; done",
+            cluster.dir().display()
+        )
+    });
+    let steps = names.iter().map(renew).chain(all_renewed).chain(names.iter().map(revoke));
+    under_load(&cluster, 10, &steps.collect::<Vec<_>>());
+    cluster.wait_healthy(LIMIT).unwrap();
+
+    let mut status = cluster.command("status --credential");
+    refused(status.arg(cluster.scratch("old/admin.pem")), "revoked");
+}
+
+#[test]
+fn a_revoked_member_is_cut_off_and_stays_out() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
+    issue(&cluster, "admin", "leaver");
+    for name in ["leaver", "node-0", "gateway-1"] {
+        cluster.run(&format!("credential revoke {name}")).unwrap();
+    }
+    refused(&mut cluster.command("credential revoke admin"), "in use");
+    eventually("the refusal", || {
+        (curl(&cluster, Some("leaver"), "", "/v1/status").0 == 401).then_some(())
+    });
+    cluster.wait_until("the cut", LIMIT, |it| it.is("node-0", "down")).unwrap();
+    cluster.restart("node-0").unwrap();
+
+    let _thief = Background::start(&mut qemu_io(&cluster.uri(1, "disk"), "write -P 6 0 4K"));
+    thread::sleep(Duration::from_secs(3));
+    io(&uri, "read -P 0 0 64M");
+    assert!(cluster.status().unwrap().is("node-0", "down"));
+}
+
+#[test]
+fn a_new_or_trimmed_block_never_shows_old_bytes() {
+    let cluster = Options { nodes: 3, disk_size: 256 * MIB, ..options() }.start().unwrap();
+    let status = || cluster.json::<Value>("status").unwrap();
+    let mebibytes = status()["capacity_bytes"].as_u64().unwrap() / 3 / MIB * 3 / 4 / 4 * 4;
+    io(
+        &cluster.create_volume("first", mebibytes * MIB).unwrap(),
+        &format!("write -P 0xaa 0 {mebibytes}M"),
+    );
+    cluster.down().unwrap();
+    cluster.up().unwrap();
+    cluster.run("volume delete first --yes").unwrap();
+    eventually("the space", || (status()["used_bytes"] == 0).then_some(()));
+
+    // Most of these chunks must land in slots that the first tenant filled.
+    let uri = cluster.create_volume("second", mebibytes * MIB).unwrap();
+    let mut touch = qemu_io(&uri, "flush");
+    for at in (0..mebibytes * MIB).step_by(4 * MIB as usize) {
+        let (sector, block) = (at + 512, at + MIB);
+        for line in [
+            format!("write -P 1 {sector} 512"),
+            format!("write -P 0xaa {block} 8K"),
+            format!("discard {block} 8K"),
+        ] {
+            touch.args(["-c", &line]);
+        }
+    }
+    output_of(touch.args(["-d", "unmap"])).unwrap();
+    for _ in 0..2 {
+        sh(&cluster, &format!("nbdcopy --no-extents {uri} copy"));
+        let bytes = fs::read(cluster.scratch("copy")).unwrap();
+        assert_eq!(bytes.iter().map(|byte| u64::from(*byte)).sum::<u64>(), 512 * mebibytes / 4);
+        cluster.kill_all().unwrap();
+        cluster.up().unwrap();
+    }
+}

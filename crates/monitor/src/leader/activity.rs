@@ -1,0 +1,93 @@
+//! What tenants see, as their gateways report it. It is only ever shown, never acted on.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use std::time::Duration;
+
+use ballast_map::{GatewayId, Time, VolumeId};
+use ballast_wire::{Histogram, Traffic, VolumeTraffic};
+
+use super::World;
+use crate::admin::{Activity, TenantSample, VolumeActivity};
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+const SAMPLES_KEPT: usize = 600;
+/// A lane reports each second while it is busy, so one that has been quiet this long is idle.
+const FRESH: Duration = Duration::from_millis(1500);
+const VOLUMES_SHOWN: usize = 50;
+
+#[derive(Default)]
+pub struct Tenants {
+    latest: BTreeMap<GatewayId, (Time, Vec<VolumeTraffic>, u64)>,
+    unsampled: Histogram,
+    next_sample: Time,
+    history: VecDeque<TenantSample>,
+}
+
+impl Tenants {
+    pub fn hear(&mut self, now: Time, gateway: GatewayId, traffic: Traffic) {
+        self.unsampled.add(&traffic.latency);
+        self.latest.insert(gateway, (now, traffic.volumes, traffic.latency.count()));
+    }
+
+    pub fn sample(&mut self, world: &World) {
+        if world.now < self.next_sample {
+            return;
+        }
+        self.next_sample = world.now + SAMPLE_EVERY;
+        self.latest.retain(|_, (heard, ..)| world.now - *heard < FRESH);
+        let latency = take(&mut self.unsampled);
+        if latency.count() == 0 {
+            return;
+        }
+        if self.history.len() == SAMPLES_KEPT {
+            self.history.pop_front();
+        }
+        let counts = self.latest.values().map(|(.., count)| *count);
+        let micros = |quantile| latency.quantile(quantile).as_micros() as u32;
+        self.history.push_back(TenantSample {
+            unix_ms: world.unix_ms,
+            operations_per_second: counts.fold(0, u64::saturating_add),
+            p50_us: micros(0.5),
+            p99_us: micros(0.99),
+            p999_us: micros(0.999),
+        });
+    }
+
+    fn volumes(&self) -> impl Iterator<Item = &VolumeTraffic> {
+        self.latest.values().flat_map(|(_, volumes, _)| volumes)
+    }
+
+    /// A shared volume is shown as its busiest gateway sees it.
+    pub fn of_volume(&self, world: &World, volume: VolumeId) -> Option<VolumeActivity> {
+        describe(
+            world,
+            self.volumes().filter(|it| it.volume == volume).max_by_key(|it| requests(it))?,
+        )
+    }
+
+    pub fn activity(&self, world: &World) -> Activity {
+        let mut volumes: Vec<_> = self.volumes().collect();
+        let mut first_by = |rank: fn(&VolumeTraffic) -> u64| {
+            volumes.sort_unstable_by_key(|it| (Reverse(rank(it)), it.volume));
+            volumes.iter().filter_map(|it| describe(world, it)).take(VOLUMES_SHOWN).collect()
+        };
+        Activity {
+            now: self.history.back().copied().filter(|_| !self.latest.is_empty()),
+            history: self.history.iter().copied().collect(),
+            busiest: first_by(requests),
+            slowest: first_by(|it| it.p99_us.into()),
+        }
+    }
+}
+
+fn requests(traffic: &VolumeTraffic) -> u64 {
+    u64::from(traffic.reads) + u64::from(traffic.writes)
+}
+
+fn describe(world: &World, traffic: &VolumeTraffic) -> Option<VolumeActivity> {
+    let VolumeTraffic { volume, reads, writes, bytes, p50_us, p99_us } = *traffic;
+    let name = world.state.catalogue.get(volume)?.name.clone();
+    Some(VolumeActivity { name, reads, writes, bytes, p50_us, p99_us })
+}
