@@ -7,7 +7,7 @@ use ballast_map::{
 };
 use ballast_store::device::{Device, aligned_zeroes};
 use ballast_store::testing::{SimDisk, reseal};
-use ballast_store::{Config, Label, ReadId, Store, Want};
+use ballast_store::{Config, Label, OpenError, ReadId, Store, Want};
 use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
 
 use crate::choices::Choices;
@@ -59,8 +59,9 @@ static METADATA: LazyLock<Vec<u64>> = LazyLock::new(|| {
 
 pub fn run(input: &[u8]) {
     let (choices, mut disk) = (&mut Choices(input), USED_DISK.clone());
+    let mut is_forged = false;
     for _ in 0..=choices.below(3) {
-        spoil_a_block(choices, &mut disk);
+        is_forged |= spoil_a_block(choices, &mut disk);
     }
     let _ = Store::inspect(&mut disk);
     let Ok(mut store) = Store::open(&mut disk, &Config::tiny()) else { return };
@@ -82,10 +83,15 @@ pub fn run(input: &[u8]) {
         let (_, blocks) = store.poll_read().expect("a read ends");
         assert!(blocks.verify(key), "what is served matches its checksums");
     }
-    Store::open(&mut disk, &Config::tiny()).expect("a store that opened once opens again");
+    match Store::open(&mut disk, &Config::tiny()) {
+        // A forged counter may stand just short of the most that a root can hold, and then pass it.
+        Err(OpenError::RootDamaged) if is_forged => {}
+        reopened => _ = reopened.expect("a store that opened once opens again"),
+    }
 }
 
-fn spoil_a_block(choices: &mut Choices, disk: &mut SimDisk) {
+/// Returns whether the block's checksums were made to match.
+fn spoil_a_block(choices: &mut Choices, disk: &mut SimDisk) -> bool {
     let offset = METADATA[choices.below(METADATA.len())];
     let old = disk.read(offset, BLOCK_SIZE).unwrap();
     let mut new = aligned_zeroes(BLOCK_SIZE);
@@ -95,6 +101,7 @@ fn spoil_a_block(choices: &mut Choices, disk: &mut SimDisk) {
         new[choices.below(BLOCK_SIZE)] ^= choices.byte();
     }
     disk.write(offset, &new).unwrap();
+    is_sealed
 }
 
 fn settle(store: &mut Store, disk: &mut SimDisk) {
