@@ -44,6 +44,7 @@ enum Law {
 
 pub(crate) struct Pacer {
     law: Law,
+    least_piece: u16,
     /// Bytes a second, while there are tenants.
     rate: f64,
     baseline: Baseline,
@@ -63,6 +64,7 @@ impl Default for Pacer {
         };
         Self {
             law,
+            least_piece: std::env::var("BALLAST_PIECE").map_or(LEAST_PIECE, |it| it.parse().unwrap()),
             rate: START,
             baseline: Baseline::default(),
             samples_left: SAMPLES_IN_TICK,
@@ -113,7 +115,7 @@ impl Pacer {
 
     /// The most blocks in one piece.
     pub fn piece(&self, now: Time) -> u16 {
-        ((self.rate(now) * PIECE_TIME / BLOCK_SIZE as f64) as u16).clamp(LEAST_PIECE, MOST_BLOCKS)
+        ((self.rate(now) * PIECE_TIME / BLOCK_SIZE as f64) as u16).clamp(self.least_piece, MOST_BLOCKS)
     }
 
     /// How many pieces the disk may hold at once.
