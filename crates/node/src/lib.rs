@@ -74,7 +74,8 @@ impl Node {
 
     pub fn poll_io(&mut self, now: Time) -> Option<Io> {
         let probe = self.cx.health.poll_probe();
-        let io = probe.or_else(|| self.gate.poll(&mut self.cx.store, self.cx.pacer.depth(now)))?;
+        let Context { store, pacer, .. } = &mut self.cx;
+        let io = probe.or_else(|| self.gate.poll(store, pacer, now))?;
         self.cx.health.io_started(now, &io);
         Some(io)
     }
@@ -82,8 +83,7 @@ impl Node {
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) {
         self.cx.now = now;
         let was_probe = self.cx.health.io_finished(now, id, result.is_ok());
-        if !was_probe {
-            self.gate.finished(id);
+        if !was_probe && let Some(result) = self.gate.finished(id, result) {
             self.cx.store.handle_io(id, result);
         }
     }

@@ -1,32 +1,88 @@
 //! Keeps background operations out of the disk's own queue, where nothing could pass them.
+//!
+//! They go a few at a time, and each in slices, one after another. A tenant's operation therefore
+//! waits for a slice at most, while messages and journal records are still paid for by the piece.
 
 use std::collections::VecDeque;
 
+use ballast_map::Time;
 use ballast_store::Store;
-use ballast_store::device::{Io, IoClass, IoId};
+use ballast_store::device::{Io, IoClass, IoId, IoOp, IoResult, aligned};
+use bytes::BytesMut;
+
+use super::Pacer;
 
 #[derive(Default)]
 pub(crate) struct Gate {
     /// Bounded by the pieces that repairs may have outstanding.
-    waiting: VecDeque<Io>,
-    on_disk: Vec<IoId>,
+    waiting: VecDeque<Sliced>,
+    on_disk: Vec<Sliced>,
+}
+
+struct Sliced {
+    id: IoId,
+    /// Nothing once the last slice has gone.
+    rest: Option<IoOp>,
+    /// The earlier slices of a read.
+    gathered: BytesMut,
 }
 
 impl Gate {
-    /// The store's next operation: tenants' first, then background ones up to `depth` at a time.
-    pub fn poll(&mut self, store: &mut Store, depth: usize) -> Option<Io> {
-        while let Some(io) = store.poll_io() {
-            if io.class != IoClass::Background {
-                return Some(io);
+    /// The store's next operation: tenants' first, then as many slices as the pacer allows.
+    pub fn poll(&mut self, store: &mut Store, pacer: &Pacer, now: Time) -> Option<Io> {
+        while let Some(Io { id, class, op }) = store.poll_io() {
+            if class != IoClass::Background {
+                return Some(Io { id, class, op });
             }
-            self.waiting.push_back(io);
+            self.waiting.push_back(Sliced { id, rest: Some(op), gathered: BytesMut::new() });
         }
-        let io = self.waiting.pop_front_if(|_| self.on_disk.len() < depth)?;
-        self.on_disk.push(io.id);
-        Some(io)
+        let mut next = self.waiting.pop_front_if(|_| self.on_disk.len() < pacer.depth(now))?;
+        let (op, rest) = split(next.rest.take()?, pacer.slice(now));
+        let id = next.id;
+        self.on_disk.push(Sliced { rest, ..next });
+        Some(Io { id, class: IoClass::Background, op })
     }
 
-    pub fn finished(&mut self, id: IoId) {
-        self.on_disk.retain(|other| *other != id);
+    /// Returns the result that the store is waiting for, unless there are slices to go.
+    pub fn finished(&mut self, id: IoId, result: IoResult) -> Option<IoResult> {
+        let Some(index) = self.on_disk.iter().position(|sliced| sliced.id == id) else {
+            return Some(result);
+        };
+        let mut sliced = self.on_disk.swap_remove(index);
+        let Ok(bytes) = result else { return Some(result) };
+        match &sliced.rest {
+            None if sliced.gathered.is_empty() => return Some(Ok(bytes)),
+            Some(IoOp::Read { len, .. }) if sliced.gathered.is_empty() => {
+                sliced.gathered = aligned(bytes.len() + len);
+            }
+            _ => {}
+        }
+        sliced.gathered.extend_from_slice(&bytes);
+        if sliced.rest.is_none() {
+            return Some(Ok(sliced.gathered.freeze()));
+        }
+        self.waiting.push_front(sliced);
+        None
+    }
+}
+
+/// The first `slice` bytes of an operation, and the rest if there is any.
+fn split(op: IoOp, slice: usize) -> (IoOp, Option<IoOp>) {
+    let further = |offset| offset + slice as u64;
+    match op {
+        IoOp::Read { offset, len } if len > slice => (
+            IoOp::Read { offset, len: slice },
+            Some(IoOp::Read { offset: further(offset), len: len - slice }),
+        ),
+        IoOp::Write { offset, mut parts, durable }
+            if parts.len() == 1 && parts[0].len() > slice =>
+        {
+            let first = parts[0].split_to(slice);
+            (
+                IoOp::Write { offset, parts: vec![first], durable },
+                Some(IoOp::Write { offset: further(offset), parts, durable }),
+            )
+        }
+        op => (op, None),
     }
 }

@@ -26,8 +26,9 @@ const CEILING: f64 = 2048.0 * MIB;
 const STEP: f64 = 0.06;
 /// Requests that are late together are one piece of news, so only this many count in a tick.
 const SAMPLES_IN_TICK: u32 = 16;
-/// A piece is about this much of the rate.
-const PIECE_TIME: f64 = 250e-6;
+/// What is fetched at once, and what the disk is given at once, in seconds' worth of the rate.
+const PIECE_TIME: f64 = 2e-3;
+const SLICE_TIME: f64 = 200e-6;
 const LEAST_PIECE: u16 = 4;
 /// A late timer may be made up for, but not by a burst.
 const CREDIT: Duration = Duration::from_micros(500);
@@ -64,7 +65,8 @@ impl Default for Pacer {
         };
         Self {
             law,
-            least_piece: std::env::var("BALLAST_PIECE").map_or(LEAST_PIECE, |it| it.parse().unwrap()),
+            least_piece: std::env::var("BALLAST_PIECE")
+                .map_or(LEAST_PIECE, |it| it.parse().unwrap()),
             rate: START,
             baseline: Baseline::default(),
             samples_left: SAMPLES_IN_TICK,
@@ -90,7 +92,7 @@ impl Pacer {
         self.baseline.record(now, latency, working && self.law != Law::Drifting);
         self.rate = match self.baseline.limit() {
             _ if !working => START,
-            None => FLOOR,
+            None => START,
             Some(limit) if latency > limit => self.rate * (1.0 - STEP),
             Some(_) => self.rate * (1.0 + STEP * LATE_SHARE / (1.0 - LATE_SHARE)),
         }
@@ -115,10 +117,16 @@ impl Pacer {
 
     /// The most blocks in one piece.
     pub fn piece(&self, now: Time) -> u16 {
-        ((self.rate(now) * PIECE_TIME / BLOCK_SIZE as f64) as u16).clamp(self.least_piece, MOST_BLOCKS)
+        ((self.rate(now) * PIECE_TIME / BLOCK_SIZE as f64) as u16).clamp(LEAST_PIECE, MOST_BLOCKS)
     }
 
-    /// How many pieces the disk may hold at once.
+    /// The most bytes in one of the disk's background operations.
+    fn slice(&self, now: Time) -> usize {
+        ((self.rate(now) * SLICE_TIME) as usize / BLOCK_SIZE).max(self.least_piece.into())
+            * BLOCK_SIZE
+    }
+
+    /// How many slices the disk may hold at once.
     pub fn depth(&self, now: Time) -> usize {
         1 + (self.rate(now) / (512.0 * MIB)) as usize
     }
