@@ -60,6 +60,8 @@ pub struct Group {
     pub learners: ArrayVec<Learner, COPIES>,
     /// The epoch at which `acting` last changed, a member restarted, or a promotion was answered.
     pub interval: Epoch,
+    /// It is down to one good copy, which can be copied now. Other repair waits for that.
+    pub emergency: bool,
 }
 
 /// A node that follows a group's log without holding up acknowledgements.

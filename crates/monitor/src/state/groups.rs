@@ -42,7 +42,7 @@ impl State {
             let home = homes.as_ref().map(|homes| homes[id.0 as usize].clone());
             self.plan_group(id, home, commands.remove(&id).unwrap_or_default(), &fleet);
         }
-        let emergency = !self.emergencies.is_empty();
+        let emergency = self.map.groups.iter().any(|group| group.emergency);
         self.change_settings(|settings| settings.emergency = emergency);
     }
 
@@ -90,11 +90,7 @@ impl State {
         }
         doubts.stale.retain(|node| group.acting.contains(node));
         doubts.restarted.retain(|node| group.acting.contains(node));
-        if self.is_emergency(&group, &doubts) {
-            self.emergencies.insert(id);
-        } else {
-            self.emergencies.remove(&id);
-        }
+        group.emergency = self.is_emergency(&group, &doubts);
         self.doubts[id.0 as usize] = doubts;
         if group != self.map.groups[id.0 as usize] {
             self.change(Change::Group(id, group));

@@ -86,7 +86,6 @@ impl State {
         let twin = |group: &GroupId| GroupId(group.0 + groups as u32);
         self.change(Change::Split);
         self.doubts.extend_from_within(..);
-        self.emergencies.extend(self.emergencies.iter().map(twin).collect::<Vec<_>>());
         for node in self.nodes.values_mut() {
             node.vacated.extend(node.vacated.iter().map(twin).collect::<Vec<_>>());
         }

@@ -55,8 +55,6 @@ pub struct State {
     pub events: VecDeque<Event>,
     /// By incarnations that are over.
     pub bytes_copied_before: u64,
-    /// Groups with one copy, which can be given a second now.
-    emergencies: BTreeSet<GroupId>,
     answers: VecDeque<(Key, Answer)>,
     last_incarnation: Incarnation,
     #[serde(skip)]

@@ -1,6 +1,6 @@
 //! Moves one group's repairs along: starts their I/O when the scheduler says, and takes the results.
 
-use ballast_map::{ChunkKey, Members, NodeId, NodeState};
+use ballast_map::{COPIES, ChunkKey, Members, NodeId, NodeState};
 use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
 use ballast_wire::{Blocks, Position};
@@ -34,10 +34,11 @@ impl Replica {
         if self.work.survey.as_ref().is_none_or(|survey| survey.purpose == Purpose::Scrub) {
             return Urgency::Scrub;
         }
-        match self.other_members(cx).iter().filter(|node| cx.map().is_alive(**node)).count() {
-            0 | 1 => Urgency::OneCopy,
-            2 => Urgency::TwoCopies,
-            _ => Urgency::Rebalance,
+        let copies = self.other_members(cx).iter().filter(|node| cx.map().is_alive(**node)).count();
+        match cx.layout(self.id).emergency {
+            true => Urgency::OneCopy,
+            false if copies < COPIES => Urgency::TwoCopies,
+            false => Urgency::Rebalance,
         }
     }
 

@@ -57,9 +57,7 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
         }
     }
     // Less urgent work stops where it stands, and leaves its room to the rest.
-    if cx.map().settings.emergency
-        || queue.first().is_some_and(|(urgency, _)| *urgency == Urgency::OneCopy)
-    {
+    if cx.map().settings.emergency {
         queue.retain(|(urgency, _)| *urgency == Urgency::OneCopy);
     }
     let mut load = Load::default();

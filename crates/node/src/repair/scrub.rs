@@ -43,7 +43,13 @@ impl Scrub {
     pub fn tick(&mut self, store: &mut Store) {
         if let Some(found) = store.poll_scrub() {
             self.awaits_store = false;
-            self.add(Tally { checked: 0, corrupt: found.repaired, repaired: found.repaired });
+            // The counts are of tenants' blocks, and these are not.
+            if found.repaired > 0 {
+                tracing::warn!(
+                    blocks = found.repaired,
+                    "the store's own records were damaged, and are rewritten"
+                );
+            }
         }
     }
 

@@ -65,7 +65,7 @@ pub(super) struct Shown<'a>(pub &'a Group);
 
 impl std::fmt::Display for Shown<'_> {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Group { home, acting, learners, interval } = self.0;
+        let Group { home, acting, learners, interval, .. } = self.0;
         write!(f, "{} since {interval}, home {}", terse(acting), terse(home))?;
         learners.iter().try_for_each(|learner| {
             let role = if learner.wanted { "learner" } else { "on probation" };
