@@ -25,6 +25,11 @@ impl Position {
     pub const ZERO: Self = Self { interval: Epoch(0), sequence: 0 };
     /// The version of a chunk whose blocks may be of any age. It equals no other copy's.
     pub const UNSYNCED: Self = Self { interval: Epoch(0), sequence: u64::MAX };
+
+    /// No real log gets this far, so a position from a peer that passes can be counted on from.
+    pub fn is_plausible(self) -> bool {
+        self.sequence < 1 << 62
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

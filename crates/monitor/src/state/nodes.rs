@@ -136,7 +136,8 @@ impl State {
         // incarnation; and it does that only after marking its copies incomplete.
         let stale = node.age != DiskAge::Current;
         node.progress.mark = if stale { Mark { incarnation, records: 0 } } else { boot.mark };
-        self.bytes_copied_before += std::mem::take(&mut node.progress.bytes_copied);
+        let copied = std::mem::take(&mut node.progress.bytes_copied);
+        self.bytes_copied_before = self.bytes_copied_before.saturating_add(copied);
         if node.disk != boot.disk {
             node.offences = 0;
             node.sideline = node.sideline.take().filter(|sideline| sideline.by_operator);

@@ -154,7 +154,8 @@ impl State {
             return Err(format!("{held} groups still rely on it; drain it first, and wait"));
         }
         let node = self.nodes.remove(&id).expect("the node exists");
-        self.bytes_copied_before += node.progress.bytes_copied;
+        self.bytes_copied_before =
+            self.bytes_copied_before.saturating_add(node.progress.bytes_copied);
         self.cuts.retain(|&(from, to)| from != Peer::Node(id) && to != id);
         self.forget_member(Role::Node, &node.name);
         self.change(Change::Node(id, None));

@@ -82,6 +82,7 @@ impl Follower {
             Lead::Learn { lesson, incarnation, commit, requests }
                 if lesson > self.lesson
                     && incarnation == cx.incarnation
+                    && commit.is_plausible()
                     && !cx.store.is_faulty() =>
             {
                 self.learn(cx, replica, lesson, commit, requests);

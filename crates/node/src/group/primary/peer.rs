@@ -64,7 +64,7 @@ impl Primary {
         from: NodeId,
         report: Report,
     ) {
-        if !replica.acting.contains(&from) || from == cx.id {
+        if !replica.acting.contains(&from) || from == cx.id || !report.commit.is_plausible() {
             return;
         }
         if !self.peering.has_report(from) {
