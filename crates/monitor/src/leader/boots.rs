@@ -5,6 +5,7 @@
 //! old.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ballast_map::{NodeId, Time};
 use ballast_wire::control::{Boot, ToNode};
@@ -13,6 +14,10 @@ use super::World;
 use super::liveness::Liveness;
 use super::progress::Progress;
 use crate::state::Command;
+
+/// In a cold start boots are gathered until they pause for this long, so that each group begins one
+/// interval instead of three; but not once the leader is this old.
+const GATHER: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(30));
 
 #[derive(Default)]
 pub struct Boots {
@@ -27,7 +32,10 @@ impl Boots {
     pub fn hear(&mut self, world: &mut World, liveness: &mut Liveness, node: NodeId, boot: Boot) {
         let nonce = boot.nonce;
         let is_waiting = self.believed.get(&node).is_some_and(|known| known.nonce == nonce);
-        if is_waiting || self.proposed.contains(&(node, nonce)) || welcome(world, node, nonce) {
+        if is_waiting {
+            return liveness.hear_boot_again(world.now, node);
+        }
+        if self.proposed.contains(&(node, nonce)) || welcome(world, node, nonce) {
             return;
         }
         if let Some(reason) = world.state.objection_to(node, &boot) {
@@ -45,7 +53,19 @@ impl Boots {
     }
 
     /// The last mark of the incarnation before goes in first, so that the disk is judged by it.
-    pub fn decide(&mut self, world: &World, progress: &Progress, commands: &mut Vec<Command>) {
+    pub fn decide(
+        &mut self,
+        world: &World,
+        liveness: &Liveness,
+        progress: &Progress,
+        commands: &mut Vec<Command>,
+    ) {
+        let more_are_coming = world.now - self.latest < GATHER.0 && world.now - Time(0) < GATHER.1;
+        // Nobody may be dropped in favour of a node whose disk has yet to be judged.
+        let may_wait = more_are_coming && commands.is_empty();
+        if self.believed.is_empty() || may_wait && liveness.awaits_many(world) {
+            return;
+        }
         for (node, boot) in std::mem::take(&mut self.believed) {
             self.proposed.push((node, boot.nonce));
             commands.extend(progress.unsaved(world.state, node));

@@ -11,8 +11,8 @@ use std::time::Duration;
 use ballast_map::{NodeId, Time};
 use ballast_wire::control::{Heartbeat, ToNode};
 
-use super::World;
-use crate::state::{Command, NodeCommand, Presence};
+use super::{World, roll_call};
+use crate::state::{Command, Node, NodeCommand, Presence};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -25,7 +25,7 @@ const MEMORY: Duration = ms(10_000);
 const INQUIRE_EVERY: Duration = ms(50);
 /// A process whose links have all closed is dead. This only lets nodes that die together be dropped
 /// together, so that no group is left with just the last of them.
-const CRASH_WAIT: Duration = ms(20);
+const CRASH_WAIT: Duration = ms(30);
 /// With nobody waiting on the node: after its link closed, after mere silence, and after a silence
 /// that it shares with much of the fleet, which is more likely the monitor's fault.
 const UNACCUSED: (Duration, Duration, Duration) = (ms(1000), ms(2000), ms(5000));
@@ -33,6 +33,9 @@ const UNACCUSED: (Duration, Duration, Duration) = (ms(1000), ms(2000), ms(5000))
 const GRACE: (Duration, Duration) = (ms(1500), ms(45_000));
 /// How long a group without a witness waits for a missing member.
 const MISSING: Duration = ms(3000);
+
+/// Nodes, and why each is thought dead.
+type Verdicts = BTreeMap<NodeId, &'static str>;
 
 #[derive(Default)]
 struct Watch {
@@ -54,26 +57,21 @@ struct Inquiry {
     accused: Option<(Time, bool)>,
 }
 
+#[derive(Default)]
 pub struct Liveness {
     watches: BTreeMap<NodeId, Watch>,
     last_inquiry: u64,
     last_arrival: Time,
     slow_answers: VecDeque<(Time, NodeId, Duration)>,
+    /// Since when a verdict has been waiting.
+    roll_call: Option<Time>,
     is_deaf: bool,
     deaf_checked: Time,
 }
 
 impl Liveness {
     pub fn new(term: u64) -> Self {
-        let (watches, last_arrival, slow_answers, is_deaf, deaf_checked) = Default::default();
-        Self {
-            watches,
-            last_inquiry: term << 40,
-            last_arrival,
-            slow_answers,
-            is_deaf,
-            deaf_checked,
-        }
+        Self { last_inquiry: term << 40, ..Self::default() }
     }
 
     pub fn next_inquiry(&mut self) -> u64 {
@@ -98,8 +96,13 @@ impl Liveness {
     }
 
     pub fn hear_boot(&mut self, now: Time, node: NodeId) {
-        self.watches.insert(node, Watch { heard: Some(now), ..Watch::default() });
+        self.hear_boot_again(now, node);
         self.last_arrival = now;
+    }
+
+    /// A node that is waiting for its welcome is alive, whatever is said of its last incarnation.
+    pub fn hear_boot_again(&mut self, now: Time, node: NodeId) {
+        self.watches.insert(node, Watch { heard: Some(now), ..Watch::default() });
     }
 
     /// Says whether the heartbeat answers an inquiry.
@@ -167,7 +170,20 @@ impl Liveness {
         std::mem::take(&mut self.is_deaf)
     }
 
-    pub fn decide(&mut self, world: &World, is_uproar: bool, commands: &mut Vec<Command>) {
+    /// Whether a verdict was waiting for an answer that may have come.
+    pub fn is_calling_roll(&self) -> bool {
+        self.roll_call.is_some()
+    }
+
+    /// Whether more than a few nodes have yet to make themselves known, as in a cold start.
+    pub fn awaits_many(&self, world: &World) -> bool {
+        let map = &world.state.map;
+        let is_heard = |node| self.watches.get(node).is_some_and(|watch| watch.heard.is_some());
+        let unheard = map.nodes.keys().filter(|node| map.is_alive(**node) && !is_heard(*node));
+        unheard.count() > (map.nodes.len() / 50).max(2)
+    }
+
+    pub fn decide(&mut self, world: &mut World, is_uproar: bool, commands: &mut Vec<Command>) {
         let (now, nodes) = (world.now, &world.state.nodes);
         if self.watches.len() != nodes.len() {
             nodes.keys().for_each(|node| _ = self.watches.entry(*node).or_default());
@@ -178,29 +194,43 @@ impl Liveness {
         let climate = self.climate(world, is_uproar);
         if now - self.deaf_checked > UNACCUSED.2 {
             self.deaf_checked = now;
-            self.is_deaf =
-                climate.hears_nobody && now - self.last_arrival > UNACCUSED.2 && climate.has_doubts;
+            let is_quiet = now - self.last_arrival > UNACCUSED.2;
+            self.is_deaf = climate.hears_nobody && climate.has_doubts && is_quiet;
         }
+        let mut doomed = BTreeMap::new();
         for (&node, watch) in &mut self.watches {
             let Some(record) = nodes.get(&node) else { continue };
-            let command = match record.presence {
-                _ if watch.is_faulty && !record.faulty => Some(NodeCommand::Faulty),
-                Presence::Here if watch.is_leaving => Some(NodeCommand::Leaving),
-                Presence::Here | Presence::Leaving => {
-                    watch.down_since = None;
-                    watch
-                        .cause_of_death(now, &climate)
-                        .map(|it| NodeCommand::Down { reason: it.into() })
-                }
-                _ if std::mem::take(&mut watch.has_returned) => Some(NodeCommand::Up),
-                Presence::Missing => {
-                    let is_gone = now - *watch.down_since.get_or_insert(now) >= MISSING;
-                    is_gone.then_some(NodeCommand::Gone)
-                }
-                Presence::Gone | Presence::Lost => None,
-            };
-            commands.extend(command.map(|command| world.about(node, command)));
+            if let Some(command) = watch.news(now, record) {
+                commands.push(world.about(node, command));
+            } else if record.state().is_alive() {
+                doomed.extend(watch.cause_of_death(now, &climate).map(|cause| (node, cause)));
+            }
         }
+        for (node, cause) in self.call_roll(world, doomed, climate.patience) {
+            commands.push(world.about(node, NodeCommand::Down { reason: cause.into() }));
+        }
+    }
+
+    /// Those to declare down now. See [`roll_call`].
+    fn call_roll(
+        &mut self,
+        world: &mut World,
+        mut doomed: Verdicts,
+        patience: Duration,
+    ) -> Verdicts {
+        let since = self.roll_call.take().unwrap_or(world.now);
+        if doomed.is_empty() {
+            return doomed;
+        }
+        let is_heard = |node| self.watches.get(&node).is_some_and(|it| it.heard > Some(since));
+        let absentees = roll_call::absentees(&world.state.map, &doomed, is_heard);
+        if absentees.is_empty() || world.now - since >= patience {
+            doomed.extend(absentees.into_iter().map(|node| (node, "it went silent with others")));
+            return doomed;
+        }
+        absentees.into_iter().for_each(|node| _ = self.open_inquiry(world, node));
+        self.roll_call = Some(since);
+        Verdicts::new()
     }
 
     fn climate(&self, world: &World, is_uproar: bool) -> Climate {
@@ -214,6 +244,7 @@ impl Liveness {
         Climate {
             patience: if is_uproar { PATIENCE.1 } else { self.patience() },
             in_grace: world.now - self.last_arrival < GRACE.0 && world.now - Time(0) < GRACE.1,
+            awaits_many: self.awaits_many(world),
             has_doubts: silent > 0 && silent * 5 >= up * 2,
             hears_nobody: silent == up,
         }
@@ -224,17 +255,37 @@ impl Liveness {
 struct Climate {
     patience: Duration,
     in_grace: bool,
+    awaits_many: bool,
     has_doubts: bool,
     hears_nobody: bool,
 }
 
 impl Watch {
+    /// What the state should be told of the node, other than that it is down.
+    fn news(&mut self, now: Time, record: &Node) -> Option<NodeCommand> {
+        if record.presence != Presence::Missing {
+            self.down_since = None;
+        }
+        match record.presence {
+            _ if self.is_faulty && !record.faulty => Some(NodeCommand::Faulty),
+            Presence::Here if self.is_leaving => Some(NodeCommand::Leaving),
+            Presence::Here | Presence::Leaving => None,
+            _ if std::mem::take(&mut self.has_returned) => Some(NodeCommand::Up),
+            Presence::Missing => {
+                (now - *self.down_since.get_or_insert(now) >= MISSING).then_some(NodeCommand::Gone)
+            }
+            Presence::Gone | Presence::Lost => None,
+        }
+    }
+
     fn cause_of_death(&self, now: Time, climate: &Climate) -> Option<&'static str> {
+        let accused = self.inquiry.as_ref().and_then(|inquiry| inquiry.accused);
         let Some(heard) = self.heard else {
-            let is_dead = !climate.in_grace && !climate.hears_nobody;
+            let is_missed = accused.is_some_and(|(since, _)| now - since >= climate.patience);
+            let is_late = !climate.in_grace || is_missed && !climate.awaits_many;
+            let is_dead = is_late && !climate.hears_nobody;
             return is_dead.then_some("a new leading monitor has not heard from it");
         };
-        let accused = self.inquiry.as_ref().and_then(|inquiry| inquiry.accused);
         let closed_for = self.link_closed.map(|at| now - at);
         let longest_silence = if climate.has_doubts { UNACCUSED.2 } else { UNACCUSED.1 };
         match accused {

@@ -17,6 +17,7 @@ mod progress;
 mod publish;
 mod queries;
 mod rebuild;
+mod roll_call;
 mod status;
 
 use std::time::Duration;
@@ -158,6 +159,7 @@ impl Leader {
             FromNode::Heartbeat(heartbeat) if incarnation == Some(heartbeat.incarnation) => {
                 if self.liveness.hear(world, node, &heartbeat) {
                     self.cuts.hear_answer(world.now, node);
+                    self.has_news |= self.liveness.is_calling_roll();
                 }
                 self.progress.hear(node, heartbeat);
             }
@@ -264,10 +266,12 @@ impl Leader {
         }
         self.log_events(world.state);
         self.boots.welcome(world, &mut self.liveness);
-        if has_ticked {
+        if has_ticked || self.liveness.is_calling_roll() {
             self.liveness.decide(world, self.cuts.is_uproar(world.now), &mut commands);
+            self.boots.decide(world, &self.liveness, &self.progress, &mut commands);
             self.progress.decide(world, !commands.is_empty(), &mut commands);
-            self.boots.decide(world, &self.progress, &mut commands);
+        }
+        if has_ticked {
             self.cuts.decide(world, self.liveness.patience(), &mut commands);
             self.rebuild.decide(world, &mut commands);
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));

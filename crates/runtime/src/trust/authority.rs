@@ -24,9 +24,15 @@ pub struct Authority {
     certificate_pem: String,
 }
 
+/// P-256, which browsers take too. The library's default, P-384, makes a handshake several times
+/// dearer, and a cold start of 1,500 nodes has 200,000 of them.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 impl Authority {
     pub fn generate(cluster: ClusterId) -> Result<Self, TrustError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate_pem = authority_params(cluster)?.self_signed(&key)?.pem();
         Ok(Self { cluster, key, certificate_pem })
     }
@@ -94,7 +100,7 @@ pub struct KeyRequest(KeyPair);
 
 impl KeyRequest {
     pub fn generate() -> Result<Self, TrustError> {
-        Ok(Self(KeyPair::generate()?))
+        Ok(Self(new_key()?))
     }
 
     pub fn public_key_pem(&self) -> String {

@@ -117,7 +117,9 @@ impl Workload {
         match request.answer {
             Some((_, Err(CommandError::NoSpace)))
                 if self.mix.tight && request.intent == Intent::Write => {}
-            Some((_, Err(_))) if cluster.forger.is_none() => panic!("an error reached a guest: {request}"),
+            Some((_, Err(_))) if cluster.forger.is_none() => {
+                panic!("an error reached a guest: {request}")
+            }
             _ => {}
         }
         let mut guests = self.volumes.iter_mut().flat_map(|volume| &mut volume.guests);
