@@ -82,7 +82,7 @@ struct Target {
 #[derive(clap::Args)]
 struct Load {
     /// Requests a second over all volumes, arriving at random whatever the answers do
-    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 4000)]
     rate: u32,
     /// Find the peak instead, with DEPTH requests always in flight on each connection
     #[arg(long, value_name = "DEPTH", num_args = 0..=1, default_missing_value = "32")]
