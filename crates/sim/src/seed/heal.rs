@@ -8,6 +8,7 @@ use ballast_wire::control::AttachError;
 
 use super::nemesis::Nemesis;
 use super::outage::Remedy;
+use super::padding;
 use super::workload::Workload;
 use crate::check::Intent;
 use crate::world::{
@@ -21,6 +22,14 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     cluster.note(format_args!("the faults end"));
     nemesis.end_round(cluster);
     revive(cluster);
+    if padding::is_present(cluster) {
+        // A member with no slot at all for an entry holds its group up until space is freed.
+        wait(cluster, "a request is left waiting on a full cluster", |cluster| {
+            cluster.waiting().next().is_none() || padding::is_overflowing(cluster)
+        });
+        let order = Order::Volume { name: padding::NAME.into(), order: VolumeOrder::Delete };
+        insist(cluster, Request::Order(order));
+    }
     wait(cluster, "a request is left waiting", |cluster| {
         cluster.waiting().next().is_none()
             && cluster.live_connections().all(|it| is_open(cluster, it))
@@ -90,10 +99,6 @@ fn read_back(cluster: &mut Cluster, workload: &Workload) {
             cluster.submit(connection, Intent::Read, window);
         }
         finish(cluster, connection);
-        if let Some(sectors) = workload.surplus() {
-            cluster.submit(connection, Intent::Zero, sectors);
-            finish(cluster, connection);
-        }
         cluster.hang_up(connection);
         if !workload.uses(&name) {
             insist(cluster, Request::Order(Order::Volume { name, order: VolumeOrder::Delete }));

@@ -12,10 +12,13 @@ use super::outage::Outage;
 use super::workload::Shape;
 use crate::world::{Cpu, Dice, DiskModel, Latency, Spec, micros, millis, seconds};
 
+/// On each disk: the fewest of which a node holds some back, both for repair and from it.
+pub(super) const SLOTS: u32 = 64;
+
 #[derive(Clone, Debug)]
 pub struct Mix {
     pub spec: Spec,
-    /// The disks have room for only a few chunks.
+    /// A volume of padding leaves room for only a few more chunks.
     pub tight: bool,
     pub rebuild_after: Duration,
     pub rounds: u32,
@@ -46,7 +49,7 @@ impl Mix {
         let round = dice.any_scale(seconds(1), seconds(16));
         let longest_burst = dice.pick(&[2, 4, 8, 24]);
         Self {
-            spec: draw_spec(dice, tight),
+            spec: draw_spec(dice),
             tight,
             rebuild_after: dice.pick(&[millis(100), seconds(1), seconds(3), seconds(300)]),
             rounds: dice.pick(&[1, 1, 1, 2]),
@@ -68,7 +71,7 @@ impl Mix {
     }
 }
 
-fn draw_spec(dice: &mut Dice, tight: bool) -> Spec {
+fn draw_spec(dice: &mut Dice) -> Spec {
     let latency = |dice: &mut Dice, least, most| {
         let mean = dice.any_scale(least, most);
         let usual = Latency { floor: mean / 4, spread: mean, ..Latency::default() };
@@ -76,7 +79,6 @@ fn draw_spec(dice: &mut Dice, tight: bool) -> Spec {
     };
     let service = latency(dice, micros(40), millis(5));
     let store = ballast_store::Config::tiny();
-    let chunks = if tight { dice.among(3..=8) } else { 64 };
     let nodes = dice.pick(&[3, 4, 4, 5, 5, 6, 7]);
     Spec {
         seed: dice.any(),
@@ -85,7 +87,7 @@ fn draw_spec(dice: &mut Dice, tight: bool) -> Spec {
         gateways: dice.pick(&[1, 2, 2, 3]),
         racks: if nodes > 3 { dice.pick(&[0, 0, 0, 3, 4]) } else { 0 },
         most_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
-        disk_bytes: store.disk_bytes_for(chunks as u32),
+        disk_bytes: store.disk_bytes_for(SLOTS),
         store,
         disk: DiskModel { read: service, write: service, ..DiskModel::default() },
         save: latency(dice, micros(100), millis(8)),

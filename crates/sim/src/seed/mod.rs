@@ -9,6 +9,7 @@ mod mix;
 mod nemesis;
 mod operator;
 mod outage;
+mod padding;
 mod search;
 mod workload;
 
@@ -41,6 +42,9 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     trace.note(Time(0), format_args!("{mix:?}"));
     let mut cluster = Cluster::new(mix.spec.clone(), trace);
     cluster.settle();
+    if mix.tight {
+        padding::fill(&mut cluster, &mut dice);
+    }
     let mut workload = Workload::new(&mut cluster, &mix, dice.fork());
     let mut nemesis = Nemesis::new(&mut cluster, &mix, dice.fork());
     for _ in 0..mix.rounds {

@@ -16,6 +16,8 @@ use crate::world::{Agenda, Cluster, Connection, ConnectionState, Dice, gateway};
 const MOST_CONNECTIONS: usize = 4;
 /// On one connection. More would only make the history harder to decide.
 const MOST_OUTSTANDING: usize = 24;
+/// To one chunk. Trims all look alike, so each whose answer never comes doubles the checker's work.
+const MOST_UNANSWERED_TRIMS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Shape {
@@ -38,6 +40,8 @@ struct Guest {
 struct Volume {
     name: String,
     guests: Vec<Guest>,
+    /// Those that had no answer when last looked at, with their chunks.
+    trims: Vec<(u64, RequestNumber)>,
 }
 
 enum Task {
@@ -166,11 +170,6 @@ impl Workload {
         (0..self.mix.chunks).map(|chunk| self.window(chunk))
     }
 
-    /// What must be trimmed before every group is sure to fit its home.
-    pub fn surplus(&self) -> Option<Range<u64>> {
-        self.mix.tight.then(|| 0..self.mix.chunks * CHUNK_SECTORS)
-    }
-
     /// For when every connection has been closed.
     pub fn forget_guests(&mut self) {
         self.volumes.iter_mut().for_each(|volume| volume.guests.clear());
@@ -185,11 +184,11 @@ impl Workload {
         let name = format!("volume-{}", self.made);
         let (size, shared) = (self.mix.chunks * CHUNK_SIZE, self.dice.chance(self.mix.shared));
         let order = Order::CreateVolumes(vec![NewVolume { name: name.clone(), size, shared }]);
-        (Volume { name, guests: Vec::new() }, order)
+        (Volume { name, guests: Vec::new(), trims: Vec::new() }, order)
     }
 
     fn manage_connections(&mut self, cluster: &mut Cluster, volume: usize) {
-        let Volume { name, guests } = &mut self.volumes[volume];
+        let Volume { name, guests, .. } = &mut self.volumes[volume];
         if self.dice.chance(self.mix.churn)
             && let Some(guest) = self.dice.pick_from(guests.iter())
             && cluster.is_running(cluster.gateway_of(guest.connection))
@@ -220,12 +219,19 @@ impl Workload {
 
     fn request(&mut self, cluster: &mut Cluster, volume: usize, chunk: u64) {
         let (intent, sectors) = self.draw_request(chunk);
-        let guests = self.volumes[volume].guests.iter_mut();
+        let Volume { guests, trims, .. } = &mut self.volumes[volume];
+        trims.retain(|(_, number)| cluster.history.request(*number).answer.is_none());
+        let unanswered = trims.iter().filter(|(other, _)| *other == chunk).count();
+        if intent == Intent::Zero && unanswered >= MOST_UNANSWERED_TRIMS {
+            return;
+        }
+        let guests = guests.iter_mut();
         let ready = guests
             .filter(|it| it.outstanding < MOST_OUTSTANDING && cluster.has_room(it.connection));
         if let Some(guest) = self.dice.pick_from(ready) {
             guest.outstanding += 1;
-            cluster.submit(guest.connection, intent, sectors);
+            let number = cluster.submit(guest.connection, intent, sectors);
+            trims.extend((intent == Intent::Zero).then_some((chunk, number)));
         }
     }
 

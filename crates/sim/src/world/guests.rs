@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ballast_gateway::{ClientId, Event, Gateway};
 use ballast_map::{GatewayId, Time};
 use ballast_wire::control::AttachError;
 
 use super::process::Role;
-use super::{Cluster, Notice};
+use super::{Cluster, Notice, seconds};
 use crate::check::{Intent, Request, RequestNumber};
+
+const PATIENCE: Duration = seconds(30);
 
 /// One guest's use of one volume through one gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,6 +120,27 @@ impl Cluster {
         self.guests.waiting.insert(number);
         self.call(gateway, |machine, now| machine.submit(now, client, number.0, command));
         number
+    }
+
+    /// Opens a volume that must open, and waits for that.
+    pub fn open(&mut self, gateway: GatewayId, volume: &str) -> Connection {
+        let connection = self.connect(gateway, volume);
+        _ = self.run_until(PATIENCE, |it| *it.state_of(connection) != ConnectionState::Opening);
+        assert_eq!(*self.state_of(connection), ConnectionState::Open);
+        connection
+    }
+
+    /// Submits a request that must be answered, and waits for that.
+    pub fn perform(
+        &mut self,
+        connection: Connection,
+        intent: Intent,
+        sectors: Range<u64>,
+    ) -> &Request {
+        let number = self.submit(connection, intent, sectors);
+        let answered = self.run_until(PATIENCE, |it| it.history.request(number).answer.is_some());
+        assert!(answered, "no answer to {}\n{}", self.history.request(number), self.describe());
+        self.history.request(number)
     }
 
     fn call<R>(&mut self, id: GatewayId, call: impl FnOnce(&mut Gateway, Time) -> R) -> R {

@@ -46,6 +46,8 @@ enum Stage {
     Resting,
     CatchingUp,
     CaughtUp,
+    /// It has held commits up for too long once, so they get a turn before it tries again.
+    Balked,
     Joining { through: u64 },
     Asked,
 }
@@ -134,7 +136,8 @@ impl Pupil {
             Stage::Resting => return,
             Stage::Asked if age >= ASK_AGAIN => self.ask(cx, replica),
             Stage::Asked => {}
-            Stage::Joining { .. } if age >= JOIN_PATIENCE => self.enter(cx.now, Stage::CaughtUp),
+            Stage::Joining { .. } if age >= JOIN_PATIENCE => self.enter(cx.now, Stage::Balked),
+            Stage::Balked if age >= REST => self.enter(cx.now, Stage::CaughtUp),
             Stage::CatchingUp if silence >= PATIENCE => self.enter(cx.now, Stage::Resting),
             Stage::CatchingUp if silence >= PATIENCE / 2 => self.stream.probe(cx, replica),
             _ => {}
