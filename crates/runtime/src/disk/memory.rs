@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 
+use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoResult};
 
 use super::Engine;
@@ -40,7 +41,7 @@ impl Engine for Memory {
         }
     }
 
-    fn kick(&mut self) {
+    fn kick(&mut self, _: Time) {
         let mut bytes = 0;
         while bytes < UNHURRIED_BYTES
             && let Some(io) = self.unhurried.pop_front()

@@ -13,6 +13,7 @@ mod ring;
 pub use file::{Disk, DiskError};
 pub use queue::DiskQueue;
 
+use ballast_map::Time;
 use ballast_store::device::{Io, IoId, IoResult};
 
 /// One way of running operations.
@@ -22,7 +23,7 @@ trait Engine: Send {
     fn push(&mut self, io: Io);
 
     /// Starts what has been pushed.
-    fn kick(&mut self);
+    fn kick(&mut self, now: Time);
 
     fn poll_completion(&mut self) -> Option<(IoId, IoResult)>;
 

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
+use ballast_map::Time;
 use ballast_store::device::{Io, IoId, IoResult};
 
 use super::Engine;
@@ -60,7 +61,7 @@ impl Engine for Pool {
         self.jobs.send(io).expect("the pool holds the receiver");
     }
 
-    fn kick(&mut self) {
+    fn kick(&mut self, _: Time) {
         while self.threads < self.in_flight.min(MOST_THREADS) {
             let shared = self.shared.clone();
             let builder = thread::Builder::new().name("disk".into()).stack_size(STACK_BYTES);

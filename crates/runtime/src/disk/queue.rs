@@ -54,7 +54,7 @@ impl DiskQueue {
     /// Starts what has been pushed. Call it in every turn.
     pub fn kick(&mut self, now: Time) {
         self.release(now);
-        self.engine.kick();
+        self.engine.kick(now);
     }
 
     pub fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {

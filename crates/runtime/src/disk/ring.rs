@@ -1,11 +1,16 @@
 //! io_uring: one system call starts a turn's operations, and none is needed to collect them.
+//!
+//! The kernel first tries each operation on the submitting thread, unless told to leave it to a
+//! worker. A worker is safe from a hung disk, but more than doubles the cost of a read.
 
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::mem;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
+use ballast_map::Time;
 use ballast_store::device::{Io, IoId, IoResult};
 use io_uring::squeue::{Entry, Flags};
 use io_uring::types::{Fd, FsyncFlags};
@@ -18,12 +23,16 @@ use super::operation::Operation;
 use crate::Reactor;
 
 const DEPTH: usize = 256;
+/// Fewer than a disk's queue holds.
+const MOST_STARTED_HERE: usize = 64;
+/// A disk that has sat on an operation for this long may be filling its queue with others' too.
+const PROMPT: Duration = Duration::from_millis(10);
 
 pub struct Ring {
     ring: IoUring,
     file: File,
     is_direct: bool,
-    flags: Flags,
+    medium: Medium,
     /// The kernel holds pointers into these until they complete.
     in_flight: Slab<InFlight>,
     waiting: VecDeque<Io>,
@@ -32,6 +41,7 @@ pub struct Ring {
 
 struct InFlight {
     id: IoId,
+    started: Time,
     operation: Operation,
     vectors: Vec<libc::iovec>,
 }
@@ -50,24 +60,33 @@ impl Ring {
         }
         ring.submit()?;
         reactor.wake_on(&ring)?;
-        // io_uring first tries each operation on the submitting thread. A block device declines
-        // rather than wait. A file system, even ext4, would hang us along with its disk.
-        let declines = disk.is_direct && disk.medium == Medium::BlockDevice;
         Ok(Self {
             ring,
             file: disk.file.try_clone()?,
             is_direct: disk.is_direct,
-            flags: if declines { Flags::empty() } else { Flags::ASYNC },
+            medium: if disk.is_direct { disk.medium } else { Medium::Other },
             in_flight: Slab::new(),
             waiting: VecDeque::new(),
             is_unsubmitted: false,
         })
     }
 
-    fn start(&mut self, io: Io) {
+    /// How many operations may be in flight before starting another here could block this thread.
+    fn safe_depth(&self, now: Time) -> usize {
+        let is_prompt = || self.in_flight.iter().all(|(_, flight)| now - flight.started < PROMPT);
+        match self.medium {
+            // It declines rather than wait.
+            Medium::BlockDevice => DEPTH,
+            // These wait only for room in the disk's queue.
+            Medium::Extents if is_prompt() => MOST_STARTED_HERE,
+            _ => 0,
+        }
+    }
+
+    fn start(&mut self, now: Time, io: Io, flags: Flags) {
         let operation = Operation::new(io.op, self.is_direct);
-        let mut flight = InFlight { id: io.id, operation, vectors: Vec::new() };
-        let entry = flight.entry(Fd(self.file.as_raw_fd())).flags(self.flags);
+        let mut flight = InFlight { id: io.id, started: now, operation, vectors: Vec::new() };
+        let entry = flight.entry(Fd(self.file.as_raw_fd())).flags(flags);
         let entry = entry.user_data(self.in_flight.insert(flight) as u64);
         // SAFETY: the entry points to heap memory that `in_flight` keeps until the completion.
         unsafe { self.ring.submission().push(&entry) }.expect("there is an entry for each flight");
@@ -104,11 +123,13 @@ impl Engine for Ring {
         self.waiting.push_back(io);
     }
 
-    fn kick(&mut self) {
+    fn kick(&mut self, now: Time) {
+        let safe_depth = if self.waiting.is_empty() { 0 } else { self.safe_depth(now) };
         while self.in_flight.len() < DEPTH
             && let Some(io) = self.waiting.pop_front()
         {
-            self.start(io);
+            let is_safe = self.in_flight.len() < safe_depth;
+            self.start(now, io, if is_safe { Flags::empty() } else { Flags::ASYNC });
         }
         if self.is_unsubmitted {
             // What the kernel had no memory for stays in the queue, for the next kick.
