@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::time::Duration;
 
 use ballast_map::{ChunkKey, GroupId, NodeId, Span};
 use ballast_store::{Store, Want};
@@ -10,21 +9,11 @@ use ballast_wire::Position;
 
 use super::disks::Autopsy;
 use super::maps::Shown;
-use crate::world::{Cluster, seconds, terse};
-
-/// How long a clean, idle cluster may take to apply its tails and free what it no longer needs.
-const TIDYING: Duration = seconds(120);
+use crate::world::{Cluster, terse};
 
 impl Cluster {
-    /// For a clean cluster with no requests under way. It runs until the cluster is at rest.
-    pub fn check_convergence(&mut self) {
-        if !self.run_until(TIDYING, |cluster| cluster.untidiness().is_none()) {
-            panic!(
-                "no convergence: {}\n{}",
-                self.untidiness().unwrap_or_default(),
-                self.describe()
-            );
-        }
+    /// For a cluster with no [unrest](Cluster::unrest): every disk is audited and compared.
+    pub fn check_replicas(&mut self) {
         let mut first_copies = BTreeMap::new();
         for node in self.nodes().collect::<Vec<_>>() {
             self.audit(node);
@@ -64,7 +53,15 @@ impl Cluster {
         text
     }
 
-    fn untidiness(&self) -> Option<String> {
+    /// What a cluster with no faults and no requests has yet to finish, if anything.
+    pub fn unrest(&self) -> Option<String> {
+        let serves = |id: &NodeId| {
+            let own = self.node(*id).map(|node| node.store().mark().incarnation);
+            self.map().nodes.get(id).is_some_and(|it| it.state.is_alive() && Some(it.incarnation) == own)
+        };
+        if let Some(node) = self.nodes().find(|node| !serves(node)) {
+            return Some(format!("node {node} is not serving"));
+        }
         if !self.is_clean() {
             return Some("a group is not clean".into());
         }
@@ -77,7 +74,7 @@ impl Cluster {
     fn leak(&self, node: NodeId, store: &Store) -> Option<String> {
         let map = self.map();
         let mut used = 0;
-        for id in store.groups().filter(|_| map.nodes.contains_key(&node)) {
+        for id in store.groups() {
             if !map.group(id).is_some_and(|group| group.acting.contains(&node)) {
                 return Some(format!("keeps group {id}"));
             }
@@ -90,7 +87,7 @@ impl Cluster {
             used += store.chunks(id, None).count() as u32;
         }
         let lost = store.capacity_chunks() - store.free_chunks() - used;
-        (lost > 0 && map.nodes.contains_key(&node)).then(|| format!("has lost {lost} slots"))
+        (lost > 0).then(|| format!("has lost {lost} slots"))
     }
 
     fn disagreement(&self, id: GroupId) -> Option<String> {

@@ -38,20 +38,26 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     cluster.live_connections().collect::<Vec<_>>().into_iter().for_each(|it| cluster.hang_up(it));
     workload.forget_guests();
     read_back(cluster, workload);
+    come_to_rest(cluster);
+    if let Some(victim) = nemesis.saboteur.victim().filter(|node| cluster.ledger.is_excused(*node))
+    {
+        scrub(cluster);
+        come_to_rest(cluster);
+        cluster.ledger.trust(victim.into());
+    }
+    cluster.check_replicas();
+    judge_answers(cluster, workload);
+}
+
+fn come_to_rest(cluster: &mut Cluster) {
     let limit = cluster.now() + PATIENCE;
-    while !cluster.becomes_clean(seconds(1)) {
-        assert!(cluster.now() < limit, "no convergence: not clean\n{}", cluster.describe());
+    while !(cluster.becomes_clean(seconds(1)) && cluster.run_until(seconds(1), |it| it.unrest().is_none())) {
+        let unrest = cluster.unrest().unwrap_or("the monitors do not see it".into());
+        assert!(cluster.now() < limit, "no convergence: {unrest}\n{}", cluster.describe());
         // A probation may outlast any patience, and is no concern of this test.
         readmit(cluster);
         revive(cluster);
     }
-    if let Some(victim) = nemesis.saboteur.victim().filter(|node| cluster.ledger.is_excused(*node))
-    {
-        scrub(cluster);
-        cluster.ledger.trust(victim.into());
-    }
-    cluster.check_convergence();
-    judge_answers(cluster, workload);
 }
 
 fn revive(cluster: &mut Cluster) {

@@ -96,6 +96,10 @@ impl Disk {
         Self { contents, model, ailment: None, hung: Vec::new(), bytes, operations }
     }
 
+    pub fn is_ill(&self) -> bool {
+        self.ailment.is_some()
+    }
+
     /// Returns the operations that were hung, and now complete.
     pub(super) fn set_ailment(&mut self, now: Time, ailment: Option<Ailment>) -> Vec<IoId> {
         self.ailment = ailment.map(|ailment| (ailment, now));

@@ -117,10 +117,14 @@ impl Cluster {
         &mut self.process(peer).cpu
     }
 
-    /// Nothing cures it.
+    /// Replaces whatever ails the disk.
     pub fn afflict(&mut self, node: NodeId, ailment: Option<Ailment>) {
         let (now, life) = (self.now, self.process(node).life);
-        self.trace.note(now, format_args!("the disk of node {node} suffers from {ailment:?}"));
+        match ailment {
+            Some(ailment) => self.note(format_args!("the disk of node {node} is ill: {ailment:?}")),
+            None if self.disk(node).is_ill() => self.note(format_args!("the disk of node {node} is cured")),
+            None => return,
+        }
         for id in self.disk_mut(node).set_ailment(now, ailment) {
             self.agenda.add(now, Due::Io { node, life, id, fails: false });
         }
