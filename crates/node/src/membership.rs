@@ -1,6 +1,6 @@
 //! Keeps the node's groups in step with the map.
 
-use ballast_map::{Change, GroupId};
+use ballast_map::{Change, Delta, GroupId, NodeState};
 use ballast_wire::MapNews;
 
 use crate::Node;
@@ -20,12 +20,25 @@ impl Node {
         }
         match news {
             MapNews::Everything => self.review_everything(),
-            MapNews::Delta(delta) => delta.changes.iter().for_each(|change| self.review(change)),
+            MapNews::Delta(delta) => {
+                delta.changes.iter().for_each(|change| self.review(change));
+                self.log_failover(delta);
+            }
         }
         self.groups.follow_scrub_round(&mut self.cx);
         self.cx.repairs.wake();
         for (from, message) in self.held.take() {
             self.route(from, message);
+        }
+    }
+
+    /// Beside the monitor's log, this shows how long the news took to get here.
+    fn log_failover(&self, delta: &Delta) {
+        let is_ours = |it: &Change| matches!(it, Change::Group(_, it) if it.involves(self.cx.id));
+        let is_failure =
+            |it: &Change| matches!(it, Change::Node(_, Some(it)) if it.state != NodeState::Up);
+        if delta.changes.iter().any(is_failure) && delta.changes.iter().any(is_ours) {
+            tracing::info!(epoch = %delta.epoch, "carrying on without a peer");
         }
     }
 
