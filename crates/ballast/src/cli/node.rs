@@ -164,7 +164,7 @@ fn explain(explanation: &Explanation) -> String {
         header,
         [(node.name.as_str(), &node.disk), ("its peers", peers)].into_iter().map(row),
     );
-    [facts, disks, history.iter().map(describe_event).collect()].join("\n")
+    [facts, disks + "\n", history.iter().map(describe_event).collect()].join("\n")
 }
 
 fn outlook(explanation: &Explanation) -> String {

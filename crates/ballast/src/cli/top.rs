@@ -83,18 +83,15 @@ fn node_table(nodes: &[NodeStatus], most: usize) -> String {
         (it.state == NodeCondition::Up, Reverse(it.disk.read_p99_us.max(it.disk.write_p99_us)))
     });
     let row = |node: &NodeStatus| {
-        let [a, b, c, d] = [
-            node.disk.read_p50_us,
-            node.disk.read_p99_us,
-            node.disk.write_p50_us,
-            node.disk.write_p99_us,
-        ]
-        .map(show_micros);
+        let disk = if node.state == NodeCondition::Down { Default::default() } else { node.disk };
+        let [a, b, c, d] =
+            [disk.read_p50_us, disk.read_p99_us, disk.write_p50_us, disk.write_p99_us]
+                .map(show_micros);
         [
             node.name.clone(),
             word(node.state),
             node.rack.clone(),
-            node.disk.operations_per_second.to_string(),
+            disk.operations_per_second.to_string(),
             a,
             b,
             c,

@@ -1,7 +1,7 @@
 // The overview, and a page for each node and volume. Each is drawn anew every second.
 
 import {
-  card, chart, clock, diskTail, duration, figures, heatMap, html, latency, link, median, number, size, soft, table,
+  card, chart, clock, diskTail, duration, figures, heatMap, html, latency, link, number, size, soft, table,
 } from './parts.js';
 
 const MARKED = ['sidelined', 'readmitted', 'down', 'up', 'leaving', 'cut', 'rebuilding', 'takeover'];
@@ -24,6 +24,7 @@ function remember(sample) {
 }
 
 const marked = events => events.filter(event => MARKED.includes(event.kind));
+const withCode = text => text.split('`').map((part, index) => index % 2 ? html('code', {}, part) : part);
 const isNode = name => status.nodes.some(node => node.name === name);
 
 const eventTable = (events, most) => table(['Time', 'Who', 'What'], events.slice(-most).reverse().map(event => [
@@ -39,7 +40,7 @@ function health({findings, nodes, groups, volumes, used_bytes, capacity_bytes}, 
   const [kind, title] = !findings.length ? ['good', 'Healthy: all data is served, and has three copies']
     : findings[0].urgent ? ['bad', 'Needs attention now'] : ['warn', 'Serving, but not whole'];
   return card(kind, title,
-    findings.map(it => html('p', {}, it.what, ' ', html('span', {class: 'soft'}, `${it.effect} ${it.advice}`))),
+    findings.map(it => html('p', {}, it.what, ' ', html('span', {class: 'soft'}, withCode(`${it.effect} ${it.advice}`)))),
     figures([
       ['requests a second', number(now?.operations_per_second ?? 0)],
       ['tenants’ p99', latency(now?.p99_us)],
@@ -77,16 +78,17 @@ async function overview() {
 }
 
 async function node(name) {
-  const node = status.nodes.find(node => node.name === name);
-  if (!node) return [card('warn', `There is no node named ${name}`)];
-  const own = events.filter(event => event.subject === name);
-  const peers = field => median(status.nodes.filter(peer => peer !== node && peer.disk[field]).map(peer => peer.disk[field]));
-  const row = (label, field) => [label, latency(node.disk[field]), latency(peers(field))];
-  const history = remember({peers: peers('write_p99_us'), write: node.disk.write_p99_us, read: node.disk.read_p99_us});
+  if (!isNode(name)) return [card('warn', `There is no node named ${name}`)];
+  const {node, peers, accusers, seconds_to_return, history: own} = await get(`nodes/${encodeURIComponent(name)}`);
+  const row = (label, field) => [label, latency(node.disk[field]), latency(peers[field])];
+  const history = remember({peers: peers.write_p99_us, write: node.disk.write_p99_us, read: node.disk.read_p99_us});
   return [
     card({up: 'good', sidelined: 'warn', down: 'bad'}[node.state],
       `${name}: ${node.state} for ${duration(node.seconds_in_state)}${node.draining ? ', draining' : ''}`,
-      node.reason && html('p', {}, node.reason), soft(`On ${node.host} in ${node.rack}, at ${node.address}.`),
+      node.reason && html('p', {}, `Why: ${node.reason}.`),
+      accusers.length > 0 && html('p', {}, `Accused by ${accusers.map(it => it.name).join(', ')}.`),
+      seconds_to_return !== null && html('p', {}, `It returns after ${duration(seconds_to_return)} more without a fault.`),
+      soft(`On ${node.host} in ${node.rack}, at ${node.address}.`),
       figures([
         ['groups acting', node.acting], ['as primary', node.primaries], ['at home here', node.homes],
         ['used', `${size(node.used_bytes)} of ${size(node.capacity_bytes)}`], ['times sidelined', node.times_sidelined],

@@ -32,7 +32,7 @@ export function size(bytes) {
 }
 
 export const diskTail = node => Math.max(node.disk.read_p99_us, node.disk.write_p99_us);
-export const median = values => values.toSorted((a, b) => a - b)[values.length >> 1] ?? 0;
+const median = values => values.toSorted((a, b) => a - b)[values.length >> 1] ?? 0;
 
 // Shades are multiples of the median disk, so that one sick disk stands out among fast disks and slow
 // ones alike. The floor keeps the noise of disks in memory from looking like sickness.

@@ -101,7 +101,7 @@ fn a_node_is_drained_and_removed() {
     io(&uri, "read -P 3 0 64M");
 }
 
-/// How long requests stall is for `scripts/rolling-restart` to measure.
+/// How long requests stall is for `bench/rolling-restart` to measure.
 #[test]
 fn every_node_hands_over_in_a_rolling_restart() {
     let cluster = Options { nodes: 5, ..options() }.start().unwrap();

@@ -47,7 +47,8 @@ impl Tenants {
         let counts = self.latest.values().map(|(.., count)| *count);
         let micros = |quantile| latency.quantile(quantile).as_micros() as u32;
         self.history.push_back(TenantSample {
-            unix_ms: world.unix_ms,
+            // The middle of what it covers: reports tell of the second before they arrive.
+            unix_ms: world.unix_ms.saturating_sub(SAMPLE_EVERY.as_millis() as u64),
             operations_per_second: counts.fold(0, u64::saturating_add),
             p50_us: micros(0.5),
             p99_us: micros(0.99),
