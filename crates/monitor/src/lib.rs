@@ -20,6 +20,7 @@ use ballast_map::{FailureDomain, MonitorId};
 
 pub use durable::{Save, Stored, StoredError};
 pub use monitor::Monitor;
+pub use state::{Inventory, RestoreError};
 
 #[derive(Clone, Debug)]
 pub struct Config {

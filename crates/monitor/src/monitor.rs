@@ -30,8 +30,14 @@ pub struct Monitor {
 
 impl Stored {
     /// The disk of one monitor of a cluster that starts again from a backup. The others start empty.
-    pub fn restore(backup: &[u8], config: &Config) -> Result<Self, StoredError> {
-        Ok(consensus::first_disk(config, seal(&unseal::<State>(backup)?.restored(config))))
+    pub fn restore(
+        backup: &[u8],
+        config: &Config,
+        inventories: &[crate::Inventory],
+        forget_missing: bool,
+    ) -> Result<Self, crate::RestoreError> {
+        let state = unseal::<State>(backup)?.restored(config, inventories, forget_missing)?;
+        Ok(consensus::first_disk(config, seal(&state)))
     }
 }
 

@@ -1,7 +1,9 @@
 //! `ballast monitor`.
 
+use std::fs;
 use std::path::PathBuf;
 
+use anyhow::Context;
 use axum::http::Method;
 use ballast_monitor::admin::{MonitorStatus, Status};
 
@@ -9,8 +11,8 @@ use super::Options;
 use super::output::{table, word};
 use crate::cluster_dir::ClusterDir;
 use crate::deploy::{self, NewMonitor};
-use crate::files;
 use crate::units::show_size;
+use crate::{daemon, files};
 
 #[derive(clap::Subcommand)]
 pub enum Monitor {
@@ -22,23 +24,55 @@ pub enum Monitor {
     Remove { name: String },
     /// Save the monitors' state, which holds secrets, to a file
     Backup { file: PathBuf },
+    /// Fill a stopped monitor's empty state directory from a backup
+    Restore(Restore),
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The monitor's configuration
+    config: PathBuf,
+    backup: PathBuf,
+    /// From `ballast node inventory`, one for every node that the cluster had at the end
+    #[arg(required = true)]
+    inventories: Vec<PathBuf>,
+    /// Go on without nodes that the backup names. This can lose data, unless they had been removed
+    /// or are all in one failure domain
+    #[arg(long)]
+    forget_missing: bool,
+}
+
+impl Restore {
+    fn run(&self) -> anyhow::Result<()> {
+        let read = |path: &PathBuf| {
+            serde_json::from_str(&files::read(path)?)
+                .with_context(|| format!("{} is not an inventory", path.display()))
+        };
+        let inventories: Vec<_> = self.inventories.iter().map(read).collect::<Result<_, _>>()?;
+        let backup = fs::read(&self.backup).context("cannot read the backup")?;
+        daemon::restore(&daemon::load(&self.config)?, &backup, &inventories, self.forget_missing)
+    }
 }
 
 impl Monitor {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
-        let client = options.client()?;
         match self {
-            Self::List => {
-                options.show(&client.get::<Status>(&["status"])?.monitors, |all| list(all))
+            Self::Restore(restore) => {
+                restore.run()?;
+                options.done("Restored. Start every monitor, the others with empty state.".into())
             }
-            Self::Add(new) => options.done(deploy::add_monitor(options.cluster()?, &client, &new)?),
+            Self::List => options
+                .show(&options.client()?.get::<Status>(&["status"])?.monitors, |all| list(all)),
+            Self::Add(new) => {
+                options.done(deploy::add_monitor(options.cluster()?, &options.client()?, &new)?)
+            }
             Self::Remove { name } => {
-                client.delete(&["monitors", &name])?;
-                ClusterDir::new(options.cluster()?).set_monitors(client.monitors()?)?;
+                options.client()?.delete(&["monitors", &name])?;
+                ClusterDir::new(options.cluster()?).set_monitors(options.client()?.monitors()?)?;
                 options.done(format!("{name} is removed. Stop it, and revoke its credential."))
             }
             Self::Backup { file } => {
-                let backup = client.send(Method::GET, &["backup"], Vec::new())?;
+                let backup = options.client()?.send(Method::GET, &["backup"], Vec::new())?;
                 files::replace_secret(&file, &backup)?;
                 options.done(format!(
                     "Saved {} to {}.",

@@ -1,5 +1,7 @@
 //! `ballast node`.
 
+use std::path::PathBuf;
+
 use anyhow::ensure;
 use ballast_monitor::admin::{
     DiskFigures, Explanation, NodeCondition, NodeOrder, NodeStatus, Status, StopAdvice,
@@ -8,6 +10,7 @@ use ballast_monitor::admin::{
 use super::output::{confirm, fields, table, word};
 use super::status::describe_event;
 use super::{Options, wait};
+use crate::daemon;
 use crate::local::{self, DiskArgs};
 use crate::units::{count, show_seconds, show_size};
 
@@ -49,6 +52,8 @@ pub enum Node {
         #[arg(long)]
         yes: bool,
     },
+    /// Print what a stopped node's disk holds, for `ballast monitor restore`
+    Inventory { config: PathBuf },
     /// Succeed only if stopping these nodes together leaves every group taking writes
     OkToStop {
         #[arg(required = true, value_name = "NAME")]
@@ -76,21 +81,24 @@ const RISK_OF_LOSS: &str = "Groups that are waiting for this node will go on fro
 
 impl Node {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
-        let client = options.client()?;
         let finish = |Wait { wait }, outcome: String| {
             if wait {
-                wait::until_clean(&client)?;
+                wait::until_clean(&options.client()?)?;
                 return options.done(outcome + " Every group is clean.");
             }
             options.done(outcome)
         };
         let order = |Target { name, wait }, order: NodeOrder, outcome: &str| {
-            client.order(&["nodes", &name], &order)?;
+            options.client()?.order(&["nodes", &name], &order)?;
             finish(wait, format!("{name} {outcome}."))
         };
         match self {
-            Self::List => options.show(&client.get::<Status>(&["status"])?.nodes, |all| list(all)),
-            Self::Explain { name } => options.show(&client.get(&["nodes", &name])?, explain),
+            Self::List => {
+                options.show(&options.client()?.get::<Status>(&["status"])?.nodes, |all| list(all))
+            }
+            Self::Explain { name } => {
+                options.show(&options.client()?.get(&["nodes", &name])?, explain)
+            }
             Self::Add { disks, wait } => {
                 let names = local::add_node(options.cluster()?, &disks)?;
                 finish(wait, format!("Added {}.", names.join(", ")))
@@ -109,8 +117,13 @@ impl Node {
                 confirm(yes, RISK_OF_LOSS, &target.name)?;
                 order(target, NodeOrder::DeclareLost, "is declared lost")
             }
+            Self::Inventory { config } => {
+                let inventory = daemon::inventory(&daemon::load(&config)?)?;
+                options.show(&inventory, |it| serde_json::json!(it).to_string())
+            }
             Self::OkToStop { names } => {
-                let advice: StopAdvice = client.get(&["ok-to-stop", &names.join(",")])?;
+                let advice: StopAdvice =
+                    options.client()?.get(&["ok-to-stop", &names.join(",")])?;
                 options.show(&advice, |advice| if advice.ok { "Yes." } else { "No." }.into())?;
                 let groups = count(advice.groups_at_risk as usize, "group");
                 ensure!(advice.ok, "{groups} would be left with fewer than two copies");

@@ -13,17 +13,13 @@ use serde::de::DeserializeOwned;
 
 use crate::config::{self, GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
 use crate::logging;
-pub use node::{claim, open_vetted};
+pub use monitor::restore;
+pub use node::{claim, inventory, open_vetted};
 
 #[derive(clap::Subcommand)]
 pub enum Daemon {
     /// Keep the map and the volume catalogue
-    Monitor {
-        config: PathBuf,
-        /// Fill the empty state directory from a backup, and exit. Empty the other monitors' too
-        #[arg(long, value_name = "BACKUP")]
-        restore: Option<PathBuf>,
-    },
+    Monitor { config: PathBuf },
     /// Store data on one disk
     Node {
         config: PathBuf,
@@ -39,11 +35,7 @@ impl Daemon {
     pub fn run(self) -> anyhow::Result<()> {
         raise_file_limit();
         match self {
-            Self::Monitor { config, restore: Some(backup) } => {
-                let backup = std::fs::read(backup)?;
-                monitor::restore(&load(&config)?, &backup)
-            }
-            Self::Monitor { config, restore: None } => {
+            Self::Monitor { config } => {
                 let config: MonitorConfig = load(&config)?;
                 _ = patiently(|| TcpListener::bind(config.listen));
                 logged(&config.log, || monitor::run(&config))
@@ -72,7 +64,8 @@ pub fn patiently<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E
     }
 }
 
-fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+/// Also moves to the file's directory, where its relative paths start.
+pub fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let config = config::load(path)?;
     env::set_current_dir(path::absolute(path)?.parent().unwrap_or(path))?;
     Ok(config)

@@ -1,8 +1,10 @@
-//! docs/deploy.md, followed on five machines that are network namespaces.
+//! docs/deploy.md, followed on five machines that are network namespaces; and the runbook's restore.
 
 use std::process::Command;
 
-use crate::{PROGRAM, is_root};
+use ballast_verify::cluster::Options;
+
+use crate::{LIMIT, MIB, PROGRAM, command, io, is_root, options, refused, sh};
 
 #[test]
 fn a_cluster_is_deployed_loses_a_monitor_then_all_and_keeps_its_data() {
@@ -14,4 +16,40 @@ fn a_cluster_is_deployed_loses_a_monitor_then_all_and_keeps_its_data() {
     script.args("--net --pid --mount-proc --fork --kill-child bash -exc".split(' '));
     script.arg(include_str!("deploy.sh")).env("PROGRAM", PROGRAM).current_dir(&dir);
     assert!(script.status().unwrap().success());
+}
+
+#[test]
+fn an_old_backup_finds_data_that_has_since_been_split_and_moved_to_other_nodes() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", 128 * MIB).unwrap();
+    io(&uri, "write -P 1 0 128M");
+    cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+    let groups = cluster.status().unwrap().groups.total;
+    for _ in 0..5 {
+        cluster.run("node add --disk-size 1G").unwrap();
+    }
+    cluster.wait_until("a split", LIMIT, |it| it.groups.total > groups).unwrap();
+    for node in 0..3 {
+        cluster.run(&format!("node drain node-{node} --wait")).unwrap();
+    }
+
+    // The second time, one node is left out.
+    for (round, nodes) in [(2, "node-?"), (3, "node-[0-6] --forget-missing")] {
+        io(&uri, &format!("write -P {round} 0 128M"));
+        cluster.down().unwrap();
+        sh(
+            &cluster,
+            &format!(
+                "rm -r cluster/monitor-?; for n in $(seq 0 7); do \
+             {PROGRAM} node inventory cluster/config/node-$n.toml > node-$n; done"
+            ),
+        );
+        let restore = format!("{PROGRAM} monitor restore cluster/config/monitor-1.toml backup");
+        refused(&mut command(&cluster, &format!("{restore} node-[1-7]")), "no inventory of node-0");
+        sh(&cluster, &format!("{restore} {nodes}"));
+        cluster.up().unwrap();
+        io(&uri, &format!("read -P {round} 0 128M"));
+        cluster.wait_healthy(LIMIT).unwrap();
+        assert_eq!(cluster.scrub().unwrap().corrupt, 0);
+    }
 }

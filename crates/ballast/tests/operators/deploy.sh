@@ -52,25 +52,24 @@ ballast volume create after-replacement --size 1M
 run m1 monitor monitor-0
 eventually voters 3
 
-# Every monitor is lost. Writes made since the backup are not, though data has moved.
+# Every monitor is lost. Writes made since the backup are not.
 ballast monitor backup backup
-ballast node drain m1-a --wait
 guest 'write -P 6 32M 32M'
 destroy monitor-0 monitor-1 spare
 for config in m1/monitor-0 m2/monitor-1; do
     sed -i '/^\[monitors\]/,$d' $config.toml
     sed -n '/^\[monitors\]/,$p' m5/spare.toml >>$config.toml
 done
-ballast daemon monitor m1/monitor-0.toml --restore backup
+destroy hypervisor m{1,2,3}-{a,b}
+for n in 1 2 3; do for disk in a b; do ballast node inventory m$n/m$n-$disk.toml >m$n-$disk.json; done; done
+ballast monitor restore m1/monitor-0.toml backup *.json
 run m1 monitor monitor-0
 run m2 monitor monitor-1
 run m5 monitor spare
 eventually voters 3
-for n in 1 2 3; do for disk in a b; do destroy m$n-$disk; run m$n node m$n-$disk; done; done
-destroy hypervisor
+for n in 1 2 3; do for disk in a b; do run m$n node m$n-$disk; done; done
 run m4 gateway hypervisor
 timeout 120 ballast status --wait
 ballast volume info after-replacement
-eventually guest 'read 0 4K'
 guest 'read -P 5 0 32M'
 guest 'read -P 6 32M 32M'

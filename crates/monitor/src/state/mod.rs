@@ -13,6 +13,7 @@ mod members;
 mod nodes;
 mod orders;
 mod plan;
+mod restore;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -32,12 +33,11 @@ pub use catalogue::{Catalogue, Volume};
 pub use command::{Command, GatewayCommand, GroupCommand, NodeCommand, Progress, Proposal};
 pub use nodes::{Node, Presence};
 pub use plan::Doubts;
+pub use restore::{Inventory, RestoreError};
 
 const EVENTS_KEPT: usize = 4096;
 /// How many orders are remembered, so that a retry gets the first answer.
 pub const ANSWERS_KEPT: usize = 1024;
-/// A restored cluster skips this far ahead, past any number that the lost monitors gave out.
-const RESTORE_LEAP: u64 = 1 << 32;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -103,17 +103,6 @@ impl State {
         let mut state = Self { policy, key, ..Self::default() };
         state.start_at(Epoch(1), config);
         state
-    }
-
-    /// Makes a backup fit to run a cluster that has moved on since. Nodes and gateways must restart.
-    pub fn restored(mut self, config: &Config) -> Self {
-        self.last_incarnation.0 += RESTORE_LEAP;
-        self.catalogue.skip_lost_ids();
-        self.start_at(Epoch(self.map.epoch.0 + RESTORE_LEAP), config);
-        let ends = self.map.gateways.iter();
-        let ends = ends.map(|(&id, &life)| Command::Gateway(id, life, GatewayCommand::End));
-        self.apply(Proposal { unix_ms: config.unix_ms_at_zero, commands: ends.collect() });
-        self
     }
 
     fn start_at(&mut self, epoch: Epoch, config: &Config) {

@@ -18,7 +18,7 @@ pub struct Node {
     pub rack: String,
     pub capacity_chunks: u32,
     pub weight_percent: u32,
-    disk: DiskId,
+    pub(super) disk: DiskId,
     /// Of the latest boot, and what the monitor made of its disk then.
     pub nonce: u64,
     pub age: DiskAge,

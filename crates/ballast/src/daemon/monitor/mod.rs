@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail};
 use ballast_map::{Peer, Time};
 use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
-use ballast_monitor::{Config, Founding, Monitor, Save, Stored, StoredError};
+use ballast_monitor::{Config, Founding, Inventory, Monitor, Save, Stored, StoredError};
 use ballast_runtime::trust::Credential;
 use ballast_runtime::{Keyring, Mailbox, Reactor, ReactorConfig, Sender, StopSignal, now};
 use ballast_wire::Machine;
@@ -50,10 +50,19 @@ pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
 }
 
 /// Fills the empty state directory of a monitor that is not running from a backup.
-pub fn restore(config: &MonitorConfig, backup: &[u8]) -> anyhow::Result<()> {
+pub fn restore(
+    config: &MonitorConfig,
+    backup: &[u8],
+    inventories: &[Inventory],
+    forget_missing: bool,
+) -> anyhow::Result<()> {
     let keyring = Keyring::new(Credential::load(&config.credential)?)?;
-    let restored = Stored::restore(backup, &machine_config(config, &keyring)?);
-    let Stored { promises, snapshot, .. } = restored.context("cannot read the backup")?;
+    if let Some(stray) = inventories.iter().find(|it| it.cluster != keyring.identity().cluster) {
+        bail!("{} belongs to another cluster", stray.boot.name);
+    }
+    let restored =
+        Stored::restore(backup, &machine_config(config, &keyring)?, inventories, forget_missing);
+    let Stored { promises, snapshot, .. } = restored.context("cannot restore the backup")?;
     let (file, present) = StateFile::open(&config.state)?;
     if !present.snapshot.is_empty() {
         bail!("{} already holds a monitor's state; move it away first", config.state.display());

@@ -1,6 +1,7 @@
 //! The node daemon: claims a disk, and runs a node on it.
 
 mod claim;
+mod inventory;
 mod revival;
 
 use std::io;
@@ -16,6 +17,7 @@ use ballast_wire::Machine;
 use tokio::sync::oneshot;
 
 pub use self::claim::{claim, open_vetted};
+pub use self::inventory::inventory;
 use self::revival::Revival;
 use crate::config::NodeConfig;
 use crate::http::Server;

@@ -1,0 +1,39 @@
+//! What a stopped node holds, for a restore of the monitors.
+
+use anyhow::ensure;
+use ballast_map::NodeId;
+use ballast_monitor::Inventory;
+use ballast_runtime::trust::Credential;
+use ballast_store::device::Device;
+use ballast_store::{Contents, Store};
+use ballast_wire::CopyState;
+use ballast_wire::control::Boot;
+
+use super::open_vetted;
+use crate::config::NodeConfig;
+
+pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
+    let identity = Credential::load(&config.credential)?.identity().clone();
+    let (cluster, node) = (identity.cluster, NodeId(identity.number.try_into()?));
+    let mut disk = open_vetted(&config.disk, Some((cluster, node)), false)?;
+    ensure!(Store::inspect(&mut disk)? != Contents::Blank, "{} is blank", config.disk.display());
+    let sizes = ballast_store::Config::for_disk(disk.size());
+    let store = Store::open(&mut disk, &sizes)?;
+
+    let logs = store.groups().filter_map(|group| Some((group, store.log(group)?)));
+    let sound = logs.filter(|(_, log)| log.state == CopyState::Complete && !store.was_damaged());
+    let boot = Boot {
+        nonce: rand::random(),
+        inquiry: 0,
+        name: identity.name,
+        host: config.host.clone(),
+        rack: config.rack.clone(),
+        address: config.listen,
+        disk: store.label().disk,
+        capacity_chunks: store.capacity_chunks(),
+        mark: store.mark(),
+        damaged: store.was_damaged(),
+    };
+    let copies = sound.map(|(group, log)| (group, log.last())).collect();
+    Ok(Inventory { cluster, node, boot, group_bits: store.group_bits(), copies })
+}

@@ -1,0 +1,167 @@
+//! Starting again from a backup.
+//!
+//! The backup's acting sets may be long out of date, and trusting them would serve old or empty
+//! copies and delete the good ones. So they are worked out anew from what the nodes hold. Every
+//! member of a group's last acting set has every acknowledged write, and so has any complete copy
+//! that is further on. If one of those members is among the inventories, the complete copy with the
+//! highest position therefore has them all.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use ballast_map::{COPIES, Change, ClusterId, Epoch, Group, GroupId, Members, NodeId};
+use ballast_wire::control::Boot;
+use ballast_wire::{Mark, Position};
+use serde::{Deserialize, Serialize};
+
+use super::{Command, Doubts, GatewayCommand, Proposal, State, Step};
+use crate::{Config, StoredError};
+
+/// A restored cluster skips this far ahead, past any number that the lost monitors gave out.
+const LEAP: u64 = 1 << 32;
+const MOST_GROUP_BITS: u8 = 20;
+
+/// What a stopped node's disk holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    pub boot: Boot,
+    pub group_bits: u8,
+    /// Each complete copy, with the position of its last entry.
+    pub copies: Vec<(GroupId, Position)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error(transparent)]
+    Backup(#[from] StoredError),
+    #[error("there is no inventory of {}", .0.join(", "))]
+    Missing(Vec<String>),
+    #[error("no inventory has a complete copy of group {0}")]
+    NoCopy(GroupId),
+    #[error("the inventories must be of two or more different nodes, all in the backup's cluster")]
+    Unfit,
+}
+
+impl State {
+    /// Nodes without an inventory are forgotten, if `forget_missing` allows it.
+    pub fn restored(
+        mut self,
+        config: &Config,
+        inventories: &[Inventory],
+        forget_missing: bool,
+    ) -> Result<Self, RestoreError> {
+        let present: BTreeSet<NodeId> = inventories.iter().map(|it| it.node).collect();
+        let missing: Vec<_> = self.nodes.extract_if(.., |id, _| !present.contains(id)).collect();
+        if !missing.is_empty() && !forget_missing {
+            return Err(RestoreError::Missing(missing.into_iter().map(|it| it.1.name).collect()));
+        }
+        self.leap(config, inventories);
+        missing.into_iter().for_each(|(id, _)| self.change(Change::Node(id, None)));
+        self.cuts.clear();
+        inventories.iter().for_each(|inventory| self.take_in(inventory));
+        if self.nodes.len() != inventories.len() {
+            return Err(RestoreError::Unfit);
+        }
+        if !inventories.is_empty() || !self.map.groups.is_empty() {
+            self.find_groups(inventories)?;
+        }
+        self.plan_groups();
+
+        let ends = self.map.gateways.iter();
+        let ends = ends.map(|(&id, &life)| Command::Gateway(id, life, GatewayCommand::End));
+        self.apply(Proposal { unix_ms: config.unix_ms_at_zero, commands: ends.collect() });
+        Ok(self)
+    }
+
+    /// From what the nodes have seen, too: the same backup may have been restored before.
+    fn leap(&mut self, config: &Config, inventories: &[Inventory]) {
+        let incarnations = inventories.iter().map(|it| it.boot.mark.incarnation);
+        self.last_incarnation = incarnations.fold(self.last_incarnation, Ord::max);
+        self.last_incarnation.0 += LEAP;
+        let intervals = inventories.iter().flat_map(|it| &it.copies).map(|(_, last)| last.interval);
+        let epoch = Epoch(intervals.fold(self.map.epoch, Ord::max).0 + LEAP);
+        self.catalogue.skip_lost_ids();
+        self.start_at(epoch, config);
+        self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
+        self.step.homes_outdated = true;
+    }
+
+    /// The disk is judged by its copies' positions, and not by what the backup remembers of it.
+    fn take_in(&mut self, inventory: &Inventory) {
+        if let Some(node) = self.nodes.get_mut(&inventory.node) {
+            (node.disk, node.progress.mark) = (inventory.boot.disk, Mark::default());
+        }
+        self.boot_node(inventory.node, inventory.boot.clone());
+    }
+
+    fn find_groups(&mut self, inventories: &[Inventory]) -> Result<(), RestoreError> {
+        let bits = inventories.iter().map(|it| it.group_bits).max().unwrap_or(0);
+        if self.map.groups.is_empty() || inventories.len() < 2 || bits > MOST_GROUP_BITS {
+            return Err(RestoreError::Unfit);
+        }
+        while self.map.group_bits() < bits {
+            self.split(self.map.groups.len());
+        }
+        let mut holders = vec![Vec::new(); self.map.groups.len()];
+        for Inventory { node, group_bits, copies, .. } in inventories {
+            for &(group, last) in copies {
+                // A node that missed a split holds each of the group's children.
+                let children = holders.iter_mut().skip(group.0 as usize).step_by(1 << group_bits);
+                children.for_each(|holders| holders.push((Reverse(last), *node)));
+            }
+        }
+        for (id, holders) in (0..).map(GroupId).zip(holders) {
+            let everyone = inventories.iter().map(|it| it.node);
+            let (acting, stale) =
+                choose_members(holders, everyone).ok_or(RestoreError::NoCopy(id))?;
+            self.doubts[id.0 as usize] = Doubts { stale, restarted: acting.clone() };
+            let home = self.map.groups[id.0 as usize].home.clone();
+            let interval = self.step.epoch;
+            self.change(Change::Group(id, Group { home, acting, interval, ..Group::default() }));
+        }
+        Ok(())
+    }
+}
+
+/// The copies that are furthest on. If there is only one, also a second member, which is stale.
+fn choose_members(
+    mut holders: Vec<(Reverse<Position>, NodeId)>,
+    everyone: impl Iterator<Item = NodeId>,
+) -> Option<(Members, Members)> {
+    holders.sort_unstable();
+    let (best, first) = *holders.first()?;
+    let equals = holders.iter().take_while(|(last, _)| *last == best);
+    let mut acting: Members = equals.map(|(_, node)| *node).take(COPIES).collect();
+    let mut stale = Members::new();
+    if acting.len() == 1 {
+        stale.push(
+            holders.iter().map(|(_, node)| *node).chain(everyone).find(|node| *node != first)?,
+        );
+        acting.push(stale[0]);
+    }
+    Some((acting, stale))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn choose(holders: &[(u64, u64, u32)]) -> Option<[Vec<u32>; 2]> {
+        let holder = |&(interval, sequence, node)| {
+            (Reverse(Position { interval: Epoch(interval), sequence }), NodeId(node))
+        };
+        let (acting, stale) =
+            choose_members(holders.iter().map(holder).collect(), (0..9).map(NodeId))?;
+        Some([acting, stale].map(|members| members.iter().map(|node| node.0).collect()))
+    }
+
+    #[test]
+    fn only_the_copies_that_are_furthest_on_are_trusted() {
+        assert_eq!(choose(&[(3, 99, 1), (5, 7, 4), (5, 7, 6)]), Some([vec![4, 6], vec![]]));
+        assert_eq!(choose(&[(3, 9, 1), (5, 8, 4), (5, 7, 6)]), Some([vec![4, 6], vec![6]]));
+        assert_eq!(choose(&[(5, 8, 0)]), Some([vec![0, 1], vec![1]]));
+        assert_eq!(choose(&[]), None);
+    }
+}
