@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use ballast_map::{ChunkKey, Epoch, GatewayId, GroupId, Incarnation, Span, VolumeId, VolumeSet};
+use ballast_store::device::IoId;
 use ballast_store::{Config, Log, ReadId, Ticket, Want};
 use ballast_wire::{Blocks, Checksum, CopyState, Op, Position, RequestId, Requests};
 use rand::rngs::StdRng;
@@ -22,6 +23,8 @@ pub struct Workload {
     reads: BTreeMap<ReadId, (ChunkKey, Want, Vec<Checksum>)>,
     /// How often a step completes an operation. When it is low, work piles up.
     disk_speed: f64,
+    /// An operation that the disk is sitting on.
+    straggler: Option<IoId>,
     is_damage_allowed: bool,
     tags: u64,
 }
@@ -34,7 +37,17 @@ impl Workload {
         let disk_speed = *[0.3, 0.55, 0.7, 0.85].choose(&mut rng).unwrap();
         let (model, reads) = (Model::default(), BTreeMap::new());
         let history = [(None, model.clone())].into();
-        Self { rig, rng, model, history, reads, disk_speed, is_damage_allowed: false, tags: 0 }
+        Self {
+            rig,
+            rng,
+            model,
+            history,
+            reads,
+            disk_speed,
+            straggler: None,
+            is_damage_allowed: false,
+            tags: 0,
+        }
     }
 
     /// Carries on from a store that has been opened again.
@@ -56,7 +69,11 @@ impl Workload {
     pub fn step(&mut self) -> bool {
         let in_flight = self.rig.disk.in_flight().len();
         let chosen = self.rig.disk.in_flight().choose(&mut self.rng);
-        let completed = chosen.filter(|_| self.rng.random_bool(self.disk_speed));
+        if self.rng.random_bool(0.01) {
+            self.straggler = chosen.filter(|_| self.straggler.is_none());
+        }
+        let completed =
+            chosen.filter(|_| chosen != self.straggler && self.rng.random_bool(self.disk_speed));
         match completed {
             Some(id) => self.rig.complete(id),
             None if self.rng.random_bool(0.2) => self.read(),
