@@ -81,6 +81,9 @@ impl Footprint {
             let start = random.random_range(0..self.chunks) * CHUNK;
             return Request::new(Command::Trim, start..start + CHUNK);
         }
+        if random.random_ratio(1, 150) {
+            return self.draw_large(random);
+        }
         let (windows, reach) = match random.random() {
             true => (self.windows().min(HOT_WINDOWS), HOT_REACH),
             false => (self.windows(), self.reach),
@@ -100,5 +103,14 @@ impl Footprint {
         let start = centre - reach + unit * random.random_range(0..2 * reach / unit);
         let end = start + unit * random.random_range(1..=most);
         Request::new(command, start..end.min(centre + reach))
+    }
+
+    /// A store may treat large writes quite differently. These reach beyond the windows.
+    fn draw_large(&self, random: &mut impl Rng) -> Request {
+        let command = if random.random_ratio(1, 3) { Command::Read } else { Command::Write };
+        let centre = self.centre(random.random_range(0..self.windows()));
+        let mut extent =
+            || (32 << 10 << random.random_range(0..6)) + 512 * random.random_range(0..2);
+        Request::new(command, centre - extent()..centre + extent())
     }
 }

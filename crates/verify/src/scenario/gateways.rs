@@ -21,6 +21,11 @@ pub const ALL: &[Scenario] = &[
     .needing(Needs::Cuts)
     .losing_gateways(),
     scenario("share-while-open", "a volume is shared and unshared, to migrate", share_while_open),
+    scenario(
+        "pause-gateway",
+        "a gateway sleeps past its leases, and nobody takes them",
+        pause_gateway,
+    ),
 ];
 
 /// So that there are writes in flight at any moment, and for long enough to be overtaken.
@@ -92,12 +97,16 @@ fn share_while_open(trial: &Trial) -> Result {
         load.retire(leaving);
         load.hang_up(leaving);
         leaving = arriving;
-        let unshared = (0..100).any(|_| {
-            sleep(0.1);
-            trial.cluster.run("volume unshare lone").is_ok()
-        });
-        require(unshared, "a volume that is open on one gateway cannot be unshared")?;
+        trial.run_soon("volume unshare lone")?;
         trial.serves("on one gateway again")?;
     }
     Ok(())
+}
+
+fn pause_gateway(trial: &Trial) -> Result {
+    let [primary, ..] = &trial.probed()?;
+    trial.cluster.pause("gateway-0")?;
+    trial.cluster.restart(primary)?;
+    sleep(15.0);
+    Ok(trial.cluster.resume("gateway-0")?)
 }

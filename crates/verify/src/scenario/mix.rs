@@ -5,7 +5,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::trial::{Trial, sleep};
-use super::{Needs, Result, Scenario, scenario};
+use super::{Needs, Result, Scenario, require, scenario};
+use crate::bench::{Fleet, Layout, Pace, Workload};
 use crate::cluster::Action;
 
 pub const ALL: &[Scenario] = &[
@@ -13,6 +14,14 @@ pub const ALL: &[Scenario] = &[
         .losing_gateways(),
     scenario("random-mix-with-cuts", "the same, with cuts among them", with_cuts)
         .needing(Needs::Cuts)
+        .losing_gateways(),
+    scenario(
+        "random-mix-at-peak",
+        "faults of nodes, beside tenants who take all they can",
+        at_peak,
+    ),
+    scenario("random-mix-on-disk", "the first mix, on the machine's own disk", without_cuts)
+        .on_disk()
         .losing_gateways(),
 ];
 
@@ -81,4 +90,18 @@ fn perform(trial: &Trial, words: &str) -> Result {
     let action: Action = words.parse().expect("the menu is well formed");
     let result = action.perform(Some(&trial.cluster));
     if words.starts_with("ballast") { Ok(()) } else { Ok(result?) }
+}
+
+fn at_peak(trial: &Trial) -> Result {
+    let create = |number| trial.cluster.create_volume(&format!("greedy-{number}"), 64 << 20);
+    let uris = (0..4).map(create).collect::<Result<Vec<_>, _>>()?;
+    let mut fleet = Fleet::open(&uris, Layout { threads: 1, ..Layout::default() })?;
+    let sizes = vec![(512, 10), (4096, 70), (64 << 10, 18), (1 << 20, 2)];
+    let workload =
+        Workload { pace: Pace::Depth(16), sizes, seed: trial.seed, ..Workload::default() };
+    let menu: Vec<_> =
+        ANYWHERE.iter().copied().filter(|(fault, _)| fault.contains("NODE")).collect();
+    let (record, mixed) = fleet.run(&workload, |_| mix(trial, &menu))?;
+    let complaints = [record.complaints(), fleet.read_back(|_| ())?.complaints()].concat();
+    require(complaints.is_empty(), complaints.join("; ")).and(mixed)
 }

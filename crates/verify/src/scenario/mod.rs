@@ -11,6 +11,7 @@ mod mix;
 mod monitors;
 mod nodes;
 mod rot;
+mod stale;
 mod trial;
 mod upkeep;
 
@@ -77,9 +78,10 @@ pub struct Scenario {
     needs: Needs,
     nodes: usize,
     monitors: usize,
-    disk_size: u64,
     /// There is enough data that moving it takes a while.
     bulky: bool,
+    /// A node drives a file in memory differently from one on a disk, so both are tried.
+    on_disk: bool,
     tolerance: Tolerance,
 }
 
@@ -92,8 +94,8 @@ const fn scenario(name: &'static str, about: &'static str, play: fn(&Trial) -> R
         needs: Needs::Nothing,
         nodes: 6,
         monitors: 3,
-        disk_size: 2 << 30,
         bulky: false,
+        on_disk: false,
         tolerance: Tolerance { disconnects: false, error: None },
     }
 }
@@ -111,12 +113,16 @@ impl Scenario {
         Self { bulky: true, ..self }
     }
 
+    const fn on_disk(self) -> Self {
+        Self { on_disk: true, ..self }
+    }
+
     const fn losing_gateways(self) -> Self {
         Self { tolerance: Tolerance { disconnects: true, ..self.tolerance }, ..self }
     }
 
     pub fn all() -> impl Iterator<Item = &'static Self> {
-        let families = [nodes::ALL, links::ALL, disks::ALL, rot::ALL, monitors::ALL];
+        let families = [nodes::ALL, links::ALL, disks::ALL, stale::ALL, rot::ALL, monitors::ALL];
         families.into_iter().chain([gateways::ALL, upkeep::ALL, mix::ALL]).flatten()
     }
 

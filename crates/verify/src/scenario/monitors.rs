@@ -13,6 +13,8 @@ pub const ALL: &[Scenario] = &[
     scenario("two-old-monitors", "old monitors would be a majority, and wait", two_old),
     scenario("forgetful-voter", "an old monitor must not elect one that lags", forgetful_voter),
     Scenario { monitors: 5, ..scenario("five-monitors", "two of five are lost", five_monitors) },
+    scenario("all-monitors-empty", "monitors that know nothing must destroy nothing", all_empty)
+        .losing_gateways(),
 ];
 
 /// A change that the monitors have confirmed, and so must never forget.
@@ -150,4 +152,20 @@ fn five_monitors(trial: &Trial) -> Result {
     trial.wait_until("the emptied monitor to follow", |status| status.is(other, "follower"))?;
     remembers(trial, "kept")?;
     trial.each(&[&leader, node], Cluster::restart).map(drop)
+}
+
+/// As when the monitors start before their file system is mounted.
+fn all_empty(trial: &Trial) -> Result {
+    let monitors = trial.cluster.names("monitor");
+    trial.each(&monitors, Cluster::kill)?;
+    let backups = trial.each(&monitors, Cluster::back_up)?;
+    trial.each(&monitors, Cluster::wipe)?;
+    trial.each(&monitors, Cluster::restart)?;
+    sleep(3.0);
+    trial.each(&trial.cluster.names("node"), Cluster::restart)?;
+    sleep(8.0);
+    trial.each(&monitors, Cluster::kill)?;
+    backups.iter().try_for_each(Backup::restore)?;
+    trial.each(&trial.cluster.others(""), Cluster::restart)?;
+    remembers(trial, "probe")
 }

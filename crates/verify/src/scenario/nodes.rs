@@ -3,12 +3,16 @@
 use super::trial::{Trial, sleep};
 use super::{Needs, Result, Scenario, require, scenario};
 use crate::cluster::Cluster;
+use crate::nbd::{Command, Connection};
 
 pub const ALL: &[Scenario] = &[
     scenario("no-fault", "overlapping, partial and trimming writes, with no fault", no_fault),
     scenario("kill-node", "each member of a group is killed in turn, and returns", kill_node),
     scenario("restart-at-once", "a node is back before anyone has missed it", restart_at_once),
     scenario("kill-everything", "every process is killed at once, and `up` runs again", kill_all)
+        .losing_gateways(),
+    scenario("kill-everything-on-disk", "the same, on the machine's own disk", kill_all)
+        .on_disk()
         .losing_gateways(),
     scenario("power-loss", "disks lose unsynced sectors: one, and then all", power_loss)
         .needing(Needs::FuseInjector)
@@ -25,6 +29,9 @@ pub const ALL: &[Scenario] = &[
         one_after_another,
     )
     .on_three_nodes(),
+    scenario("pause-everything", "every process is paused for 15 s", pause_everything),
+    scenario("recreate", "a volume is deleted and made anew while a node is away", recreate)
+        .on_three_nodes(),
 ];
 
 fn no_fault(trial: &Trial) -> Result {
@@ -159,4 +166,29 @@ fn one_after_another(trial: &Trial) -> Result {
     trial.cluster.restart(second)?;
     sleep(2.0);
     Ok(trial.cluster.restart(third)?)
+}
+
+fn pause_everything(trial: &Trial) -> Result {
+    let all = trial.cluster.others("");
+    trial.each(&all, Cluster::pause)?;
+    sleep(15.0);
+    trial.each(&all, Cluster::resume).map(drop)
+}
+
+fn recreate(trial: &Trial) -> Result {
+    let open = || {
+        Ok::<_, super::Error>(Connection::open(&trial.cluster.create_volume("twice", 4 << 20)?)?)
+    };
+    let mut data = vec![9; 4 << 20];
+    require(open()?.exchange(Command::Write, 0, &mut data)?.is_ok(), "a write failed")?;
+    let [away, other, _] = &trial.probed()?;
+    trial.cluster.kill(away)?;
+    trial.run_soon("volume delete twice --yes")?;
+    let mut second = open()?;
+    trial.cluster.restart(away)?;
+    trial.heals("after a node's return")?;
+    trial.cluster.kill(other)?;
+    let is_empty = second.exchange(Command::Read, 0, &mut data)?.is_ok() && !data.contains(&9);
+    require(is_empty, "WRONG ANSWER: a new volume shows a deleted one's bytes")?;
+    Ok(trial.cluster.restart(other)?)
 }

@@ -20,6 +20,8 @@ pub const ALL: &[Scenario] = &[
     scenario("flipped-anywhere", "bytes flip all over a disk, in metadata too", anywhere),
     scenario("flipped-on-reading", "a disk garbles what it reads", on_reading)
         .needing(Needs::BuiltInInjector),
+    scenario("flipped-sources", "a zeroed disk is rebuilt from two with rot", rotten_sources)
+        .on_three_nodes(),
 ];
 
 const COLD: &str = "cold";
@@ -185,4 +187,15 @@ fn on_reading(trial: &Trial) -> Result {
     sleep(3.0);
     trial.audit("with a disk garbling reads")?;
     Ok(trial.cluster.disk_fault(primary, "heal")?)
+}
+
+fn rotten_sources(trial: &Trial) -> Result {
+    let mut cold = Cold::write(trial)?;
+    (0..2).try_for_each(|holder| cold.spoil(holder, |block| block % 2 == holder))?;
+    trial.cluster.kill(&cold.holders[2])?;
+    trial.cluster.wipe(&cold.holders[2])?;
+    trial.cluster.restart(&cold.holders[2])?;
+    trial.heals("after a disk was zeroed")?;
+    scrub_repairs_all(trial)?;
+    cold.is_readable()
 }

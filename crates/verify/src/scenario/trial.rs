@@ -1,8 +1,8 @@
 //! A cluster under the usual recorded load, and what a scenario may demand of it.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{Error, Failure, Result, Scenario, Setting, require};
 use crate::check::{Footprint, History, Load, Subject, Summary};
@@ -99,11 +99,14 @@ pub struct Trial {
 
 impl Trial {
     pub fn start(scenario: &Scenario, setting: &Setting) -> Result<Self> {
-        let Scenario { nodes, monitors, disk_size, bulky, .. } = *scenario;
+        let Scenario { nodes, monitors, bulky, .. } = *scenario;
         let injector = setting.fuse.clone().map_or(Injector::BuiltIn, Injector::Fuse);
-        let usual = Options::new(&setting.program);
+        let mut usual = Options::new(&setting.program);
+        if scenario.on_disk {
+            usual.scratch = "/var/tmp".into();
+        }
         let cluster =
-            Options { nodes, monitors, gateways: 2, disk_size, injector, ..usual }.start()?;
+            Options { nodes, monitors, gateways: 2, injector, ..usual }.start()?;
         let clients = Clients::start(&cluster, &cluster.gateways(), "", bulky, setting.seed)?;
         Ok(Self { clients, cluster, seed: setting.seed })
     }
@@ -145,6 +148,16 @@ impl Trial {
         action: impl Fn(&Cluster, &str) -> crate::cluster::Result<T>,
     ) -> Result<Vec<T>> {
         names.iter().map(|name| Ok(action(&self.cluster, name.as_ref())?)).collect()
+    }
+
+    /// For a command that is refused until a gateway has let go of a volume that was just closed.
+    pub fn run_soon(&self, line: &str) -> Result {
+        let deadline = Instant::now() + Duration::from_secs(10);
+        while let Err(error) = self.cluster.run(line) {
+            require(Instant::now() < deadline, error)?;
+            sleep(0.1);
+        }
+        Ok(())
     }
 
     pub fn every_disk(&self, order: &str) -> Result {
@@ -191,6 +204,9 @@ impl Trial {
         let save = || {
             let folder = cluster.save_logs().ok()?;
             history.write_to(File::create(folder.join("history.jsonl")).ok()?).ok()?;
+            let account = ["status", "events", "volume locate probe 0"]
+                .map(|line| cluster.run(line).unwrap_or_else(|error| error.to_string()));
+            fs::write(folder.join("status.txt"), account.join("\n")).ok()?;
             Some(folder)
         };
         verdict.map_err(|error| Failure { error: Box::new(error), evidence: save() })

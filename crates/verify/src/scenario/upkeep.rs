@@ -18,7 +18,6 @@ pub const ALL: &[Scenario] = &[
         .needing(Needs::BuiltInInjector),
     scenario("rolling-restart", "every node and monitor is restarted in turn", rolling_restart),
     Scenario {
-        disk_size: 1 << 30,
         tolerance: Tolerance { disconnects: false, error: Some(ENOSPC) },
         ..scenario("full", "the cluster fills up, and a node dies while it is full", full)
     },
@@ -72,7 +71,7 @@ fn death_in_rebuild(trial: &Trial) -> Result {
 fn grow(trial: &Trial) -> Result {
     let before = trial.cluster.status()?.groups.total;
     for _ in 0..9 {
-        trial.cluster.run("node add --disk-size 2G")?;
+        trial.cluster.run("node add --disk-size 1G")?;
     }
     trial.cluster.find_processes()?;
     trial.cluster.kill("node-0")?;
@@ -109,11 +108,7 @@ fn full(trial: &Trial) -> Result {
     trial.cluster.restart("node-0")?;
     trial.heals("in a full cluster")?;
     drop(hog);
-    let deleted = (0..100).any(|_| {
-        sleep(0.1);
-        trial.cluster.run("volume delete hog --yes").is_ok()
-    });
-    require(deleted, "a closed volume cannot be deleted")?;
+    trial.run_soon("volume delete hog --yes")?;
     room_returns(trial)
 }
 
