@@ -73,6 +73,8 @@ pub struct NodeConfig {
     /// Further threads, which take over TCP and TLS. They help only a node that fills a core.
     #[serde(default)]
     pub couriers: u8,
+    /// Memory for checksums. By default they all fit, up to 192 MiB, which covers 96 GiB of data.
+    pub checksum_cache_bytes: Option<usize>,
     pub host: String,
     pub rack: String,
     /// Turns on the fault injector beneath the store, which takes its orders from this path.

@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use ballast_map::NodeId;
 use ballast_monitor::admin;
 use ballast_runtime::trust::Role;
+use ballast_store::device::Device;
 
 use super::{Token, obtain};
 use crate::config::{self, GatewayConfig, LogConfig, NodeConfig, Ports};
@@ -67,7 +68,9 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
     let config = match disk.zip(args.disk.as_ref()) {
         Some((mut disk, path)) => {
             let identity = credential.identity();
-            daemon::claim(&mut disk, identity.cluster, NodeId(identity.number as u32), args.force)?;
+            let (node, sizes) =
+                (NodeId(identity.number as u32), ballast_store::Config::for_disk(disk.size()));
+            daemon::claim(&mut disk, identity.cluster, node, &sizes, args.force)?;
             symlink(path::absolute(path)?, file("disk"))?;
             toml::to_string(&args.node_config(&name, ports)?)
         }
@@ -117,6 +120,7 @@ impl JoinArgs {
             disk: format!("{name}.disk").into(),
             sparse: false,
             couriers: 0,
+            checksum_cache_bytes: None,
             host: self.host.clone().map_or_else(hostname, Ok)?,
             rack: self.rack.clone(),
             faults: None,

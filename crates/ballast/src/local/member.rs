@@ -195,6 +195,7 @@ impl Member<'_> {
             disk: self.disk(),
             sparse: self.plan.sparse,
             couriers: self.plan.couriers,
+            checksum_cache_bytes: self.plan.checksum_cache.map(|bytes| bytes as usize),
             host: format!("host-{}", self.index),
             rack: format!("rack-{}", self.index % self.plan.racks.unwrap_or(1)),
             faults: self.plan.faults.then(|| self.path("", "faults")),

@@ -48,6 +48,9 @@ pub struct UpArgs {
     /// How many further threads of each node take over TCP and TLS
     #[arg(long)]
     couriers: Option<u8>,
+    /// The memory that each node keeps checksums in
+    #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_size)]
+    checksum_cache: Option<u64>,
     /// Put a fault injector beneath each node's store
     #[arg(long)]
     faults: bool,
@@ -78,6 +81,7 @@ pub struct Plan {
     pub racks: Option<u32>,
     pub lanes: Option<u8>,
     pub couriers: u8,
+    pub checksum_cache: Option<u64>,
     pub sparse: bool,
     pub faults: bool,
     disk_size: u64,
@@ -119,6 +123,7 @@ impl Plan {
         plan.gateways = plan.gateways.max(args.gateways.unwrap_or(0));
         plan.lanes = args.lanes.or(plan.lanes);
         plan.couriers = args.couriers.unwrap_or(plan.couriers);
+        plan.checksum_cache = args.checksum_cache.or(plan.checksum_cache);
         plan.sparse |= args.sparse;
         plan.faults |= args.faults;
         plan.layout.nbd_port = args.nbd_port.unwrap_or(plan.layout.nbd_port);
@@ -142,6 +147,7 @@ impl Plan {
             racks: args.racks,
             lanes: None,
             couriers: 0,
+            checksum_cache: None,
             sparse: false,
             faults: false,
             disk_size: 4 << 30,

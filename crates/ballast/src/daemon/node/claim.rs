@@ -6,23 +6,23 @@ use anyhow::{Context, ensure};
 use ballast_map::{ClusterId, DiskId, NodeId};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
-use ballast_store::{Contents, Label, Store};
+use ballast_store::{Config, Contents, Label, Store};
 
 /// Opens the store on the disk if it is this node's, and otherwise makes one if that harms nothing.
 pub fn claim(
     disk: &mut Disk,
     cluster: ClusterId,
     node: NodeId,
+    config: &Config,
     force: bool,
 ) -> anyhow::Result<Store> {
-    let config = ballast_store::Config::for_disk(disk.size());
     let is_ours = vet(disk, Some((cluster, node)), force)?;
     disk.preallocate()?;
     if !is_ours {
         tracing::info!(bytes = disk.size(), "formatting");
-        Store::format(disk, Label { cluster, node, disk: DiskId(rand::random()) }, &config)?;
+        Store::format(disk, Label { cluster, node, disk: DiskId(rand::random()) }, config)?;
     }
-    Ok(Store::open(disk, &config)?)
+    Ok(Store::open(disk, config)?)
 }
 
 /// Opens a disk that [`claim`] would accept for this owner, and changes nothing on it.

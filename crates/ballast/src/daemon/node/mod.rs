@@ -13,6 +13,7 @@ use ballast_node::Node;
 use ballast_runtime::fault::Injector;
 use ballast_runtime::trust::Credential;
 use ballast_runtime::{Disk, DiskQueue, Keyring, Mailbox, Reactor, ReactorConfig, StopSignal, now};
+use ballast_store::device::Device;
 use ballast_wire::Machine;
 use tokio::sync::oneshot;
 
@@ -43,12 +44,14 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
     };
     let reactor = Reactor::with_couriers(links, config.couriers.into())?;
     let scrapes = serve_metrics(config, &keyring, &reactor)?;
-    let store = claim(&mut disk, identity.cluster, id, force)
+    let mut sizes = ballast_store::Config::for_disk(disk.size());
+    sizes.checksum_cache_bytes = config.checksum_cache_bytes.unwrap_or(sizes.checksum_cache_bytes);
+    let store = claim(&mut disk, identity.cluster, id, &sizes, force)
         .with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
 
     let injector = config.faults.as_ref().map(|socket| Injector::listen(socket, reactor.waker()));
     let injector = injector.transpose().context("cannot start the fault injector")?;
-    let revival = Revival::new(disk.try_clone()?, store.label(), &reactor);
+    let revival = Revival::new(disk.try_clone()?, store.label(), sizes, &reactor);
     let disk = DiskQueue::new(disk, &reactor, injector);
     tracing::info!(disk = %config.disk.display(), engine = disk.engine(), "store opened");
     let node_config = ballast_node::Config {

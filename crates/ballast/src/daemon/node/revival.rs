@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ballast_map::Time;
 use ballast_runtime::{Disk, Mailbox, Reactor, Sender};
-use ballast_store::{Label, Store};
+use ballast_store::{Config, Label, Store};
 
 use super::claim::claim;
 
@@ -34,6 +34,7 @@ enum Stage {
 pub struct Revival {
     disk: Arc<Disk>,
     label: Label,
+    sizes: Config,
     stage: Stage,
     wait: Duration,
     sender: Sender<anyhow::Result<Store>>,
@@ -41,10 +42,10 @@ pub struct Revival {
 }
 
 impl Revival {
-    pub fn new(disk: Disk, label: Label, reactor: &Reactor) -> Self {
+    pub fn new(disk: Disk, label: Label, sizes: Config, reactor: &Reactor) -> Self {
         let (sender, recovered) = reactor.mailbox();
         let stage = Stage::Serving { since: Time(0) };
-        Self { disk: Arc::new(disk), label, stage, wait: FIRST_WAIT, sender, recovered }
+        Self { disk: Arc::new(disk), label, sizes, stage, wait: FIRST_WAIT, sender, recovered }
     }
 
     /// From when this is first true, the old store must not touch the disk.
@@ -90,9 +91,9 @@ impl Revival {
     }
 
     fn recover(&mut self) {
-        let (disk, sender) = (self.disk.clone(), self.sender.clone());
+        let (disk, sizes, sender) = (self.disk.clone(), self.sizes.clone(), self.sender.clone());
         let Label { cluster, node, .. } = self.label;
-        let recover = move || claim(&mut disk.try_clone()?, cluster, node, false);
+        let recover = move || claim(&mut disk.try_clone()?, cluster, node, &sizes, false);
         thread::spawn(move || drop(sender.send(recover())));
         self.stage = Stage::Recovering;
     }
