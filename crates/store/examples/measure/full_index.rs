@@ -3,12 +3,11 @@
 use std::path::PathBuf;
 
 use ballast_map::Epoch;
-use ballast_store::Config;
 use ballast_wire::Position;
 
 use crate::disk::Disk;
-use crate::engine::{Engine, InPlace, key};
-use crate::load::{Load, Shape, recover};
+use crate::driver::{Driver, key};
+use crate::load::{Load, Memory, Shape, recover};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -17,36 +16,38 @@ pub struct Options {
     #[arg(long, default_value_t = 10_000)]
     disk_gb: u64,
     #[command(flatten)]
+    memory: Memory,
+    #[command(flatten)]
     shape: Shape,
 }
 
 pub fn run(options: &Options) {
     let size = options.disk_gb * 1_000_000_000;
     let mut disk = Disk::new(&options.dir, size);
-    let mut engine = InPlace::format(&mut disk, Config::for_disk(size));
-    let chunks = engine.store.capacity_chunks();
+    let mut driver = Driver::format(&mut disk, options.memory.config(size));
+    let chunks = driver.store.capacity_chunks();
     for chunk in 0..chunks {
         let version = Position { interval: Epoch(1000), sequence: 1 << 30 };
-        engine.store.set_version(key(chunk), version).expect("it has a slot");
+        driver.store.set_version(key(chunk), version).expect("it has a slot");
         if chunk % 100 == 0 {
-            settle(&mut engine, &mut disk);
+            settle(&mut driver, &mut disk);
         }
     }
-    engine.store.checkpoint();
-    settle(&mut engine, &mut disk);
+    driver.store.checkpoint();
+    settle(&mut driver, &mut disk);
     println!("{chunks} chunks; {}", peak_memory());
 
-    Load::new(&mut engine, &mut disk, chunks, options.shape).measure();
+    Load::new(&mut driver, &mut disk, chunks, options.shape).measure();
     println!("under load: {}", peak_memory());
-    recover(&mut engine, &mut disk);
-    assert_eq!(engine.store.free_chunks(), 0);
+    recover(&mut driver, &mut disk);
+    assert_eq!(driver.store.free_chunks(), 0);
 }
 
-fn settle(engine: &mut InPlace, disk: &mut Disk) {
-    while let Some(io) = engine.poll_io() {
+fn settle(driver: &mut Driver, disk: &mut Disk) {
+    while let Some(io) = driver.store.poll_io() {
         disk.submit(0, io);
         let (id, bytes) = disk.complete();
-        engine.handle_io(id, bytes);
+        driver.store.handle_io(id, Ok(bytes));
     }
 }
 

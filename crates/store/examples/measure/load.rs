@@ -5,15 +5,14 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, Span};
-use ballast_store::{Config, ReadId};
+use ballast_store::{Config, ReadId, Want};
 use ballast_wire::Blocks;
 use hdrhistogram::Histogram;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::append_only::AppendOnly;
 use crate::disk::{Disk, Traffic};
-use crate::engine::{Engine, InPlace, key};
+use crate::driver::{Driver, key};
 
 #[derive(Clone, clap::Args)]
 pub struct Options {
@@ -24,14 +23,32 @@ pub struct Options {
     /// The share of the disk that holds data.
     #[arg(long, default_value_t = 0.8)]
     full: f64,
+    #[command(flatten)]
+    memory: Memory,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+/// What the store may keep of its checksums, where that is not to be the default.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Memory {
     #[arg(long)]
     cache_kib: Option<usize>,
     #[arg(long)]
     loose_checksums: Option<usize>,
-    #[arg(long)]
-    append_only: bool,
-    #[command(flatten)]
-    shape: Shape,
+}
+
+impl Memory {
+    pub fn config(self, size: u64) -> Config {
+        let usual = Config::for_disk(size);
+        Config {
+            checksum_cache_bytes: self
+                .cache_kib
+                .map_or(usual.checksum_cache_bytes, |kib| kib << 10),
+            loose_checksums: self.loose_checksums.unwrap_or(usual.loose_checksums),
+            ..usual
+        }
+    }
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -60,31 +77,24 @@ pub fn run(options: &Options) {
     let size = options.disk_gib << 30;
     let mut disk = Disk::new(&options.dir, size);
     let chunks = (size as f64 * options.full / CHUNK_SIZE as f64) as u32;
-    let mut config = Config::for_disk(size);
-    config.checksum_cache_bytes =
-        options.cache_kib.map_or(config.checksum_cache_bytes, |k| k << 10);
-    config.loose_checksums = options.loose_checksums.unwrap_or(config.loose_checksums);
-    let mut engine: Box<dyn Engine> = match options.append_only {
-        true => Box::new(AppendOnly::new(size, chunks)),
-        false => Box::new(InPlace::format(&mut disk, config)),
-    };
-    let mut load = Load::new(&mut *engine, &mut disk, chunks, options.shape);
+    let mut driver = Driver::format(&mut disk, options.memory.config(size));
+    let mut load = Load::new(&mut driver, &mut disk, chunks, options.shape);
     load.fill();
     load.measure();
-    recover(&mut *engine, &mut disk);
+    recover(&mut driver, &mut disk);
 }
 
-pub fn recover(engine: &mut dyn Engine, disk: &mut Disk) {
+pub fn recover(driver: &mut Driver, disk: &mut Disk) {
     disk.crash();
     let start = Instant::now();
-    engine.recover(disk);
+    driver.recover(disk);
     let Traffic { bytes_read, busy_nanos, .. } = disk.traffic;
     let (cpu, busy) = (start.elapsed(), Duration::from_nanos(busy_nanos));
     println!("recovery: {cpu:.2?} of CPU; {} MiB read, in {busy:.2?} of disk", bytes_read >> 20);
 }
 
 pub struct Load<'a> {
-    engine: &'a mut dyn Engine,
+    driver: &'a mut Driver,
     disk: &'a mut Disk,
     chunks: u32,
     shape: Shape,
@@ -95,7 +105,7 @@ pub struct Load<'a> {
     issued: u32,
     writes: VecDeque<Request>,
     reads: BTreeMap<ReadId, Request>,
-    /// In nanoseconds: simulated for requests, and real for each call to the engine.
+    /// In nanoseconds: simulated for requests, and real for each call to the store.
     write_times: Histogram<u64>,
     read_times: Histogram<u64>,
     call_times: Histogram<u64>,
@@ -111,13 +121,13 @@ struct Request {
 }
 
 impl<'a> Load<'a> {
-    pub fn new(engine: &'a mut dyn Engine, disk: &'a mut Disk, chunks: u32, shape: Shape) -> Self {
+    pub fn new(driver: &'a mut Driver, disk: &'a mut Disk, chunks: u32, shape: Shape) -> Self {
         let times = || Histogram::new(3).expect("three digits are allowed");
         let (write_times, read_times, call_times) = (times(), times(), times());
         let (now, tags, issued, writes, reads) = Default::default();
         let rng = StdRng::seed_from_u64(shape.seed);
         Self {
-            engine,
+            driver,
             disk,
             chunks,
             shape,
@@ -194,14 +204,14 @@ impl<'a> Load<'a> {
         let (chunk, span) = locate(block, count);
         let data = self.issued.to_le_bytes().repeat(count * BLOCK_SIZE / 4);
         let blocks = Blocks::seal(key(chunk), span.first, data.into());
-        self.call(|engine| engine.write(chunk, blocks));
+        self.call(|driver| driver.write(chunk, blocks));
         self.writes.push_back(Request { arrival: self.now, block, count, tag: self.issued });
     }
 
     fn read(&mut self, block: usize, count: usize) {
         self.issued += 1;
         let ((chunk, span), id) = (locate(block, count), ReadId(self.issued.into()));
-        self.call(|engine| engine.read(id, chunk, span));
+        self.call(|driver| driver.store.read(id, key(chunk), span, Want::Data));
         let tag = self.tags.get(block).copied().unwrap_or_default();
         self.reads.insert(id, Request { arrival: self.now, block, count, tag });
     }
@@ -209,7 +219,7 @@ impl<'a> Load<'a> {
     /// Returns when the disk will next complete something.
     fn submit(&mut self) -> Option<u64> {
         self.collect();
-        while let Some(io) = self.call(|engine| engine.poll_io()) {
+        while let Some(io) = self.call(|driver| driver.store.poll_io()) {
             self.disk.submit(self.now, io);
         }
         self.disk.next_completion()
@@ -218,18 +228,18 @@ impl<'a> Load<'a> {
     fn complete(&mut self) {
         self.now = self.disk.next_completion().expect("something is in flight");
         let (id, bytes) = self.disk.complete();
-        self.call(|engine| engine.handle_io(id, bytes));
+        self.call(|driver| driver.store.handle_io(id, Ok(bytes)));
         self.collect();
     }
 
     fn collect(&mut self) {
-        while !self.writes.is_empty() && self.call(|engine| engine.poll_write()) {
+        while !self.writes.is_empty() && self.call(|driver| driver.poll_write()) {
             let Request { arrival, block, count, tag } =
                 self.writes.pop_front().expect("not empty");
             self.tags.iter_mut().skip(block).take(count).for_each(|old| *old = tag);
             self.write_times += self.now - arrival;
         }
-        while let Some((id, blocks)) = self.engine.poll_read() {
+        while let Some((id, blocks)) = self.driver.store.poll_read() {
             let Request { arrival, block, count, tag } = self.reads.remove(&id).expect("asked for");
             let found = blocks.data.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
             assert!(
@@ -239,9 +249,9 @@ impl<'a> Load<'a> {
         }
     }
 
-    fn call<T>(&mut self, call: impl FnOnce(&mut dyn Engine) -> T) -> T {
+    fn call<T>(&mut self, call: impl FnOnce(&mut Driver) -> T) -> T {
         let start = Instant::now();
-        let result = call(self.engine);
+        let result = call(self.driver);
         self.call_times += start.elapsed().as_nanos() as u64;
         result
     }

@@ -3,9 +3,8 @@
 //! The bytes go to a real file, and every read is checked. Latency is in simulated time, on a disk
 //! that serves one operation at a time, so it is the same on any machine. CPU time is real.
 
-mod append_only;
 mod disk;
-mod engine;
+mod driver;
 mod full_index;
 mod load;
 

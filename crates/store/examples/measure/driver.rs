@@ -1,12 +1,10 @@
-//! A write path under test, and the store as one.
+//! The store, driven as a node with no replicas would drive it.
 
 use std::collections::VecDeque;
 
-use ballast_map::{ChunkKey, ClusterId, DiskId, Epoch, GroupId, NodeId, Span, VolumeId};
-use ballast_store::device::{Io, IoId};
-use ballast_store::{Config, Label, ReadId, Store, Ticket, Want};
+use ballast_map::{ChunkKey, ClusterId, DiskId, Epoch, GroupId, NodeId, VolumeId};
+use ballast_store::{Config, Label, Store, Ticket};
 use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
-use bytes::Bytes;
 
 use crate::disk::Disk;
 
@@ -17,24 +15,13 @@ pub fn key(chunk: u32) -> ChunkKey {
     ChunkKey::new(VolumeId(chunk >> 10), chunk & 1023)
 }
 
-pub trait Engine {
-    fn write(&mut self, chunk: u32, blocks: Blocks);
-    /// Whether the oldest write has become durable. If so it is now committed.
-    fn poll_write(&mut self) -> bool;
-    fn read(&mut self, id: ReadId, chunk: u32, span: Span);
-    fn poll_read(&mut self) -> Option<(ReadId, Blocks)>;
-    fn poll_io(&mut self) -> Option<Io>;
-    fn handle_io(&mut self, id: IoId, bytes: Bytes);
-    fn recover(&mut self, disk: &mut Disk);
-}
-
-pub struct InPlace {
+pub struct Driver {
     pub store: Store,
     config: Config,
     tail: VecDeque<(Ticket, GroupId, u64)>,
 }
 
-impl InPlace {
+impl Driver {
     pub fn format(disk: &mut Disk, config: Config) -> Self {
         let label = Label { cluster: ClusterId(1), node: NodeId(1), disk: DiskId(1) };
         Store::format(disk, label, &config).expect("it formats");
@@ -43,10 +30,8 @@ impl InPlace {
         store.split(GROUP_BITS);
         Self { store, config, tail: VecDeque::new() }
     }
-}
 
-impl Engine for InPlace {
-    fn write(&mut self, chunk: u32, blocks: Blocks) {
+    pub fn write(&mut self, chunk: u32, blocks: Blocks) {
         let key = key(chunk);
         let group = key.group(GROUP_BITS);
         let log = self.store.log(group).expect("every group has a log");
@@ -58,28 +43,13 @@ impl Engine for InPlace {
         self.tail.push_back((ticket, group, position.sequence));
     }
 
-    fn poll_write(&mut self) -> bool {
+    /// Whether the oldest write has become durable. If so it is now committed.
+    pub fn poll_write(&mut self) -> bool {
         let done = self.tail.pop_front_if(|(ticket, ..)| *ticket <= self.store.durable());
         done.map(|(_, group, sequence)| self.store.commit(group, sequence)).is_some()
     }
 
-    fn read(&mut self, id: ReadId, chunk: u32, span: Span) {
-        self.store.read(id, key(chunk), span, Want::Data);
-    }
-
-    fn poll_read(&mut self) -> Option<(ReadId, Blocks)> {
-        self.store.poll_read()
-    }
-
-    fn poll_io(&mut self) -> Option<Io> {
-        self.store.poll_io()
-    }
-
-    fn handle_io(&mut self, id: IoId, bytes: Bytes) {
-        self.store.handle_io(id, Ok(bytes));
-    }
-
-    fn recover(&mut self, disk: &mut Disk) {
+    pub fn recover(&mut self, disk: &mut Disk) {
         self.store = Store::open(disk, &self.config).expect("it opens");
         assert!(!self.store.was_damaged());
     }
