@@ -21,7 +21,10 @@ pub fn first_piece(kind: &Kind, rest: Range<u64>, most_blocks: u16) -> Range<u64
     };
     let block_start = rest.start - rest.start % BLOCK;
     let chunk_end = (rest.start / CHUNK_SIZE + 1) * CHUNK_SIZE;
-    let end = rest.end.min(chunk_end).min(block_start + u64::from(blocks) * BLOCK);
+    let most = u64::from(blocks) * BLOCK;
+    // A long command is cut at round offsets, since a node writes a whole aligned piece only once.
+    let skew = if rest.end - rest.start >= 2 * most { block_start % most } else { 0 };
+    let end = rest.end.min(chunk_end).min(block_start + most - skew);
     if !kind.is_write() {
         rest.start..end
     } else if rest.start != block_start || end - rest.start < BLOCK {

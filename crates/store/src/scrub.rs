@@ -45,9 +45,11 @@ impl Scrub {
         Self { root: *checkpoints.root(), targets, phase: Phase::Ready, found: Scrubbed::default() }
     }
 
-    pub fn result(&self, core: &Core) -> Option<Scrubbed> {
+    /// On a faulty disk it is over at once, as nothing can be rewritten.
+    pub fn result(&self, core: &Core, is_faulty: bool) -> Option<Scrubbed> {
         let retired = core.state.dirty.oldest_number();
-        matches!(self.phase, Phase::Rewriting(last) if last < retired).then_some(self.found)
+        (is_faulty || matches!(self.phase, Phase::Rewriting(last) if last < retired))
+            .then_some(self.found)
     }
 
     pub fn pump(&mut self, core: &mut Core, checkpoints: &mut Checkpoints) {

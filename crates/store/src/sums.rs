@@ -58,7 +58,8 @@ pub type Loose = Vec<(u16, Checksum)>;
 
 #[derive(Debug, Default)]
 pub struct Sums {
-    seals: Vec<Seal>,
+    /// As plain numbers, so that those of unused slots take no real memory.
+    seals: Vec<u64>,
     loose: BTreeMap<Page, Loose>,
     ripe: BTreeSet<Page>,
     weight: usize,
@@ -66,11 +67,11 @@ pub struct Sums {
 
 impl Sums {
     pub fn new(slots: u32) -> Self {
-        Self { seals: Vec::with_capacity(slots as usize * SLOT_PAGES), ..Self::default() }
+        Self { seals: vec![0; slots as usize * SLOT_PAGES], ..Self::default() }
     }
 
     pub fn seal(&self, page: Page) -> Seal {
-        self.seals.get(page.0 as usize).copied().unwrap_or_default()
+        Seal(self.seals[page.0 as usize])
     }
 
     pub fn loose(&self, page: Page) -> &[(u16, Checksum)] {
@@ -122,10 +123,7 @@ impl Sums {
     }
 
     pub fn set(&mut self, page: Page, seal: Seal, loose: Loose) {
-        if self.seals.len() <= page.0 as usize {
-            self.seals.resize(page.0 as usize + 1, Seal::default());
-        }
-        self.seals[page.0 as usize] = seal;
+        self.seals[page.0 as usize] = seal.0;
         self.weight -= self.weight_of(page);
         self.ripe.remove(&page);
         if loose.is_empty() {

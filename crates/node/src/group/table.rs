@@ -7,6 +7,9 @@ use ballast_map::{GroupId, NodeId, Peer};
 use super::{Group, Replica};
 use crate::context::Context;
 
+/// How many of a released group's chunks are freed at a time.
+const REMOVE_STEP: usize = 1024;
+
 #[derive(Default)]
 pub(crate) struct Groups {
     all: BTreeMap<GroupId, Slot>,
@@ -97,8 +100,7 @@ impl Groups {
             let Some(slot) = self.all.get_mut(&id) else { continue };
             slot.stirred = false;
             slot.group.advance(cx);
-            if slot.group.is_released() {
-                cx.store.remove(id);
+            if slot.group.is_released() && cx.store.remove_gradually(id, REMOVE_STEP) {
                 self.all.remove(&id);
             }
         }

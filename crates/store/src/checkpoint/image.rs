@@ -24,7 +24,7 @@ use crate::sums::{Loose, Seal};
 use crate::{Core, Log};
 
 /// A frame this long takes no more items.
-const FULL_BLOCKS: u64 = 16;
+pub const FULL_BLOCKS: u64 = 16;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ImageItem {

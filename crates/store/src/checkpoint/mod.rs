@@ -17,7 +17,6 @@ use bytes::Bytes;
 use self::drain::Drain;
 use self::fold::Fold;
 use self::image::{Image, Step, Writer};
-use crate::Core;
 use crate::device::IoClass;
 use crate::direct::Direct;
 use crate::extents::Held;
@@ -28,6 +27,7 @@ use crate::pacing::{self, Progress, Urgency};
 use crate::read::{Fence, Reads};
 use crate::root::{Point, Root};
 use crate::state::Logs;
+use crate::{Core, Ticket};
 
 /// Even a new image does not fit its area: the tails are far over their budget.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +52,7 @@ enum Phase {
     Draining,
     Folding,
     Imaging(Writer),
+    Imaged(Image),
     Flushing(Image),
     Rooting(Image),
 }
@@ -75,7 +76,7 @@ pub struct Checkpoints {
     fold: Fold,
     /// By this checkpoint so far, or by the last: the estimate for the next.
     folded: u64,
-    /// Of the last three phases.
+    /// Frames, the flush or the roots.
     in_flight: usize,
 }
 
@@ -118,6 +119,14 @@ impl Checkpoints {
         self.asked = core.state.dirty.open_number() + 1;
     }
 
+    /// Likewise, but only of the records up to `ticket`.
+    pub fn ask_through(&mut self, ticket: Ticket, core: &Core) {
+        let points =
+            std::iter::once(&self.root.point).chain(self.cuts.iter().map(|cut| &cut.point));
+        let needed = points.take_while(|point| point.ticket < ticket).count() as u64;
+        self.asked = self.asked.max(core.state.dirty.oldest_number() + needed);
+    }
+
     /// Likewise, and the image on the disk is not to be built on.
     pub fn ask_for_new_image(&mut self, core: &Core) {
         self.needs_new_image = true;
@@ -145,18 +154,21 @@ impl Checkpoints {
         if self.cuts.is_empty() && self.is_asked(core) {
             self.cut(core);
         }
-        while !self.cuts.is_empty() && self.in_flight == 0 {
+        while !self.cuts.is_empty() {
+            let is_idle = self.in_flight == 0;
             let (phase, is_waiting) = match std::mem::take(&mut self.phase) {
                 Phase::Idle => (Phase::Waiting(reads.fence()), false),
                 Phase::Waiting(fence) if reads.have_passed(fence) && self.is_safe(core, direct) => {
-                    self.begin(core);
-                    (Phase::Draining, false)
+                    (self.begin(core), false)
                 }
                 Phase::Draining if self.drain(core) => (Phase::Folding, false),
                 Phase::Folding if self.fold(core) => (Phase::Imaging(self.writer()), false),
-                Phase::Imaging(writer) => (self.write_image(writer, core)?, false),
-                Phase::Flushing(image) => (self.write_root(image, core), false),
-                Phase::Rooting(image) => (self.finish(image, core), false),
+                Phase::Imaging(writer) if is_idle || self.has_room_for_frame(core) => {
+                    (self.write_image(writer, core)?, false)
+                }
+                Phase::Imaged(image) if is_idle => (self.flush(image, core), false),
+                Phase::Flushing(image) if is_idle => (self.write_root(image, core), false),
+                Phase::Rooting(image) if is_idle => (self.finish(image, core), false),
                 phase => (phase, true),
             };
             self.phase = phase;
@@ -201,7 +213,7 @@ impl Checkpoints {
             && direct.oldest().is_none_or(|patch| patch.generation > generation)
     }
 
-    fn begin(&mut self, core: &mut Core) {
+    fn begin(&mut self, core: &mut Core) -> Phase {
         let generation = core.state.dirty.oldest();
         let total = (generation.emptied.len() + generation.blocks.len()) as u64;
         self.progress = Progress {
@@ -210,6 +222,7 @@ impl Checkpoints {
             ..Progress::default()
         };
         self.drain = Drain::default();
+        Phase::Draining
     }
 
     fn depth(&self, core: &Core) -> usize {
@@ -259,23 +272,29 @@ impl Checkpoints {
         }
     }
 
+    fn has_room_for_frame(&self, core: &Core) -> bool {
+        (self.in_flight + 1) * pacing::cost(image::FULL_BLOCKS as usize) <= self.depth(core)
+    }
+
     fn write_image(&mut self, mut writer: Writer, core: &mut Core) -> Result<Phase, Overflow> {
         match writer.step(self.root.salt, core) {
             Step::Wrote => {
-                self.in_flight = 1;
+                self.in_flight += 1;
                 Ok(Phase::Imaging(writer))
             }
-            Step::Done => {
-                core.ops.flush();
-                self.in_flight = 1;
-                Ok(Phase::Flushing(writer.image))
-            }
+            Step::Done => Ok(Phase::Imaged(writer.image)),
             Step::Overflow if writer.is_new_image() => Err(Overflow),
             Step::Overflow => {
                 self.needs_new_image = true;
                 Ok(Phase::Imaging(self.writer()))
             }
         }
+    }
+
+    fn flush(&mut self, image: Image, core: &mut Core) -> Phase {
+        core.ops.flush();
+        self.in_flight = 1;
+        Phase::Flushing(image)
     }
 
     fn next_root(&self, image: &Image) -> Root {

@@ -38,6 +38,8 @@ fn a_hot_block_goes_to_its_slot_once() {
     let mut rig = roomy();
     (0..100).for_each(|tag| drop(rig.write(KEY, Span::block(0), tag)));
     let before = rig.store.stats().writes;
+    rig.store.checkpoint();
+    rig.submit();
     rig.checkpoint();
     // The block, the image and two roots.
     assert_eq!(rig.store.stats().writes - before, 4);
@@ -107,6 +109,16 @@ fn tails_at_their_limit_fit_every_checkpoint() {
     }
     assert!(!rig.store.is_faulty());
     assert_eq!(rig.after_power_cut(0).store.log(GROUP), rig.store.log(GROUP));
+}
+
+#[test]
+fn a_large_group_is_removed_in_steps_and_is_incomplete_meanwhile() {
+    let mut rig = roomy();
+    (0..5).for_each(|index| drop(rig.write(ChunkKey { index, ..KEY }, Span::block(0), 1)));
+    assert!(!rig.store.remove_gradually(GROUP, 3));
+    assert_eq!(rig.store.log(GROUP).unwrap().state, CopyState::Incomplete);
+    assert!(rig.store.remove_gradually(GROUP, 3) && rig.store.log(GROUP).is_none());
+    assert_eq!(rig.store.free_chunks(), rig.store.capacity_chunks());
 }
 
 #[test]

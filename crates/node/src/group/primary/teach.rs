@@ -48,7 +48,9 @@ enum Stage {
     CaughtUp,
     /// It has held commits up for too long once, so they get a turn before it tries again.
     Balked,
-    Joining { through: u64 },
+    Joining {
+        through: u64,
+    },
     Asked,
 }
 

@@ -1,0 +1,121 @@
+//! Work for the disk: starting it, handing it out, and taking each completion to the part that asked.
+
+use ballast_map::{ChunkKey, Span};
+use ballast_wire::Blocks;
+use bytes::Bytes;
+
+use crate::device::{Io, IoClass, IoId, IoResult};
+use crate::journal::Outside;
+use crate::ops::Purpose;
+use crate::read::Request;
+use crate::scrub::Scrub;
+use crate::{OpenError, ReadId, Scrubbed, Store, Want};
+
+impl Store {
+    /// Starts a read of applied data. Each block comes back as it stands now, or marked damaged if
+    /// it cannot be verified.
+    pub fn read(&mut self, id: ReadId, key: ChunkKey, span: Span, want: Want) {
+        self.reads.begin(Request { id, key, span, want, class: IoClass::Read }, &mut self.core);
+    }
+
+    /// [`Store::read`] for repair and scrub: its operations are [`IoClass::Background`].
+    pub fn read_background(&mut self, id: ReadId, key: ChunkKey, span: Span, want: Want) {
+        let class = IoClass::Background;
+        self.reads.begin(Request { id, key, span, want, class }, &mut self.core);
+    }
+
+    pub fn poll_read(&mut self) -> Option<(ReadId, Blocks)> {
+        self.reads.poll()
+    }
+
+    /// Verifies the roots and the image on the disk, and rewrites whatever is damaged.
+    pub fn scrub_metadata(&mut self) {
+        self.scrub.get_or_insert_with(|| Scrub::new(&self.checkpoints));
+    }
+
+    /// What a finished [`Store::scrub_metadata`] found.
+    pub fn poll_scrub(&mut self) -> Option<Scrubbed> {
+        let found = self.scrub.as_ref()?.result(&self.core, self.is_faulty)?;
+        self.scrub = None;
+        Some(found)
+    }
+
+    /// Writes everything so far to its place. Checkpoints otherwise advance only as the journal
+    /// does, so call this when writes have ceased. It costs nothing if nothing has changed.
+    pub fn checkpoint(&mut self) {
+        self.checkpoints.ask_through(self.changed, &self.core);
+    }
+
+    /// Call until it returns nothing, after a batch of changes: they are journalled together.
+    pub fn poll_io(&mut self) -> Option<Io> {
+        self.core.ops.poll().or_else(|| {
+            self.pump();
+            self.core.ops.poll()
+        })
+    }
+
+    pub fn handle_io(&mut self, id: IoId, result: IoResult) {
+        let purpose = self.core.ops.complete(id);
+        let bytes = match result {
+            Ok(bytes) => bytes,
+            Err(_) if purpose.is_read() => {
+                self.core.ops.stats.read_errors += 1;
+                Bytes::new()
+            }
+            Err(error) => return self.fail(&error),
+        };
+        let core = &mut self.core;
+        match purpose {
+            Purpose::ReadData(read, piece) => self.reads.handle_data(read, piece, bytes),
+            Purpose::ReadPage(read, page) => {
+                self.reads.handle_page(read, page, &bytes, &mut core.cache)
+            }
+            // What the disk says of its writes can no longer be believed.
+            _ if self.is_faulty => {}
+            Purpose::Journal(position) => self.handle_journalled(position),
+            Purpose::Place(ticket) => self.placing.handle_written(ticket, core),
+            Purpose::Direct(first) => self.direct.handle_written(first, core),
+            Purpose::Scrub => {
+                self.scrub.as_mut().expect("it is reading").handle_read(&bytes, &self.checkpoints);
+            }
+            _ => self.checkpoints.handle_io(purpose, &bytes, core),
+        }
+    }
+
+    /// The journal goes first: it is what clients wait for.
+    fn pump(&mut self) {
+        if self.is_faulty {
+            return;
+        }
+        let Self { core, checkpoints, reads, placing, direct, scrub, .. } = self;
+        let patch = direct.oldest().map(|patch| patch.ticket);
+        let outside = Outside { patch, entry: placing.oldest() };
+        core.journal.pump(outside, &mut core.ops);
+        placing.pump(core);
+        direct.pump(core, reads, checkpoints.draining());
+        if let Some(scrub) = scrub {
+            scrub.pump(core, checkpoints);
+        }
+        let outcome = checkpoints.pump(core, reads, direct);
+        // The checkpoint may have made room, or sealed a batch.
+        core.journal.pump(outside, &mut core.ops);
+        if outcome.is_err() || core.journal.is_jammed() {
+            self.fail(&OpenError::Overflow);
+        }
+    }
+
+    fn handle_journalled(&mut self, position: u64) {
+        self.core.journal.handle_written(position);
+        let durable = self.durable();
+        while let Some((_, incarnation)) = self.incarnations.pop_front_if(|(at, _)| *at <= durable)
+        {
+            self.durable_marks = (incarnation, false);
+        }
+    }
+
+    fn fail(&mut self, error: &dyn std::error::Error) {
+        if !std::mem::replace(&mut self.is_faulty, true) {
+            tracing::error!(%error, "the disk is faulty, and nothing more will be written to it");
+        }
+    }
+}

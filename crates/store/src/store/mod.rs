@@ -1,0 +1,166 @@
+//! The store's parts, and what can be asked of it without changing anything.
+
+mod change;
+mod drive;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ballast_map::{ChunkKey, GroupId, Incarnation};
+use ballast_wire::{Mark, Position};
+
+use crate::arena::Arena;
+use crate::cache::Cache;
+use crate::checkpoint::Checkpoints;
+use crate::direct::Direct;
+use crate::journal::Journal;
+use crate::layout::{BLOCK, Layout, Place};
+use crate::ops::Ops;
+use crate::place::Placing;
+use crate::read::Reads;
+use crate::scrub::Scrub;
+use crate::state::State;
+use crate::sums::Sums;
+use crate::{Label, Log, Stats, Ticket};
+
+/// What reads, patches, checkpoints and scrubs all work on.
+pub(crate) struct Core {
+    pub layout: Layout,
+    pub state: State,
+    pub sums: Sums,
+    pub cache: Cache,
+    pub journal: Journal,
+    pub ops: Ops,
+    pub most_loose_sums: usize,
+}
+
+impl Core {
+    pub fn offset_of(&self, place: Place) -> u64 {
+        self.layout.offset_of(place, self.state.extents.of(place.segment()))
+    }
+
+    /// Advances as work for checkpoints piles up, in blocks of the journal or their like.
+    pub fn clock(&self) -> u64 {
+        self.journal.end() + self.state.unjournalled / 2
+    }
+}
+
+pub struct Store {
+    pub(crate) core: Core,
+    pub(crate) checkpoints: Checkpoints,
+    pub(crate) reads: Reads,
+    pub(crate) placing: Placing,
+    pub(crate) direct: Direct,
+    pub(crate) scrub: Option<Scrub>,
+    /// For data, which lives until its checkpoint.
+    pub(crate) arena: Arena,
+    /// The last record that changed anything.
+    pub(crate) changed: Ticket,
+    /// The durable incarnation, and whether damage has been met since.
+    pub(crate) durable_marks: (Incarnation, bool),
+    /// Those that are not durable yet.
+    pub(crate) incarnations: VecDeque<(Ticket, Incarnation)>,
+    pub(crate) is_faulty: bool,
+}
+
+impl Store {
+    pub fn label(&self) -> Label {
+        self.checkpoints.root().label
+    }
+
+    /// Recovery met damage that may have cost durable changes. It goes on saying so, across
+    /// restarts, until [`Store::set_incarnation`] is durable.
+    pub fn was_damaged(&self) -> bool {
+        self.durable_marks.1
+    }
+
+    /// A write or flush has failed. No later ticket will become durable.
+    pub fn is_faulty(&self) -> bool {
+        self.is_faulty
+    }
+
+    /// The durable incarnation and ticket.
+    pub fn mark(&self) -> Mark {
+        Mark { incarnation: self.durable_marks.0, records: self.durable().0 }
+    }
+
+    pub fn capacity_chunks(&self) -> u32 {
+        self.core.layout.slots
+    }
+
+    /// Not counting those reserved by entries in tails.
+    pub fn free_chunks(&self) -> u32 {
+        self.core.state.index.available()
+    }
+
+    /// Bytes held in memory for changes that are not yet durable. The store accepts whatever it is
+    /// given; the caller stops giving when this is large.
+    pub fn backlog(&self) -> usize {
+        // Trims fill generations without filling the journal, which otherwise holds them to four.
+        let surplus = self.checkpoints.closed().saturating_sub(4);
+        let generation = (self.core.layout.generation_blocks() * BLOCK) as usize;
+        self.core.journal.backlog()
+            + self.placing.backlog()
+            + self.direct.backlog()
+            + surplus * generation
+    }
+
+    /// How many bytes of data all tails together should hold.
+    pub fn tail_budget(&self) -> usize {
+        (self.core.layout.tail_blocks() * BLOCK) as usize
+    }
+
+    /// How many they may hold: enough for every group to have one entry beyond the budget. The
+    /// caller keeps within it, or checkpoints do not fit and the store becomes faulty.
+    pub fn tail_limit(&self) -> usize {
+        (self.core.layout.most_tail_blocks() * BLOCK) as usize
+    }
+
+    /// How many bytes of data all tails together do hold, with a little added for each entry.
+    pub fn tail_bytes(&self) -> usize {
+        self.core.state.tail_bytes
+    }
+
+    pub fn group_bits(&self) -> u8 {
+        self.core.state.index.group_bits()
+    }
+
+    /// In order.
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.core.state.logs.keys().copied()
+    }
+
+    pub fn log(&self, group: GroupId) -> Option<&Log> {
+        self.core.state.logs.get(&group).map(Arc::as_ref)
+    }
+
+    /// [`Position::ZERO`] if the chunk is not allocated.
+    pub fn version(&self, key: ChunkKey) -> Position {
+        self.core.state.index.version(key)
+    }
+
+    /// The group's chunks after `after`, with their versions, in key order.
+    pub fn chunks(
+        &self,
+        group: GroupId,
+        after: Option<ChunkKey>,
+    ) -> impl Iterator<Item = (ChunkKey, Position)> {
+        let index = &self.core.state.index;
+        index.in_group(group, after).map(|(key, slot)| (key, index.get(slot).version))
+    }
+
+    /// Whether patches to the group are on their way to their slots. To declare it complete now
+    /// would hold up every later ticket until they are there.
+    pub fn is_patching(&self, group: GroupId) -> bool {
+        self.direct.newest_in(group, self.group_bits()).is_some()
+    }
+
+    pub fn stats(&self) -> &Stats {
+        &self.core.ops.stats
+    }
+
+    /// Every change up to this one is on stable storage.
+    pub fn durable(&self) -> Ticket {
+        self.core.journal.durable()
+    }
+}
