@@ -47,6 +47,7 @@ fn main() {
     );
     for ((shape, hardware), outcomes) in rows.iter().zip(&outcomes) {
         print_row(shape.name, &format!("{hardware:?}"), outcomes);
+        outcomes.iter().flat_map(|it| &it.false_verdicts).for_each(|it| println!("    {it}"));
     }
     print_row("all", "", &outcomes.concat());
 }
@@ -59,7 +60,7 @@ fn print_row(shape: &str, hardware: &str, outcomes: &[Outcome]) {
         "{shape:20} {hardware:11} {:3}/{:<3} {:5} {:5} {:8.0}ms {:5.2}x {:5.2}x {:7.0}ms {:5.1}%",
         sum(|it| it.caught),
         sum(|it| it.sick),
-        sum(|it| it.false_verdicts),
+        sum(|it| it.false_verdicts.len() as u32),
         sum(|it| it.flaps),
         worst(|it| it.detection.unwrap_or_default().as_secs_f64() * 1e3),
         worst(|it| it.p99_ratio),

@@ -14,6 +14,7 @@ use crate::Histogram;
 
 /// Nobody is slow who is within this of the others, however fast they are.
 const FLOOR: Duration = Duration::from_micros(400);
+const GRAVE: Duration = Duration::from_millis(20);
 /// No one wait counts for more, so that one hiccup convicts nobody.
 pub const MOST_HARM: Duration = Duration::from_millis(60);
 
@@ -38,6 +39,8 @@ pub struct Timing {
     pub waits: Histogram,
     /// How long the present wait has lasted.
     pub pending: Duration,
+    /// All that the disk had in hand when the longest of these waits began.
+    pub ahead: Work,
 }
 
 /// What tells a node that is merely busy from one that is sick.
@@ -78,10 +81,12 @@ pub fn bar(usual: Duration) -> Duration {
     usual.saturating_mul(2).saturating_add(FLOOR)
 }
 
-/// How much of a wait counts against a node: none at the bar, and all of it at eight times that.
+/// How much of a wait counts against a node: none at the bar, and all of it once it is eight times
+/// that, or [`GRAVE`] beyond it.
 pub fn harm(wait: Duration, bar: Duration) -> Duration {
     if wait <= bar {
         return Duration::ZERO;
     }
-    wait.min(MOST_HARM).mul_f64(((wait.div_duration_f64(bar) - 1.0) / 7.0).min(1.0))
+    let severity = (wait - bar).div_duration_f64(bar.saturating_mul(7).min(GRAVE));
+    wait.min(MOST_HARM).mul_f64(severity.min(1.0))
 }

@@ -71,7 +71,9 @@ pub fn judge(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding 
 
 fn late(now: Time, own: &Series, peers: &[&Series], span: usize) -> Finding {
     let totals = own.totals(now, span);
-    let expected = among(peers, |peer| {
+    // The quickest verdict has the least to go on, so two peers that share the trouble stop it.
+    let rank = if span == 0 { third(peers).min(1) } else { third(peers) };
+    let expected = at_rank(rank, peers, |peer| {
         let theirs = peer.totals(now, span);
         theirs.harm * (totals.waits / theirs.waits.max(1.0)).clamp(1.0, MOST_SCALING)
     });
@@ -101,9 +103,22 @@ fn stalled(now: Time, own: &Series, peers: &[&Series]) -> Finding {
 /// What the worst third of the peers reach. So a few sick peers hide nobody, and when many are
 /// slow together nobody stands out.
 fn among<T: PartialOrd + Default + Copy>(peers: &[&Series], value: impl Fn(&Series) -> T) -> T {
+    at_rank(third(peers), peers, value)
+}
+
+fn third(peers: &[&Series]) -> usize {
+    peers.len().saturating_sub(1) / 3
+}
+
+/// Rank zero is the highest.
+fn at_rank<T: PartialOrd + Default + Copy>(
+    rank: usize,
+    peers: &[&Series],
+    value: impl Fn(&Series) -> T,
+) -> T {
     let mut values: Vec<T> = peers.iter().map(|peer| value(peer)).collect();
     values.sort_by(|a, b| b.partial_cmp(a).expect("evidence is never NaN"));
-    values.get(peers.len().saturating_sub(1) / 3).copied().unwrap_or_default()
+    values.get(rank).copied().unwrap_or_default()
 }
 
 impl Finding {

@@ -40,7 +40,7 @@ impl Health {
             history: state.events.iter().filter(|it| it.subject == node.name).cloned().collect(),
             node,
             peers: self.typical_figures(state, id),
-            busy: record.excuse != Default::default(),
+            busy: record.excuse.is_busy(),
             suspect: self.trials.is_suspect(id),
             accusers: accusers(now, state, record),
             offences,

@@ -11,12 +11,16 @@ use ballast_wire::vitals::{Effort, Work};
 
 use super::series::Fading;
 
-/// Over how long present rates, the usual demand and peak rates are taken.
+/// Over how long present rates, and the usual demand, are taken.
 const PRESENT: Duration = Duration::from_millis(100);
 const USUAL: Duration = Duration::from_secs(3);
-const PEAK: Duration = Duration::from_secs(5);
+/// What a peak keeps with each report of a lower one. Reports come fast during a trial, so by its
+/// end the peaks are those of the disks as they are now.
+const PEAK_KEEPS: f64 = 0.8;
 /// This many bytes weigh as much as one more operation.
 const OPERATION_BYTES: f64 = 16384.0;
+/// A wait may take this many times as long as a peer would to clear what was ahead of it.
+const QUEUE_MARGIN: f64 = 4.0;
 /// How long one turn of a busy thread may keep a finished operation waiting.
 const BUSY_TURN: Duration = Duration::from_millis(16);
 
@@ -32,8 +36,8 @@ pub struct Load {
     /// Sums over the recent time in which the node was not suspect.
     calm_elapsed: f64,
     calm_demand: f64,
-    peak_operations: Fading,
-    peak_bytes: Fading,
+    peak_operations: f64,
+    peak_bytes: f64,
 }
 
 /// Of one node, or the median of each over all of them.
@@ -48,11 +52,38 @@ pub struct Rates {
     pub cpu: f64,
 }
 
-/// The longest waits that load explains.
+/// The ways in which a node is busy.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Excuse {
-    pub disk: Duration,
-    pub links: Duration,
+    /// Its disk gets through work about as fast as any.
+    is_flat_out: bool,
+    is_computing: bool,
+    /// Its demand has jumped, and is above the typical node's, or far above. A cap on a link or a
+    /// disk shows only once it is reached, so the peers' peaks say nothing of it.
+    has_surged: bool,
+    is_hot: bool,
+}
+
+impl Excuse {
+    /// The longest wait for the disk that load explains, with so much work `ahead` of it.
+    pub fn for_disk(self, ahead: Work, typical: Rates) -> Duration {
+        if self.is_hot {
+            return Duration::MAX;
+        }
+        let drain = (ahead.operations as f64 / typical.peak_operations)
+            .max(ahead.bytes as f64 / typical.peak_bytes);
+        let queueing =
+            Duration::try_from_secs_f64(drain * QUEUE_MARGIN).ok().filter(|_| self.is_flat_out);
+        queueing.max(self.is_computing.then_some(BUSY_TURN)).unwrap_or_default()
+    }
+
+    pub fn for_links(self) -> Duration {
+        if self.is_computing || self.has_surged { Duration::MAX } else { Duration::ZERO }
+    }
+
+    pub fn is_busy(self) -> bool {
+        self.is_computing || self.has_surged
+    }
 }
 
 impl Load {
@@ -65,8 +96,11 @@ impl Load {
         self.operations.add(now, PRESENT, effort.done.operations as f64);
         self.bytes.add(now, PRESENT, effort.done.bytes as f64);
         self.demand.add(now, PRESENT, demand);
-        self.peak_operations.raise_to(now, PEAK, effort.peak.operations as f64);
-        self.peak_bytes.raise_to(now, PEAK, effort.peak.bytes as f64);
+        if effort.peak.operations > 0 {
+            self.peak_operations =
+                (self.peak_operations * PEAK_KEEPS).max(effort.peak.operations as f64);
+            self.peak_bytes = (self.peak_bytes * PEAK_KEEPS).max(effort.peak.bytes as f64);
+        }
         if !is_suspect {
             let kept = super::series::fade(window, USUAL);
             self.calm_elapsed = self.calm_elapsed * kept + window.as_secs_f64();
@@ -78,8 +112,8 @@ impl Load {
     pub fn rates(&self, then: Time) -> Rates {
         let elapsed = self.elapsed.get(then, PRESENT).max(1e-6);
         Rates {
-            peak_operations: self.peak_operations.get(then, PEAK),
-            peak_bytes: self.peak_bytes.get(then, PEAK),
+            peak_operations: self.peak_operations,
+            peak_bytes: self.peak_bytes,
             demand: self.demand.get(then, PRESENT) / elapsed,
             cpu: self.cpu.get(then, PRESENT) / elapsed,
         }
@@ -97,20 +131,14 @@ impl Load {
         let busy = self.busy.get(now, PRESENT);
         let keeps_pace =
             |done: Fading, peak: f64| peak > 0.0 && done.get(now, PRESENT) > busy * peak / 2.0;
-        let is_flat_out = keeps_pace(self.operations, typical.peak_operations)
-            || keeps_pace(self.bytes, typical.peak_bytes);
-        let is_computing = own.cpu > 0.7 || own.cpu > (typical.cpu * 1.1).max(0.3);
-        // A cap on a disk or a link shows only when it is reached, so peers' peaks say nothing of it.
-        let has_surged = own.demand * self.calm_elapsed > self.calm_demand * 1.5;
-        let disk = if is_flat_out || (has_surged && own.demand > typical.demand * 2.0) {
-            Duration::MAX
-        } else if is_computing {
-            BUSY_TURN
-        } else {
-            Duration::ZERO
-        };
-        let is_swamped = is_computing || (has_surged && own.demand > typical.demand);
-        Excuse { disk, links: if is_swamped { Duration::MAX } else { Duration::ZERO } }
+        let has_jumped = own.demand * self.calm_elapsed > self.calm_demand * 1.5;
+        Excuse {
+            is_flat_out: keeps_pace(self.operations, typical.peak_operations)
+                || keeps_pace(self.bytes, typical.peak_bytes),
+            is_computing: own.cpu > 0.7 || own.cpu > (typical.cpu * 1.1).max(0.3),
+            has_surged: has_jumped && own.demand > typical.demand,
+            is_hot: has_jumped && own.demand > typical.demand * 2.0,
+        }
     }
 }
 
@@ -121,12 +149,11 @@ mod tests {
     const TYPICAL: Rates =
         Rates { peak_operations: 20_000.0, peak_bytes: 2e8, demand: 2000.0, cpu: 0.05 };
 
-    /// A disk that has long done 2,000 small operations a second, and now does so many while busy
-    /// all the time.
-    fn excuse_at(per_second: u64) -> Duration {
+    /// The excuse of a disk that is now busy all the time, with a hundred small operations queued.
+    fn excuse_at(per_second: u64, usually: u64) -> Duration {
         let (mut load, mut now, window) = (Load::default(), Time(0), Duration::from_millis(250));
         for (per_second, is_suspect) in
-            [(2000, false); 20].into_iter().chain([(per_second, true); 2])
+            [(usually, false); 20].into_iter().chain([(per_second, true); 2])
         {
             let done = Work { operations: per_second / 4, bytes: per_second * 1024 };
             let busy = if is_suspect { window } else { window / 10 };
@@ -138,14 +165,14 @@ mod tests {
                 is_suspect,
             );
         }
-        load.excuse(now, TYPICAL).disk
+        load.excuse(now, TYPICAL).for_disk(Work { operations: 100, bytes: 409_600 }, TYPICAL)
     }
 
     #[test]
     fn a_disk_that_is_always_busy_is_excused_only_by_what_it_gets_done() {
-        assert_eq!(excuse_at(19_000), Duration::MAX);
-        assert_eq!(excuse_at(5000), Duration::MAX);
-        assert_eq!(excuse_at(2000), Duration::ZERO);
-        assert_eq!(excuse_at(0), Duration::ZERO);
+        assert_eq!(excuse_at(19_000, 18_000).as_millis(), 20);
+        assert_eq!(excuse_at(5000, 2000), Duration::MAX);
+        assert_eq!(excuse_at(5000, 5000), Duration::ZERO);
+        assert_eq!(excuse_at(0, 2000), Duration::ZERO);
     }
 }

@@ -99,14 +99,15 @@ impl Health {
     fn record_links(&mut self, now: Time, witness: NodeId, vitals: &Vitals) {
         let Some(controls) = self.trials.witnesses.get(&witness) else { return };
         for (node, waits) in &vitals.links {
-            let Some(excused) = self.records.get(node).map(|record| record.excuse.links) else {
+            let Some(excused) = self.records.get(node).map(|record| record.excuse.for_links())
+            else {
                 continue;
             };
             let links = &mut self.records.get_mut(&witness).expect("it has just reported").links;
             let usual = controls.iter().filter_map(|it| links.get(it)).map(|link| link.median);
             let usual = usual.filter(|median| !median.is_zero()).min();
             let bar = vitals::bar(usual.unwrap_or(waits.quantile(0.5)));
-            let timing = Timing { waits: waits.clone(), pending: Duration::ZERO };
+            let timing = Timing { waits: waits.clone(), ..Timing::default() };
             let reading = Reading { window: vitals.window, bar, excused };
             links.entry(*node).or_default().record(now, &timing, reading);
         }

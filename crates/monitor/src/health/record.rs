@@ -67,7 +67,8 @@ impl Record {
             // Until the cluster's norm is known, a node is held to its own.
             let usual = Some(norms.medians[kind]).filter(|usual| !usual.is_zero());
             let bar = vitals::bar(usual.unwrap_or(timing.waits.quantile(0.5)));
-            let reading = Reading { window: vitals.window, bar, excused: self.excuse.disk };
+            let excused = self.excuse.for_disk(timing.ahead, norms.rates);
+            let reading = Reading { window: vitals.window, bar, excused };
             self.disk[kind].record(now, timing, reading);
             self.shown[0][kind].add(&timing.waits);
         }

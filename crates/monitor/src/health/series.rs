@@ -12,6 +12,9 @@ pub const SPANS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_secs(2), Duration::from_secs(30)];
 /// How long the median must be late.
 pub const STEADY: Duration = Duration::from_millis(600);
+/// The first span is for the quickest verdicts, and so takes only the plainest evidence: waits of
+/// at least this long, one after another.
+const PLAINLY_SLOW: Duration = Duration::from_millis(10);
 /// The most time that one wait speaks for, when there are few.
 const WAIT_SPEAKS_FOR: Duration = Duration::from_millis(20);
 
@@ -37,10 +40,6 @@ impl Fading {
 
     pub fn add(&mut self, now: Time, span: Duration, amount: f64) {
         *self = Self { sum: self.get(now, span) + amount, at: now };
-    }
-
-    pub fn raise_to(&mut self, now: Time, span: Duration, amount: f64) {
-        *self = Self { sum: self.get(now, span).max(amount), at: now };
     }
 }
 
@@ -77,7 +76,7 @@ pub struct Series {
 
 impl Series {
     pub fn record(&mut self, now: Time, timing: &Timing, reading: Reading) {
-        let Timing { waits, pending } = timing;
+        let Timing { waits, pending, .. } = timing;
         let mut new = Totals::default();
         for (wait, count) in waits.buckets().filter(|(_, count)| *count > 0) {
             // A bucket's bound is an eighth above what it holds, on average.
@@ -113,6 +112,9 @@ impl Series {
 
     fn follow_median(&mut self, waits: &Histogram, reading: Reading) {
         let median = waits.quantile(0.5);
+        if median < PLAINLY_SLOW.max(reading.bar) {
+            self.totals[0].blame = 0.0;
+        }
         self.median = if self.median.is_zero() { median } else { (self.median + median) / 2 };
         let step = reading.window.min(WAIT_SPEAKS_FOR * waits.count().min(100) as u32);
         self.slow_for = if median > reading.bar.max(reading.excused) {

@@ -20,6 +20,7 @@ const SLICE: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub(super) struct DiskTimes {
     in_flight: FxHashMap<IoId, Operation>,
+    in_hand: Work,
     reads: Stopwatch,
     writes: Stopwatch,
     read_errors: u32,
@@ -51,12 +52,15 @@ struct Stopwatch {
     wait: Option<Wait>,
     waits: Histogram,
     reported: Histogram,
+    /// The longest of them, and what was ahead of it.
+    longest: (Duration, Work),
     usual: Usual,
     harm: Duration,
 }
 
 struct Wait {
     began: Duration,
+    ahead: Work,
     /// It covers the operations up to this number, of which so many are unfinished.
     through: u64,
     left: u32,
@@ -65,13 +69,18 @@ struct Wait {
 }
 
 impl Stopwatch {
-    fn start(&mut self, now: Time, awake: Duration) -> u64 {
+    fn start(&mut self, now: Time, awake: Duration, ahead: Work) -> u64 {
         (self.started, self.in_flight, self.last_start) =
             (self.started + 1, self.in_flight + 1, now);
         if self.wait.as_ref().is_none_or(|wait| wait.is_open) {
             let began = self.wait.as_ref().map_or(awake, |wait| wait.began);
-            self.wait =
-                Some(Wait { began, through: self.started, left: self.in_flight, is_open: false });
+            self.wait = Some(Wait {
+                began,
+                ahead,
+                through: self.started,
+                left: self.in_flight,
+                is_open: false,
+            });
         }
         self.started
     }
@@ -83,10 +92,18 @@ impl Stopwatch {
         if wait.left == 0 {
             let length = awake - wait.began;
             self.waits.record(length);
+            if length > self.longest.0 {
+                self.longest = (length, wait.ahead);
+            }
             self.usual.record(length);
             self.harm += self.usual.harm(length);
-            let next =
-                Wait { began: awake, through: self.started, left: self.in_flight, is_open: true };
+            let next = Wait {
+                began: awake,
+                ahead: wait.ahead,
+                through: self.started,
+                left: self.in_flight,
+                is_open: true,
+            };
             self.wait = (self.in_flight > 0).then_some(next);
         }
     }
@@ -102,7 +119,10 @@ impl Stopwatch {
     fn report(&mut self, awake: Duration) -> Timing {
         self.harm = Duration::ZERO;
         self.reported.add(&self.waits);
-        Timing { waits: take(&mut self.waits), pending: self.pending(awake) }
+        let ((longest, ahead), pending) = (take(&mut self.longest), self.pending(awake));
+        let ahead =
+            self.wait.as_ref().filter(|_| pending > longest).map_or(ahead, |wait| wait.ahead);
+        Timing { waits: take(&mut self.waits), pending, ahead }
     }
 }
 
@@ -124,7 +144,10 @@ impl DiskTimes {
             IoClass::Read | IoClass::Background => io.id != PROBE,
             IoClass::Apply => false,
         };
-        let number = self.stopwatch(io.class).map_or(0, |stopwatch| stopwatch.start(now, awake));
+        add(&mut self.in_hand, bytes as u64);
+        let ahead = self.in_hand;
+        let number =
+            self.stopwatch(io.class).map_or(0, |stopwatch| stopwatch.start(now, awake, ahead));
         let operation =
             Operation { class: io.class, number, bytes: bytes as u64, read_at, is_demand };
         self.in_flight.insert(io.id, operation);
@@ -137,6 +160,8 @@ impl DiskTimes {
         if let Some(stopwatch) = self.stopwatch(operation.class) {
             stopwatch.finish(awake, operation.number);
         }
+        self.in_hand.operations -= 1;
+        self.in_hand.bytes -= operation.bytes;
         add(&mut self.effort.done, operation.bytes);
         add(&mut self.slice.1, operation.bytes);
         if operation.is_demand {
@@ -231,7 +256,8 @@ mod tests {
     fn one_stall_is_one_wait_however_many_operations_it_catches() {
         let millis = Duration::from_millis;
         let mut stopwatch = Stopwatch::default();
-        let numbers: Vec<_> = (0..5).map(|at| stopwatch.start(Time(0), millis(at))).collect();
+        let numbers: Vec<_> =
+            (0..5).map(|at| stopwatch.start(Time(0), millis(at), Work::default())).collect();
         assert_eq!(stopwatch.pending(millis(30)), millis(30));
         numbers.into_iter().for_each(|number| stopwatch.finish(millis(50), number));
         assert_eq!(stopwatch.report(millis(60)).waits.sum(), millis(50));

@@ -5,10 +5,11 @@ mod shapes;
 use std::time::Duration;
 
 use ballast_map::{NodeId, NodeState, Time};
+use ballast_monitor::admin::{Event, EventKind, Query, Reply, Request};
 
 pub use self::shapes::{SHAPES, Shape};
 use crate::load::{Load, Profile, Samples};
-use crate::world::{Cluster, DiskModel, Latency, Spec, micros, millis, seconds};
+use crate::world::{Cluster, DiskModel, Latency, Spec, micros, millis, name_of, seconds};
 
 /// How often the map is looked at.
 const STEP: Duration = millis(5);
@@ -40,7 +41,8 @@ pub struct Outcome {
     pub caught: u32,
     /// Verdicts on sick nodes after the first.
     pub flaps: u32,
-    pub false_verdicts: u32,
+    /// The monitor's reason for each verdict on a healthy node.
+    pub false_verdicts: Vec<String>,
     /// From the onset until every sick node was sidelined.
     pub detection: Option<Duration>,
     /// Against the healthy cluster: the worst volume's p99, and the fleet's p99.9.
@@ -99,6 +101,12 @@ impl Ward {
         samples
     }
 
+    pub fn verdicts(&mut self) -> Vec<Event> {
+        let answer = self.cluster.ask(Request::Query(Query::Events { after: 0 }));
+        let Ok(Reply::Events(events)) = answer else { panic!("the monitors answered {answer:?}") };
+        events.into_iter().filter(|event| event.kind == EventKind::Sidelined).collect()
+    }
+
     /// Measures the healthy cluster, and then an incident of `length`.
     pub fn suffer(&mut self, shape: &Shape, length: Duration) -> Outcome {
         let healthy = self.run(length.min(seconds(10)), |_, _| {});
@@ -123,14 +131,22 @@ impl Ward {
             hedged_share: counters.hedges as f64 / counters.reads as f64,
             ..Outcome::default()
         };
-        for node in self.cluster.status().expect("the monitors answer").nodes {
-            if self.sick.contains(&NodeId(node.id)) {
-                outcome.caught += node.times_sidelined.min(1);
-                outcome.flaps += node.times_sidelined.saturating_sub(1);
-            } else {
-                outcome.false_verdicts += node.times_sidelined;
-            }
+        let verdicts = self.verdicts();
+        for node in &self.sick {
+            let times = verdicts.iter().filter(|it| it.subject == name_of(*node)).count() as u32;
+            outcome.caught += times.min(1);
+            outcome.flaps += times.saturating_sub(1);
         }
+        let is_false = |it: &Event| self.sick.iter().all(|node| name_of(*node) != it.subject);
+        let describe = |it: Event| {
+            format!(
+                "{} at {} ms: {}",
+                it.subject,
+                it.unix_ms.saturating_sub(onset.0 / 1_000_000),
+                it.detail
+            )
+        };
+        outcome.false_verdicts = verdicts.into_iter().filter(is_false).map(describe).collect();
         outcome
     }
 }
