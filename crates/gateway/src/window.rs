@@ -18,10 +18,10 @@ const BREAK: Duration = Duration::from_millis(3);
 /// How long one node's word that it is crowded holds.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
 const YIELDING_PIECE: u16 = 8;
-/// A piece is late if it takes this many times as long as one that is alone in the window.
-const LATE: f64 = 1.5;
 /// The window rests where this share of pieces is late.
 const LATE_SHARE: f64 = 0.04;
+/// A piece is late if it takes this many times as long as all but that share do when they are alone.
+const LATE: f64 = 1.25;
 /// What one late piece takes off the window.
 const STEP: f64 = 0.1;
 
@@ -37,7 +37,7 @@ pub struct Window {
 
 struct Yielding {
     pieces: f64,
-    /// The median latency of pieces that were alone, in seconds.
+    /// Where the tail of the latencies of pieces that were alone begins, in seconds.
     alone: Option<f64>,
 }
 
@@ -88,7 +88,7 @@ impl Yielding {
     fn adjust(&mut self, latency: f64, is_last: bool) {
         if is_last && self.pieces < 2.0 {
             let alone = self.alone.get_or_insert(latency);
-            *alone *= if latency > *alone { 1.05 } else { 0.95 };
+            *alone *= 1.0 + if latency > *alone { STEP } else { -STEP * LATE_SHARE };
         }
         let Some(alone) = self.alone else { return };
         let change = if latency > alone * LATE { -STEP } else { STEP * LATE_SHARE };

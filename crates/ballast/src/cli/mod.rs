@@ -2,6 +2,7 @@
 
 mod bench;
 mod credential;
+mod demo;
 mod manual;
 mod monitor;
 mod node;
@@ -107,6 +108,8 @@ enum Command {
     },
     /// Measure latency under load, checking every answer
     Bench(Box<bench::Bench>),
+    /// See a sick disk hurt tenants, and then fail to, on a throwaway cluster
+    Demo(demo::Demo),
     /// Cause faults under load, and check that no client ever gets a wrong answer
     Verify(verify::Verify),
     /// Make a cluster for machines of its own
@@ -141,6 +144,7 @@ impl Cli {
             Command::Config(command) => command.run(options),
             Command::Scrub { wait } => status::scrub(options, wait),
             Command::Bench(bench) => bench.run(options),
+            Command::Demo(demo) => demo.run(options),
             Command::Verify(verify) => verify.run(options),
             Command::Top(top) => top.run(options),
             Command::Monitor(command) => command.run(options),

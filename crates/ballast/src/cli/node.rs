@@ -154,7 +154,7 @@ fn list(nodes: &[NodeStatus]) -> String {
     table(header, nodes.iter().map(row))
 }
 
-fn explain(explanation: &Explanation) -> String {
+pub fn explain(explanation: &Explanation) -> String {
     let Explanation { node, peers, accusers, history, .. } = explanation;
     let accusers: Vec<_> =
         accusers.iter().map(|it| format!("{} ({} ms late)", it.name, it.late_ms)).collect();

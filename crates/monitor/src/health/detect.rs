@@ -15,7 +15,8 @@ use super::series::{SPANS, STEADY, Series};
 const ENOUGH_HARM: [f64; 3] = [0.08, 0.2, 0.35];
 /// A node may do this many times the harm of its peers, wait for wait.
 const MARGIN: f64 = 4.0;
-/// Hiccups that peers have had lately are no evidence now. This share of them is allowed for.
+/// Hiccups of a kind that peers have had over the next longer span are no evidence. This share of
+/// them is allowed for.
 const HICCUPS: f64 = 0.25;
 /// An idle peer's few waits are not multiplied by more than this.
 const MOST_SCALING: f64 = 16.0;
@@ -77,7 +78,8 @@ fn late(now: Time, own: &Series, peers: &[&Series], span: usize) -> Finding {
         let theirs = peer.totals(now, span);
         theirs.harm * (totals.waits / theirs.waits.max(1.0)).clamp(1.0, MOST_SCALING)
     });
-    let hiccups = among(peers, |peer| peer.totals(now, SPANS.len() - 1).harm) * HICCUPS;
+    let longer = (span + 1).min(SPANS.len() - 1);
+    let hiccups = among(peers, |peer| peer.totals(now, longer).blame) * HICCUPS;
     // Half of the margin comes off the evidence, so that a node like its peers is not even suspect.
     let allowance = expected * MARGIN / 2.0;
     let strength = (totals.blame - allowance) / (ENOUGH_HARM[span] + hiccups + allowance);

@@ -59,6 +59,7 @@ impl Health {
         if state.incarnation_of(node) != Some(vitals.incarnation) || !is_plausible(vitals) {
             return;
         }
+        self.forgive_if_readmitted(state, node);
         let is_suspect = self.trials.is_suspect(node);
         self.records.entry(node).or_default().record_disk(now, vitals, &self.norms, is_suspect);
         for (late, harm) in vitals.late.iter().filter(|(late, _)| state.nodes.contains_key(late)) {
@@ -125,6 +126,7 @@ impl Health {
     }
 
     fn consider_links(&mut self, now: Time, state: &State, node: NodeId) {
+        self.forgive_if_readmitted(state, node);
         if self.trials.is_pinged(node)
             && let Some(charge) = self.charge_links(now, node)
             && self.weigh(now, state, node, charge.finding.strength)
@@ -180,12 +182,11 @@ impl Health {
     fn review_probations(&mut self, now: Time, state: &State) {
         self.trials.probationers.clear();
         for (&id, node) in &state.nodes {
+            self.forgive_if_readmitted(state, id);
             let record = self.records.entry(id).or_default();
             let by_verdict = node.sideline.as_ref().is_some_and(|sideline| !sideline.by_operator);
             if !(by_verdict && node.state() == NodeState::Sidelined) {
-                if record.clean_since.take().is_some() && node.sideline.is_none() {
-                    self.forgive(id);
-                }
+                record.clean_since = None;
                 continue;
             }
             self.trials.probationers.push(id);
@@ -203,9 +204,14 @@ impl Health {
         }
     }
 
-    fn forgive(&mut self, node: NodeId) {
-        self.records.values_mut().for_each(|witness| _ = witness.links.remove(&node));
-        self.records.entry(node).or_default().forgive();
+    /// What it did before is not evidence of anything now, whoever has let it back in.
+    fn forgive_if_readmitted(&mut self, state: &State, node: NodeId) {
+        let is_out = state.nodes.get(&node).is_some_and(|node| node.sideline.is_some());
+        let Some(record) = self.records.get_mut(&node) else { return };
+        if std::mem::replace(&mut record.was_out, is_out) && !is_out {
+            record.forgive();
+            self.records.values_mut().for_each(|witness| _ = witness.links.remove(&node));
+        }
     }
 
     fn is_being_judged(&self, now: Time, node: NodeId) -> bool {

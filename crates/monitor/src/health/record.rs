@@ -34,6 +34,7 @@ pub struct Record {
     pub links: BTreeMap<NodeId, Series>,
     /// The harm that each primary has put down to its late acknowledgements.
     pub accusers: BTreeMap<NodeId, Fading>,
+    pub was_out: bool,
     /// Since when it has been faultless, while it is on probation.
     pub clean_since: Option<Time>,
     /// When a verdict on it was last proposed.
@@ -89,7 +90,7 @@ impl Record {
 
     /// Wipes the slate, as its probation ends.
     pub fn forgive(&mut self) {
-        self.disk = Default::default();
+        (self.disk, self.errors) = Default::default();
         self.accusers.clear();
         self.clean_since = None;
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
@@ -9,11 +10,12 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// A link whose bytes go unacknowledged for this long is closed, and dialled afresh.
 ///
-/// TCP tries again after 0.2, 0.6 and 1.4 s, and its next gap would be 1.6 s and growing. Giving up
+/// TCP doubles its wait with each try, and by now the next would be over a second away. Giving up
 /// here means that service resumes within a second of the end of a cut, however long it lasted.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(1700);
 /// Only to free the idle links of machines that have vanished.
 const KEEPALIVE: Duration = Duration::from_secs(300);
+const LEAST_RETRANSMISSION: Duration = Duration::from_millis(40);
 const BACKLOG: i32 = 4096;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -40,7 +42,23 @@ pub fn tune(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    hasten_retransmission(stream);
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))
+}
+
+/// A lone packet that is lost is not sent again for 200 ms, and then 400, which on a lossy link is
+/// most of a tenant's latency. Linux lets a socket choose since 6.15; before that, this does nothing.
+fn hasten_retransmission(stream: &TcpStream) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    const TCP_DELACK_MAX_US: libc::c_int = 46;
+    for (option, time) in
+        [(TCP_DELACK_MAX_US, LEAST_RETRANSMISSION / 2), (TCP_RTO_MIN_US, LEAST_RETRANSMISSION)]
+    {
+        let micros = time.as_micros() as libc::c_int;
+        let (value, len) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and `value` points to `len` bytes that outlive the call.
+        unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, value, len) };
+    }
 }
 
 fn open(address: SocketAddr) -> io::Result<Socket> {

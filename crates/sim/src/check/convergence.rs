@@ -57,7 +57,10 @@ impl Cluster {
     pub fn unrest(&self) -> Option<String> {
         let serves = |id: &NodeId| {
             let own = self.node(*id).map(|node| node.store().mark().incarnation);
-            self.map().nodes.get(id).is_some_and(|it| it.state.is_alive() && Some(it.incarnation) == own)
+            self.map()
+                .nodes
+                .get(id)
+                .is_some_and(|it| it.state.is_alive() && Some(it.incarnation) == own)
         };
         if let Some(node) = self.nodes().find(|node| !serves(node)) {
             return Some(format!("node {node} is not serving"));

@@ -51,7 +51,9 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
 
 fn come_to_rest(cluster: &mut Cluster) {
     let limit = cluster.now() + PATIENCE;
-    while !(cluster.becomes_clean(seconds(1)) && cluster.run_until(seconds(1), |it| it.unrest().is_none())) {
+    while !(cluster.becomes_clean(seconds(1))
+        && cluster.run_until(seconds(1), |it| it.unrest().is_none()))
+    {
         let unrest = cluster.unrest().unwrap_or("the monitors do not see it".into());
         assert!(cluster.now() < limit, "no convergence: {unrest}\n{}", cluster.describe());
         // A probation may outlast any patience, and is no concern of this test.

@@ -122,7 +122,9 @@ impl Cluster {
         let (now, life) = (self.now, self.process(node).life);
         match ailment {
             Some(ailment) => self.note(format_args!("the disk of node {node} is ill: {ailment:?}")),
-            None if self.disk(node).is_ill() => self.note(format_args!("the disk of node {node} is cured")),
+            None if self.disk(node).is_ill() => {
+                self.note(format_args!("the disk of node {node} is cured"))
+            }
             None => return,
         }
         for id in self.disk_mut(node).set_ailment(now, ailment) {

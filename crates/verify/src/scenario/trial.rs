@@ -105,8 +105,7 @@ impl Trial {
         if scenario.on_disk {
             usual.scratch = "/var/tmp".into();
         }
-        let cluster =
-            Options { nodes, monitors, gateways: 2, injector, ..usual }.start()?;
+        let cluster = Options { nodes, monitors, gateways: 2, injector, ..usual }.start()?;
         let clients = Clients::start(&cluster, &cluster.gateways(), "", bulky, setting.seed)?;
         Ok(Self { clients, cluster, seed: setting.seed })
     }

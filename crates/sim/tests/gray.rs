@@ -1,0 +1,110 @@
+//! The right node is sidelined, no other is, and it comes back.
+//!
+//! `examples/gray.rs` runs the same shapes for longer, on more seeds, and reports latency too.
+
+use std::time::Duration;
+
+use ballast_map::Peer;
+use ballast_monitor::admin::NodeOrder;
+use ballast_sim::gray::{Hardware, SHAPES, Ward};
+use ballast_sim::load::Profile;
+use ballast_sim::world::{Ailment, millis, seconds};
+use rayon::prelude::*;
+
+const SLOW: Ailment = Ailment::Slow(millis(50));
+
+fn ward(hardware: Hardware, requests_per_second: f64) -> Ward {
+    Ward::new(hardware, 1, 9, Profile { requests_per_second, ..Profile::default() })
+}
+
+/// Runs the load until the patient is sidelined, or is not, and says how long that took.
+fn time_until(ward: &mut Ward, sidelined: bool, patience: Duration) -> Duration {
+    let start = ward.cluster.now();
+    while ward.is_sidelined(ward.patient) != sidelined {
+        assert!(ward.cluster.now() - start < patience, "sidelined is not {sidelined} in time");
+        ward.run(millis(10), |_, _| {});
+    }
+    ward.cluster.now() - start
+}
+
+#[test]
+fn every_shape_is_blamed_on_the_right_node_or_on_none() {
+    SHAPES.par_iter().for_each(|shape| {
+        let outcome = ward(Hardware::Fast, 4000.0).suffer(shape, seconds(10));
+        let is_right = outcome.caught == outcome.sick && outcome.false_verdicts.is_empty();
+        assert!(is_right && outcome.flaps == 0, "{}: {outcome:?}", shape.name);
+        assert!(outcome.hedged_share <= 0.05, "{}: {outcome:?}", shape.name);
+    });
+}
+
+#[test]
+fn a_slow_disk_is_out_of_every_acting_set_within_a_quarter_second_on_any_hardware() {
+    for hardware in Hardware::ALL {
+        let mut ward = ward(hardware, 4000.0);
+        ward.sicken(SLOW);
+        time_until(&mut ward, true, millis(250));
+        assert!(ward.cluster.map().groups.iter().all(|it| !it.acting.contains(&ward.patient)));
+    }
+}
+
+#[test]
+fn an_idle_disk_is_caught_by_probes() {
+    let mut ward = ward(Hardware::Fast, 0.001);
+    ward.sicken(SLOW);
+    time_until(&mut ward, true, seconds(3));
+}
+
+#[test]
+fn a_disk_stays_out_while_it_is_sick_and_returns_unaided_when_it_is_not() {
+    let mut ward = ward(Hardware::Noisy, 500.0);
+    ward.sicken(Ailment::SlowReads(millis(50)));
+    ward.run(seconds(60), |_, _| {});
+    assert!(ward.is_sidelined(ward.patient));
+    ward.cluster.afflict(ward.patient, None);
+    time_until(&mut ward, false, seconds(50));
+    assert!(ward.cluster.becomes_clean(seconds(10)));
+    assert_eq!(ward.verdicts().len(), 1);
+}
+
+#[test]
+fn a_node_that_an_operator_readmits_starts_with_a_clean_slate() {
+    let mut ward = ward(Hardware::Fast, 500.0);
+    ward.sicken(Ailment::Errors { reads: 0.5, writes: 0.0 });
+    ward.run(seconds(3), |_, _| {});
+    ward.cluster.afflict(ward.patient, None);
+    ward.run(millis(100), |_, _| {});
+    ward.cluster.order_node(ward.patient, NodeOrder::Readmit);
+    ward.run(seconds(3), |_, _| {});
+    assert_eq!(ward.verdicts().len(), 1);
+}
+
+#[test]
+fn no_more_nodes_are_sidelined_than_the_budget_allows() {
+    let mut ward = ward(Hardware::Fast, 500.0);
+    for node in ward.cluster.nodes().take(3).collect::<Vec<_>>() {
+        ward.cluster.afflict(node, Some(SLOW));
+        ward.run(seconds(4), |_, _| {});
+    }
+    assert_eq!(ward.verdicts().len(), 2);
+}
+
+#[test]
+fn a_node_to_which_everyone_seems_slow_is_the_suspect() {
+    let mut ward = ward(Hardware::Fast, 4000.0);
+    ward.cluster.network.port(Peer::Node(ward.patient)).delay = millis(30);
+    ward.run(seconds(5), |_, _| {});
+    assert!(ward.is_sidelined(ward.patient));
+    assert_eq!(ward.verdicts().len(), 1);
+}
+
+#[test]
+fn a_group_that_loses_another_node_takes_the_sidelined_one_back() {
+    let mut ward = ward(Hardware::Fast, 2000.0);
+    ward.sicken(SLOW);
+    ward.run(seconds(3), |_, _| {});
+    ward.cluster.kill(ward.another());
+    let samples = ward.run(seconds(5), |_, _| {});
+    let rest = ward.load.drain(&mut ward.cluster);
+    assert!(samples.quantile(1.0).max(rest.quantile(1.0)) < seconds(2));
+    ward.cluster.history.check();
+}
