@@ -119,8 +119,6 @@ impl Load {
     /// The requests that were answered meanwhile. Others stay under way, for a later run or drain.
     pub fn run(&mut self, cluster: &mut Cluster, duration: Duration) -> Samples {
         let (end, mut samples) = (cluster.now() + duration, Samples::default());
-        let weight = |n: usize| if self.profile.skewed { (1 << 30) / (n as u64 + 1) } else { 1 };
-        let weights: Vec<_> = (0..self.connections.len()).map(|n| (n, weight(n))).collect();
         let gap = Duration::from_secs_f64(
             f64::from(self.profile.burst) / self.profile.requests_per_second,
         );
@@ -132,7 +130,7 @@ impl Load {
             if arrival > end {
                 return samples;
             }
-            let volume = self.dice.weighted(&weights).expect("there are volumes");
+            let volume = self.draw_volume();
             for _ in 0..self.profile.burst {
                 let (intent, sectors) = self.draw_request();
                 self.arrive(cluster, volume, intent, sectors);
@@ -148,6 +146,14 @@ impl Load {
             samples.0.extend(self.handle(cluster, notice));
         }
         samples
+    }
+
+    fn draw_volume(&mut self) -> usize {
+        if !self.profile.skewed {
+            return self.dice.below(self.connections.len());
+        }
+        let weights = (0..self.connections.len()).map(|n| (n, (1 << 30) / (n as u64 + 1)));
+        self.dice.weighted(&weights.collect::<Vec<_>>()).expect("there are volumes")
     }
 
     fn draw_request(&mut self) -> (Intent, Range<u64>) {

@@ -14,6 +14,8 @@ pub struct Tally {
 /// Take it, to count afresh.
 #[derive(Clone, Debug, Default)]
 pub struct Traffic {
+    /// The kinds that are not counted.
+    pub ignored: Vec<&'static str>,
     pub by_kind: BTreeMap<&'static str, Tally>,
     pub sent: BTreeMap<Peer, Tally>,
     pub received: BTreeMap<Peer, Tally>,
@@ -45,11 +47,15 @@ impl Traffic {
     }
 
     pub(super) fn count_sent(&mut self, from: Peer, kind: &'static str, bytes: usize) {
-        self.by_kind.entry(kind).or_default().count(bytes);
-        self.sent.entry(from).or_default().count(bytes);
+        if !self.ignored.contains(&kind) {
+            self.by_kind.entry(kind).or_default().count(bytes);
+            self.sent.entry(from).or_default().count(bytes);
+        }
     }
 
-    pub(super) fn count_received(&mut self, to: Peer, bytes: usize) {
-        self.received.entry(to).or_default().count(bytes);
+    pub(super) fn count_received(&mut self, to: Peer, kind: &'static str, bytes: usize) {
+        if !self.ignored.contains(&kind) {
+            self.received.entry(to).or_default().count(bytes);
+        }
     }
 }

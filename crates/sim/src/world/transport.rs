@@ -109,7 +109,7 @@ impl Cluster {
         if self.process(from).life != life && self.dice.chance(0.5) {
             return self.lose(&parcel);
         }
-        self.traffic.count_received(to, bytes);
+        self.traffic.count_received(to, kind, bytes);
         self.trace.message(self.now, from, to, &parcel.message, true);
         self.network.accept(from, to);
         self.give(to, Input::Message(from, parcel.message));

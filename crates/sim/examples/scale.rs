@@ -1,0 +1,166 @@
+//! Counts the control traffic of each large event, in a cluster of any size.
+//!
+//!     cargo run --profile sim -p ballast-sim --example scale -- 1500
+//!
+//! As at the target there are 30 nodes to a rack, two gateways to three nodes and 40 volumes to a
+//! node. The load is light, and there only to notice failures; its own messages are not counted.
+
+use std::time::Duration;
+
+use ballast_map::{NodeId, Peer};
+use ballast_monitor::admin::{Order, Setting};
+use ballast_sim::load::{Load, Profile};
+use ballast_sim::world::{
+    Cluster, ConnectionState, Spec, Tally, Trace, Traffic, gateway, millis, seconds,
+};
+
+const DATA_PATH: [&str; 8] =
+    ["Blocks", "Read", "ConfirmedRead", "Data", "Written", "Append", "Ack", "Commit"];
+/// Each event is counted over at least this long, so that its aftermath is included.
+const WINDOW: Duration = seconds(5);
+
+struct Fleet {
+    cluster: Cluster,
+    load: Option<Load>,
+}
+
+fn main() {
+    let nodes: u32 =
+        std::env::args().nth(1).map_or(90, |it| it.parse().expect("a number of nodes"));
+    let (racks, gateways, volumes) = ((nodes / 30).max(5), nodes * 2 / 3, nodes as usize * 40);
+    let store = ballast_store::Config::tiny();
+    let spec = Spec {
+        monitors: 5,
+        nodes,
+        gateways,
+        racks,
+        most_copies_per_node: 180,
+        store,
+        ..Spec::default()
+    };
+    println!(
+        "| event | seconds | messages | MB | at the monitors: messages | MB | at the median node: messages | kB | the most bytes |"
+    );
+    println!("| --- | --- | --- | --- | --- | --- | --- | --- | --- |");
+
+    let mut fleet = Fleet { cluster: Cluster::new(spec, Trace::default()), load: None };
+    fleet.measure("found the cluster", |_| {}, Cluster::is_clean);
+    let requests_per_second = f64::from(nodes) * 4.0;
+    let profile = Profile {
+        volumes,
+        chunks_per_volume: 1,
+        requests_per_second,
+        skewed: false,
+        ..Profile::default()
+    };
+    let mut load = None;
+    fleet.measure(
+        "create and open the volumes",
+        |it| load = Some(Load::attach(it, profile)),
+        |_| true,
+    );
+    fleet.measure("idle", |_| {}, |_| true);
+    fleet.load = load;
+    fleet.measure("steady load", |_| {}, |_| true);
+
+    let node = NodeId(7);
+    fleet.measure("a node loses power", |it| it.power_off(node), is_active);
+    let rebuild_after =
+        |it: &mut Cluster, wait| _ = it.order(Order::Set(Setting::RebuildAfter(wait)));
+    fleet.measure("it is rebuilt", |it| rebuild_after(it, seconds(1)), Cluster::is_clean);
+    rebuild_after(&mut fleet.cluster, seconds(300));
+
+    let rack = || (0..nodes).step_by(racks as usize).map(NodeId);
+    fleet.measure("a rack loses power", |it| rack().for_each(|node| it.power_off(node)), is_active);
+    fleet.measure(
+        "the rack returns",
+        |it| rack().for_each(|node| it.start(node)),
+        Cluster::is_clean,
+    );
+
+    let leader = fleet.cluster.leader().expect("there is a leader");
+    fleet.measure("the leader loses power", |it| it.power_off(leader), |it| it.leader().is_some());
+
+    fleet.load = None;
+    let power_cycle = |cluster: &mut Cluster| {
+        let peers: Vec<_> = cluster.peers().filter(|peer| *peer != node.into()).collect();
+        peers.iter().for_each(|peer| cluster.power_off(*peer));
+        peers.iter().for_each(|peer| cluster.start(*peer));
+        for (volume, number) in (0..volumes).zip((0..gateways).cycle()) {
+            cluster.connect(gateway(number), &format!("load-{volume}"));
+        }
+    };
+    let is_open =
+        |it: &Cluster| it.live_connections().all(|c| *it.state_of(c) == ConnectionState::Open);
+    fleet.measure("all power is lost and returns", power_cycle, |it| is_active(it) && is_open(it));
+
+    let Fleet { cluster, .. } = fleet;
+    cluster.history.check();
+    let (groups, open) = (cluster.map().groups.len(), cluster.live_connections().count());
+    println!(
+        "\n{nodes} nodes, {racks} racks, {groups} groups, {gateways} gateways, {open} of {volumes} volumes open"
+    );
+}
+
+/// Every group takes writes.
+fn is_active(cluster: &Cluster) -> bool {
+    cluster.map().all_groups().all(|(id, group)| {
+        let primary = cluster.node(group.primary());
+        group.acting.iter().all(|node| cluster.is_up(*node))
+            && primary.is_some_and(|it| {
+                it.is_active(id) && it.map().groups[id.0 as usize].interval == group.interval
+            })
+    })
+}
+
+impl Fleet {
+    fn measure(
+        &mut self,
+        name: &str,
+        event: impl FnOnce(&mut Cluster),
+        is_over: impl Fn(&Cluster) -> bool,
+    ) {
+        let began = self.cluster.now();
+        self.cluster.traffic = Traffic::default();
+        self.cluster.traffic.ignored = DATA_PATH.to_vec();
+        event(&mut self.cluster);
+        while !is_over(&self.cluster) {
+            assert!(self.cluster.now() - began < seconds(120), "{name}: it never ends");
+            self.run(millis(20));
+        }
+        let took = self.cluster.now() - began;
+        self.run(WINDOW.saturating_sub(took));
+        self.print_row(name, took);
+    }
+
+    fn run(&mut self, duration: Duration) {
+        match &mut self.load {
+            Some(load) => _ = load.run(&mut self.cluster, duration),
+            None => self.cluster.run_for(duration),
+        }
+    }
+
+    fn print_row(&self, name: &str, took: Duration) {
+        let (cluster, traffic) = (&self.cluster, &self.cluster.traffic);
+        let monitors = cluster.monitors().map(|id| traffic.at(Peer::from(id)));
+        let monitors = monitors.fold(Tally::default(), |sum, one| sum + one);
+        let mut nodes: Vec<_> = cluster.nodes().map(|id| traffic.at(id.into())).collect();
+        nodes.sort_by_key(|tally| tally.bytes);
+        let mut kinds: Vec<_> = traffic.by_kind.iter().collect();
+        kinds.sort_by_key(|(_, tally)| std::cmp::Reverse(tally.bytes));
+        let total = traffic.total();
+        let share =
+            |(kind, tally): &(_, &Tally)| format!("{kind} {}%", tally.bytes * 100 / total.bytes);
+        let cells = |tally: Tally, unit: f64| {
+            format!("{} | {:.1}", tally.messages, tally.bytes as f64 / unit)
+        };
+        println!(
+            "| {name} | {:.2} | {} | {} | {} | {} |",
+            took.as_secs_f64(),
+            cells(total, 1e6),
+            cells(monitors, 1e6),
+            cells(nodes[nodes.len() / 2], 1e3),
+            kinds.iter().take(3).map(share).collect::<Vec<_>>().join(", "),
+        );
+    }
+}

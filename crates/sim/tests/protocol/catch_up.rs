@@ -1,0 +1,131 @@
+//! Catch-up, and the mending of damaged blocks.
+
+use ballast_gateway::CommandError;
+use ballast_map::{BLOCK_SIZE, NodeId};
+use ballast_sim::check::{CHUNK_SECTORS, Intent};
+use ballast_sim::world::{Route, millis, seconds};
+
+use crate::script::{Script, block, the_end};
+
+impl Script {
+    /// Only `node` can answer reads.
+    fn read_from(&mut self, node: NodeId, sectors: std::ops::Range<u64>) {
+        let others = self.group().acting.clone().into_iter().filter(|other| *other != node);
+        let routes: Vec<_> =
+            others.map(|other| self.lose(Route::towards(other).only("Read"))).collect();
+        self.read(sectors);
+        routes.into_iter().for_each(|route| self.mend(route));
+    }
+
+    /// Flips a bit in every block on the disk that the write numbered `stamp` left.
+    fn rot(&mut self, node: NodeId, stamp: u64) {
+        use ballast_store::device::Device;
+        self.note(format_args!("write #{stamp} rots on node {node}"));
+        let disk = self.tamper(node);
+        for offset in disk.written() {
+            if disk.read(offset, BLOCK_SIZE).is_ok_and(|it| it.starts_with(&stamp.to_le_bytes())) {
+                disk.flip_bit(offset, 1000);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_returning_node_copies_only_what_changed() {
+    let mut s = Script::exclusive();
+    (0..3).for_each(|chunk| s.write(block(chunk, 0).start..block(chunk, 15).end));
+    s.run_for(millis(100));
+    let [a, b, c] = s.down_to_two();
+    s.write(block(0, 3));
+    let guest = s.guest;
+    s.perform(guest, Intent::Zero, CHUNK_SECTORS..2 * CHUNK_SECTORS);
+    s.run_for(millis(100));
+    s.show(&["Learn", "AskChunks", "AskSums", "AskData"]);
+    s.start(c);
+    s.until_active(&[a, b, c]);
+    s.run_for(seconds(1));
+    assert_eq!(s.status().expect("a quorum").bytes_copied, BLOCK_SIZE as u64);
+    s.read_from(c, block(1, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_live_write_does_not_pass_a_stale_chunk_off_as_current() {
+    let mut s = Script::exclusive();
+    s.write(block(0, 0));
+    s.run_for(millis(100));
+    let [a, b, c] = s.down_to_two();
+    s.write(block(0, 0));
+    let questions = s.hold(Route::default().only("AskChunks"));
+    s.start(c);
+    s.until_sent(questions);
+    s.write(block(0, 1));
+    s.run_for(millis(50));
+    s.mend(questions);
+    s.until_active(&[a, b, c]);
+    s.read_from(c, block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_slow_fetch_does_not_undo_a_live_write() {
+    let mut s = Script::exclusive();
+    let [a, b, c] = s.down_to_two();
+    s.write(block(0, 0));
+    s.run_for(millis(100));
+    s.start(c);
+    s.until_sent(Route::out_of(c).only("AskData"));
+    let answers = s.hold(Route::default().only("Answer"));
+    s.run_for(millis(5));
+    s.write(block(0, 0));
+    s.run_for(millis(50));
+    s.mend(answers);
+    s.until_active(&[a, b, c]);
+    s.read_from(c, block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_source_that_is_behind_the_learner_catches_up_before_it_answers() {
+    let mut s = Script::exclusive();
+    let [a, b, c] = s.down_to_two();
+    s.write(block(0, 0));
+    s.lose(Route::between(a, b).only("Commit"));
+    s.write(block(0, 0));
+    s.lose(Route::between(c, a).only("AskSums"));
+    s.start(c);
+    s.until_active(&[a, b, c]);
+    s.read_from(c, block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_rotten_block_is_read_elsewhere_and_mended() {
+    let mut s = Script::exclusive();
+    let [a, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.rot(a, 1);
+    s.show(&["DamagedData", "AskData"]);
+    s.read_from(a, block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn with_no_good_copy_that_block_alone_fails() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.write(block(0, 1));
+    s.run_for(seconds(2));
+    [a, b, c].into_iter().for_each(|node| s.rot(node, 1));
+    let guest = s.guest;
+    let answer = s.perform(guest, Intent::Read, block(0, 0)).answer;
+    assert!(matches!(answer, Some((_, Err(CommandError::Unreadable)))));
+    s.read(block(0, 1));
+    s.run_for(seconds(1));
+    assert_eq!(s.status().expect("a quorum").lost_blocks.len(), 1);
+    s.write(block(0, 0));
+    s.read(block(0, 0));
+    the_end!(s);
+}

@@ -1,0 +1,101 @@
+//! No write of an earlier client lands behind the back of a later one.
+
+use ballast_map::Peer;
+use ballast_sim::check::Intent;
+use ballast_sim::world::{ConnectionState, Route, gateway, millis, seconds};
+
+use crate::script::{Script, VOLUME, block, the_end};
+
+#[test]
+fn a_restarted_gateway_fences_the_group_before_it_reads() {
+    let mut s = Script::exclusive();
+    let [a, ..] = s.cast;
+    s.write(block(0, 0));
+    let entries = s.hold(Route::out_of(a).only("Append"));
+    s.begin_write(block(0, 0));
+    s.restart(gateway(0));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.show(&["Fence"]);
+    s.lose(Route::towards(a).only("Read"));
+    s.try_to(Intent::Read, block(0, 0));
+    s.mend(entries);
+    s.run_for(millis(50));
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_volume_is_detached_only_once_its_writes_are_done() {
+    let mut s = Script::exclusive();
+    let writes = s.hold(Route::out_of(gateway(0)).only("Blocks"));
+    s.begin_write(block(0, 0));
+    let first = s.guest;
+    s.hang_up(first);
+    s.guest = s.connect(gateway(1), VOLUME);
+    s.run_for(millis(100));
+    s.try_to(Intent::Read, block(0, 0));
+    s.mend(writes);
+    s.run_for(millis(50));
+    s.until_open();
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_client_that_reconnects_waits_for_its_former_writes() {
+    let mut s = Script::exclusive();
+    let writes = s.hold(Route::default().only("Blocks"));
+    s.begin_write(block(0, 0));
+    let first = s.guest;
+    s.hang_up(first);
+    s.guest = s.open(gateway(0), VOLUME);
+    s.try_to(Intent::Read, block(0, 0));
+    s.mend(writes);
+    s.run_for(millis(50));
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+/// Gateway 0 loses the monitors, and gateway 1 takes the volume and writes.
+fn take_over(s: &mut Script) {
+    let monitors: Vec<_> = s.monitors().map(Peer::from).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    s.guest = s.open(gateway(1), VOLUME);
+    s.write(block(0, 0));
+    s.run_for(seconds(1));
+}
+
+#[test]
+fn a_gateway_that_has_been_ended_cannot_write() {
+    let mut s = Script::exclusive();
+    let ousted = s.guest;
+    take_over(&mut s);
+    s.attempt(ousted, Intent::Write, block(0, 0));
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn nor_can_it_read() {
+    let mut s = Script::exclusive();
+    let ousted = s.guest;
+    take_over(&mut s);
+    s.attempt(ousted, Intent::Read, block(0, 0));
+    assert_eq!(*s.state_of(ousted), ConnectionState::Closed, "it has read its successor's data");
+    the_end!(s);
+}
+
+#[test]
+fn a_write_that_was_admitted_commits_though_its_gateway_has_ended() {
+    let mut s = Script::exclusive();
+    let entries = s.hold(Route::default().only("Append"));
+    s.begin_write(block(0, 0));
+    s.restart(gateway(0));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.run_for(millis(20));
+    s.mend(entries);
+    let write = s.begin_write(block(0, 1));
+    assert!(s.is_answered(write), "the group is stuck behind an ended gateway's entry");
+    s.read(block(0, 0));
+    the_end!(s);
+}

@@ -1,0 +1,11 @@
+//! Short stories of one group, each with its transcript, so that a change of behaviour reads as a
+//! diff (`cargo insta review`). The simulator's checkers watch them as they do any run.
+
+mod catch_up;
+mod gateways;
+mod membership;
+mod monitors;
+mod peering;
+mod reads;
+mod repair;
+mod script;

@@ -1,0 +1,154 @@
+//! Which log wins, and what becomes of old and empty disks.
+
+use ballast_monitor::admin::NodeOrder;
+use ballast_sim::check::Intent;
+use ballast_sim::world::{Ailment, Route, gateway, millis, seconds};
+
+use crate::script::{Script, VOLUME, block, the_end};
+
+#[test]
+fn a_restarted_primary_pulls_the_tail_that_it_lost() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    let before = s.image(a);
+    s.afflict(a, Some(Ailment::Hang));
+    let write = s.begin_write(block(0, 0));
+    s.replace_disk(a, Some(before));
+    s.afflict(a, None);
+    s.show(&["Report", "Pull", "Pulled", "Adopt", "Append", "Written"]);
+    s.start(a);
+    s.await_answer(write);
+    s.until_active(&[a, b, c]);
+    the_end!(s);
+}
+
+#[test]
+fn a_discarded_tail_never_wins_again_however_long() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    let entries = s.lose(Route::out_of(a).only("Append"));
+    s.begin_write(block(0, 0));
+    s.begin_write(block(0, 0));
+    s.restart(gateway(0));
+    s.guest = s.open(gateway(0), VOLUME);
+
+    // The cut makes the second member primary, and it has neither write.
+    let adoption = s.hold(Route::towards(a).only("Adopt"));
+    s.lose(Route::between(a, c));
+    s.lose(Route::between(c, a));
+    s.until_sent(adoption);
+    let with_long_tail = s.image(a);
+    s.mend(adoption);
+    s.until_active(&[a, b, c]);
+    s.read(block(0, 0));
+
+    [a, b, c].into_iter().for_each(|node| s.power_off(node));
+    s.replace_disk(a, Some(with_long_tail));
+    s.mend(entries);
+    [a, b, c].into_iter().for_each(|node| s.start(node));
+    s.run_for(millis(100));
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn an_old_disk_that_nobody_noticed_is_found_by_the_commit_point() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    let old = s.image(a);
+    (0..3).for_each(|_| s.write(block(0, 0)));
+    [a, b, c].into_iter().for_each(|node| s.power_off(node));
+    s.replace_disk(a, Some(old));
+    [a, b, c].into_iter().for_each(|node| s.start(node));
+    s.run_for(millis(100));
+    s.until_active(&[a, b, c]);
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn an_old_disk_counts_as_the_second_report() {
+    let mut s = Script::exclusive();
+    let [a, b, _] = s.down_to_two();
+    let old = s.image(b);
+    s.write(block(0, 0));
+    s.run_for(seconds(1));
+    s.replace_disk(b, Some(old));
+    s.restart(a);
+    s.start(b);
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_copy_that_is_half_caught_up_is_still_stale_after_a_restart() {
+    let mut s = Script::exclusive();
+    let [a, b, _] = s.down_to_two();
+    s.write(block(0, 0));
+    s.run_for(millis(100));
+    let questions = s.lose(Route::default().only("AskChunks"));
+    s.replace_disk(b, None);
+    s.start(b);
+    s.until_sent(Route::out_of(b).only("Ack"));
+    s.restart(b);
+    s.run_for(millis(100));
+    s.lose(Route::towards(a).only("Read"));
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(millis(100));
+    s.mend(questions);
+    s.await_answer(read);
+    the_end!(s);
+}
+
+#[test]
+fn a_restarted_survivor_waits_for_the_other_member() {
+    let mut s = Script::exclusive();
+    let [a, b, _] = s.down_to_two();
+    let old = s.image(b);
+    s.write(block(0, 0));
+    s.kill(a);
+    s.replace_disk(b, Some(old));
+    s.start(b);
+    s.run_for(seconds(10));
+    s.start(a);
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn or_for_an_operator_to_declare_it_lost() {
+    let mut s = Script::exclusive();
+    let [a, b, _] = s.down_to_two();
+    s.write(block(0, 0));
+    s.kill(a);
+    s.restart(b);
+    let write = s.begin_write(block(0, 1));
+    s.run_for(seconds(10));
+    assert!(!s.is_answered(write));
+    s.order_node(a, NodeOrder::DeclareLost);
+    s.await_answer(write);
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn two_empty_disks_do_not_outvote_the_good_one() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.kill(c);
+    for node in [a, b] {
+        s.replace_disk(node, None);
+        s.start(node);
+    }
+    let write = s.begin_write(block(0, 1));
+    s.run_for(seconds(10));
+    assert!(!s.is_answered(write));
+    s.start(c);
+    s.await_answer(write);
+    s.read(block(0, 0));
+    the_end!(s);
+}

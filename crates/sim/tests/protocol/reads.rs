@@ -1,0 +1,105 @@
+//! A member that was dropped unawares must never answer a read.
+
+use ballast_map::{NodeId, Peer};
+use ballast_monitor::admin::{Order, VolumeOrder};
+use ballast_sim::check::Intent;
+use ballast_sim::world::{ConnectionState, Route, gateway, millis, seconds};
+
+use crate::script::{Script, VOLUME, block, the_end};
+
+impl Script {
+    /// The node goes on hearing from gateways, and from nobody else.
+    fn drop_unawares(&mut self, node: NodeId) {
+        let others = self.peers().filter(|peer| !matches!(peer, Peer::Gateway(_)));
+        let others: Vec<_> = others.filter(|peer| *peer != node.into()).collect();
+        self.partition(&[node.into()], &others);
+        self.write(block(0, 0));
+        assert!(!self.group().acting.contains(&node));
+    }
+
+    /// Gateway 1 and two members are left by themselves, and the rest replace both and write.
+    fn strand(&mut self, one: NodeId, other: NodeId) {
+        let near = [gateway(1).into(), one.into(), other.into()];
+        let far: Vec<_> = self.peers().filter(|peer| !near.contains(peer)).collect();
+        self.partition(&near, &far);
+        self.write(block(0, 0));
+    }
+}
+
+#[test]
+fn a_read_without_a_lease_is_confirmed_by_the_other_members() {
+    let mut s = Script::shared();
+    s.write(block(0, 0));
+    s.run_for(millis(100));
+    s.show(&["ConfirmedRead", "Confirm", "Confirmed", "Data"]);
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn one_confirmation_is_not_enough() {
+    let mut s = Script::shared();
+    let [_, b, c, ..] = s.cast;
+    let reader = s.open(gateway(1), VOLUME);
+    s.strand(b, c);
+    let read = s.attempt(reader, Intent::Read, block(0, 0));
+    s.run_for(seconds(1));
+    s.mend_all();
+    s.await_answer(read);
+    the_end!(s);
+}
+
+#[test]
+fn a_primary_that_has_asked_for_a_promotion_confirms_nothing() {
+    let mut s = Script::shared();
+    let reader = s.open(gateway(1), VOLUME);
+    let ([a, b, c], request) = s.about_to_promote();
+    [a.into(), b.into(), Peer::from(gateway(1))].into_iter().for_each(|it| s.keep_in_the_dark(it));
+    s.mend(request);
+    s.until("the learner is promoted", |it| it.map().groups[0].acting.contains(&c));
+    s.strand(a, b);
+    let read = s.attempt(reader, Intent::Read, block(0, 0));
+    s.run_for(seconds(1));
+    s.mend_all();
+    s.await_answer(read);
+    the_end!(s);
+}
+
+#[test]
+fn a_grant_waits_for_its_map() {
+    let mut s = Script::exclusive();
+    let [.., c, _, _] = s.cast;
+    s.keep_in_the_dark(gateway(1));
+    s.drop_unawares(c);
+    let first = s.guest;
+    s.hang_up(first);
+    s.guest = s.connect(gateway(1), VOLUME);
+    s.run_for(millis(300));
+    s.try_to(Intent::Read, block(0, 0));
+    s.mend_all();
+    s.until_open();
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_volume_is_shared_only_once_its_holder_has_heard() {
+    let mut s = Script::exclusive();
+    let [.., c, _, _] = s.cast;
+    let holder = s.guest;
+    s.keep_in_the_dark(gateway(0));
+    s.lose(Route::towards(gateway(0)).only("Changed"));
+    s.order(Order::Volume { name: VOLUME.into(), order: VolumeOrder::Share(true) });
+    s.guest = s.connect(gateway(1), VOLUME);
+    s.run_for(millis(300));
+    if *s.state_of(s.guest) == ConnectionState::Open {
+        s.drop_unawares(c);
+        s.attempt(holder, Intent::Read, block(0, 0));
+        s.run_for(seconds(1));
+    }
+    s.mend_all();
+    s.until_open();
+    s.write(block(0, 0));
+    s.perform(holder, Intent::Read, block(0, 0));
+    the_end!(s);
+}

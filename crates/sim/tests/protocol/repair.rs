@@ -1,0 +1,63 @@
+//! The order of repair, across a whole cluster.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use ballast_map::{GroupId, NodeId};
+use ballast_monitor::admin::{Order, Setting};
+use ballast_sim::load::{Load, Profile};
+use ballast_sim::world::{Cluster, DiskModel, Line, Spec, Trace, kind_of, millis, seconds};
+use ballast_wire::Message;
+
+fn one_copy_groups(cluster: &Cluster) -> BTreeSet<GroupId> {
+    let live = |acting: &[NodeId]| acting.iter().filter(|node| cluster.is_up(**node)).count();
+    cluster.map().all_groups().filter(|(_, it)| live(&it.acting) < 2).map(|(id, _)| id).collect()
+}
+
+#[test]
+fn one_copy_groups_get_a_second_before_other_repair_goes_on() {
+    let disk = DiskModel { bytes_per_second: Some(20 << 20), ..DiskModel::default() };
+    let mut cluster = Cluster::serving(Spec { nodes: 8, disk, ..Spec::default() });
+    let profile = Profile { volumes: 4, blocks_per_chunk: 128, ..Profile::default() };
+    let mut load = Load::attach(&mut cluster, Profile { requests_per_second: 200.0, ..profile });
+    load.prefill(&mut cluster);
+    cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
+
+    let fetches = Rc::new(RefCell::new(Vec::new()));
+    let record = fetches.clone();
+    cluster.trace = Trace::to(move |time, line| {
+        if let Line::Message { message: message @ Message::Replica(envelope), .. } = line
+            && kind_of(message) == "AskData"
+        {
+            record.borrow_mut().push((time, envelope.group));
+        }
+    });
+    let mut run_until = |cluster: &mut Cluster, done: &dyn Fn(&Cluster) -> bool| {
+        while !done(cluster) {
+            assert!(cluster.now().0 < seconds(120).as_nanos() as u64, "{}", cluster.describe());
+            load.run(cluster, millis(1));
+        }
+        cluster.now()
+    };
+
+    cluster.kill(NodeId(0));
+    run_until(&mut cluster, &|_| fetches.borrow().len() > 10);
+    cluster.kill(NodeId(1));
+    let endangered = one_copy_groups(&cluster);
+    let known = run_until(&mut cluster, &|it| !it.map().is_alive(NodeId(1)));
+    let safe = run_until(&mut cluster, &|it| one_copy_groups(it).is_empty());
+    run_until(&mut cluster, &Cluster::is_clean);
+
+    // The map takes a moment to reach the nodes.
+    let emergency = known + millis(2)..safe;
+    let fetches = fetches.borrow();
+    let (during, after): (Vec<_>, Vec<_>) = fetches
+        .iter()
+        .filter(|(time, _)| *time >= emergency.start)
+        .partition(|(time, _)| *time < safe);
+    let others: Vec<_> = during.iter().filter(|(_, group)| !endangered.contains(group)).collect();
+    assert!(others.is_empty(), "fetched during {emergency:?}: {others:?}");
+    assert!(during.len() > 20 && after.iter().any(|(_, group)| !endangered.contains(group)));
+    cluster.history.check();
+}
