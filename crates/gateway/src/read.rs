@@ -41,10 +41,6 @@ impl Salvage {
         }
     }
 
-    pub fn has_answered(&self, interval: Epoch, node: NodeId) -> bool {
-        self.interval == interval && self.answered.contains(&node)
-    }
-
     fn is_whole(&self) -> bool {
         self.blocks.iter().all(Option::is_some)
     }

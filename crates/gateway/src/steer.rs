@@ -11,7 +11,7 @@ use ballast_map::{Map, NodeId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::cut;
-use crate::piece::{Piece, Work};
+use crate::piece::Piece;
 
 /// How many times slower than another member the usual one may be.
 const TOLERANCE: u32 = 3;
@@ -54,17 +54,13 @@ impl Steering {
     pub fn choose(&self, now: Time, map: &Map, piece: &Piece) -> NodeId {
         let acting = &piece.group(map).acting;
         let usual = acting[(piece.key.hash() >> 32) as usize % acting.len()];
-        let is_damaged = |node| match &piece.work {
-            Work::Read { salvage: Some(salvage), .. } => salvage.has_answered(piece.interval, node),
-            _ => false,
-        };
         let cost = |node| match self.marks.get(&node) {
             Some(mark) if map.settings.isolation => mark.at(now).max(self.typical),
             _ => self.typical,
         };
         let rank = |&node: &NodeId| {
             let cost = if node == usual { cost(node) } else { cost(node) * TOLERANCE };
-            (is_damaged(node), piece.sent_to(node), cost, node != usual)
+            (piece.sent_to(node), cost, node != usual)
         };
         acting.iter().copied().min_by_key(rank).expect("an acting set is never empty")
     }

@@ -67,6 +67,10 @@ impl Ledger {
         self.excused.remove(&peer);
     }
 
+    pub fn written_chunks(&self) -> impl Iterator<Item = ChunkKey> {
+        self.acknowledged.keys().copied().filter(|key| !self.map.deleted.contains(key.volume))
+    }
+
     /// Known once some gateway has attached it.
     pub fn volume(&self, name: &str) -> Option<VolumeId> {
         self.volumes.get(name).copied()

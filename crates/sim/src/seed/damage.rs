@@ -6,12 +6,15 @@
 use ballast_map::{BLOCK_SIZE, NodeId, Peer};
 use ballast_store::testing::Mishap;
 
+use super::nemesis::busy_members;
 use super::outage::Remedy;
 use crate::world::{Ailment, Cluster, Dice, Image};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Damage {
     OldDisk,
+    /// Often too few writes back for any heartbeat to have told of them.
+    SlightlyOldDisk,
     EmptyDisk,
     OldMonitor,
     EmptyMonitor,
@@ -36,8 +39,9 @@ pub(super) struct Saboteur {
 }
 
 impl Damage {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::OldDisk,
+        Self::SlightlyOldDisk,
         Self::EmptyDisk,
         Self::OldMonitor,
         Self::EmptyMonitor,
@@ -76,7 +80,8 @@ impl Saboteur {
     }
 
     pub fn choose_victims(&mut self, cluster: &mut Cluster) {
-        let node = self.dice.pick_from(cluster.nodes());
+        let busy = busy_members(cluster, &mut self.dice);
+        let node = self.dice.pick_from(busy.into_iter().chain(cluster.nodes().take(1)));
         self.node = node.map(|id| Victim::new(cluster, id.into()));
         let monitor = self.dice.pick_from(cluster.monitors()).filter(|_| cluster.spec.monitors > 1);
         self.monitor = monitor.map(|id| Victim::new(cluster, id.into()));
@@ -91,6 +96,11 @@ impl Saboteur {
         let node = self.victim()?;
         match damage {
             Damage::OldDisk => return self.node.as_mut()?.roll_back(cluster, &mut self.dice),
+            Damage::SlightlyOldDisk => {
+                let share = self.dice.pick(&[0.0, 0.5, 1.0]);
+                let others = cluster.nodes().filter(|_| self.dice.chance(share)).collect();
+                return Some(Remedy::RollBack(node, Box::new(cluster.image(node)), others));
+            }
             Damage::OldMonitor => return self.monitor.as_mut()?.roll_back(cluster, &mut self.dice),
             Damage::EmptyDisk => return self.node.as_ref()?.replace_disk(cluster, None),
             Damage::EmptyMonitor => return self.monitor.as_ref()?.replace_disk(cluster, None),

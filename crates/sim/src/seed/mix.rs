@@ -100,11 +100,14 @@ fn draw_faults(dice: &mut Dice, tight: bool) -> Vec<(Fault, u64)> {
     let outages = Outage::ALL.map(|(outage, weight)| (Fault::Outage(outage), weight));
     let mut faults = some_of(dice, &outages);
     // A full cluster may have no room for the copies that a damaged disk has lost.
-    if dice.chance(0.5) && !tight {
+    if dice.chance(0.6) && !tight {
         faults.extend(some_of(dice, &Damage::ALL.map(|damage| (Fault::Damage(damage), 2))));
     }
     if dice.chance(0.7) {
         faults.extend(some_of(dice, &Chore::ALL.map(|chore| (Fault::Chore(chore), 2))));
+    }
+    if faults.iter().any(|(fault, _)| matches!(fault, Fault::Damage(_))) {
+        faults.retain(|(fault, _)| *fault != Fault::Chore(Chore::DeclareLost));
     }
     faults
 }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{Peer, Time};
+use ballast_map::{ChunkKey, NodeId, Peer, Time};
 
 use super::Mix;
 use super::damage::{Damage, Saboteur};
@@ -107,6 +107,9 @@ impl Nemesis {
                 Plan::Strike => {
                     let (one, other) = (self.anyone(cluster), self.anyone(cluster));
                     self.strike(cluster, workload, one, other);
+                    if self.dice.chance(0.25) {
+                        self.strike(cluster, workload, other, one);
+                    }
                 }
                 Plan::Remedy(remedy) => {
                     self.in_force -= 1;
@@ -168,16 +171,19 @@ impl Nemesis {
         if let Some(remedy) = remedy {
             // Some must be too short for anyone to notice, but most should outlast a timeout.
             let shortest = self.dice.pick(&[micros(200), millis(100), self.mix.longest_fault / 2]);
-            let lasts = self.dice.any_scale(shortest, self.mix.longest_fault);
+            let lasts = match remedy {
+                Remedy::RollBack(..) => self.dice.any_scale(millis(1), millis(256)),
+                _ => self.dice.any_scale(shortest, self.mix.longest_fault),
+            };
             self.plans.add(cluster.now() + lasts, Plan::Remedy(remedy));
             self.in_force += 1;
         }
     }
 
     fn anyone(&mut self, cluster: &Cluster) -> Peer {
-        let role = self.dice.below(10);
+        let (role, busy) = (self.dice.below(10), busy_members(cluster, &mut self.dice));
         let fits = |peer: &Peer| match peer {
-            Peer::Node(_) => role < 6,
+            Peer::Node(id) => role < 2 || role < 6 && busy.contains(id),
             Peer::Gateway(_) => role == 6 || role == 7,
             Peer::Monitor(id) => {
                 role == 8 || role == 9 && cluster.leader().is_none_or(|it| it == *id)
@@ -185,4 +191,11 @@ impl Nemesis {
         };
         self.dice.pick_from(cluster.peers().filter(fits)).expect("each role has a process")
     }
+}
+
+/// The members and learners of some group that has been written to, or at first of any.
+pub(super) fn busy_members(cluster: &Cluster, dice: &mut Dice) -> Vec<NodeId> {
+    let key: ChunkKey = dice.pick_from(cluster.ledger.written_chunks()).unwrap_or_default();
+    let group = cluster.map().group(cluster.map().group_of(key)).expect("there are groups");
+    group.acting.iter().copied().chain(group.learners.iter().map(|it| it.node)).collect()
 }

@@ -8,6 +8,7 @@ use super::workload::Workload;
 use crate::world::{Cluster, Dice, name_of};
 
 const MOST_NODES: usize = 10;
+const MOST_MONITORS: usize = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Chore {
@@ -16,6 +17,12 @@ pub(super) enum Chore {
     Reweight,
     /// Groups split when there are enough nodes.
     AddNode,
+    /// Refused unless it holds nothing. It joins again when it next starts.
+    RemoveNode,
+    /// This gives up on data only if another disk is damaged too, so it is never mixed with that.
+    DeclareLost,
+    /// Adds a monitor, or if there is one to spare, removes one.
+    ChangeMonitors,
     Sideline,
     Readmit,
     Scrub,
@@ -32,11 +39,14 @@ pub(super) struct Operator {
 }
 
 impl Chore {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 13] = [
         Self::Drain,
         Self::Undrain,
         Self::Reweight,
         Self::AddNode,
+        Self::RemoveNode,
+ Self::DeclareLost,
+ Self::ChangeMonitors,
         Self::Sideline,
         Self::Readmit,
         Self::Scrub,
@@ -63,6 +73,12 @@ impl Operator {
             Chore::Reweight => vec![about(node, NodeOrder::Reweight(self.dice.pick(&[20, 100])))],
             Chore::Sideline => vec![about(node, NodeOrder::Sideline)],
             Chore::Readmit => vec![about(earlier, NodeOrder::Readmit)],
+            Chore::RemoveNode => vec![about(earlier, NodeOrder::Remove)],
+            Chore::DeclareLost => {
+                let down = cluster.nodes().filter(|node| !cluster.map().is_alive(*node));
+                down.take(1).map(|node| about(node, NodeOrder::DeclareLost)).collect()
+            }
+            Chore::ChangeMonitors => self.change_monitors(cluster).into_iter().collect(),
             Chore::Scrub => vec![Order::Scrub],
             Chore::Share => vec![share(workload.any_volume(), true)],
             Chore::Unshare => vec![share(workload.any_volume(), false)],
@@ -81,5 +97,14 @@ impl Operator {
         for order in orders {
             cluster.send_admin(monitor, Request::Order(order));
         }
+    }
+
+    fn change_monitors(&mut self, cluster: &mut Cluster) -> Option<Order> {
+        let present = &cluster.map().monitors;
+        if present.len() > cluster.spec.monitors as usize {
+            let name = name_of(self.dice.pick_from(present.keys().copied())?);
+            return Some(Order::RemoveMonitor { name });
+        }
+        (cluster.monitors().count() < MOST_MONITORS).then(|| cluster.add_monitor())
     }
 }

@@ -2,9 +2,9 @@
 
 use ballast_map::{NodeId, Peer};
 
-use super::nemesis::DELICATE;
+use super::nemesis::{DELICATE, busy_members};
 use crate::world::{Ailment, Cluster, Cpu, Cut, Dice, Latency, Port, Route, Weather};
-use crate::world::{micros, millis, seconds};
+use crate::world::{Image, gateway, micros, millis, seconds};
 
 /// How far a clock may run fast or slow, in parts in a million. Real ones are within 500.
 const MOST_DRIFT: u64 = 100_000;
@@ -26,6 +26,10 @@ pub(super) enum Outage {
     /// A process reaches everyone but the monitors.
     CutFromMonitors,
     Partition,
+    /// A gateway and some members of one group are cut off together, and go on among themselves.
+    Strand,
+    /// Some processes hear of no new map.
+    Dark,
     /// Messages of one kind only.
     CutKind,
     ResetLink,
@@ -48,10 +52,12 @@ pub(super) enum Remedy {
     Port(Peer),
     Cpu(Peer),
     Cure(NodeId),
+    /// The node goes back to this image, and the others restart with it.
+    RollBack(NodeId, Box<Image>, Vec<NodeId>),
 }
 
 impl Outage {
-    pub const ALL: [(Self, u64); 19] = [
+    pub const ALL: [(Self, u64); 21] = [
         (Self::Kill, 8),
         (Self::PowerOff, 6),
         (Self::Pause, 6),
@@ -63,6 +69,8 @@ impl Outage {
         (Self::CutPair, 4),
         (Self::CutFromMonitors, 3),
         (Self::Partition, 3),
+        (Self::Strand, 5),
+        (Self::Dark, 3),
         (Self::CutKind, 4),
         (Self::ResetLink, 2),
         (Self::Storm, 5),
@@ -105,6 +113,19 @@ impl Outage {
             Self::Partition => {
                 let (near, far): (Vec<_>, Vec<_>) = cluster.peers().partition(|_| dice.chance(0.4));
                 sever(cluster, dice, &near, &far)
+            }
+            Self::Strand => {
+                let members = busy_members(cluster, dice).into_iter().map(Peer::from);
+                let mut near: Vec<_> = members.filter(|_| dice.chance(0.6)).collect();
+                near.push(gateway(dice.below(cluster.spec.gateways as usize) as u32).into());
+                let far: Vec<_> = cluster.peers().filter(|peer| !near.contains(peer)).collect();
+                sever(cluster, dice, &near, &far)
+            }
+            Self::Dark => {
+                let chosen = cluster.peers().filter(|peer| *peer == one || dice.chance(0.3));
+                let routes = chosen.flat_map(|it| ["Delta", "Whole"].map(|kind| Route::towards(it).only(kind)));
+                let routes = routes.collect();
+                cut(cluster, dice, routes)
             }
             Self::CutKind => {
                 let route = dice.pick(&[Route::out_of(one), Route::towards(one), Route::default()]);
@@ -152,6 +173,11 @@ impl Remedy {
             Self::Restart(node) => {
                 cluster.kill(node);
                 cluster.start(node);
+            }
+            Self::RollBack(node, image, others) => {
+                others.iter().for_each(|other| cluster.power_off(*other));
+                cluster.replace_disk(node, Some(*image));
+                others.into_iter().chain([node]).for_each(|node| cluster.start(node));
             }
             Self::Resume(peer) => cluster.resume(peer),
             Self::Mend(routes) => routes.into_iter().for_each(|route| cluster.mend(route)),

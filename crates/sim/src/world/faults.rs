@@ -9,7 +9,7 @@ use ballast_store::{Contents, Label, OpenError, Store};
 
 use super::clock::Clock;
 use super::process::{Input, Role};
-use super::{Ailment, Cluster, Cpu, Due, seconds};
+use super::{Ailment, Cluster, Cpu, Due, Spec, seconds};
 use crate::check;
 
 /// A copy of everything that a node or monitor stores.
@@ -37,20 +37,21 @@ impl Cluster {
         }
         self.trace.note(self.now, format_args!("start {peer}"));
         let store = if let Peer::Node(id) = peer { Some(self.recover(id)) } else { None };
+        let monitors = self.spec.monitors.max(self.monitors().count() as u32);
         let (spec, dice) = (&self.spec, &mut self.dice);
         let process = self.processes.get_mut(&peer).expect("it exists");
         let local = Time(0) + dice.up_to(seconds(1000)) * dice.below(2) as u32;
         (process.clock, process.powered) = (Clock::new(self.now, local), true);
         match (&mut process.role, peer, store) {
             (Role::Node { machine, .. }, Peer::Node(id), Some(store)) => {
-                *machine = Some(Box::new(Node::new(spec.node_config(id, dice), store)));
+                *machine = Some(Box::new(Node::new(spec.node_config(id, monitors, dice), store)));
             }
             (Role::Monitor { machine, stored, .. }, Peer::Monitor(id), _) => {
-                let monitor = Monitor::new(spec.monitor_config(id, dice), stored.clone(), local);
+                let monitor = Monitor::new(spec.monitor_config(id, monitors, dice), stored.clone(), local);
                 *machine = Some(Box::new(monitor.expect("the monitor's state is sound")));
             }
             (Role::Gateway { machine }, Peer::Gateway(id), _) => {
-                *machine = Some(Box::new(Gateway::new(spec.gateway_config(id, dice))));
+                *machine = Some(Box::new(Gateway::new(Spec::gateway_config(id, monitors, dice))));
             }
             _ => unreachable!("a process has the role of its peer"),
         }

@@ -25,7 +25,7 @@ use std::time::Duration;
 use ballast_gateway::Gateway;
 use ballast_map::{GatewayId, Map, MonitorId, NodeId, Peer, Time};
 use ballast_monitor::Monitor;
-use ballast_monitor::admin::{Answer, Key, MonitorState};
+use ballast_monitor::admin::{Answer, Key, MonitorState, Order};
 use ballast_node::Node;
 use ballast_store::device::IoId;
 
@@ -126,6 +126,13 @@ impl Cluster {
         let id = NodeId(self.nodes().count() as u32);
         self.add(id.into());
         id
+    }
+
+    /// Starts one more monitor, and returns the order that makes it a member.
+    pub fn add_monitor(&mut self) -> Order {
+        let id = MonitorId(self.monitors().count() as u64 + 1);
+        self.add(id.into());
+        Order::AddMonitor { id, monitor: spec::monitor_info(id) }
     }
 
     pub fn now(&self) -> Time {

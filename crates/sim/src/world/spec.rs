@@ -61,28 +61,27 @@ impl Default for Spec {
 }
 
 impl Spec {
-    pub(super) fn node_config(&self, id: NodeId, dice: &mut Dice) -> ballast_node::Config {
+    pub(super) fn node_config(&self, id: NodeId, monitors: u32, dice: &mut Dice) -> ballast_node::Config {
         ballast_node::Config {
             name: name_of(id),
             host: format!("host-{id}"),
             rack: format!("rack-{}", id.0.checked_rem(self.racks).unwrap_or(0)),
             address: address_of(id.into()),
-            monitors: self.monitor_addresses(),
+            monitors: monitor_addresses(monitors),
             nonce: dice.any(),
         }
     }
 
-    pub(super) fn gateway_config(&self, id: GatewayId, dice: &mut Dice) -> ballast_gateway::Config {
-        let monitors = self.monitor_addresses();
+    pub(super) fn gateway_config(id: GatewayId, monitors: u32, dice: &mut Dice) -> ballast_gateway::Config {
+        let monitors = monitor_addresses(monitors);
         ballast_gateway::Config { name: name_of(id), monitors, nonce: dice.any() }
     }
 
-    pub(super) fn monitor_config(&self, id: MonitorId, dice: &mut Dice) -> ballast_monitor::Config {
-        let info = |(id, address)| (id, MonitorInfo { name: name_of(id), address });
+    pub(super) fn monitor_config(&self, id: MonitorId, monitors: u32, dice: &mut Dice) -> ballast_monitor::Config {
         let failure_domain = if self.racks > 0 { FailureDomain::Rack } else { FailureDomain::Host };
         ballast_monitor::Config {
             id,
-            monitors: self.monitor_addresses().into_iter().map(info).collect(),
+            monitors: monitor_addresses(monitors).into_keys().map(|id| (id, monitor_info(id))).collect(),
             seed: std::array::from_fn(|_| dice.any() as u8),
             unix_ms_at_zero: 0,
             founding: Founding {
@@ -92,10 +91,15 @@ impl Spec {
             },
         }
     }
+}
 
-    fn monitor_addresses(&self) -> BTreeMap<MonitorId, SocketAddr> {
-        (1..=self.monitors.into()).map(MonitorId).map(|id| (id, address_of(id.into()))).collect()
-    }
+pub(super) fn monitor_info(id: MonitorId) -> MonitorInfo {
+    MonitorInfo { name: name_of(id), address: address_of(id.into()) }
+}
+
+/// Every monitor that there has been so far.
+fn monitor_addresses(count: u32) -> BTreeMap<MonitorId, SocketAddr> {
+    (1..=count.into()).map(MonitorId).map(|id| (id, address_of(id.into()))).collect()
 }
 
 /// The only lane of the gateway with this number.

@@ -34,7 +34,7 @@ impl Script {
 fn a_returning_node_copies_only_what_changed() {
     let mut s = Script::exclusive();
     (0..3).for_each(|chunk| s.write(block(chunk, 0).start..block(chunk, 15).end));
-    s.run_for(millis(100));
+    s.run_for(seconds(1));
     let [a, b, c] = s.down_to_two();
     s.write(block(0, 3));
     let guest = s.guest;
@@ -94,6 +94,8 @@ fn a_source_that_is_behind_the_learner_catches_up_before_it_answers() {
     s.write(block(0, 0));
     s.lose(Route::between(c, a).only("AskSums"));
     s.start(c);
+    s.until("it is promoted", |it| it.map().groups[0].acting.contains(&c));
+    s.mend_all();
     s.until_active(&[a, b, c]);
     s.read_from(c, block(0, 0));
     the_end!(s);

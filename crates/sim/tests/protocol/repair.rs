@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use ballast_map::{GroupId, NodeId};
+use ballast_map::{GroupId, NodeId, Time};
 use ballast_monitor::admin::{Order, Setting};
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::world::{Cluster, DiskModel, Line, Spec, Trace, kind_of, millis, seconds};
@@ -46,7 +46,8 @@ fn one_copy_groups_get_a_second_before_other_repair_goes_on() {
     cluster.kill(NodeId(1));
     let endangered = one_copy_groups(&cluster);
     let known = run_until(&mut cluster, &|it| !it.map().is_alive(NodeId(1)));
-    let safe = run_until(&mut cluster, &|it| one_copy_groups(it).is_empty());
+    // The last moment at which some group was still seen to have one copy.
+    let safe = Time(run_until(&mut cluster, &|it| one_copy_groups(it).is_empty()).0 - 1_000_000);
     run_until(&mut cluster, &Cluster::is_clean);
 
     // The map takes a moment to reach the nodes.
