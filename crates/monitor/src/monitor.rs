@@ -134,7 +134,7 @@ impl Monitor {
         }
         if let Some(leader) = self.leader.take() {
             tracing::info!("no longer leading");
-            let redirect = Message::Map(MapMessage::Redirect { leader: self.consensus.leader() });
+            let redirect = self.redirect();
             self.outbox.extend(leader.subscribers().map(|peer| (peer, redirect.clone())));
         }
         if let Some(term) = term {
@@ -177,6 +177,12 @@ impl Monitor {
         if let Some(round) = round {
             self.consensus.confirm(round);
         }
+    }
+
+    fn redirect(&self) -> Message {
+        let leader =
+            self.consensus.leader().and_then(|id| Some((id, self.consensus.address_of(id)?)));
+        Message::Map(MapMessage::Redirect { leader })
     }
 
     fn tick(&mut self, now: Time) {
@@ -223,7 +229,7 @@ impl Machine for Monitor {
             (_, message) if leader == Some(self.id) => {
                 self.lead(now, |leader, world| leader.handle_message(world, from, message));
             }
-            _ => self.outbox.push_back((from, Message::Map(MapMessage::Redirect { leader }))),
+            _ => self.outbox.push_back((from, self.redirect())),
         }
     }
 

@@ -34,7 +34,8 @@ pub enum MapMessage {
     },
     /// From a monitor that does not lead, in answer to anything meant for the leader.
     Redirect {
-        leader: Option<MonitorId>,
+        /// With its address, as it may have been added since the map that the asker holds.
+        leader: Option<(MonitorId, SocketAddr)>,
     },
 }
 
@@ -149,8 +150,9 @@ impl MapFeed {
                 self.wanted.0 = epoch;
             }
             (Peer::Monitor(id), MapMessage::Redirect { leader }) if id == self.monitor => {
-                match leader.filter(|leader| *leader != id) {
-                    Some(leader) => {
+                match leader.filter(|(leader, _)| *leader != id) {
+                    Some((leader, address)) => {
+                        self.seeds.insert(leader, address);
                         (self.monitor, self.term, self.last_poll) = (leader, None, None)
                     }
                     None => self.try_next(),

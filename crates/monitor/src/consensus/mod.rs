@@ -268,6 +268,10 @@ impl Consensus {
         // The library would draw this from the operating system, which a simulation cannot replay.
         let jitter = mix(self.seed ^ raft.term) as usize % ELECTION_TICKS;
         raft.set_randomized_election_timeout(ELECTION_TICKS + jitter);
+        // It was elected before it had applied its own removal, and can propose nothing.
+        if raft.state == StateRole::Leader && !raft.promotable() {
+            return raft.become_follower(raft.term, INVALID_ID);
+        }
         if !may_stand
             && raft.state != StateRole::Leader
             && raft.election_elapsed + 1 >= ELECTION_TICKS

@@ -45,8 +45,8 @@ impl Chore {
         Self::Reweight,
         Self::AddNode,
         Self::RemoveNode,
- Self::DeclareLost,
- Self::ChangeMonitors,
+        Self::DeclareLost,
+        Self::ChangeMonitors,
         Self::Sideline,
         Self::Readmit,
         Self::Scrub,
@@ -102,7 +102,9 @@ impl Operator {
     fn change_monitors(&mut self, cluster: &mut Cluster) -> Option<Order> {
         let present = &cluster.map().monitors;
         if present.len() > cluster.spec.monitors as usize {
-            let name = name_of(self.dice.pick_from(present.keys().copied())?);
+            // One founder stays, or a node that was away might know the address of none that is left.
+            let others = present.keys().filter(|id| id.0 != u64::from(cluster.spec.monitors));
+            let name = name_of(*self.dice.pick_from(others)?);
             return Some(Order::RemoveMonitor { name });
         }
         (cluster.monitors().count() < MOST_MONITORS).then(|| cluster.add_monitor())

@@ -123,7 +123,8 @@ impl Outage {
             }
             Self::Dark => {
                 let chosen = cluster.peers().filter(|peer| *peer == one || dice.chance(0.3));
-                let routes = chosen.flat_map(|it| ["Delta", "Whole"].map(|kind| Route::towards(it).only(kind)));
+                let routes = chosen
+                    .flat_map(|it| ["Delta", "Whole"].map(|kind| Route::towards(it).only(kind)));
                 let routes = routes.collect();
                 cut(cluster, dice, routes)
             }

@@ -47,7 +47,8 @@ impl Cluster {
                 *machine = Some(Box::new(Node::new(spec.node_config(id, monitors, dice), store)));
             }
             (Role::Monitor { machine, stored, .. }, Peer::Monitor(id), _) => {
-                let monitor = Monitor::new(spec.monitor_config(id, monitors, dice), stored.clone(), local);
+                let monitor =
+                    Monitor::new(spec.monitor_config(id, monitors, dice), stored.clone(), local);
                 *machine = Some(Box::new(monitor.expect("the monitor's state is sound")));
             }
             (Role::Gateway { machine }, Peer::Gateway(id), _) => {

@@ -61,7 +61,12 @@ impl Default for Spec {
 }
 
 impl Spec {
-    pub(super) fn node_config(&self, id: NodeId, monitors: u32, dice: &mut Dice) -> ballast_node::Config {
+    pub(super) fn node_config(
+        &self,
+        id: NodeId,
+        monitors: u32,
+        dice: &mut Dice,
+    ) -> ballast_node::Config {
         ballast_node::Config {
             name: name_of(id),
             host: format!("host-{id}"),
@@ -72,16 +77,28 @@ impl Spec {
         }
     }
 
-    pub(super) fn gateway_config(id: GatewayId, monitors: u32, dice: &mut Dice) -> ballast_gateway::Config {
+    pub(super) fn gateway_config(
+        id: GatewayId,
+        monitors: u32,
+        dice: &mut Dice,
+    ) -> ballast_gateway::Config {
         let monitors = monitor_addresses(monitors);
         ballast_gateway::Config { name: name_of(id), monitors, nonce: dice.any() }
     }
 
-    pub(super) fn monitor_config(&self, id: MonitorId, monitors: u32, dice: &mut Dice) -> ballast_monitor::Config {
+    pub(super) fn monitor_config(
+        &self,
+        id: MonitorId,
+        monitors: u32,
+        dice: &mut Dice,
+    ) -> ballast_monitor::Config {
         let failure_domain = if self.racks > 0 { FailureDomain::Rack } else { FailureDomain::Host };
         ballast_monitor::Config {
             id,
-            monitors: monitor_addresses(monitors).into_keys().map(|id| (id, monitor_info(id))).collect(),
+            monitors: monitor_addresses(monitors)
+                .into_keys()
+                .map(|id| (id, monitor_info(id)))
+                .collect(),
             seed: std::array::from_fn(|_| dice.any() as u8),
             unix_ms_at_zero: 0,
             founding: Founding {
