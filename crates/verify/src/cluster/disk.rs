@@ -5,9 +5,12 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use super::{Cluster, Error, POLL, Result, START_LIMIT, output_of};
+
+const LISTEN_LIMIT: Duration = Duration::from_secs(10);
 
 /// What carries out [`Cluster::disk_fault`].
 #[derive(Clone, Debug, PartialEq)]
@@ -53,7 +56,14 @@ impl Cluster {
         }
         let socket = process.other.get("faults").and_then(|path| path.as_str());
         let socket = socket.ok_or_else(|| Error::Missing(format!("fault injector on {node}")))?;
-        Ok(send_order(Path::new(socket), order)?)
+        // A node that is starting has yet to listen.
+        let deadline = Instant::now() + LISTEN_LIMIT;
+        loop {
+            match send_order(Path::new(socket), order) {
+                Err(_) if Instant::now() < deadline => thread::sleep(POLL),
+                result => return Ok(result?),
+            }
+        }
     }
 
     /// The file that holds a node's bytes, beneath any injector, or a monitor's folder.
