@@ -1,15 +1,16 @@
-//! Aligned memory for direct I/O.
+//! Aligned memory for what goes through the journal.
 //!
 //! A block is copied once, into a slab, and those bytes then serve the tail, the journal, readers
-//! and the write to the slot. Slabs come free in about the order they were filled, and are used
-//! again: fresh memory costs a page fault for each block, which is more than the copy.
+//! and the write to the slot. Uncopied, it would pin a whole network buffer until its checkpoint,
+//! and direct I/O would need two copies. Slabs come free in about the order they were filled, and
+//! are used again: fresh memory costs a page fault for each block.
 
 use std::collections::VecDeque;
 
 use ballast_map::BLOCK_SIZE;
 use bytes::{Bytes, BytesMut};
 
-use crate::device::{align, aligned, is_aligned};
+use crate::device::{align, aligned};
 
 const SLAB_BYTES: usize = 256 << 10;
 
@@ -29,11 +30,6 @@ impl Arena {
 
     pub fn copy(&mut self, bytes: &[u8]) -> Bytes {
         self.join(&[bytes])
-    }
-
-    /// Copies only if it must.
-    pub fn align(&mut self, bytes: &Bytes) -> Bytes {
-        if is_aligned(bytes) { bytes.clone() } else { self.copy(bytes) }
     }
 
     /// `pieces` end to end, padded with zeroes to a whole number of blocks.

@@ -1,4 +1,4 @@
-//! The disk as the store sees it. Offsets, lengths and buffers are all aligned to a block.
+//! The disk as the store sees it. Offsets and lengths are whole blocks.
 
 use std::io;
 
@@ -49,7 +49,8 @@ pub enum IoOp {
         offset: u64,
         len: usize,
     },
-    /// `parts` lie end to end on the disk. A durable write makes only itself durable.
+    /// `parts` are whole blocks, and lie end to end on the disk. Those of large writes and of
+    /// rebuilds may be unaligned in memory. A durable write makes only itself durable.
     Write {
         offset: u64,
         parts: Vec<Bytes>,

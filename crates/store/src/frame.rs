@@ -148,7 +148,7 @@ impl Builder {
         if self.is_empty() { 0 } else { head_blocks(self.encoded.len()) + self.data_blocks }
     }
 
-    /// The item's payload must be aligned. It is shared, not copied.
+    /// The item's payload is shared, not copied.
     pub fn push<T: Item>(&mut self, item: &mut T) {
         if self.is_empty() {
             self.encoded.reserve(512);

@@ -35,7 +35,7 @@ pub struct Index {
     chunks: Vec<Chunk>,
     free: BTreeSet<Slot>,
     group_bits: u8,
-    shards: BTreeMap<GroupId, Shard>,
+    shards: FxHashMap<GroupId, Shard>,
     /// Shards from before the last split, which are divided one by one as they are changed.
     undivided: BTreeMap<GroupId, Shard>,
     undivided_bits: u8,
@@ -179,7 +179,7 @@ impl Index {
         while let Some((_, shard)) = self.undivided.pop_first() {
             self.divide(shard);
         }
-        self.undivided = std::mem::take(&mut self.shards);
+        self.undivided = self.shards.drain().collect();
         self.undivided_bits = std::mem::replace(&mut self.group_bits, group_bits);
     }
 

@@ -45,12 +45,14 @@ pub struct Ops {
     pub stats: Stats,
 }
 
-impl Ops {
-    pub fn new(scratch: Arena) -> Self {
+impl Default for Ops {
+    fn default() -> Self {
         let (ready, purposes, stats) = Default::default();
-        Self { ready, purposes, issued: 0, scratch, stats }
+        Self { ready, purposes, issued: 0, scratch: Arena::new(1 << 20), stats }
     }
+}
 
+impl Ops {
     pub fn read(&mut self, purpose: Purpose, class: IoClass, offset: u64, blocks: usize) {
         let len = blocks * BLOCK_SIZE;
         self.stats.reads += 1;

@@ -1,11 +1,12 @@
 //! The logs and chunks as of the latest record, and what each record does to them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation};
 use ballast_wire::{Blocks, Checksum, Entry, Op, Position};
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use crate::Log;
 use crate::dirty::{Block, Dirty};
@@ -21,7 +22,7 @@ const MOST_LOGS: usize = 1 << 18;
 const ENTRY_OVERHEAD: usize = 128;
 
 /// Shared, so that a checkpoint keeps a log as it was at the cost of a pointer.
-pub type Logs = BTreeMap<GroupId, Arc<Log>>;
+pub type Logs = FxHashMap<GroupId, Arc<Log>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {

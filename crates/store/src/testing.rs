@@ -9,7 +9,7 @@ use std::io;
 use ballast_map::BLOCK_SIZE;
 use bytes::Bytes;
 
-use crate::device::{Device, Io, IoId, IoOp, IoResult, aligned, is_aligned};
+use crate::device::{Device, Io, IoId, IoOp, IoResult, aligned};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 const SECTOR_SIZE: usize = 512;
@@ -55,9 +55,6 @@ impl SimDisk {
 
     /// Starts an operation, which has no effect until it is completed or the power is cut.
     pub fn submit(&mut self, io: Io) {
-        if let IoOp::Write { parts, .. } = &io.op {
-            assert!(parts.iter().all(|part| is_aligned(part)), "direct I/O needs aligned buffers");
-        }
         assert!(self.in_flight.insert(io.id, (io.op, self.writes)).is_none(), "id in use");
     }
 

@@ -45,7 +45,7 @@ impl Drain {
             .map_while(|(at, (&place, block))| {
                 block.bytes.as_ref().filter(|_| place == first.plus(at))
             })
-            .map(|bytes| core.ops.scratch.align(bytes))
+            .cloned()
             .collect();
         let count = parts.len().max(1);
         self.cursor = first.plus(count);

@@ -117,9 +117,6 @@ impl Writer {
         while frame.blocks() < FULL_BLOCKS
             && let Some(mut item) = self.next_slot(core).or_else(|| self.next_record())
         {
-            if let Some((_, blocks)) = item.payload() {
-                blocks.data = core.ops.scratch.align(&blocks.data);
-            }
             frame.push(&mut item);
         }
         let ImageRoot { number, blocks: position, .. } = self.image.root;

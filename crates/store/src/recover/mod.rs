@@ -102,7 +102,7 @@ impl Store {
                 sums,
                 cache: Cache::new(config.checksum_cache_bytes),
                 journal: Journal::new(layout, root.salt, found),
-                ops: Ops::new(Arena::new((layout.tail_blocks() * BLOCK) as usize + (4 << 20))),
+                ops: Ops::default(),
                 most_loose_sums: config.loose_checksums.min(layout.most_loose_sums()),
             },
             checkpoints: Checkpoints::new(root, image.frames, found.start),

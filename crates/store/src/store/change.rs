@@ -1,13 +1,13 @@
 //! Changes. Each becomes a record, which is journalled and applied.
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, VolumeSet};
-use ballast_wire::{Blocks, CopyState, Entry, MOST_BLOCKS, Position, Requests};
+use ballast_wire::{Blocks, CopyState, Entry, MOST_BLOCKS, Op, Position, Requests};
 
 use crate::direct::Order;
 use crate::extents::{fills_a_segment, name_of};
 use crate::frame::Item;
 use crate::layout::{BLOCK, Extent};
-use crate::record::{Record, payload_of};
+use crate::record::Record;
 use crate::state::Refusal;
 use crate::{NoSpace, Store, Ticket};
 
@@ -146,23 +146,16 @@ impl Store {
         Ok(ticket)
     }
 
-    fn place(
-        &mut self,
-        group: GroupId,
-        mut entry: Entry,
-        extent: Extent,
-    ) -> Result<Ticket, NoSpace> {
-        let name = name_of(&entry);
-        let (_, blocks) = payload_of(&mut entry).expect("it fills a segment");
-        blocks.data = self.core.ops.scratch.copy(&blocks.data);
-        let data = blocks.data.clone();
+    /// The bytes are not copied, as they are held only until the entry is committed.
+    fn place(&mut self, group: GroupId, entry: Entry, extent: Extent) -> Result<Ticket, NoSpace> {
+        let Op::Write(blocks) = &entry.op else { unreachable!("it fills a segment") };
+        let (name, data) = (name_of(&entry), blocks.data.clone());
         let ticket = self.try_record(Record::Place { group, entry, extent })?;
         self.placing.push(ticket, name, extent, data);
         Ok(ticket)
     }
 
-    fn patch_directly(&mut self, key: ChunkKey, mut blocks: Blocks) {
-        blocks.data = self.core.ops.scratch.copy(&blocks.data);
+    fn patch_directly(&mut self, key: ChunkKey, blocks: Blocks) {
         let ticket = self.record(Record::Direct { key, blocks: blocks.clone() });
         self.core.state.unjournalled += blocks.data.len() as u64 / BLOCK;
         let generation = self.core.state.dirty.open_number();

@@ -127,7 +127,9 @@ impl Store {
 
     /// In order.
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        self.core.state.logs.keys().copied()
+        let mut groups: Vec<_> = self.core.state.logs.keys().copied().collect();
+        groups.sort_unstable();
+        groups.into_iter()
     }
 
     pub fn log(&self, group: GroupId) -> Option<&Log> {
