@@ -175,6 +175,11 @@ impl Context {
         self.journalling.pop_front_if(|(ticket, _)| *ticket <= durable).map(|(_, group)| group)
     }
 
+    /// Whether it is worth asking `node` something again.
+    pub fn may_answer(&self, node: NodeId) -> bool {
+        self.map().is_alive(node) && !self.peers.is_silent(self.now, node)
+    }
+
     pub fn disconnected(&mut self, node: NodeId) {
         if self.peers.disconnected(self.now, node) {
             self.complain(node, Trouble::Disconnected);

@@ -2,6 +2,9 @@
 //!
 //! A node that owes us an answer is pinged. A ping does not touch the disk, so total silence means
 //! a dead process or a cut link, which is a different matter from a slow disk (see `health`).
+//!
+//! When many peers are silent at once, as in a cold start, the likely cause is overload, and asking
+//! again would feed it. So pings thin out, complaints are few, and a silent peer gets nothing but pings.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +14,9 @@ use ballast_map::{Map, NodeId, Time};
 const PING_AFTER: Duration = Duration::from_millis(50);
 const COMPLAIN_AFTER: Duration = Duration::from_millis(150);
 const REPEAT: Duration = Duration::from_millis(75);
+/// So many silent peers are pinged every `REPEAT`, and complained of in one tick.
+const CROWD: usize = 8;
+const LONGEST_REPEAT: Duration = Duration::from_secs(1);
 /// A tick this late means that we were the ones not running.
 const OWN_PAUSE: Duration = Duration::from_millis(25);
 
@@ -54,6 +60,11 @@ impl Peers {
         !std::mem::replace(&mut debt.disconnected, true)
     }
 
+    /// Whether it is no use repeating a request until `node` has answered a ping.
+    pub fn is_silent(&self, now: Time, node: NodeId) -> bool {
+        self.owing.get(&node).is_some_and(|debt| now - debt.since >= COMPLAIN_AFTER)
+    }
+
     pub fn is_waiting(&self) -> bool {
         !self.owing.is_empty()
     }
@@ -70,14 +81,16 @@ impl Peers {
 
     pub fn tick(&mut self, now: Time, map: &Map) -> Vec<(NodeId, Overdue)> {
         self.owing.retain(|node, _| map.is_alive(*node));
-        let mut overdue = Vec::new();
+        let repeat = (REPEAT * (self.owing.len() / CROWD).max(1) as u32).min(LONGEST_REPEAT);
+        let (mut overdue, mut complaints) = (Vec::new(), 0);
         for (&node, debt) in &mut self.owing {
             if now >= debt.next_ping {
-                debt.next_ping = now + REPEAT;
+                debt.next_ping = now + repeat;
                 overdue.push((node, Overdue::Ping));
             }
-            if now >= debt.next_complaint {
-                debt.next_complaint = now + REPEAT;
+            if now >= debt.next_complaint && complaints < CROWD {
+                complaints += 1;
+                debt.next_complaint = now + repeat;
                 overdue.push((node, Overdue::Complain(now - debt.since)));
             }
         }

@@ -1,6 +1,7 @@
 //! How a node or gateway finds the leading monitor and keeps its map current.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,11 +26,15 @@ pub enum MapMessage {
     /// sends each new delta unasked. Another monitor redirects. A node sends what deltas it has.
     Subscribe {
         have: Epoch,
+        /// The leader has said that it sent more than that. Only then does it send anything twice:
+        /// a subscriber that is merely slow would drown in copies.
+        lost: bool,
     },
     Delta(Arc<Delta>),
     Whole(Arc<Map>),
     Leading {
         term: u64,
+        /// As far as the leader has sent the map to this subscriber.
         epoch: Epoch,
     },
     /// From a monitor that does not lead, in answer to anything meant for the leader.
@@ -71,13 +76,25 @@ pub struct MapFeed {
     last_poll: Option<Time>,
     /// The highest epoch known to exist, and a node that has it.
     wanted: (Epoch, Option<Peer>),
+    /// How far the leader has said that it sent.
+    sent: Epoch,
 }
 
 impl MapFeed {
     pub fn new(seeds: BTreeMap<MonitorId, SocketAddr>) -> Self {
         let monitor = *seeds.keys().next().expect("at least one monitor is configured");
-        let (map, history, wanted) = Default::default();
-        Self { map, history, seeds, monitor, term: None, asked: None, last_poll: None, wanted }
+        let (map, history, wanted, sent) = Default::default();
+        Self {
+            map,
+            history,
+            seeds,
+            monitor,
+            term: None,
+            asked: None,
+            last_poll: None,
+            wanted,
+            sent,
+        }
     }
 
     pub fn map(&self) -> &Map {
@@ -128,7 +145,7 @@ impl MapFeed {
             self.asked = None;
         }
         match (from, message) {
-            (_, MapMessage::Subscribe { have }) => {
+            (_, MapMessage::Subscribe { have, .. }) => {
                 let missed = self.history.iter().filter(|delta| delta.epoch > have);
                 out.extend(
                     missed.map(|delta| (from, Message::Map(MapMessage::Delta(delta.clone())))),
@@ -147,7 +164,7 @@ impl MapFeed {
             }
             (Peer::Monitor(id), MapMessage::Leading { term, epoch }) if Some(term) >= self.term => {
                 (self.monitor, self.term, self.asked) = (id, Some(term), None);
-                self.wanted.0 = epoch;
+                (self.wanted.0, self.sent) = (epoch, epoch);
             }
             (Peer::Monitor(id), MapMessage::Redirect { leader }) if id == self.monitor => {
                 match leader.filter(|(leader, _)| *leader != id) {
@@ -176,12 +193,11 @@ impl MapFeed {
         if self.asked.is_some_and(|asked| now - asked >= PATIENCE) {
             self.try_next();
         }
-        let subscribe = Message::Map(MapMessage::Subscribe { have: self.map.epoch });
+        let have = self.map.epoch;
+        let subscribe =
+            Message::Map(MapMessage::Subscribe { have, lost: take(&mut self.sent) > have });
         out.extend(self.relay().map(|node| (node, subscribe.clone())));
-        // Asking twice for a whole map would only make a busy monitor send it twice.
-        if self.asked.is_none() || self.map.epoch > Epoch(0) {
-            out.push_back((self.monitor(), subscribe));
-        }
+        out.push_back((self.monitor(), subscribe));
         self.asked.get_or_insert(now);
         self.last_poll = Some(now);
     }

@@ -76,6 +76,13 @@ impl Plan {
 }
 
 impl Member<'_> {
+    /// So many nodes share each core that, unless they give way, the monitors and gateways would
+    /// get no more of it than one of them does.
+    pub fn is_one_of_a_crowd(&self) -> bool {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        matches!(self.role, Role::Node) && self.plan.disks.len() >= (8 * cores).max(200)
+    }
+
     fn role_name(&self) -> &'static str {
         ["monitor", "node", "gateway"][self.role as usize]
     }

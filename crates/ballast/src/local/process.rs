@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, OpenOptions};
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -29,7 +29,17 @@ fn program() -> anyhow::Result<String> {
 /// The caller collects the child with [`reap`].
 pub fn start(member: Member, force: bool) -> anyhow::Result<u32> {
     let log = OpenOptions::new().create(true).append(true).open(member.log())?;
-    let child = Command::new(program()?)
+    let mut command = Command::new(program()?);
+    if member.is_one_of_a_crowd() {
+        // SAFETY: the closure makes one system call, and touches no memory.
+        unsafe {
+            command.pre_exec(|| {
+                libc::nice(19);
+                Ok(())
+            })
+        };
+    }
+    let child = command
         .args(member.arguments())
         .args(force.then_some("--force"))
         .stdin(Stdio::null())

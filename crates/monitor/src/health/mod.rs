@@ -93,8 +93,9 @@ impl Health {
         !self.verdicts.is_empty()
     }
 
-    pub fn decide(&mut self, commands: &mut Vec<Command>) {
-        commands.append(&mut self.verdicts);
+    /// While nodes all over the cluster are silent to each other, slowness singles nobody out.
+    pub fn decide(&mut self, is_uproar: bool, commands: &mut Vec<Command>) {
+        commands.extend(self.verdicts.drain(..).filter(|_| !is_uproar));
     }
 
     fn record_links(&mut self, now: Time, witness: NodeId, vitals: &Vitals) {

@@ -18,7 +18,7 @@ use crate::state::Command;
 const REPEAT: Duration = Duration::from_millis(400);
 /// This many quarrels with no party in common make an uproar, which lasts this long after them.
 const UPROAR: (usize, Duration) = (3, Duration::from_secs(2));
-const PROOF_IN_UPROAR: Duration = Duration::from_secs(8);
+const PROOF_IN_UPROAR: Duration = Duration::from_secs(12);
 const FIRST_HOLD: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 6;
 /// How long a pair's past cuts count against it.
@@ -30,6 +30,8 @@ pub struct Cuts {
     quarrels: BTreeMap<NodeId, BTreeMap<Peer, Quarrel>>,
     past: BTreeMap<(Peer, NodeId), Past>,
     uproar_until: Time,
+    /// The most nodes that have been accused at once in this uproar.
+    uproar_size: u32,
 }
 
 struct Quarrel {
@@ -67,8 +69,9 @@ impl Cuts {
         }
     }
 
-    pub fn is_uproar(&self, now: Time) -> bool {
-        now < self.uproar_until
+    /// How many nodes the present uproar involves, if there is one.
+    pub fn uproar(&self, now: Time) -> Option<u32> {
+        (now < self.uproar_until).then_some(self.uproar_size)
     }
 
     /// Only those whose accused has shown itself alive count: many nodes may really die at once.
@@ -89,9 +92,10 @@ impl Cuts {
     pub fn decide(&mut self, world: &World, patience: Duration, commands: &mut Vec<Command>) {
         let now = world.now;
         if self.has_unrelated_quarrels() {
+            self.uproar_size = self.uproar(now).unwrap_or(0).max(self.quarrels.len() as u32);
             self.uproar_until = now + UPROAR.1;
         }
-        let proof = if self.is_uproar(now) { PROOF_IN_UPROAR } else { patience };
+        let proof = self.uproar(now).map_or(patience, |_| PROOF_IN_UPROAR);
         for &(from, to) in &world.state.cuts {
             let past = self.past.entry((from, to)).or_default();
             if now - past.last_complaint >= FIRST_HOLD * (1 << past.times_healed) {

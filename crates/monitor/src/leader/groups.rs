@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ballast_map::{Epoch, Group, GroupId, Members, NodeId, Time};
 use ballast_wire::control::{GroupStatus, Promotion, ToNode};
+use rustc_hash::FxHashSet;
 
 use super::World;
 use crate::admin::GroupCounts;
@@ -120,7 +121,7 @@ impl Groups {
         learners.count() + stale.iter().filter(|node| state.map.is_alive(**node)).count()
     }
 
-    pub fn count(&self, state: &State, is_alive: impl Fn(NodeId) -> bool) -> GroupCounts {
+    pub fn count(&self, state: &State, alive: &FxHashSet<NodeId>) -> GroupCounts {
         let mut counts =
             GroupCounts { total: state.map.groups.len() as u32, ..GroupCounts::default() };
         for (id, group) in state.map.all_groups() {
@@ -128,7 +129,7 @@ impl Groups {
             let live = group
                 .acting
                 .iter()
-                .filter(|node| is_alive(**node) && !stale.contains(node))
+                .filter(|node| alive.contains(node) && !stale.contains(node))
                 .count();
             let takes_writes = live == group.acting.len() && self.is_active(id, group);
             let at_home =

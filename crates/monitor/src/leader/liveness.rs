@@ -20,9 +20,11 @@ const fn ms(millis: u64) -> Duration {
 
 /// How long an accused node has to answer, while the innocent answer promptly, and at most.
 const PATIENCE: (Duration, Duration) = (ms(170), ms(1500));
+/// The same in an [uproar](super::cuts), for each node that is accused, and at most.
+const UPROAR: (Duration, Duration) = (ms(200), ms(10_000));
 /// How long a slow answer from an innocent node is remembered.
 const MEMORY: Duration = ms(10_000);
-const INQUIRE_EVERY: Duration = ms(50);
+const INQUIRE_EVERY: Duration = ms(40);
 /// A process whose links have all closed is dead. This only lets nodes that die together be dropped
 /// together, so that no group is left with just the last of them.
 const CRASH_WAIT: Duration = ms(30);
@@ -42,6 +44,8 @@ struct Watch {
     heard: Option<Time>,
     link_closed: Option<Time>,
     inquiry: Option<Inquiry>,
+    /// When it was last sent one, whether that is still open or not.
+    inquired: Option<Time>,
     /// It has answered an inquiry since it was found down.
     has_returned: bool,
     down_since: Option<Time>,
@@ -52,7 +56,6 @@ struct Watch {
 struct Inquiry {
     number: u64,
     since: Time,
-    sent: Time,
     /// When someone first complained, and whether anyone found its link closed.
     accused: Option<(Time, bool)>,
 }
@@ -145,24 +148,19 @@ impl Liveness {
 
     fn open_inquiry(&mut self, world: &mut World, node: NodeId) -> &mut Inquiry {
         let number = self.next_inquiry();
-        self.watches.entry(node).or_default().inquiry.get_or_insert_with(|| {
-            world.tell_node(node, ToNode::Inquire { inquiry: number });
-            Inquiry { number, since: world.now, sent: world.now, accused: None }
-        })
+        let watch = self.watches.entry(node).or_default();
+        if watch.inquiry.is_none() {
+            watch.inquiry = Some(Inquiry { number, since: world.now, accused: None });
+            watch.inquire(world, node);
+        }
+        watch.inquiry.as_mut().expect("it is open")
     }
 
     /// Repeats the inquiries of nodes that may yet answer.
     pub fn inquire(&mut self, world: &mut World) {
         let now = world.now;
         while self.slow_answers.pop_front_if(|(at, ..)| now - *at > MEMORY).is_some() {}
-        for (&node, watch) in &mut self.watches {
-            let Some(inquiry) = &mut watch.inquiry else { continue };
-            let may_answer = now - inquiry.since < PATIENCE.1 || watch.heard > Some(inquiry.sent);
-            if may_answer && now - inquiry.sent >= INQUIRE_EVERY {
-                inquiry.sent = now;
-                world.tell_node(node, ToNode::Inquire { inquiry: inquiry.number });
-            }
-        }
+        self.watches.iter_mut().for_each(|(node, watch)| watch.inquire(world, *node));
     }
 
     /// Whether this monitor has heard from hardly any node for a while, so that another should try.
@@ -183,7 +181,7 @@ impl Liveness {
         unheard.count() > (map.nodes.len() / 50).max(2)
     }
 
-    pub fn decide(&mut self, world: &mut World, is_uproar: bool, commands: &mut Vec<Command>) {
+    pub fn decide(&mut self, world: &mut World, uproar: Option<u32>, commands: &mut Vec<Command>) {
         let (now, nodes) = (world.now, &world.state.nodes);
         if self.watches.len() != nodes.len() {
             nodes.keys().for_each(|node| _ = self.watches.entry(*node).or_default());
@@ -191,7 +189,7 @@ impl Liveness {
                 nodes.contains_key(node) || now - watch.heard.unwrap_or_default() < MEMORY
             });
         }
-        let climate = self.climate(world, is_uproar);
+        let climate = self.climate(world, uproar);
         if now - self.deaf_checked > UNACCUSED.2 {
             self.deaf_checked = now;
             let is_quiet = now - self.last_arrival > UNACCUSED.2;
@@ -233,7 +231,7 @@ impl Liveness {
         Verdicts::new()
     }
 
-    fn climate(&self, world: &World, is_uproar: bool) -> Climate {
+    fn climate(&self, world: &World, uproar: Option<u32>) -> Climate {
         let (mut up, mut silent) = (0, 0);
         for (node, watch) in &self.watches {
             if world.state.map.is_alive(*node) {
@@ -242,7 +240,7 @@ impl Liveness {
             }
         }
         Climate {
-            patience: if is_uproar { PATIENCE.1 } else { self.patience() },
+            patience: self.patience().max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)),
             in_grace: world.now - self.last_arrival < GRACE.0 && world.now - Time(0) < GRACE.1,
             awaits_many: self.awaits_many(world),
             has_doubts: silent > 0 && silent * 5 >= up * 2,
@@ -261,6 +259,16 @@ struct Climate {
 }
 
 impl Watch {
+    /// Sends the open inquiry, but not too often, and not for ever to a node that says nothing.
+    fn inquire(&mut self, world: &mut World, node: NodeId) {
+        let (now, Some(inquiry)) = (world.now, &self.inquiry) else { return };
+        let may_answer = now - inquiry.since < PATIENCE.1 || self.heard > self.inquired;
+        if may_answer && self.inquired.is_none_or(|at| now - at >= INQUIRE_EVERY) {
+            self.inquired = Some(now);
+            world.tell_node(node, ToNode::Inquire { inquiry: inquiry.number });
+        }
+    }
+
     /// What the state should be told of the node, other than that it is down.
     fn news(&mut self, now: Time, record: &Node) -> Option<NodeCommand> {
         if record.presence != Presence::Missing {

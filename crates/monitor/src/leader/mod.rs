@@ -132,8 +132,8 @@ impl Leader {
 
     pub fn handle_message(&mut self, world: &mut World, from: Peer, message: Message) {
         match (from, message) {
-            (_, Message::Map(MapMessage::Subscribe { have })) => {
-                self.publisher.subscribe(world, from, have, self.term);
+            (_, Message::Map(MapMessage::Subscribe { have, lost })) => {
+                self.publisher.subscribe(world, from, have, lost, self.term);
             }
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
@@ -246,7 +246,6 @@ impl Leader {
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
         self.tenants.sample(world);
-        self.publisher.expire(world.now);
     }
 
     pub fn has_work(&self, is_idle: bool) -> bool {
@@ -267,7 +266,7 @@ impl Leader {
         self.log_events(world.state);
         self.boots.welcome(world, &mut self.liveness);
         if has_ticked || self.liveness.is_calling_roll() {
-            self.liveness.decide(world, self.cuts.is_uproar(world.now), &mut commands);
+            self.liveness.decide(world, self.cuts.uproar(world.now), &mut commands);
             self.boots.decide(world, &self.liveness, &self.progress, &mut commands);
             self.progress.decide(world, !commands.is_empty(), &mut commands);
         }
@@ -276,7 +275,7 @@ impl Leader {
             self.rebuild.decide(world, &mut commands);
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
         }
-        self.health.decide(&mut commands);
+        self.health.decide(self.cuts.uproar(world.now).is_some(), &mut commands);
         self.groups.decide(has_ticked, &mut commands);
         self.gateways.decide(world, &mut commands);
         self.serve_operator(world, &mut commands);

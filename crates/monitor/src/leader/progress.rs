@@ -77,7 +77,7 @@ impl Progress {
         let alive: FxHashSet<NodeId> =
             map.nodes.keys().copied().filter(|it| map.is_alive(*it)).collect();
         let copied = self.bytes_copied(world.state);
-        self.counts = groups.count(world.state, |node| alive.contains(&node));
+        self.counts = groups.count(world.state, &alive);
         if self.counts.moving == 0 || self.copied_when_idle.is_none() {
             self.copied_when_idle = Some(copied);
         }

@@ -13,9 +13,6 @@ use crate::history::weight;
 /// How many groups' worth of bytes go out in one turn of the loop, and what a message costs besides.
 const BUDGET: usize = 50_000;
 const MESSAGE_COST: usize = 200;
-/// A subscriber that still lacks what was sent this long ago has lost it; longer if that was large.
-const IN_TRANSIT: Duration = Duration::from_millis(100);
-const IN_TRANSIT_FOR_EACH_GROUP: Duration = Duration::from_micros(50);
 /// One that has not checked in for this long is sent nothing more until it does.
 const LAPSE: Duration = Duration::from_secs(5);
 
@@ -29,9 +26,6 @@ pub struct Publisher {
 #[derive(Default)]
 struct Subscriber {
     sent: Epoch,
-    /// The last epoch that it has owned to, and when the next should have reached it.
-    has: Epoch,
-    due: Option<Time>,
     polled: Time,
     is_concerned: bool,
     is_queued: bool,
@@ -42,13 +36,10 @@ impl Publisher {
         self.subscribers.keys().copied()
     }
 
-    pub fn subscribe(&mut self, world: &mut World, peer: Peer, have: Epoch, term: u64) {
+    pub fn subscribe(&mut self, world: &mut World, peer: Peer, have: Epoch, lost: bool, term: u64) {
         let subscriber = self.subscribers.entry(peer).or_default();
-        let is_lost = have <= subscriber.has && subscriber.due.is_none_or(|due| due <= world.now);
-        if is_lost || have >= subscriber.sent {
-            (subscriber.sent, subscriber.due) = (have, None);
-        }
-        (subscriber.has, subscriber.polled) = (have, world.now);
+        subscriber.sent = if lost { have } else { subscriber.sent.max(have) };
+        subscriber.polled = world.now;
         let leading = MapMessage::Leading { term, epoch: subscriber.sent };
         world.outbox.push_back((peer, Message::Map(leading)));
         if subscriber.sent < world.state.map.epoch
@@ -60,10 +51,6 @@ impl Publisher {
 
     pub fn unsubscribe(&mut self, peer: Peer) {
         self.subscribers.remove(&peer);
-    }
-
-    pub fn expire(&mut self, now: Time) {
-        self.subscribers.retain(|_, subscriber| now - subscriber.polled < LAPSE);
     }
 
     /// Gateways come next after the nodes concerned, since any change of a group may stall them.
@@ -118,7 +105,7 @@ impl Subscriber {
     /// Returns what it cost.
     fn bring_up_to_date(&mut self, world: &mut World, peer: Peer) -> usize {
         let map = &world.state.map;
-        if self.sent >= map.epoch {
+        if self.sent >= map.epoch || world.now - self.polled >= LAPSE {
             return 0;
         }
         let mut send = |message| world.outbox.push_back((peer, Message::Map(message)));
@@ -133,7 +120,6 @@ impl Subscriber {
             size = map.groups.len() + map.nodes.len();
         }
         self.sent = map.epoch;
-        self.due.get_or_insert(world.now + IN_TRANSIT + IN_TRANSIT_FOR_EACH_GROUP * size as u32);
         size + MESSAGE_COST
     }
 }

@@ -34,11 +34,12 @@ impl Leader {
             id: id.0,
             address: monitor.address,
         });
-        let is_alive =
-            |node| state.map.is_alive(node) && !self.liveness.is_unheard(world.now, node);
+        let alive =
+            nodes.iter().filter(|node| node.state != NodeCondition::Down).map(|it| NodeId(it.id));
+        let alive = alive.filter(|node| state.map.is_alive(*node)).collect();
         Status {
             epoch: state.map.epoch.0,
-            groups: self.groups.count(state, is_alive),
+            groups: self.groups.count(state, &alive),
             bytes_copied: self.progress.bytes_copied(state),
             monitors: monitors.collect(),
             gateways: self.gateway_statuses(world),

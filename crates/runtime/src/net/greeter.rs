@@ -21,7 +21,10 @@ const LISTENER: Token = Token(usize::MAX - 2);
 
 /// An unanswered connect starts afresh this often, instead of backing off as TCP would.
 const CONNECT_AGAIN: Duration = Duration::from_millis(500);
+/// Counted from the last sign of life. If every handshake of a busy cold start had a fixed time, they
+/// would all run out of it together, and begin again.
 const GIVE_UP: Duration = Duration::from_secs(10);
+const LONGEST_HANDSHAKE: Duration = Duration::from_secs(60);
 /// Strangers can hold no more descriptors than this.
 const MOST_ATTEMPTS: usize = 4096;
 const WARN_AT_MOST_EVERY: Duration = Duration::from_secs(1);
@@ -112,6 +115,7 @@ struct Attempt {
     wanted: Option<Peer>,
     address: SocketAddr,
     stage: Stage,
+    began: Instant,
     give_up_at: Instant,
 }
 
@@ -156,13 +160,19 @@ impl Worker {
                 match event.token() {
                     WAKER => self.waker.handle_wake(),
                     LISTENER => self.accept_all(now),
-                    Token(key) => self.step(key, Self::handle_ready),
+                    Token(key) => self.step(key, Self::handle_event),
                 }
             }
             while let Some(order) = self.inbox.take() {
                 let Order::Dial(Dial { peer, address, after }) = order else { return };
                 let (stage, give_up_at) = (Stage::Connecting(now + after, None), now + GIVE_UP);
-                self.attempts.insert(Attempt { wanted: Some(peer), address, stage, give_up_at });
+                self.attempts.insert(Attempt {
+                    wanted: Some(peer),
+                    address,
+                    stage,
+                    began: now,
+                    give_up_at,
+                });
             }
             let due = self.attempts.iter().filter(|(_, attempt)| attempt.due() <= now);
             for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
@@ -195,7 +205,13 @@ impl Worker {
         self.watch(self.attempts.vacant_key(), &mut stream)?;
         let handshake = Handshake::accept(stream, &self.config.keyring, self.config.lane)?;
         let stage = Stage::Greeting(Box::new(handshake));
-        self.attempts.insert(Attempt { wanted: None, address, stage, give_up_at: now + GIVE_UP });
+        self.attempts.insert(Attempt {
+            wanted: None,
+            address,
+            stage,
+            began: now,
+            give_up_at: now + GIVE_UP,
+        });
         Ok(())
     }
 
@@ -240,6 +256,12 @@ impl Worker {
             self.watch(key, &mut stream)?;
             self.attempts[key].stage = Stage::Connecting(now + CONNECT_AGAIN, Some(stream));
         }
+        self.handle_ready(key)
+    }
+
+    fn handle_event(&mut self, key: usize) -> Result<(), HandshakeError> {
+        let attempt = &mut self.attempts[key];
+        attempt.give_up_at = (Instant::now() + GIVE_UP).min(attempt.began + LONGEST_HANDSHAKE);
         self.handle_ready(key)
     }
 

@@ -23,7 +23,7 @@ use crate::config::{MonitorConfig, founder_name};
 /// How long a leader that was told to stop waits for another to take over.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 
-const PRIORITY: i32 = -15;
+const PRIORITY: i32 = -20;
 
 type Question = (Key, Request, oneshot::Sender<Answer>);
 

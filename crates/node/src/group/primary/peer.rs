@@ -175,7 +175,7 @@ impl Primary {
             replica.lead(cx, from, Lead::Pull { after: replica.last(cx).sequence });
         }
         for node in replica.other_members(cx) {
-            if !self.peering.has_report(node) && cx.map().is_alive(node) {
+            if !self.peering.has_report(node) && cx.may_answer(node) {
                 cx.peers.expect(cx.now, node);
                 replica.lead(cx, node, Lead::Probe { last: 0 });
             }

@@ -92,7 +92,7 @@ impl Stream {
     }
 
     pub fn probe(&self, cx: &mut Context, replica: &Replica) {
-        if cx.map().is_alive(self.node) {
+        if cx.may_answer(self.node) {
             cx.peers.expect(cx.now, self.node);
             replica.lead(cx, self.node, Lead::Probe { last: replica.last(cx).sequence });
         }
