@@ -18,9 +18,13 @@ const BREAK: Duration = Duration::from_millis(3);
 /// How long one node's word that it is crowded holds.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
 const YIELDING_PIECE: u16 = 8;
+/// However slow the cluster, the window allows about this many pieces a second: 32 MiB.
+const LEAST_RATE: f64 = 1024.0;
+/// The window starts again this often, in case the cluster has become faster.
+const RELEARN: Duration = Duration::from_secs(5);
 /// The window rests where this share of pieces is late.
 const LATE_SHARE: f64 = 0.04;
-/// A piece is late if it takes this many times as long as all but that share do when they are alone.
+/// A piece is late if it takes this many times as long as all but that share do in the least window.
 const LATE: f64 = 1.25;
 /// What one late piece takes off the window.
 const STEP: f64 = 0.1;
@@ -36,9 +40,10 @@ pub struct Window {
 }
 
 struct Yielding {
+    since: Time,
     pieces: f64,
-    /// Where the tail of the latencies of pieces that were alone begins, in seconds.
-    alone: Option<f64>,
+    /// Where the tail of the pieces' latencies begins when the window is at its least, in seconds.
+    unloaded: Option<f64>,
 }
 
 impl Window {
@@ -60,7 +65,9 @@ impl Window {
             self.yielding = None;
             return MOST_BLOCKS;
         }
-        self.yielding.get_or_insert(Yielding { pieces: 1.0, alone: None });
+        if self.yielding.as_ref().is_none_or(|yielding| now - yielding.since >= RELEARN) {
+            self.yielding = Some(Yielding { since: now, pieces: 1.0, unloaded: None });
+        }
         YIELDING_PIECE
     }
 
@@ -76,61 +83,72 @@ impl Window {
     pub fn handle_answer(&mut self, now: Time, blocks: u16, latency: Duration) {
         self.in_flight -= u32::from(blocks);
         self.last_answer = now;
-        if let Some(yielding) = self.yielding.as_mut().filter(|_| blocks == YIELDING_PIECE) {
-            yielding.adjust(latency.as_secs_f64(), self.in_flight == 0);
+        // The first piece went in behind whatever the larger window had queued.
+        let is_telling = |it: &&mut Yielding| blocks == YIELDING_PIECE && latency < now - it.since;
+        if let Some(yielding) = self.yielding.as_mut().filter(is_telling) {
+            yielding.adjust(latency.as_secs_f64());
         }
     }
 }
 
 impl Yielding {
-    /// What a piece takes alone is learned only when it is, or the flood's own queue would become
-    /// the norm and make room for a longer one.
-    fn adjust(&mut self, latency: f64, is_last: bool) {
-        if is_last && self.pieces < 2.0 {
-            let alone = self.alone.get_or_insert(latency);
-            *alone *= 1.0 + if latency > *alone { STEP } else { -STEP * LATE_SHARE };
-        }
-        let Some(alone) = self.alone else { return };
-        let change = if latency > alone * LATE { -STEP } else { STEP * LATE_SHARE };
+    /// The norm is learned only in the least window, or the flood's own queue would become the norm
+    /// and make room for a longer one.
+    fn adjust(&mut self, latency: f64) {
+        let step = |is_late| if is_late { STEP } else { -STEP * LATE_SHARE };
+        let unloaded = self.unloaded.get_or_insert(latency);
         let most = f64::from(FULL_WINDOW / u32::from(YIELDING_PIECE));
-        self.pieces = (self.pieces * (1.0 + change)).clamp(1.0, most);
+        let least = (*unloaded * LEAST_RATE).clamp(1.0, most);
+        if self.pieces < least + 1.0 {
+            *unloaded *= 1.0 + step(latency > *unloaded);
+        }
+        self.pieces = (self.pieces * (1.0 - step(latency > *unloaded * LATE))).clamp(least, most);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
     /// Floods a cluster that serves `channels` pieces at once and queues the rest. Returns how many
     /// blocks end up in flight.
-    fn flood(channels: u32, is_crowded: bool) -> u32 {
+    fn flood(channels: u32, micros: u64, is_crowded: bool) -> u32 {
         let (mut window, mut now) = (Window::default(), Time(0));
-        let mut sent = std::collections::VecDeque::new();
+        let (mut sent, mut free) = (VecDeque::new(), VecDeque::from(vec![now; channels as usize]));
         for _ in 0..5000 {
             while window.has_room() {
                 let blocks = window.next_piece(now);
                 window.handle_sent(blocks);
-                sent.push_back(blocks);
+                sent.push_back((blocks, now));
             }
-            let latency = Duration::from_micros(400) * (sent.len() as u32).div_ceil(channels);
-            now = now + latency;
+            let (blocks, began) = sent.pop_front().unwrap();
+            let start = free.pop_front().unwrap().max(began);
+            now = start + Duration::from_micros(micros);
+            free.push_back(now);
             if is_crowded {
                 window.handle_crowded(now);
             }
-            window.handle_answer(now, sent.pop_front().unwrap(), latency);
+            window.handle_answer(now, blocks, now - began);
         }
         window.in_flight
     }
 
     #[test]
     fn a_flood_has_all_that_nobody_else_wants() {
-        assert!(flood(4, false) > FULL_WINDOW / 2);
+        assert!(flood(4, 400, false) > FULL_WINDOW / 2);
+    }
+
+    #[test]
+    fn a_slow_cluster_does_not_starve_it() {
+        assert!(flood(1000, 30_000, true) >= 30 * u32::from(YIELDING_PIECE));
     }
 
     #[test]
     fn among_other_tenants_it_fills_the_channels_and_not_the_queue() {
         for channels in [4, 20] {
-            let pieces = flood(channels, true) / u32::from(YIELDING_PIECE);
+            let pieces = flood(channels, 400, true) / u32::from(YIELDING_PIECE);
             assert!((channels * 3 / 4..=channels).contains(&pieces), "{pieces} of {channels}");
         }
     }

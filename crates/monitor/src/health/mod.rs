@@ -50,6 +50,7 @@ pub struct Health {
     /// What each node was last asked to measure, and when.
     watches: BTreeMap<NodeId, (Watch, Time)>,
     next_review: Time,
+    is_isolating: bool,
     has_new_trial: bool,
     verdicts: Vec<Command>,
 }
@@ -69,7 +70,7 @@ impl Health {
             accusers.entry(node).or_default().add(now, SPANS[1], harm);
         }
         self.record_links(now, node, vitals);
-        if !state.map.settings.isolation {
+        if !self.is_isolating {
             return;
         }
         self.consider_disk(now, state, node);
@@ -165,6 +166,12 @@ impl Health {
     }
 
     fn review(&mut self, now: Time, state: &State) {
+        // What went unjudged while isolation was off may be long over.
+        if !std::mem::replace(&mut self.is_isolating, state.map.settings.isolation)
+            && self.is_isolating
+        {
+            self.records.values_mut().for_each(Record::forgive);
+        }
         self.records.retain(|node, _| state.nodes.contains_key(node));
         self.records.values_mut().for_each(|record| record.forget_old(now));
         let is_up = |node: &NodeId| state.map.state_of(*node) == NodeState::Up;
@@ -174,7 +181,7 @@ impl Health {
         let mut late: Vec<_> = up().map(|(node, record)| (record.lateness(now), *node)).collect();
         late.retain(|(harm, _)| *harm >= LATENESS + 3.0 * self.norms.lateness);
         late.sort_by(|(a, _), (b, _)| b.total_cmp(a));
-        for (_, node) in late.into_iter().filter(|_| state.map.settings.isolation) {
+        for (_, node) in late.into_iter().filter(|_| self.is_isolating) {
             self.trials.links.open(now, node, MOST_LINK_TRIALS.min(state.nodes.len() / 3));
         }
         self.review_probations(now, state);

@@ -88,7 +88,7 @@ impl Record {
         waits
     }
 
-    /// Wipes the slate, as its probation ends.
+    /// Wipes the slate.
     pub fn forgive(&mut self) {
         (self.disk, self.errors) = Default::default();
         self.accusers.clear();
