@@ -20,8 +20,18 @@ witness for its primary, so fetching a winner's tail happens only after a restar
 third, and it serves old data. Demanding a witness closes that, but then after a power cut with one
 dead node a third of the groups wait for an operator. We kept the two-report rule and made old disks
 show themselves instead: the monitor remembers how far each disk had come, from heartbeats, and each
-gateway remembers how far each group had. What still gets by is two disks of one group rolled back to
-within the last heartbeat or so, together with the loss of the third and of the gateway.
+gateway remembers how far each group had.
+
+The promise check then rolled two disks back by only 0.2 s, less than a heartbeat, with the third node
+dead, and read old data, twice over. With the gateway alive, that was our bug: we compared sequences,
+and the new interval's no-op had made the old log long enough. Members now remember where their log
+resumed. With every process restarted, only the third disk knows. We had let a group without a witness
+wait 3 s for it, which is less than machines differ in booting; it now waits 20 s. Waiting for ever
+would close the gap, at the price of an operator after every power cut that kills a node.
+
+So this still gets by: two disks of one group rolled back by less than about 0.75 s, *and* the third
+away for over 20 s. A gateway that saw the lost writes then waits instead of reading old data; one
+that has restarted cannot tell.
 
 **A blank disk counts only when nobody else could come.** The design never counts it. But failover
 takes milliseconds, so killing a cluster's processes one after another leaves many acting sets of

@@ -202,7 +202,7 @@ impl Context {
             }
         }
         self.space.expire(self.now);
-        self.pacer.tick();
+        self.pacer.tick(self.feed.map().settings.emergency);
         self.repairs.scrub.tick(&mut self.store);
         if self.now - self.last_append >= CHECKPOINT_AFTER && !self.pacer.is_working(self.now) {
             self.store.checkpoint();

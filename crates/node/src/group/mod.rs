@@ -102,7 +102,7 @@ impl Group {
         if receipt.epoch < replica.interval || !replica.is_member(cx) {
             return cx.refuse_as_stale(receipt);
         }
-        if cx.store.is_faulty() || acknowledged.sequence > replica.last(cx).sequence {
+        if cx.store.is_faulty() || replica.has_missed(cx, acknowledged) {
             return cx.refuse(receipt, Refusal::Busy);
         }
         match (action, &mut self.role) {

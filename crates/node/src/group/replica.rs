@@ -16,6 +16,8 @@ pub(crate) struct Replica {
     pub acting: Members,
     /// This process has known the copy to hold every acknowledged write, so the disk is not old.
     pub witness: bool,
+    /// Where the log stood, and in which interval, when it first went on after a restart.
+    resumed: Option<(Position, Epoch)>,
     pub work: Work,
     /// How far the log is known to be on the disk. It starts each interval at zero.
     pub durable: u64,
@@ -30,6 +32,7 @@ impl Replica {
             interval: layout.interval,
             acting: layout.acting.clone(),
             witness: false,
+            resumed: None,
             work: Work::new(cx.now, id),
             durable: 0,
             journalling: VecDeque::new(),
@@ -121,11 +124,28 @@ impl Replica {
 
     pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
         let (key, sequence) = (entry.key, entry.position.sequence);
+        if !self.witness && entry.position.interval == self.interval {
+            self.note_resumption(cx);
+        }
         let ticket = cx.store.append(self.id, entry)?;
         cx.space.taken(key);
         cx.last_append = cx.now;
         self.durable_at(cx, ticket, sequence);
         Ok(())
+    }
+
+    fn note_resumption(&mut self, cx: &Context) {
+        let last = self.last(cx);
+        let is_first = self.resumed.is_none_or(|(from, _)| last.sequence <= from.sequence);
+        if is_first && last.interval < self.interval {
+            self.resumed = Some((last, self.interval));
+        }
+    }
+
+    /// Whether our log lacks a write that a gateway saw acknowledged, which takes two old disks.
+    pub fn has_missed(&self, cx: &Context, acknowledged: Position) -> bool {
+        let skipped = |(from, interval)| from < acknowledged && acknowledged.interval < interval;
+        acknowledged > self.last(cx) || self.resumed.is_some_and(skipped)
     }
 
     /// Once `ticket` is durable, so is the log up to `sequence`.

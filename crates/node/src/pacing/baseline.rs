@@ -10,7 +10,7 @@ use ballast_map::Time;
 /// The tail is this share of requests.
 pub(super) const LATE_SHARE: f64 = 0.05;
 /// How much longer than at rest the tail may take. The promise is twice, for each volume's p99.
-const ALLOWANCE: f64 = 1.25;
+const ALLOWANCE: f64 = 1.3;
 const LEAST_SAMPLES: usize = 200;
 const LEAST_WINDOW: Duration = Duration::from_secs(1);
 

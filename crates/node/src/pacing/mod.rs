@@ -21,6 +21,8 @@ const MIB: f64 = (1 << 20) as f64;
 /// Bytes a second that a node reads and writes for repair, however much its tenants suffer.
 const FLOOR: f64 = 8.0 * MIB;
 const START: f64 = 32.0 * MIB;
+/// A group with one copy takes no writes, so its tenants lose more by waiting than anyone gains.
+const IN_EMERGENCY: f64 = 256.0 * MIB;
 const CEILING: f64 = 2048.0 * MIB;
 /// What one late request takes off the logarithm of the rate.
 const STEP: f64 = 0.06;
@@ -28,7 +30,7 @@ const STEP: f64 = 0.06;
 const SAMPLES_IN_TICK: u32 = 16;
 /// What is fetched at once, and what the disk is given at once, in seconds' worth of the rate.
 const PIECE_TIME: f64 = 2e-3;
-const SLICE_TIME: f64 = 200e-6;
+const SLICE_TIME: f64 = 500e-6;
 const LEAST_PIECE: u16 = 4;
 /// A late timer may be made up for, but not by a burst.
 const CREDIT: Duration = Duration::from_micros(500);
@@ -48,6 +50,7 @@ pub(crate) struct Pacer {
     least_piece: u16,
     /// Bytes a second, while there are tenants.
     rate: f64,
+    is_emergency: bool,
     baseline: Baseline,
     samples_left: u32,
     last_request: Option<Time>,
@@ -68,6 +71,7 @@ impl Default for Pacer {
             least_piece: std::env::var("BALLAST_PIECE")
                 .map_or(LEAST_PIECE, |it| it.parse().unwrap()),
             rate: START,
+            is_emergency: false,
             baseline: Baseline::default(),
             samples_left: SAMPLES_IN_TICK,
             last_request: None,
@@ -99,7 +103,8 @@ impl Pacer {
         .clamp(FLOOR, CEILING);
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, is_emergency: bool) {
+        self.is_emergency = is_emergency;
         self.samples_left = SAMPLES_IN_TICK;
     }
 
@@ -142,8 +147,9 @@ impl Pacer {
         match self.law {
             Law::Unpaced => CEILING * 4.0,
             Law::Fixed(rate) => rate,
-            _ if is_recent(now, self.last_request) => self.rate,
-            _ => CEILING,
+            _ if !is_recent(now, self.last_request) => CEILING,
+            _ if self.is_emergency => self.rate.max(IN_EMERGENCY),
+            _ => self.rate,
         }
     }
 }
