@@ -108,5 +108,9 @@ impl Gateway {
             });
         }
         self.tell_monitor(FromGateway::Traffic(traffic));
+        let late = self.steering.late.take();
+        if !late.is_empty() {
+            self.tell_monitor(FromGateway::Late(late));
+        }
     }
 }

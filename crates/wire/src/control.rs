@@ -188,6 +188,8 @@ pub enum FromGateway {
         name: String,
     },
     Traffic(crate::Traffic),
+    /// The nodes that were late to answer reads, with the [harm](crate::vitals::harm) done.
+    Late(Vec<(NodeId, Duration)>),
     Complaints(Vec<Complaint>),
 }
 

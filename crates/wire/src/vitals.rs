@@ -5,6 +5,8 @@
 //! however many requests were caught in it, and their sum is time that tenants really lost. Time
 //! during which the measuring process was not running is left out.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{Incarnation, NodeId};
@@ -89,4 +91,35 @@ pub fn harm(wait: Duration, bar: Duration) -> Duration {
     }
     let severity = (wait - bar).div_duration_f64(bar.saturating_mul(7).min(GRAVE));
     wait.min(MOST_HARM).mul_f64(severity.min(1.0))
+}
+
+/// Adds up the harm that each node does by answering late, to name the worst few.
+#[derive(Debug, Default)]
+pub struct Lateness {
+    by_node: BTreeMap<NodeId, Duration>,
+    worst: Duration,
+}
+
+impl Lateness {
+    pub const MOST_NAMED: usize = 4;
+
+    pub fn add(&mut self, node: NodeId, harm: Duration) {
+        if !harm.is_zero() {
+            let total = self.by_node.entry(node).or_default();
+            *total += harm;
+            self.worst = self.worst.max(*total);
+        }
+    }
+
+    /// The most that any one node has done.
+    pub fn worst(&self) -> Duration {
+        self.worst
+    }
+
+    pub fn take(&mut self) -> Vec<(NodeId, Duration)> {
+        let mut late: Vec<_> = std::mem::take(self).by_node.into_iter().collect();
+        late.sort_by_key(|(_, harm)| Reverse(*harm));
+        late.truncate(Self::MOST_NAMED);
+        late
+    }
 }

@@ -117,7 +117,7 @@ pub struct Explanation {
     pub history: Vec<Event>,
 }
 
-/// A primary that found a node late to acknowledge, and by how much over about two seconds.
+/// A primary or gateway that found a node late to answer, and by how much over about two seconds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Accuser {
     pub name: String,

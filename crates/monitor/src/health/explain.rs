@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{NodeId, NodeState, Peer, Time};
+use ballast_map::{NodeId, NodeState, Time};
 
 use super::record::{KINDS, Record};
 use super::series::SPANS;
@@ -70,8 +70,8 @@ impl Health {
 /// Those of a node that is on probation are as they were at the verdict.
 fn accusers(now: Time, state: &State, record: &Record) -> Vec<Accuser> {
     let then = record.judged.filter(|_| record.clean_since.is_some()).unwrap_or(now);
-    let accusers = record.accusers.iter().map(|(node, harm)| Accuser {
-        name: state.name_of(Peer::Node(*node)),
+    let accusers = record.accusers.iter().map(|(accuser, harm)| Accuser {
+        name: state.name_of(*accuser),
         late_ms: Duration::from_secs_f64(harm.get(then, SPANS[1])).as_millis() as u64,
     });
     let mut accusers: Vec<_> = accusers.filter(|accuser| accuser.late_ms > 0).collect();

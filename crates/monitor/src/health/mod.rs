@@ -19,10 +19,10 @@ use std::time::Duration;
 
 use ballast_map::{NodeId, NodeState, Peer, Time};
 use ballast_wire::control::ToNode;
-use ballast_wire::vitals::{self, Timing, Vitals, Watch};
+use ballast_wire::vitals::{self, Lateness, Timing, Vitals, Watch};
 use ballast_wire::{Message, Outbox};
 
-use self::record::{Norms, Record};
+use self::record::{KINDS, Norms, Record};
 use self::series::{Reading, SPANS};
 use self::trial::Trials;
 use self::verdict::Charge;
@@ -63,12 +63,7 @@ impl Health {
         self.forgive_if_readmitted(state, node);
         let is_suspect = self.trials.is_suspect(node);
         self.records.entry(node).or_default().record_disk(now, vitals, &self.norms, is_suspect);
-        for (late, harm) in vitals.late.iter().filter(|(late, _)| state.nodes.contains_key(late)) {
-            // One stall delays many entries, but costs only its own length.
-            let harm = (*harm).min(vitals.window).as_secs_f64();
-            let accusers = &mut self.records.entry(*late).or_default().accusers;
-            accusers.entry(node).or_default().add(now, SPANS[1], harm);
-        }
+        self.handle_accusations(now, state, Peer::Node(node), &vitals.late, vitals.window);
         self.record_links(now, node, vitals);
         if !self.is_isolating {
             return;
@@ -76,6 +71,24 @@ impl Health {
         self.consider_disk(now, state, node);
         for (pinged, _) in &vitals.links {
             self.consider_links(now, state, *pinged);
+        }
+    }
+
+    /// They can open a trial, and nothing more, so an accuser that is wrong harms nobody.
+    pub fn handle_accusations(
+        &mut self,
+        now: Time,
+        state: &State,
+        accuser: Peer,
+        late: &[(NodeId, Duration)],
+        window: Duration,
+    ) {
+        let named = late.iter().take(Lateness::MOST_NAMED);
+        for (node, harm) in named.filter(|(node, _)| state.nodes.contains_key(node)) {
+            // One stall delays many requests, but costs only its own length.
+            let harm = (*harm).min(window).min(SPANS[1]).as_secs_f64();
+            let accusers = &mut self.records.entry(*node).or_default().accusers;
+            accusers.entry(accuser).or_default().add(now, SPANS[1], harm);
         }
     }
 
@@ -117,6 +130,9 @@ impl Health {
     }
 
     fn consider_disk(&mut self, now: Time, state: &State, node: NodeId) {
+        if KINDS.iter().all(|kind| self.records[&node].series(*kind).is_spotless(now)) {
+            return;
+        }
         let strength = self.charge_disk(now, node, false).map_or(0.0, |it| it.finding.strength);
         if self.weigh(now, state, node, strength) {
             let most = if strength < RELAPSE { MOST_DISK_TRIALS / 2 } else { MOST_DISK_TRIALS };
@@ -253,6 +269,6 @@ fn is_plausible(vitals: &Vitals) -> bool {
     let links = vitals.links.iter().map(|(_, waits)| waits);
     let mut waits = [&vitals.reads.waits, &vitals.writes.waits].into_iter().chain(links);
     times.iter().all(|time| time.as_secs() < 1 << 32)
-        && vitals.late.len() + vitals.links.len() <= 256
+        && vitals.links.len() <= 256
         && waits.all(|waits| waits.count() < 1 << 32)
 }

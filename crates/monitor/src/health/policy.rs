@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Short enough that a disk that has recovered is back within a minute, and long enough that one
 /// that comes and goes, at whatever period, is not sidelined a seventh time within an hour.
-const FIRST_PROBATION: Duration = Duration::from_secs(25);
+const FIRST_PROBATION: Duration = Duration::from_secs(20);
 const MOST_DOUBLINGS: u32 = 8;
 /// One offence is forgotten for each such time without another.
 const FORGET_AFTER: Duration = Duration::from_secs(6 * 3600);

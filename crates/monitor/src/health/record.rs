@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{NodeId, Time};
+use ballast_map::{NodeId, Peer, Time};
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{self, Vitals};
 
@@ -32,8 +32,8 @@ pub struct Record {
     pub errors: Fading,
     /// Its pings of other nodes.
     pub links: BTreeMap<NodeId, Series>,
-    /// The harm that each primary has put down to its late acknowledgements.
-    pub accusers: BTreeMap<NodeId, Fading>,
+    /// The harm that each primary or gateway has put down to its late answers.
+    pub accusers: BTreeMap<Peer, Fading>,
     pub was_out: bool,
     /// Since when it has been faultless, while it is on probation.
     pub clean_since: Option<Time>,
@@ -77,7 +77,7 @@ impl Record {
         self.disk[Kind::Reads as usize].penalize(now, ERROR_HARM * vitals.read_errors.min(100));
     }
 
-    /// How much harm primaries have lately put down to it, in seconds.
+    /// How much harm others have lately put down to it, in seconds.
     pub fn lateness(&self, now: Time) -> f64 {
         self.accusers.values().map(|harm| harm.get(now, SPANS[1])).sum()
     }

@@ -96,6 +96,12 @@ impl Series {
         self.add(now, Totals { waits: 0.0, harm, blame: harm });
     }
 
+    /// Whether there is too little against it to be worth comparing with anyone.
+    pub fn is_spotless(&self, now: Time) -> bool {
+        self.slow_for.is_zero()
+            && self.totals(now, SPANS.len() - 1).blame < PLAINLY_SLOW.as_secs_f64()
+    }
+
     pub fn totals(&self, now: Time, span: usize) -> Totals {
         let mut totals = self.pending;
         totals.add(self.totals[span], fade(now - self.updated, SPANS[span]));

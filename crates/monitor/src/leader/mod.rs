@@ -139,6 +139,9 @@ impl Leader {
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
                 self.hear_complaints(world, from, complaints);
             }
+            (Peer::Gateway(_), Message::FromGateway(FromGateway::Late(late))) => {
+                self.health.handle_accusations(world.now, world.state, from, &late, Duration::MAX);
+            }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Traffic(traffic))) => {
                 self.tenants.hear(world.now, gateway, traffic);
             }

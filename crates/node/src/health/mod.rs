@@ -104,7 +104,7 @@ impl Health {
 
     fn poll_report(&mut self, now: Time, awake: Duration) -> Option<Vitals> {
         let is_alarmed =
-            now >= self.next_alarm && self.disk.harm(awake).max(self.peers.harm()) >= ALARM;
+            now >= self.next_alarm && self.disk.harm(awake).max(self.peers.late.worst()) >= ALARM;
         if is_alarmed {
             self.next_alarm = now + ALARM_GAP;
         } else if now < self.report_due() {

@@ -8,7 +8,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use ballast_map::{NodeId, Peer, Time};
-use ballast_wire::vitals::Vitals;
+use ballast_wire::vitals::{Lateness, Vitals};
 use ballast_wire::{Histogram, Message, Outbox};
 
 use super::clock::Usual;
@@ -16,13 +16,11 @@ use super::clock::Usual;
 const PING_EVERY: Duration = Duration::from_millis(10);
 /// A wait this long was a pause or a cut, which is not slowness.
 const OUTAGE: Duration = Duration::from_secs(1);
-const MOST_REPORTED: usize = 4;
 
 #[derive(Default)]
 pub(super) struct PeerTimes {
     usual: Usual,
-    late: BTreeMap<NodeId, Duration>,
-    worst: Duration,
+    pub late: Lateness,
     links: BTreeMap<NodeId, Link>,
     next_ping: Time,
 }
@@ -37,12 +35,7 @@ struct Link {
 impl PeerTimes {
     pub fn acknowledged(&mut self, node: NodeId, latency: Duration) {
         self.usual.record(latency);
-        let harm = self.usual.harm(latency);
-        if !harm.is_zero() {
-            let total = self.late.entry(node).or_default();
-            *total += harm;
-            self.worst = self.worst.max(*total);
-        }
+        self.late.add(node, self.usual.harm(latency));
     }
 
     pub fn watch(&mut self, nodes: &[NodeId]) {
@@ -74,16 +67,8 @@ impl PeerTimes {
         }
     }
 
-    /// The most that any one peer has done in this window.
-    pub fn harm(&self) -> Duration {
-        self.worst
-    }
-
     pub fn report(&mut self, vitals: &mut Vitals) {
-        self.worst = Duration::ZERO;
-        vitals.late = take(&mut self.late).into_iter().collect();
-        vitals.late.sort_by_key(|(_, harm)| std::cmp::Reverse(*harm));
-        vitals.late.truncate(MOST_REPORTED);
+        vitals.late = self.late.take();
         vitals.links =
             self.links.iter_mut().map(|(node, link)| (*node, take(&mut link.waits))).collect();
     }

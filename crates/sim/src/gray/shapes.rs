@@ -57,6 +57,11 @@ pub const SHAPES: &[Shape] = &[
         let patient = ward.blame();
         ward.cluster.network.port(patient).delay = millis(10);
     }),
+    shape!("slow link, no writes", |ward| {
+        let patient = ward.blame();
+        ward.cluster.network.port(patient).delay = millis(25);
+        ward.load.profile.write_share = 0.0;
+    }),
     shape!("lossy link", |ward| {
         let patient = ward.blame();
         ward.cluster.network.port(patient).packet_loss = 0.02;
