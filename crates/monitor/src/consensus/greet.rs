@@ -36,6 +36,10 @@ impl Consensus {
             self.raft.mut_store().promise(|promises| _ = promises.lives.insert(id, life));
             if id != self.id {
                 self.forget(id);
+                // The log that set the floor may be gone with that life, and nobody could reach it.
+                if self.rejoining.is_none() && self.last_entry() < self.floor {
+                    self.ask_afresh(now);
+                }
             } else if self.has_life {
                 // An earlier start got as far as telling someone of a higher life than this one.
                 self.begin_rejoining(now);
@@ -62,6 +66,10 @@ impl Consensus {
         let raft = &mut self.raft.raft;
         raft.become_follower(raft.term, INVALID_ID);
         self.has_life = false;
+        self.ask_afresh(now);
+    }
+
+    fn ask_afresh(&mut self, now: Time) {
         self.rejoining =
             Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started: now });
         self.ask();

@@ -158,7 +158,9 @@ impl Consensus {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.rejoining.is_none() && self.last_entry() >= self.floor.max((1, 1))
+        self.rejoining.is_none()
+            && self.last_entry() >= self.floor.max((1, 1))
+            && self.raft.raft.raft_log.applied >= self.raft.store().base()
     }
 
     /// Whether everything that was proposed has been applied.
@@ -364,6 +366,11 @@ impl Consensus {
         let waiting = self.disk.end_write();
         self.outbox.extend(waiting.messages);
         self.raft.on_persist_ready(waiting.ready);
+        // Raft counts a snapshot as applied only when told, and cannot stand for election before.
+        let (base, log) = (self.raft.store().base(), &self.raft.raft.raft_log);
+        if log.applied < base && base <= log.persisted {
+            self.raft.advance_apply_to(base);
+        }
     }
 
     pub fn poll_transmit(&mut self) -> Option<(MonitorId, Bytes)> {

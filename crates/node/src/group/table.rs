@@ -73,17 +73,20 @@ impl Groups {
         }
     }
 
-    /// The store has split its logs. Each child is as much a witness as its parent was.
+    /// The store has split its logs. Each child is as much a witness as its parent was, and begins
+    /// again any scrub that its parent had not finished.
     pub fn split(&mut self, cx: &mut Context, parent_bits: u8) {
-        let witnesses: Vec<_> = self
-            .iter()
-            .filter(|group| group.replica.witness)
-            .map(|group| group.replica.id)
-            .collect();
+        let legacy = |group: &Group| (group.replica.witness, group.replica.work.is_scrubbing());
+        let parents: BTreeMap<_, _> = self.iter().map(|it| (it.replica.id, legacy(it))).collect();
         self.clear(cx);
         for id in cx.store.groups().collect::<Vec<_>>() {
+            let parent = parents.get(&GroupId(id.0 & ((1 << parent_bits) - 1)));
+            let (witness, was_scrubbing) = parent.copied().unwrap_or_default();
             let mut group = Group::new(cx, id);
-            group.replica.witness = witnesses.contains(&GroupId(id.0 & ((1 << parent_bits) - 1)));
+            group.replica.witness = witness;
+            if was_scrubbing {
+                group.replica.work.scrub_now();
+            }
             self.all.insert(id, Slot { group: Box::new(group), stirred: false });
         }
     }

@@ -5,8 +5,12 @@
 //! and a source answers from that position or a later one. So what we fetch is right now, or will be
 //! once we have applied as much as the source had. A busy chunk is therefore never started again.
 
+use std::time::Duration;
+
 use arrayvec::ArrayVec;
-use ballast_map::{BLOCK_SIZE, COPIES, ChunkKey, Members, NodeId, Span, Time};
+use ballast_map::{
+    BLOCK_SIZE, CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time,
+};
 use ballast_store::Want;
 use ballast_wire::replica::Question;
 use ballast_wire::{Blocks, Checksum, Entry, MOST_BLOCKS, Position};
@@ -18,6 +22,9 @@ use super::source::ANSWER_WITHIN;
 use crate::context::Context;
 
 const MOST_LOST: usize = 4096;
+/// How long a catch-up waits for a member that is down, when no other can supply some block. The
+/// group is stalled meanwhile, but to go on would be to exchange the one good copy for a bad one.
+const WAIT_FOR_GOOD_COPY: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -42,9 +49,13 @@ pub(super) struct ChunkRepair {
     opinions: ArrayVec<Opinion, COPIES>,
     compared: bool,
     unverified: BlockSet,
+    /// Not worth verifying, until something else is found damaged.
+    holes: BlockSet,
     needed: BlockSet,
     /// What each source has said that it cannot supply.
     lacks: ArrayVec<(NodeId, BlockSet), COPIES>,
+    /// Since when we have waited for a member that is down, and when the others are asked again.
+    stuck: Option<(Time, Time)>,
     pending: Vec<Pending>,
     tally: Tally,
 }
@@ -82,8 +93,10 @@ impl ChunkRepair {
             opinions: ArrayVec::new(),
             compared: purpose == Purpose::Mend,
             unverified: BlockSet::default(),
+            holes: BlockSet::default(),
             needed: BlockSet::default(),
             lacks: ArrayVec::new(),
+            stuck: None,
             pending: Vec::new(),
             tally: Tally::default(),
         }
@@ -155,12 +168,19 @@ impl ChunkRepair {
         let Some(Step::Read(span, want)) = self.take(token) else { return };
         self.need_damaged(&blocks);
         if want == Want::Verified {
+            // The checksums themselves may be what is damaged, and with them the record of holes.
+            if blocks.is_damaged() {
+                self.unverified = self.unverified.with(std::mem::take(&mut self.holes));
+            }
             self.unverified = self.unverified.without(span.into());
             return;
         }
         if self.purpose == Purpose::Scrub {
             self.unverified = BlockSet::where_sum(&blocks, Checksum::has_bytes);
             self.tally.checked = self.unverified.with(self.needed).len();
+            // Checksums are kept by the half chunk, so these two verify them even among holes.
+            self.unverified = self.unverified.with([0, CHUNK_BLOCKS - 1].into_iter().collect());
+            self.holes = BlockSet::from(Span::WHOLE).without(self.unverified);
         }
         self.ours = Some(blocks);
     }
@@ -221,10 +241,27 @@ impl ChunkRepair {
         if missing != nowhere || !caught_up {
             return None;
         }
+        if !nowhere.is_empty() && self.awaits_absent(cx, members) {
+            return None;
+        }
         if sources.len() == members.len() {
             self.give_up(cx, nowhere);
         }
         self.finish(cx, nowhere)
+    }
+
+    fn awaits_absent(&mut self, cx: &Context, members: &Members) -> bool {
+        let is_down = |node: &NodeId| cx.map().state_of(*node) == NodeState::Down;
+        if self.purpose != Purpose::CatchUp || !members.iter().any(is_down) {
+            return false;
+        }
+        let (since, retry) = self.stuck.get_or_insert((cx.now, cx.now + ANSWER_WITHIN));
+        // A read error may pass.
+        if cx.now >= *retry {
+            *retry = cx.now + ANSWER_WITHIN;
+            self.lacks.clear();
+        }
+        cx.now - *since < WAIT_FOR_GOOD_COPY
     }
 
     fn unconsulted(&self, sources: &Members) -> Option<NodeId> {

@@ -42,6 +42,8 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     if let Some(victim) = nemesis.saboteur.victim().filter(|node| cluster.ledger.is_excused(*node))
     {
         scrub(cluster);
+        // Its repairs are counted before they are durable.
+        cluster.run_for(seconds(1));
         come_to_rest(cluster);
         cluster.ledger.trust(victim.into());
     }
@@ -102,21 +104,25 @@ fn read_back(cluster: &mut Cluster, workload: &Workload) {
         panic!("not a list")
     };
     for name in volumes.into_iter().map(|volume| volume.name) {
-        let Some(connection) = open(cluster, &name, workload) else { continue };
-        for window in workload.windows() {
-            cluster.submit(connection, Intent::Read, window);
-        }
-        finish(cluster, connection);
-        cluster.hang_up(connection);
+        // The gateway may have been ended during the faults, and find that out only now.
+        let is_read = (0..2).any(|_| read_volume(cluster, &name, workload));
+        assert!(is_read, "a gateway was ended after the faults");
         if !workload.uses(&name) {
             insist(cluster, Request::Order(Order::Volume { name, order: VolumeOrder::Delete }));
         }
     }
 }
 
-fn finish(cluster: &mut Cluster, connection: Connection) {
-    wait(cluster, "a final request is left waiting", |cluster| cluster.waiting().next().is_none());
-    assert!(is_open(cluster, connection), "a gateway was ended after the faults");
+/// False if the gateway dropped the connection.
+fn read_volume(cluster: &mut Cluster, name: &str, workload: &Workload) -> bool {
+    let Some(connection) = open(cluster, name, workload) else { return true };
+    for window in workload.windows() {
+        cluster.submit(connection, Intent::Read, window);
+    }
+    wait(cluster, "a final read is left waiting", |cluster| cluster.waiting().next().is_none());
+    let is_read = is_open(cluster, connection);
+    cluster.hang_up(connection);
+    is_read
 }
 
 /// Nothing if the volume was abandoned, and the order to delete it has only now got through.

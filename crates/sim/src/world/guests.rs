@@ -207,7 +207,7 @@ impl Cluster {
             // The new connection's gateway has itself been ended, and is yet to find out.
             false
         } else if old.gateway == new.gateway {
-            old.closed < new.asked
+            old.closed <= new.asked
         } else {
             old.opened < new.asked
         }

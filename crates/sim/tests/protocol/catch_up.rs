@@ -2,6 +2,7 @@
 
 use ballast_gateway::CommandError;
 use ballast_map::{BLOCK_SIZE, NodeId};
+use ballast_monitor::admin::Order;
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{Route, millis, seconds};
 
@@ -102,6 +103,26 @@ fn a_source_that_is_behind_the_learner_catches_up_before_it_answers() {
 }
 
 #[test]
+fn a_learner_that_has_fetched_from_the_future_waits_for_it() {
+    let mut s = Script::exclusive();
+    let [a, b, c] = s.down_to_two();
+    s.write(block(0, 0));
+    s.run_for(millis(100));
+    let questions = s.hold(Route::default().only("AskChunks"));
+    s.start(c);
+    s.until_sent(questions);
+    let entries = s.hold(Route::towards(c).only("Append"));
+    s.write(block(0, 1));
+    s.mend(questions);
+    s.run_for(millis(50));
+    s.mend(entries);
+    s.until_active(&[a, b, c]);
+    s.run_for(seconds(1));
+    assert_eq!(s.unrest(), None);
+    the_end!(s);
+}
+
+#[test]
 fn a_rotten_block_is_read_elsewhere_and_mended() {
     let mut s = Script::exclusive();
     let [a, ..] = s.cast;
@@ -129,5 +150,38 @@ fn with_no_good_copy_that_block_alone_fails() {
     assert_eq!(s.status().expect("a quorum").lost_blocks.len(), 1);
     s.write(block(0, 0));
     s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn the_one_good_copy_is_not_exchanged_for_a_copy_of_a_rotten_one() {
+    let mut s = Script::exclusive();
+    let [a, b, _] = s.down_to_two();
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.rot(a, 1);
+    s.kill(b);
+    s.run_for(seconds(10));
+    s.start(b);
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_scrub_goes_on_through_a_split() {
+    let mut s = Script::exclusive();
+    let [a, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.rot(a, 1);
+    let questions = s.lose(Route::default().only("AskChunks"));
+    let lessons = s.lose(Route::default().only("Learn"));
+    s.order(Order::Scrub);
+    s.add_node();
+    s.until("the group splits", |it| it.map().groups.len() == 2);
+    s.mend(questions);
+    s.run_for(seconds(2));
+    assert_eq!(s.status().expect("a quorum").scrub.repaired, 1);
+    s.mend(lessons);
     the_end!(s);
 }

@@ -146,6 +146,7 @@ fn a_restarted_node_answers_nothing_under_its_old_map() {
     let [a, b, c, ..] = s.cast;
     let reader = s.open(gateway(1), VOLUME);
     s.write(block(0, 0));
+    s.run_for(seconds(2));
     let old = s.image(c);
     s.write(block(0, 0));
     s.lose(Route::default().only("Delta"));
@@ -154,7 +155,7 @@ fn a_restarted_node_answers_nothing_under_its_old_map() {
     [a, b].into_iter().for_each(|node| _ = s.lose(Route::between(gateway(1), node)));
     s.run_for(millis(50));
     let read = s.attempt(reader, Intent::Read, block(0, 0));
-    s.run_for(millis(90));
+    s.run_for(millis(120));
     s.mend_all();
     s.await_answer(read);
     the_end!(s);

@@ -54,6 +54,29 @@ fn a_discarded_tail_never_wins_again_however_long() {
 }
 
 #[test]
+fn a_tail_that_differs_is_replaced_and_not_extended() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.lose(Route::out_of(a).only("Append"));
+    s.begin_write(block(0, 0));
+    let adoption = s.lose(Route::towards(a).only("Adopt"));
+    s.partition(&[a.into()], &[c.into()]);
+    s.until_sent(adoption);
+    s.run_for(millis(1));
+
+    // The first member has the write, and the others a no-op in its place.
+    s.restart(c);
+    s.until_sent(Route::out_of(c).only("Report"));
+    s.mend(adoption);
+    s.until_active(&[a, b, c]);
+    s.mend_all();
+    s.run_for(seconds(10));
+    assert_eq!(s.unrest(), None);
+    the_end!(s);
+}
+
+#[test]
 fn an_old_disk_that_nobody_noticed_is_found_by_the_commit_point() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
