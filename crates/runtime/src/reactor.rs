@@ -139,6 +139,11 @@ impl Reactor {
         self.poller.ready.pop_front()
     }
 
+    /// Whether the last wait left some link with more to read than one turn takes.
+    pub fn is_behind(&self) -> bool {
+        matches!(&self.network, Network::Links(links) if links.has_input())
+    }
+
     /// Sends all that the machine has to say.
     pub fn transmit(&mut self, machine: &mut impl Machine) {
         match &mut self.network {

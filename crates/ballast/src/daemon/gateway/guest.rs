@@ -6,7 +6,7 @@ use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway};
 use ballast_map::Time;
 use ballast_runtime::{Reactor, Ready};
 
-use super::budget;
+use super::budget::Pressure;
 
 /// What a guest may read from or write to its socket in one turn, so that a small request never
 /// waits long behind a neighbour's large one.
@@ -68,14 +68,13 @@ pub struct Intake<'a> {
     pub gateway: &'a mut Gateway,
     pub now: Time,
     pub client: ClientId,
-    /// What the lane's other guests hold.
-    pub others: usize,
+    pub pressure: Pressure,
 }
 
 impl Intake<'_> {
     /// Whether a guest that holds `own` bytes may take a request of `more`.
     pub fn admits(&self, own: usize, more: usize) -> bool {
-        budget::admits(self.others + own, own, more) && self.gateway.has_room(self.client)
+        self.pressure.admits(own, more) && self.gateway.has_room(self.client)
     }
 
     pub fn submit(&mut self, tag: u64, command: Command) {

@@ -15,7 +15,7 @@ use ballast_wire::control::{AttachError, Listing};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use super::budget;
+use super::budget::{self, Pressure};
 use super::guest::{Guest, Intake, Pulled, TOKENS};
 
 /// Work that another thread wants done on the lane.
@@ -49,8 +49,9 @@ pub struct Lane {
     descriptions: FxHashMap<Ticket, Reply<Listing>>,
     to_pull: Vec<ClientId>,
     to_flush: Vec<ClientId>,
-    /// Blocked while the pool was spent, so that no completion of their own may come to wake them.
+    /// Blocked by the state of the whole lane, so that no completion of their own may come to wake them.
     starved: BTreeSet<ClientId>,
+    was_behind: bool,
     held: usize,
     next_review: Time,
     /// The gateway has had input since it last advanced.
@@ -70,6 +71,7 @@ impl Lane {
             to_pull: Vec::new(),
             to_flush: Vec::new(),
             starved: BTreeSet::new(),
+            was_behind: false,
             held: 0,
             next_review: Time::NEVER,
             stirred: true,
@@ -101,6 +103,7 @@ impl Lane {
             }
             self.each(now, |lane| &mut lane.to_flush, Self::flush);
             self.review_pool(now);
+            self.wake_starved();
         }
         Ok(())
     }
@@ -189,15 +192,16 @@ impl Lane {
 
     fn pull(&mut self, now: Time, client: ClientId) -> io::Result<()> {
         let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
-        let others = self.held - seat.held;
-        let mut intake = Intake { gateway: &mut self.gateway, now, client, others };
+        let is_behind = self.reactor.is_behind();
+        let pressure = Pressure { others: self.held - seat.held, is_behind };
+        let mut intake = Intake { gateway: &mut self.gateway, now, client, pressure };
         let stopping = self.stopping.is_some();
         seat.pulled = if stopping { Pulled::Last } else { seat.guest.pull(&mut intake)? };
         seat.count(&mut self.held);
         seat.mark_dirty(client, &mut self.to_flush);
         if seat.pulled == Pulled::Turn {
             self.to_pull.push(client);
-        } else if seat.pulled == Pulled::Blocked && budget::is_spent(self.held) {
+        } else if seat.pulled == Pulled::Blocked && (is_behind || budget::is_spent(self.held)) {
             self.starved.insert(client);
         }
         Ok(())
@@ -259,13 +263,20 @@ impl Lane {
     fn review_pool(&mut self, now: Time) {
         if !budget::is_spent(self.held) {
             self.next_review = Time::NEVER;
-            mem::take(&mut self.starved).into_iter().for_each(|client| self.wake(client));
         } else if self.next_review == Time::NEVER || self.next_review <= now {
             let patient = self.next_review == Time::NEVER;
             self.next_review = now + budget::PATIENCE;
             for client in self.clients(|seat| seat.guest.is_hoarding() && !patient) {
                 self.fail(now, client, &io::Error::other("it holds memory and makes no progress"));
             }
+        }
+    }
+
+    fn wake_starved(&mut self) {
+        let is_behind = self.reactor.is_behind();
+        let has_caught_up = mem::replace(&mut self.was_behind, is_behind) && !is_behind;
+        if has_caught_up || !(is_behind || budget::is_spent(self.held)) {
+            mem::take(&mut self.starved).into_iter().for_each(|client| self.wake(client));
         }
     }
 
