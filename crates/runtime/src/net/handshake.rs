@@ -4,15 +4,20 @@
 //! trusts messages to a link that is about to be refused.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::mem;
 
 use ballast_map::Peer;
 use ballast_wire::frame::VERSION;
 use mio::net::TcpStream;
-use rustls::{ClientConnection, Connection, ServerConnection};
 
-use super::link::Link;
+use super::link::{Direction, Link};
+use super::negotiation::Negotiation;
+use super::records::{HEADER_LEN, MOST_RECORD, Records, record_len};
 use crate::Keyring;
-use crate::trust::{Identity, TrustError, server_name_of};
+use crate::trust::{Identity, TrustError};
+
+/// The most that a stranger can make us hold of one handshake message.
+const MOST_UNFINISHED: usize = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
@@ -58,91 +63,132 @@ impl Hello {
 
 pub struct Handshake {
     pub stream: TcpStream,
-    tls: Connection,
-    /// Our hello, until the peer has proved who it is.
-    unsaid: Option<Hello>,
-    heard: Vec<u8>,
+    lane: u8,
+    direction: Direction,
+    stage: Option<Stage>,
+    /// Read a record at a time, so that nothing which is the link's is taken here.
+    record: Vec<u8>,
+    outgoing: Vec<u8>,
+}
+
+enum Stage {
+    /// With the records of a message that is not yet whole.
+    Negotiating(Box<Negotiation>, Vec<u8>),
+    AwaitingHello(Box<Records>, Identity),
 }
 
 /// Who answered.
 pub struct Greeting {
     peer: Peer,
     identity: Identity,
+    records: Box<Records>,
 }
 
 impl Handshake {
-    /// TLS itself checks that the certificate is `peer`'s, by the name in it.
     pub fn dial(
         stream: TcpStream,
         keyring: &Keyring,
         lane: u8,
         peer: Peer,
     ) -> Result<Self, HandshakeError> {
-        let tls = ClientConnection::new(keyring.client_config(), server_name_of(peer))?;
-        Ok(Self::new(stream, tls.into(), lane))
+        Self::new(stream, Negotiation::dial(keyring, peer)?, lane, Direction::Dialled)
     }
 
     pub fn accept(stream: TcpStream, keyring: &Keyring, lane: u8) -> Result<Self, HandshakeError> {
-        Ok(Self::new(stream, ServerConnection::new(keyring.server_config())?.into(), lane))
+        Self::new(stream, Negotiation::accept(keyring)?, lane, Direction::Accepted)
     }
 
-    fn new(stream: TcpStream, tls: Connection, lane: u8) -> Self {
-        Self { stream, tls, unsaid: Some(Hello { version: VERSION, lane }), heard: Vec::new() }
+    fn new(
+        stream: TcpStream,
+        mut tls: Negotiation,
+        lane: u8,
+        direction: Direction,
+    ) -> Result<Self, HandshakeError> {
+        let mut outgoing = Vec::new();
+        tls.advance(&mut Vec::new(), &mut outgoing)?;
+        let stage = Some(Stage::Negotiating(Box::new(tls), Vec::new()));
+        Ok(Self { stream, lane, direction, stage, record: Vec::new(), outgoing })
     }
 
-    /// Goes as far as it can without waiting.
+    /// Goes as far as it can without waiting. It is spent once it has greeted or failed.
     pub fn advance(&mut self, keyring: &Keyring) -> Result<Option<Greeting>, HandshakeError> {
         loop {
-            if !self.tls.is_handshaking()
-                && let Some(greeting) = self.exchange_hellos(keyring)?
-            {
-                return Ok(Some(greeting));
+            let Some(mut record) = self.read_record()? else { return Ok(None) };
+            match self.stage.take().expect("the handshake is not spent") {
+                Stage::Negotiating(tls, mut incoming) => {
+                    incoming.append(&mut record);
+                    self.stage = Some(self.negotiate(keyring, tls, incoming)?);
+                }
+                Stage::AwaitingHello(mut records, identity) => {
+                    let hello = Hello::decode(records.open(&mut record)?)?;
+                    let peer = member(&identity, hello.lane)?;
+                    return Ok(Some(Greeting { peer, identity, records }));
+                }
             }
-            self.flush()?;
-            match self.tls.read_tls(&mut self.stream) {
+        }
+    }
+
+    pub fn into_link(self, Greeting { peer, identity, records }: Greeting) -> Link {
+        Link::new(peer, identity, self.direction, self.stream, records, self.outgoing)
+    }
+
+    fn negotiate(
+        &mut self,
+        keyring: &Keyring,
+        mut tls: Box<Negotiation>,
+        mut incoming: Vec<u8>,
+    ) -> Result<Stage, HandshakeError> {
+        if let Err(error) = tls.advance(&mut incoming, &mut self.outgoing) {
+            // The alert tells the peer why, if it is still there.
+            _ = self.flush();
+            return Err(error.into());
+        }
+        if incoming.len() > MOST_UNFINISHED {
+            return Err(HandshakeError::NotBallast);
+        }
+        if !tls.is_done() {
+            return Ok(Stage::Negotiating(tls, incoming));
+        }
+        let identity = keyring.identify(tls.peer_certificates())?;
+        member(&identity, 0)?;
+        let (mut records, mut sealed) = (tls.finish()?, [0; MOST_RECORD]);
+        let len =
+            records.seal(&Hello { version: VERSION, lane: self.lane }.encode(), &mut sealed)?;
+        self.outgoing.extend_from_slice(&sealed[..len]);
+        Ok(Stage::AwaitingHello(Box::new(records), identity))
+    }
+
+    /// Sends what is waiting first, since the peer's next record may be its answer.
+    fn read_record(&mut self) -> Result<Option<Vec<u8>>, HandshakeError> {
+        self.flush()?;
+        loop {
+            let missing = match record_len(&self.record)? {
+                Some(len) if len == self.record.len() => {
+                    return Ok(Some(mem::take(&mut self.record)));
+                }
+                len => len.unwrap_or(HEADER_LEN) - self.record.len(),
+            };
+            match (&self.stream).take(missing as u64).read_to_end(&mut self.record) {
                 Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
                 other => other?,
             };
-            if let Err(error) = self.tls.process_new_packets() {
-                // The alert tells the peer why, if it is still there.
-                _ = self.flush();
-                return Err(error.into());
-            }
         }
-    }
-
-    pub fn into_link(self, greeting: Greeting) -> Link {
-        Link::new(greeting.peer, greeting.identity, self.stream, self.tls)
-    }
-
-    fn exchange_hellos(&mut self, keyring: &Keyring) -> Result<Option<Greeting>, HandshakeError> {
-        let identity = keyring.identify(self.tls.peer_certificates())?;
-        let as_peer =
-            |lane| identity.peer(lane).ok_or(HandshakeError::NotAMember(identity.clone()));
-        as_peer(0)?;
-        if let Some(hello) = self.unsaid.take() {
-            self.tls.writer().write_all(&hello.encode())?;
-            self.flush()?;
-        }
-        let missing = Hello::LEN - self.heard.len();
-        match self.tls.reader().take(missing as u64).read_to_end(&mut self.heard) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
-            other => other?,
-        };
-        let hello = Hello::decode(&self.heard)?;
-        Ok(Some(Greeting { peer: as_peer(hello.lane)?, identity }))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.stream) {
+        while !self.outgoing.is_empty() {
+            match self.stream.write(&self.outgoing) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                other => other?,
+                written => self.outgoing.drain(..written?),
             };
         }
         Ok(())
     }
+}
+
+fn member(identity: &Identity, lane: u8) -> Result<Peer, HandshakeError> {
+    identity.peer(lane).ok_or_else(|| HandshakeError::NotAMember(identity.clone()))
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! One established connection to a peer.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
 
 use ballast_map::Peer;
 use ballast_wire::Message;
@@ -9,7 +10,13 @@ use ballast_wire::frame::FrameError;
 use mio::net::TcpStream;
 
 use super::assembler::Assembler;
+use super::records::{MOST_CONTENT, MOST_RECORD, Records, record_len};
 use crate::trust::Identity;
+
+/// The most that one link is read in a turn, so that a stream cannot starve the others.
+pub const READ_AT_ONCE: usize = 256 << 10;
+/// Records are opened and sealed in one buffer of this size, which all of a thread's links share.
+pub const SCRATCH_LEN: usize = READ_AT_ONCE + MOST_RECORD;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
@@ -36,59 +43,43 @@ pub struct Link {
     pub identity: Identity,
     pub direction: Direction,
     pub stream: TcpStream,
-    tls: rustls::Connection,
+    records: Box<Records>,
+    /// The start of a record whose end has yet to come.
+    unopened: Vec<u8>,
     assembler: Assembler,
-    backlog: usize,
+    /// Sealed, and not yet taken by the socket.
+    backlog: VecDeque<u8>,
 }
 
 impl Link {
     pub fn new(
         peer: Peer,
         identity: Identity,
+        direction: Direction,
         stream: TcpStream,
-        mut tls: rustls::Connection,
+        records: Box<Records>,
+        backlog: Vec<u8>,
     ) -> Self {
-        let direction = match tls {
-            rustls::Connection::Client(_) => Direction::Dialled,
-            rustls::Connection::Server(_) => Direction::Accepted,
-        };
-        tls.set_buffer_limit(None);
-        Self { peer, identity, direction, stream, tls, assembler: Assembler::default(), backlog: 0 }
+        let (unopened, assembler, backlog) = (Vec::new(), Assembler::default(), backlog.into());
+        Self { peer, identity, direction, stream, records, unopened, assembler, backlog }
     }
 
-    /// Reads once, into `scratch`, and says how many bytes came.
+    /// Reads once, and says how many bytes came.
     pub fn receive(
         &mut self,
         scratch: &mut [u8],
         mut deliver: impl FnMut(Message),
     ) -> Result<usize, LinkError> {
-        // The first frames may have come in with the hello.
-        self.assemble(&mut deliver)?;
-        let len = match self.stream.read(scratch) {
+        let kept = self.unopened.len();
+        let len = match self.stream.read(&mut scratch[kept..kept + READ_AT_ONCE]) {
             Ok(0) => return Err(LinkError::Closed),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
             other => other?,
         };
-        let mut sealed = &scratch[..len];
-        while !sealed.is_empty() {
-            if self.tls.read_tls(&mut sealed)? == 0 {
-                return Err(LinkError::Closed);
-            }
-            self.tls.process_new_packets()?;
-            self.assemble(&mut deliver)?;
-        }
-        Ok(len)
-    }
-
-    fn assemble(&mut self, deliver: &mut impl FnMut(Message)) -> Result<(), LinkError> {
-        let mut reader = self.tls.reader();
-        loop {
-            let mut plain = match reader.fill_buf() {
-                Ok([]) => return Err(LinkError::Closed),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                other => other?,
-            };
-            let len = plain.len();
+        scratch[..kept].copy_from_slice(&self.unopened);
+        let mut sealed = &mut scratch[..kept + len];
+        while let Some(record) = record_len(sealed)?.and_then(|len| sealed.split_off_mut(..len)) {
+            let mut plain = self.records.open(record)?;
             while let Some(message) = self.assembler.next(&mut plain)? {
                 match claimed_name(&message) {
                     Some(name) if name != self.identity.name => {
@@ -97,32 +88,63 @@ impl Link {
                     _ => deliver(message),
                 }
             }
-            reader.consume(len);
         }
+        self.unopened = sealed.to_vec();
+        Ok(len)
     }
 
     /// Takes all of `frames`, and writes as much as the socket will have.
-    pub fn send(&mut self, frames: &[u8]) -> Result<(), LinkError> {
-        self.tls.writer().write_all(frames)?;
-        self.backlog += frames.len();
-        self.flush()
+    pub fn send(&mut self, frames: &[u8], scratch: &mut [u8]) -> Result<(), LinkError> {
+        let mut filled = 0;
+        for content in frames.chunks(MOST_CONTENT) {
+            if scratch.len() - filled < MOST_RECORD {
+                self.write(&scratch[..filled])?;
+                filled = 0;
+            }
+            filled += self.records.seal(content, &mut scratch[filled..])?;
+        }
+        Ok(self.write(&scratch[..filled])?)
     }
 
+    fn write(&mut self, mut sealed: &[u8]) -> io::Result<()> {
+        if self.backlog.is_empty() {
+            write_some(&self.stream, &mut sealed)?;
+        }
+        self.backlog.extend(sealed);
+        Ok(())
+    }
+
+    /// Call it when the socket has room again.
     pub fn flush(&mut self) -> Result<(), LinkError> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.stream) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                written => self.backlog = self.backlog.saturating_sub(written?),
+        while !self.backlog.is_empty() {
+            let mut sealed = self.backlog.as_slices().0;
+            let offered = sealed.len();
+            write_some(&self.stream, &mut sealed)?;
+            let left = sealed.len();
+            self.backlog.drain(..offered - left);
+            if left > 0 {
+                return Ok(());
             }
         }
-        self.backlog = 0;
+        self.backlog.shrink_to_fit();
         Ok(())
     }
 
     /// Bytes that the socket has not yet taken.
     pub fn backlog(&self) -> usize {
-        self.backlog
+        self.backlog.len()
     }
+}
+
+/// Leaves in `bytes` what the socket would not take. If there is any, an event will follow.
+fn write_some(mut stream: &TcpStream, bytes: &mut &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match stream.write(bytes) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+            written => *bytes = &bytes[written?..],
+        }
+    }
+    Ok(())
 }
 
 /// Machines know a peer by number. Where one also gives its name, on which grants of volumes rest,

@@ -16,13 +16,11 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::greeter::{Dial, Greeter, Outcome};
-use super::link::{Direction, Link, LinkError};
+use super::link::{Direction, Link, LinkError, READ_AT_ONCE, SCRATCH_LEN};
 use crate::Keyring;
 
 /// Messages for a peer that is this far behind are dropped. Their senders try again.
 const MOST_QUEUED: usize = 32 << 20;
-/// The most that one link is read in a turn, so that a stream cannot starve the others.
-const READ_AT_ONCE: usize = 256 << 10;
 /// Two dials that finish this close together have crossed. Any later, and the peer dialled because
 /// it had lost the older link.
 const CROSSING: Duration = Duration::from_secs(1);
@@ -82,7 +80,7 @@ impl Links {
             disconnected: Vec::new(),
             addressed: Vec::new(),
             spare_buffers: Vec::new(),
-            scratch: vec![0; READ_AT_ONCE],
+            scratch: vec![0; SCRATCH_LEN],
         }
     }
 
@@ -175,7 +173,7 @@ impl Links {
             return false;
         };
         let (key, mut frames) = (*key, mem::take(unsent));
-        if let Err(error) = self.open[key].link.send(&frames) {
+        if let Err(error) = self.open[key].link.send(&frames, &mut self.scratch) {
             self.fail(key, &error);
         }
         if self.spare_buffers.len() < SPARE_BUFFERS && frames.capacity() <= SPARE_BUFFER_BYTES {

@@ -8,6 +8,8 @@ mod greeter;
 mod handshake;
 mod link;
 mod links;
+mod negotiation;
+mod records;
 pub mod socket;
 
 pub use greeter::{Greeter, share_of};
