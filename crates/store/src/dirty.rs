@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::extents::Extents;
 use crate::index::{Chunk, Index};
-use crate::layout::{Extent, Place, Segment, Slot};
+use crate::layout::{Extent, Place, SLOT_SEGMENTS, Segment, Slot};
 
 #[derive(Clone, Debug)]
 pub struct Block {
@@ -99,11 +99,18 @@ impl Dirty {
         open.blocks.extract_if(slot.places(), |_, _| true).for_each(drop);
     }
 
-    /// What `slot` held when the oldest generation was closed.
-    pub fn chunk_at_cut(&self, slot: Slot, index: &Index) -> Chunk {
+    /// What `slot` held when the oldest generation was closed, and where.
+    pub fn slot_at_cut(
+        &self,
+        slot: Slot,
+        index: &Index,
+        extents: &Extents,
+    ) -> (Chunk, [Extent; SLOT_SEGMENTS]) {
         let mut later = self.generations.iter().skip(1);
-        let before = later.find_map(|generation| generation.touched.get(&slot));
-        before.copied().unwrap_or_else(|| index.get(slot))
+        match later.find_map(|generation| generation.touched.get(&slot)) {
+            Some(&chunk) => (chunk, slot.segments().map(|at| self.extent_at_cut(at, extents))),
+            None => (index.get(slot), slot.segments().map(|at| extents.of(at))),
+        }
     }
 
     /// Where `segment` was when the oldest generation was closed.

@@ -144,6 +144,11 @@ impl Builder {
         self.encoded.is_empty()
     }
 
+    /// Without the header or padding.
+    pub fn bytes(&self) -> usize {
+        self.encoded.len() + self.data_blocks as usize * BLOCK_SIZE
+    }
+
     pub fn blocks(&self) -> u64 {
         if self.is_empty() { 0 } else { head_blocks(self.encoded.len()) + self.data_blocks }
     }

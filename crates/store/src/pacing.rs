@@ -49,6 +49,11 @@ pub fn cost(blocks: usize) -> usize {
     blocks.div_ceil(4)
 }
 
+/// How many frames of the image go together at this depth. They cost the thread, not only the disk.
+pub fn frames(depth: usize) -> usize {
+    (depth / 8).min(4)
+}
+
 /// How many direct writes may be in flight. The caller paces those: a long queue means hurry.
 pub fn direct_depth(queued: usize) -> usize {
     (LEAST_DEPTH + queued / 16).min(8)

@@ -23,8 +23,8 @@ use crate::state::State;
 use crate::sums::{Loose, Seal};
 use crate::{Core, Log};
 
-/// A frame this long takes no more items.
-pub const FULL_BLOCKS: u64 = 16;
+/// A frame this long takes no more items. It is nearly four blocks, and 0.1 ms of encoding.
+const FULL_BYTES: usize = 15 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ImageItem {
@@ -114,7 +114,7 @@ impl Writer {
     /// Writes one frame.
     pub fn step(&mut self, salt: u64, core: &mut Core) -> Step {
         let mut frame = Builder::default();
-        while frame.blocks() < FULL_BLOCKS
+        while frame.bytes() < FULL_BYTES
             && let Some(mut item) = self.next_slot(core).or_else(|| self.next_record())
         {
             frame.push(&mut item);
@@ -145,10 +145,9 @@ impl Writer {
             None => changed?,
         };
         self.next_slot = Slot(slot.0 + 1);
-        let chunk = core.state.dirty.chunk_at_cut(slot, &core.state.index);
+        let State { dirty, index, extents, .. } = &core.state;
+        let (chunk, extents) = dirty.slot_at_cut(slot, index, extents);
         let pages = slot.pages().map(|page| (core.sums.seal(page), core.sums.loose(page).to_vec()));
-        let State { dirty, extents, .. } = &core.state;
-        let extents = slot.segments().map(|segment| dirty.extent_at_cut(segment, extents));
         let has_moved = extents != slot.segments().map(|segment| Extent(segment.0));
         Some(ImageItem::Slot { slot, chunk, pages, extents: has_moved.then_some(extents) })
     }

@@ -163,7 +163,9 @@ impl Checkpoints {
                 }
                 Phase::Draining if self.drain(core) => (Phase::Folding, false),
                 Phase::Folding if self.fold(core) => (Phase::Imaging(self.writer()), false),
-                Phase::Imaging(writer) if is_idle || self.has_room_for_frame(core) => {
+                Phase::Imaging(writer)
+                    if is_idle || self.in_flight < pacing::frames(self.depth(core)) =>
+                {
                     (self.write_image(writer, core)?, false)
                 }
                 Phase::Imaged(image) if is_idle => (self.flush(image, core), false),
@@ -270,10 +272,6 @@ impl Checkpoints {
         } else {
             Writer::append_to(image, &self.cuts[0])
         }
-    }
-
-    fn has_room_for_frame(&self, core: &Core) -> bool {
-        (self.in_flight + 1) * pacing::cost(image::FULL_BLOCKS as usize) <= self.depth(core)
     }
 
     fn write_image(&mut self, mut writer: Writer, core: &mut Core) -> Result<Phase, Overflow> {
