@@ -77,8 +77,8 @@ impl Cluster {
             }
             let place = format_args!("block {block} of {volume} on node {node}");
             let Some(stamps) = autopsy.latest(key, (block % u64::from(CHUNK_BLOCKS)) as u16) else {
-                // A copy may have been made from a damaged one, while the good one was away.
-                assert!(self.ledger.any_excused(), "an acting member has a damaged block: {place}");
+                let is_excused = self.ledger.may_have_lost_blocks;
+                assert!(is_excused, "an acting member has a damaged block: {place}");
                 continue;
             };
             for (stamp, sector) in stamps.into_iter().zip(block * BLOCK_SECTORS..) {

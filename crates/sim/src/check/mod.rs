@@ -43,6 +43,8 @@ pub(crate) struct Ledger {
     attaching: FxHashMap<(Peer, Incarnation, u64), String>,
     /// Those whose disks were damaged or swapped, and which may therefore lack anything.
     excused: BTreeSet<Peer>,
+    /// Every copy of some block may have rotted.
+    pub may_have_lost_blocks: bool,
 }
 
 impl Ledger {
@@ -56,10 +58,6 @@ impl Ledger {
 
     pub fn is_excused(&self, node: NodeId) -> bool {
         self.excused.contains(&node.into())
-    }
-
-    pub fn any_excused(&self) -> bool {
-        self.excused.iter().any(|peer| matches!(peer, Peer::Node(_)))
     }
 
     /// It has been repaired, and is held to the invariants again.

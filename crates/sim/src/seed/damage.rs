@@ -3,9 +3,10 @@
 //! That is the limit of what two copies can promise: with two damaged nodes, a group that is down
 //! to those two might have nothing left. The victims change once the cluster has healed.
 
-use ballast_map::{BLOCK_SIZE, NodeId, Peer};
+use ballast_map::{BLOCK_SIZE, CHUNK_SIZE, NodeId, Peer};
 use ballast_store::testing::Mishap;
 
+use super::mix::SLOTS;
 use super::nemesis::busy_members;
 use super::outage::Remedy;
 use crate::world::{Ailment, Cluster, Dice, Image};
@@ -50,6 +51,21 @@ impl Damage {
         Self::MisdirectedWrite,
         Self::ReadErrors,
     ];
+}
+
+/// Rots some data on every node. Guests may then get errors, but still never a wrong answer.
+pub(super) fn rot_everywhere(cluster: &mut Cluster, dice: &mut Dice) {
+    let slots = cluster.spec.disk_bytes - u64::from(SLOTS) * CHUNK_SIZE;
+    cluster.note(format_args!("data rots on every node"));
+    cluster.ledger.may_have_lost_blocks = true;
+    for node in cluster.nodes().collect::<Vec<_>>() {
+        let disk = &mut cluster.disk_mut(node).contents;
+        for offset in disk.written().into_iter().filter(|offset| *offset >= slots) {
+            if dice.chance(0.5) {
+                disk.flip_bit(offset, dice.below(BLOCK_SIZE * 8) as u64);
+            }
+        }
+    }
 }
 
 impl Victim {

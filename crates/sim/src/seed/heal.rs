@@ -39,6 +39,8 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     workload.forget_guests();
     read_back(cluster, workload);
     come_to_rest(cluster);
+    judge_answers(cluster, workload);
+    cluster.ledger.may_have_lost_blocks = false;
     if let Some(victim) = nemesis.saboteur.victim().filter(|node| cluster.ledger.is_excused(*node))
     {
         scrub(cluster);
@@ -48,7 +50,6 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
         cluster.ledger.trust(victim.into());
     }
     cluster.check_replicas();
-    judge_answers(cluster, workload);
 }
 
 fn come_to_rest(cluster: &mut Cluster) {
@@ -120,6 +121,9 @@ fn read_volume(cluster: &mut Cluster, name: &str, workload: &Workload) -> bool {
         cluster.submit(connection, Intent::Read, window);
     }
     wait(cluster, "a final read is left waiting", |cluster| cluster.waiting().next().is_none());
+    if cluster.ledger.may_have_lost_blocks && is_open(cluster, connection) {
+        cluster.perform(connection, Intent::Zero, workload.whole_volume());
+    }
     let is_read = is_open(cluster, connection);
     cluster.hang_up(connection);
     is_read

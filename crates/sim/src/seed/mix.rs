@@ -106,6 +106,9 @@ fn draw_faults(dice: &mut Dice, tight: bool) -> Vec<(Fault, u64)> {
     if dice.chance(0.7) {
         faults.extend(some_of(dice, &Chore::ALL.map(|chore| (Fault::Chore(chore), 2))));
     }
+    if dice.chance(0.05) && !tight {
+        faults.push((Fault::RotEverywhere, 6));
+    }
     if faults.iter().any(|(fault, _)| matches!(fault, Fault::Damage(_))) {
         faults.retain(|(fault, _)| *fault != Fault::Chore(Chore::DeclareLost));
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use ballast_map::{ChunkKey, NodeId, Peer, Time};
 
 use super::Mix;
-use super::damage::{Damage, Saboteur};
+use super::damage::{Damage, Saboteur, rot_everywhere};
 use super::operator::{Chore, Operator};
 use super::outage::{Outage, Remedy};
 use super::workload::Workload;
@@ -45,6 +45,7 @@ pub(super) enum Fault {
     Outage(Outage),
     Damage(Damage),
     Chore(Chore),
+    RotEverywhere,
 }
 
 enum Plan {
@@ -163,6 +164,10 @@ impl Nemesis {
         let remedy = match fault {
             Fault::Outage(outage) => outage.inflict(cluster, one, other, &mut self.dice),
             Fault::Damage(damage) => self.saboteur.inflict(cluster, damage),
+            Fault::RotEverywhere => {
+                rot_everywhere(cluster, &mut self.dice);
+                None
+            }
             Fault::Chore(chore) => {
                 self.operator.perform(cluster, workload, chore);
                 None

@@ -115,12 +115,13 @@ impl Workload {
         }
     }
 
-    /// No error may reach a guest, unless the disks are so small that they can fill.
+    /// No error may reach a guest, unless the disks are full or have all rotted.
     pub fn answered(&mut self, cluster: &mut Cluster, number: RequestNumber) {
         let request = cluster.history.request(number);
         match request.answer {
             Some((_, Err(CommandError::NoSpace)))
                 if self.mix.tight && request.intent == Intent::Write => {}
+            Some((_, Err(CommandError::Unreadable))) if cluster.ledger.may_have_lost_blocks => {}
             Some((_, Err(_))) if cluster.forger.is_none() => {
                 panic!("an error reached a guest: {request}")
             }
@@ -168,6 +169,10 @@ impl Workload {
     /// The sectors that guests use in and just after each chunk.
     pub fn windows(&self) -> impl Iterator<Item = Range<u64>> {
         (0..self.mix.chunks).map(|chunk| self.window(chunk))
+    }
+
+    pub fn whole_volume(&self) -> Range<u64> {
+        0..self.mix.chunks * CHUNK_SECTORS
     }
 
     /// For when every connection has been closed.
