@@ -23,6 +23,15 @@ pub const ALL: &[Scenario] = &[
     scenario("random-mix-on-disk", "the first mix, on the machine's own disk", without_cuts)
         .on_disk()
         .losing_gateways(),
+    Scenario {
+        nodes: 4,
+        ..scenario(
+            "random-mix-with-amnesia",
+            "the first mix, while one node keeps forgetting",
+            with_amnesia,
+        )
+        .losing_gateways()
+    },
 ];
 
 const FAULTS: usize = 40;
@@ -49,14 +58,37 @@ const CUTS: &[(&str, &str)] = &[
 ];
 
 fn without_cuts(trial: &Trial) -> Result {
-    mix(trial, ANYWHERE)
+    mix(trial, ANYWHERE, |_| Ok(()))
 }
 
 fn with_cuts(trial: &Trial) -> Result {
-    mix(trial, &[ANYWHERE, CUTS].concat())
+    mix(trial, &[ANYWHERE, CUTS].concat(), |_| Ok(()))
 }
 
-fn mix(trial: &Trial, menu: &[(&str, &str)]) -> Result {
+/// It is always the same node, so that no group ever has two bad disks.
+fn with_amnesia(trial: &Trial) -> Result {
+    const NODE: &str = "node-0";
+    let (mut random, mut backup) = (SmallRng::seed_from_u64(!trial.seed), None);
+    mix(trial, ANYWHERE, |victims| {
+        if victims.contains(&NODE) || random.random_ratio(2, 3) {
+            return Ok(());
+        }
+        trial.cluster.kill(NODE)?;
+        match &backup {
+            None => backup = Some(trial.cluster.back_up(NODE)?),
+            Some(backup) if random.random_ratio(2, 3) => backup.restore()?,
+            Some(_) => trial.cluster.wipe(NODE)?,
+        }
+        Ok(trial.cluster.restart(NODE)?)
+    })
+}
+
+/// `meanwhile` runs after each fault, and is told whom those in force have struck.
+fn mix(
+    trial: &Trial,
+    menu: &[(&str, &str)],
+    mut meanwhile: impl FnMut(&[&str]) -> Result,
+) -> Result {
     let mut random = SmallRng::seed_from_u64(trial.seed);
     trial.cluster.run("config set rebuild-after 3s")?;
     let mut in_force: Vec<(String, String)> = Vec::new();
@@ -73,6 +105,7 @@ fn mix(trial: &Trial, menu: &[(&str, &str)]) -> Result {
         perform(trial, &aim(fault))?;
         in_force.push((victim.clone(), aim(undoing)));
         sleep(random.random_range(0.05..1.5));
+        meanwhile(&in_force.iter().map(|(victim, _)| victim.as_str()).collect::<Vec<_>>())?;
         while in_force.len() >= AT_ONCE || !in_force.is_empty() && random.random() {
             perform(trial, &in_force.swap_remove(random.random_range(0..in_force.len())).1)?;
             sleep(random.random_range(0.0..0.5));
@@ -101,7 +134,7 @@ fn at_peak(trial: &Trial) -> Result {
         Workload { pace: Pace::Depth(16), sizes, seed: trial.seed, ..Workload::default() };
     let menu: Vec<_> =
         ANYWHERE.iter().copied().filter(|(fault, _)| fault.contains("NODE")).collect();
-    let (record, mixed) = fleet.run(&workload, |_| mix(trial, &menu))?;
+    let (record, mixed) = fleet.run(&workload, |_| mix(trial, &menu, |_| Ok(())))?;
     let complaints = [record.complaints(), fleet.read_back(|_| ())?.complaints()].concat();
     require(complaints.is_empty(), complaints.join("; ")).and(mixed)
 }
