@@ -95,7 +95,7 @@ impl Cuts {
             self.uproar_size = self.uproar(now).unwrap_or(0).max(self.quarrels.len() as u32);
             self.uproar_until = now + UPROAR.1;
         }
-        let proof = self.uproar(now).map_or(patience, |_| PROOF_IN_UPROAR);
+        let proof = self.uproar(now).map_or(patience * 2 / 3, |_| PROOF_IN_UPROAR);
         for &(from, to) in &world.state.cuts {
             let past = self.past.entry((from, to)).or_default();
             if now - past.last_complaint >= FIRST_HOLD * (1 << past.times_healed) {

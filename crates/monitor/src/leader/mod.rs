@@ -173,6 +173,8 @@ impl Leader {
             }
             FromNode::Groups(statuses) => self.groups.hear(world.state, node, statuses),
             FromNode::Promote(promotions) => {
+                // So that the bytes copied are counted by the time that the group shows as clean.
+                promotions.iter().for_each(|it| self.liveness.ask_for_heartbeat(world, it.learner));
                 self.groups.hear_promotions(world.state, node, promotions);
                 self.has_news = true;
             }

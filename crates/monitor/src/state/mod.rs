@@ -14,6 +14,8 @@ mod nodes;
 mod orders;
 mod plan;
 mod restore;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

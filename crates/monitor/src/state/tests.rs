@@ -1,0 +1,240 @@
+//! Scripts of commands, and what becomes of one group. `a`, `b` and `c` are its home, in order.
+
+use ballast_map::{DiskId, GatewayId};
+use ballast_wire::Mark;
+use ballast_wire::control::{Boot, DiskAge, Promotion};
+
+use super::*;
+use crate::admin::{Error, NodeOrder, Order};
+
+const GROUP: GroupId = GroupId(0);
+
+struct Script {
+    state: State,
+    home: [NodeId; 3],
+    nonce: u64,
+}
+
+impl Script {
+    fn new(nodes: u32) -> Self {
+        let mut script = Self { state: State::default(), home: [NodeId(0); 3], nonce: 0 };
+        (0..nodes).for_each(|node| script.boot(NodeId(node), Mark::default()));
+        script.apply([Command::Found]);
+        script.home = script.group().home.clone().into_inner().unwrap();
+        script
+    }
+
+    fn apply(&mut self, commands: impl IntoIterator<Item = Command>) {
+        let mut follower = Map::clone(&self.state.map);
+        let proposal = Proposal { unix_ms: 0, commands: commands.into_iter().collect() };
+        self.state.apply(proposal).iter().for_each(|delta| follower.apply(delta).unwrap());
+        assert_eq!(follower, *self.state.map, "the delta tells the whole story");
+    }
+
+    fn group(&self) -> &ballast_map::Group {
+        &self.state.map.groups[0]
+    }
+
+    /// The acting set, then the learners: `+` if wanted and `~` if not. A stranger is `x`.
+    fn layout(&self) -> String {
+        let letter =
+            |node| self.home.iter().position(|it| *it == node).map_or('x', |at| b"abc"[at].into());
+        let mut text: String = self.group().acting.iter().map(|node| letter(*node)).collect();
+        for learner in &self.group().learners {
+            text.extend([if learner.wanted { '+' } else { '~' }, letter(learner.node)]);
+        }
+        text
+    }
+
+    fn mark_of(&self, node: NodeId) -> Mark {
+        Mark { incarnation: self.state.incarnation_of(node).unwrap(), records: 10 }
+    }
+
+    fn boot(&mut self, node: NodeId, mark: Mark) {
+        self.nonce += 1;
+        let (name, address) = (format!("n{node}"), ([127, 0, 0, 1], 1).into());
+        let (host, rack, nonce) = (name.clone(), String::new(), self.nonce);
+        let (disk, capacity_chunks) = (DiskId(1), 1000);
+        let boot = Boot {
+            nonce,
+            inquiry: 0,
+            name,
+            host,
+            rack,
+            address,
+            disk,
+            capacity_chunks,
+            mark,
+            damaged: false,
+        };
+        self.apply([Command::Boot(node, Box::new(boot))]);
+    }
+
+    fn restart(&mut self, node: NodeId) {
+        self.boot(node, self.mark_of(node));
+    }
+
+    fn tell(&mut self, nodes: &[NodeId], command: NodeCommand) {
+        let about = |&node| Command::Node(node, self.mark_of(node).incarnation, command.clone());
+        self.apply(nodes.iter().map(about).collect::<Vec<_>>());
+    }
+
+    fn kill(&mut self, nodes: &[NodeId]) {
+        self.tell(nodes, NodeCommand::Down { reason: String::new() });
+    }
+
+    fn sideline(&mut self, nodes: &[NodeId]) {
+        self.tell(nodes, NodeCommand::Sideline { reason: String::new() });
+    }
+
+    fn promotion(&self, learner: NodeId) -> Command {
+        let (interval, incarnation) = (self.group().interval, self.mark_of(learner).incarnation);
+        let promotion = Promotion { group: GROUP, interval, learner, incarnation };
+        Command::Group(GROUP, interval, GroupCommand::Promote(promotion))
+    }
+
+    fn promote_first(&mut self) {
+        self.apply([self.promotion(self.group().learners[0].node)]);
+    }
+
+    fn cut(&mut self, from: Peer, to: NodeId) {
+        self.apply([Command::Cut { from, to, healed: false }]);
+    }
+
+    fn drain(&mut self, node: NodeId) -> Answer {
+        let key = Key(self.state.map.epoch.0 + u64::from(node.0) * 1000);
+        self.apply([Command::Order(
+            key,
+            Order::Node { name: format!("n{node}"), order: NodeOrder::Drain },
+        )]);
+        self.state.answer_to(key).unwrap().clone()
+    }
+}
+
+#[test]
+fn a_dead_primary_is_dropped_and_gets_its_place_back() {
+    let mut script = Script::new(6);
+    let [a, ..] = script.home;
+    script.kill(&[a]);
+    assert_eq!(script.layout(), "bc");
+    script.restart(a);
+    assert_eq!(script.layout(), "bc+a");
+    script.promote_first();
+    assert_eq!(script.layout(), "abc");
+}
+
+#[test]
+fn a_survivor_keeps_the_dead_until_it_can_exchange_them() {
+    let mut script = Script::new(6);
+    let [a, b, _] = script.home;
+    script.kill(&[a, b]);
+    assert_eq!(script.layout(), "cab+x");
+    assert!(script.state.map.settings.emergency && script.group().emergency);
+    script.promote_first();
+    assert_eq!(script.layout(), "cx");
+}
+
+#[test]
+fn a_promotion_needs_its_interval_and_incarnation_and_a_refusal_ends_the_interval() {
+    let mut script = Script::new(6);
+    let [a, ..] = script.home;
+    script.kill(&[a]);
+    script.restart(a);
+    let (outdated, interval) = (script.promotion(a), script.group().interval);
+    script.restart(a);
+    script.apply([outdated.clone()]);
+    assert!(script.layout() == "bc+a" && script.group().interval > interval);
+    let epoch = script.state.map.epoch;
+    script.apply([outdated]);
+    assert_eq!(script.state.map.epoch, epoch);
+}
+
+#[test]
+fn an_old_disk_stays_old_until_it_writes_and_nobody_is_dropped_in_its_favour() {
+    let mut script = Script::new(3);
+    let [a, b, c] = script.home;
+    let old = [a, b].map(|node| Mark { records: 9, ..script.mark_of(node) });
+    for node in [a, b] {
+        let progress = Progress { mark: script.mark_of(node), ..Progress::default() };
+        script.tell(&[node], NodeCommand::Progress(progress));
+    }
+    script.kill(&[a, b, c]);
+    for (node, mark) in [(a, old[0]), (b, old[1]), (a, old[0])] {
+        script.boot(node, mark);
+        assert_eq!(script.state.nodes[&node].age, DiskAge::Old);
+    }
+    script.tell(&[c], NodeCommand::Gone);
+    assert_eq!(script.layout(), "abc");
+    script.restart(c);
+    assert_eq!(script.layout(), "cab");
+    script.apply([script.promotion(a)]);
+    assert_eq!(script.layout(), "ac+b");
+}
+
+#[test]
+fn two_restarted_members_wait_a_while_for_the_third() {
+    let mut script = Script::new(6);
+    let [a, b, c] = script.home;
+    script.kill(&[a, b, c]);
+    script.restart(a);
+    script.restart(b);
+    assert_eq!(script.layout(), "abc");
+    script.tell(&[c], NodeCommand::Gone);
+    assert_eq!(script.layout(), "ab");
+}
+
+#[test]
+fn a_sidelined_node_learns_and_is_wanted_back_when_the_group_would_stall() {
+    let mut script = Script::new(6);
+    let [a, b, _] = script.home;
+    script.sideline(&[a]);
+    assert_eq!(script.layout(), "bc~a");
+    script.kill(&[b]);
+    assert_eq!(script.layout(), "cb+a+x");
+    script.promote_first();
+    assert_eq!(script.layout(), "ca+x");
+    script.promote_first();
+    assert_eq!(script.layout(), "cx~a");
+}
+
+#[test]
+fn a_cut_moves_the_primary_and_only_a_second_one_drops_a_member() {
+    let mut script = Script::new(6);
+    let [a, b, c] = script.home;
+    script.cut(Peer::Gateway(GatewayId::default()), a);
+    assert_eq!(script.layout(), "bac");
+    script.cut(Peer::Node(b), a);
+    assert_eq!(script.layout(), "cba");
+    script.cut(Peer::Node(a), c);
+    assert_eq!(script.layout(), "bc");
+    assert_eq!(script.state.nodes[&a].times_sidelined, 0);
+}
+
+#[test]
+fn a_drain_keeps_three_copies_and_stops_at_three_domains() {
+    let mut script = Script::new(4);
+    let [a, b, _] = script.home;
+    script.drain(a).unwrap();
+    assert!(script.group().acting.is_full() && script.layout().ends_with("+x"));
+    script.promote_first();
+    assert!(script.state.map.is_clean(script.group()) && !script.group().involves(a));
+    assert!(matches!(script.drain(b), Err(Error::Refused(why)) if why.contains("failure domains")));
+}
+
+#[test]
+fn neither_a_drain_nor_a_rebuild_fills_a_disk() {
+    let mut script = Script::new(4);
+    let all = [0, 1, 2, 3].map(NodeId);
+    script.tell(&all, NodeCommand::Progress(Progress { used_chunks: 700, ..Progress::default() }));
+    assert!(matches!(script.drain(all[0]), Err(Error::Refused(why)) if why.contains("not fit")));
+    script.kill(&all[..1]);
+    script.tell(&all[..1], NodeCommand::Rebuild);
+    assert!(script.state.map.groups.iter().all(|group| group.learners.is_empty()));
+}
+
+#[test]
+fn when_half_the_fleet_goes_silent_nothing_is_copied() {
+    let mut script = Script::new(20);
+    script.kill(&(0..10).map(NodeId).collect::<Vec<_>>());
+    assert!(script.state.map.groups.iter().all(|group| group.learners.is_empty()));
+}
