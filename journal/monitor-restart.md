@@ -1,0 +1,42 @@
+# A monitor that restarts: reports are not enough
+
+**The problem.** Raft assumes that a member never forgets a vote or an entry, and we promise to survive a monitor
+that comes back on an old or empty disk. The starting design had a rule, "only argued": ask a majority of the other
+monitors for their terms and logs, then vote only in a later term and never for a log behind the best reported.
+
+**It is wrong for five monitors.** A votes for B, and loses its disk. It asks C, D and E, who have not yet heard of the
+election. Then C votes for B, who wins with A's forgotten vote; and A, D and E elect another leader for the same term.
+The same schedule with an acknowledgement in place of the vote loses a committed entry.
+
+`consensus/rejoin/model.rs` searches every schedule of two terms, three candidacies and one lost disk, in which any
+message may arrive at any later time. It calls the real function that judges the reports.
+
+| rule | three monitors | four | five |
+| --- | --- | --- | --- |
+| trust the disk | both failures | | |
+| reports | safe (4,988 states) | | both failures |
+| reports and lives | safe (5,472) | safe (59,595) | safe (1,088,485) |
+
+With three, "a majority of the others" is everyone, so the candidate is always among those asked.
+
+**Options.** Ask *all* the others: safe, but five monitors would then be no better than three after a restart. Have
+those asked move to a new term: an election at every restart, and a candidate's term is not bounded by theirs. Give the
+monitor a new Raft id and change the membership: that needs a leader, so a cold start deadlocks. Or number each start,
+as Michael, Ports, Sharma and Szekeres do for recovery without stable storage.
+
+**Lives.** We chose the last. A restarted monitor takes a number above any that the others know, and counts a report
+only from one that has durably noted it. Every message carries the sender's table of these. C's vote now tells B
+that A has restarted, and B stands down; a leader forgets what A had acknowledged, which TiKV's library needed
+anyway. It costs a second round trip at start and a few bytes a message, and no election.
+
+**Empty disks.** A report from an empty disk counts only once every monitor has reported. If all are empty, it is a new
+cluster; nodes whose disks have been used are then refused, so wiping every monitor does not found a second cluster
+over the first one's data.
+
+**Wrong guesses.** The model's first version said that three monitors were unsafe too: its leader could send an entry
+before having it in its own log, which no Raft does. Without merging states that cannot differ, five monitors did not
+finish in three minutes; now the whole search takes about five seconds. And the model knows nothing of liveness: the simulator
+found that when the monitor with the best log was itself emptied, the others waited for that log for ever. They now ask again.
+
+**Not covered.** With five monitors, two old disks at once can still lose an entry, if the only other monitor that had it
+is down. With three they wait for it.
