@@ -6,7 +6,7 @@
 use std::mem::take;
 use std::time::Duration;
 
-use ballast_map::{GroupId, Time};
+use ballast_map::{Epoch, GroupId, Time};
 use ballast_store::Ticket;
 use ballast_wire::client::PassKey;
 use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, ToNode};
@@ -37,7 +37,7 @@ pub(crate) struct Session {
 enum Stage {
     Booting,
     /// Waiting for the map that names the incarnation.
-    Welcomed(PassKey, DiskAge),
+    Welcomed(PassKey, DiskAge, Epoch),
     /// Waiting for the incarnation, and what we now know about the disk, to be durable.
     Recording(PassKey, Ticket),
     Serving(PassKey),
@@ -84,7 +84,8 @@ impl Session {
     pub fn is_ended(&mut self, cx: &Context) -> bool {
         let reason = match (self.stage, cx.map().nodes.get(&cx.id)) {
             (Stage::Ended, _) => return true,
-            (Stage::Booting, _) | (Stage::Welcomed(..), None) => return false,
+            (Stage::Booting, _) => return false,
+            (Stage::Welcomed(.., epoch), None) if cx.map().epoch < epoch => return false,
             (_, Some(info)) if info.incarnation <= cx.incarnation => return false,
             (_, Some(_)) => "another process has started as this node",
             (_, None) => "this node has been removed from the cluster",
@@ -95,9 +96,9 @@ impl Session {
 
     pub fn handle(&mut self, cx: &mut Context, message: ToNode) {
         match message {
-            ToNode::Welcome { nonce, incarnation, disk, key } if self.awaits(nonce) => {
+            ToNode::Welcome { nonce, incarnation, epoch, disk, key } if self.awaits(nonce) => {
                 cx.incarnation = incarnation;
-                self.stage = Stage::Welcomed(key, disk);
+                self.stage = Stage::Welcomed(key, disk, epoch);
             }
             ToNode::Rejected { nonce, reason } if self.awaits(nonce) => {
                 self.rejection = Some(reason)
@@ -113,9 +114,10 @@ impl Session {
     pub fn advance(&mut self, cx: &mut Context) -> bool {
         let named = |cx: &Context| cx.map().nodes.get(&cx.id).map(|info| info.incarnation);
         match self.stage {
-            Stage::Welcomed(key, age) if named(cx) == Some(cx.incarnation) => {
+            Stage::Welcomed(key, age, _) if named(cx) == Some(cx.incarnation) => {
                 self.stage = Stage::Recording(key, record_boot(cx, age));
             }
+            Stage::Welcomed(..) => _ = self.is_ended(cx),
             Stage::Recording(key, ticket) if cx.store.durable() >= ticket => {
                 tracing::info!(incarnation = %cx.incarnation, "serving");
                 (self.stage, self.next_heartbeat) = (Stage::Serving(key), cx.now);

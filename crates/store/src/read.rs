@@ -164,9 +164,13 @@ impl Read {
         if self.unknown_in(page).next().is_none() {
             return;
         }
+        // Repair looks at the disk's own page, or one that had rotted would keep its holes damaged.
+        let Request { want, class, .. } = self.request;
+        let may_use_cache =
+            want == Want::Data || want == Want::Sums && class != IoClass::Background;
         match core.cache.get(page, seal) {
             _ if seal.is_blank() => self.fill(page, |_| Checksum::HOLE),
-            Some(bytes) if self.request.want != Want::Verified => {
+            Some(bytes) if may_use_cache => {
                 self.fill(page, |at| sum_in(bytes, at));
             }
             _ => self.pages.push((page, seal)),

@@ -118,6 +118,8 @@ pub enum ToNode {
     Welcome {
         nonce: u64,
         incarnation: Incarnation,
+        /// A map at least this late that does not name the node has removed it.
+        epoch: Epoch,
         disk: DiskAge,
         key: PassKey,
     },

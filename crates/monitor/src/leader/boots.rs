@@ -89,6 +89,7 @@ fn welcome(world: &mut World, node: NodeId, nonce: u64) -> bool {
         return false;
     };
     let incarnation = state.map.nodes[&node].incarnation;
-    world.tell_node(node, ToNode::Welcome { nonce, incarnation, disk: record.age, key: state.key });
+    let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
+    world.tell_node(node, ToNode::Welcome { nonce, incarnation, epoch, disk, key });
     true
 }

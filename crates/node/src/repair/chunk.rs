@@ -8,9 +8,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use ballast_map::{
-    BLOCK_SIZE, CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time,
-};
+use ballast_map::{BLOCK_SIZE, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time};
 use ballast_store::Want;
 use ballast_wire::replica::Question;
 use ballast_wire::{Blocks, Checksum, Entry, MOST_BLOCKS, Position};
@@ -49,8 +47,6 @@ pub(super) struct ChunkRepair {
     opinions: ArrayVec<Opinion, COPIES>,
     compared: bool,
     unverified: BlockSet,
-    /// Not worth verifying, until something else is found damaged.
-    holes: BlockSet,
     needed: BlockSet,
     /// What each source has said that it cannot supply.
     lacks: ArrayVec<(NodeId, BlockSet), COPIES>,
@@ -93,7 +89,6 @@ impl ChunkRepair {
             opinions: ArrayVec::new(),
             compared: purpose == Purpose::Mend,
             unverified: BlockSet::default(),
-            holes: BlockSet::default(),
             needed: BlockSet::default(),
             lacks: ArrayVec::new(),
             stuck: None,
@@ -168,19 +163,12 @@ impl ChunkRepair {
         let Some(Step::Read(span, want)) = self.take(token) else { return };
         self.need_damaged(&blocks);
         if want == Want::Verified {
-            // The checksums themselves may be what is damaged, and with them the record of holes.
-            if blocks.is_damaged() {
-                self.unverified = self.unverified.with(std::mem::take(&mut self.holes));
-            }
             self.unverified = self.unverified.without(span.into());
             return;
         }
         if self.purpose == Purpose::Scrub {
             self.unverified = BlockSet::where_sum(&blocks, Checksum::has_bytes);
             self.tally.checked = self.unverified.with(self.needed).len();
-            // Checksums are kept by the half chunk, so these two verify them even among holes.
-            self.unverified = self.unverified.with([0, CHUNK_BLOCKS - 1].into_iter().collect());
-            self.holes = BlockSet::from(Span::WHOLE).without(self.unverified);
         }
         self.ours = Some(blocks);
     }
