@@ -15,8 +15,8 @@ use ballast_wire::{Blocks, Checksum, Entry, MOST_BLOCKS, Position};
 
 use super::block_set::BlockSet;
 use super::opinion::{self, Opinion, Verdict};
+use super::patience::Patience;
 use super::scrub::Tally;
-use super::source::ANSWER_WITHIN;
 use crate::context::Context;
 
 const MOST_LOST: usize = 4096;
@@ -119,9 +119,9 @@ impl ChunkRepair {
     }
 
     /// Forgets questions that have gone unanswered, and returns whom they were put to.
-    pub fn expire(&mut self, now: Time) -> Vec<NodeId> {
+    pub fn expire(&mut self, now: Time, patience: Patience) -> Vec<NodeId> {
         let late = |pending: &mut Pending| {
-            matches!(pending.step, Step::Ask(..)) && now - pending.sent >= ANSWER_WITHIN
+            matches!(pending.step, Step::Ask(..)) && now - pending.sent >= patience.limit()
         };
         let expired = self.pending.extract_if(.., late);
         expired
@@ -160,7 +160,7 @@ impl ChunkRepair {
     }
 
     pub fn handle_read(&mut self, token: u64, blocks: Blocks) {
-        let Some(Step::Read(span, want)) = self.take(token) else { return };
+        let Some(Pending { step: Step::Read(span, want), .. }) = self.take(token) else { return };
         self.need_damaged(&blocks);
         if want == Want::Verified {
             self.unverified = self.unverified.without(span.into());
@@ -180,8 +180,10 @@ impl ChunkRepair {
         version: Position,
         blocks: Blocks,
     ) {
-        match self.take(token) {
-            Some(Step::Ask(from, Question::Sums { .. })) if blocks.span() == Span::WHOLE => {
+        let Some(Pending { step, sent, .. }) = self.take(token) else { return };
+        cx.repairs.patience.answered(cx.now - sent);
+        match step {
+            Step::Ask(from, Question::Sums { .. }) if blocks.span() == Span::WHOLE => {
                 if version == Position::UNSYNCED && self.purpose == Purpose::CatchUp {
                     self.note_lack(from, Span::WHOLE.into());
                 } else {
@@ -192,7 +194,7 @@ impl ChunkRepair {
                     });
                 }
             }
-            Some(Step::Ask(from, Question::Data { span, .. }))
+            Step::Ask(from, Question::Data { span, .. })
                 if blocks.span() == span && blocks.verify(self.key) =>
             {
                 let damaged = BlockSet::where_sum(&blocks, |sum| sum == Checksum::DAMAGED);
@@ -343,9 +345,9 @@ impl ChunkRepair {
             && !cx.space.can_repair(&cx.store)
     }
 
-    fn take(&mut self, token: u64) -> Option<Step> {
+    fn take(&mut self, token: u64) -> Option<Pending> {
         let index = self.pending.iter().position(|pending| pending.token == token)?;
-        Some(self.pending.swap_remove(index).step)
+        Some(self.pending.swap_remove(index))
     }
 
     fn in_flight(&self) -> BlockSet {

@@ -8,6 +8,7 @@ mod block_set;
 mod chunk;
 mod drive;
 mod opinion;
+mod patience;
 mod schedule;
 mod scrub;
 mod source;
@@ -19,6 +20,7 @@ use std::collections::BTreeSet;
 use ballast_map::{CHUNK_SIZE, ChunkKey, Time};
 
 pub(crate) use self::drive::{handle_answer, handle_read};
+use self::patience::Patience;
 pub(crate) use self::schedule::schedule;
 use self::scrub::Scrub;
 use self::source::Errands;
@@ -37,6 +39,7 @@ pub(crate) struct Repairs {
     pub lost: BTreeSet<(ChunkKey, u16)>,
     pub bytes_copied: u64,
     chunks_caught_up: u64,
+    patience: Patience,
 }
 
 impl Repairs {

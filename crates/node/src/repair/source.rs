@@ -1,9 +1,8 @@
 //! Answering another node's repair, as slowly as our own tenants require.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Span, Time};
+use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Span};
 use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
 use ballast_wire::{Blocks, Checksum, MOST_BLOCKS, Position};
@@ -11,8 +10,6 @@ use ballast_wire::{Blocks, Checksum, MOST_BLOCKS, Position};
 use crate::context::Context;
 use crate::group::{Groups, Reader, Replica};
 
-/// How long the asker waits before it tries again, perhaps elsewhere.
-pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const CHUNKS_IN_PAGE: usize = 1024;
 const MOST_QUEUED: usize = 4096;
 
@@ -31,7 +28,6 @@ pub(crate) struct Errand {
     key: ChunkKey,
     span: Span,
     want: Want,
-    arrived: Time,
 }
 
 pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, ask: Ask) {
@@ -55,7 +51,7 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
     if cx.map().group_of(key) == replica.id && cx.repairs.errands.queued.len() < MOST_QUEUED {
         let (group, interval, token) = (replica.id, replica.interval, ask.token);
         let place = (ask.urgency, cx.token());
-        let errand = Errand { group, interval, from, token, key, span, want, arrived: cx.now };
+        let errand = Errand { group, interval, from, token, key, span, want };
         cx.repairs.errands.queued.insert(place, errand);
         cx.repairs.wake();
     }
@@ -73,7 +69,7 @@ pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> bool {
     let errand = next.remove();
     let current =
         groups.get(errand.group).is_some_and(|group| group.replica.interval == errand.interval);
-    if current && cx.now - errand.arrived < ANSWER_WITHIN {
+    if current {
         let Errand { group, key, span, want, .. } = errand;
         errands.reading += 1;
         cx.pacer.charge(cx.now, if want == Want::Data { span.count } else { 1 });

@@ -8,12 +8,13 @@ use ballast_wire::{Entry, Position};
 use super::Repairs;
 use super::chunk::{ChunkRepair, Purpose};
 use super::schedule::Load;
-use super::source::ANSWER_WITHIN;
 use super::survey::Survey;
 use crate::context::Context;
 
 /// Every copy is verified this often, unasked: 17 MB/s on a full 10 TB disk.
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A page of the listing needs no disk and joins no queue.
+const LIST_AGAIN: Duration = Duration::from_millis(500);
 
 pub(crate) struct Work {
     pub(super) survey: Option<Survey>,
@@ -119,10 +120,13 @@ impl Work {
             return false;
         }
         for chunk in &mut self.chunks {
-            self.slow_source = chunk.expire(cx.now).pop().or(self.slow_source);
+            for source in chunk.expire(cx.now, cx.repairs.patience) {
+                self.slow_source = Some(source);
+                cx.repairs.patience.expired();
+            }
         }
         if let Some(survey) = &mut self.survey {
-            survey.asked.take_if(|(_, sent)| cx.now - *sent >= ANSWER_WITHIN / 2);
+            survey.asked.take_if(|(_, sent)| cx.now - *sent >= LIST_AGAIN);
         }
         cx.repairs.wake();
         true

@@ -1,0 +1,32 @@
+//! How long to wait for a source's answer before asking again.
+//!
+//! Answers are lost only when a link breaks, but a source that is slow, or is sparing its tenants,
+//! may queue a question for many seconds. Asking again would only lengthen that queue.
+
+use std::time::Duration;
+
+const LEAST: Duration = Duration::from_millis(500);
+const MOST: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+pub(super) struct Patience(Duration);
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self(LEAST * 4)
+    }
+}
+
+impl Patience {
+    pub fn limit(self) -> Duration {
+        self.0
+    }
+
+    pub fn answered(&mut self, took: Duration) {
+        self.0 = (self.0 * 15 / 16).max(took * 4).clamp(LEAST, MOST);
+    }
+
+    pub fn expired(&mut self) {
+        self.0 = (self.0 * 9 / 8).min(MOST);
+    }
+}
