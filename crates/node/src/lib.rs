@@ -83,7 +83,7 @@ impl Node {
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) {
         self.cx.now = now;
         let was_probe = self.cx.health.io_finished(now, id, result.is_ok());
-        if !was_probe && let Some(result) = self.gate.finished(id, result) {
+        if !was_probe && let Some(result) = self.gate.finished(now, id, result) {
             self.cx.store.handle_io(id, result);
         }
     }

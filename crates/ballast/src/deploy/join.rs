@@ -71,7 +71,11 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
             let (node, sizes) =
                 (NodeId(identity.number as u32), ballast_store::Config::for_disk(disk.size()));
             daemon::claim(&mut disk, identity.cluster, node, &sizes, args.force)?;
-            symlink(path::absolute(path)?, file("disk"))?;
+            let (target, link) = (path::absolute(path)?, path::absolute(file("disk"))?);
+            if target != link {
+                symlink(target, &link)
+                    .with_context(|| format!("cannot make {}", link.display()))?;
+            }
             toml::to_string(&args.node_config(&name, ports)?)
         }
         None => toml::to_string(&args.gateway_config(&name, ports)),

@@ -5,18 +5,23 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::Time;
+use ballast_map::{BLOCK_SIZE, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoClass, IoId, IoOp, IoResult, aligned};
 use bytes::BytesMut;
 
-use super::Pacer;
+use super::room::Room;
+use super::{LEAST_SLICE, Pacer};
+
+/// With room for more than this, the disk is given several slices, so that it never runs dry.
+const LARGEST_SLICE: usize = 128 << 10;
 
 #[derive(Default)]
 pub(crate) struct Gate {
     /// Bounded by the pieces that repairs may have outstanding.
     waiting: VecDeque<Sliced>,
-    on_disk: Vec<Sliced>,
+    on_disk: Vec<Slice>,
+    room: Room,
 }
 
 struct Sliced {
@@ -27,8 +32,16 @@ struct Sliced {
     gathered: BytesMut,
 }
 
+struct Slice {
+    of: Sliced,
+    bytes: usize,
+    sent: Time,
+    /// All that was on the disk when this joined it.
+    held: usize,
+}
+
 impl Gate {
-    /// The store's next operation: tenants' first, then as many slices as the pacer allows.
+    /// The store's next operation: tenants' first, then as many slices as there is room for.
     pub fn poll(&mut self, store: &mut Store, pacer: &Pacer, now: Time) -> Option<Io> {
         while let Some(Io { id, class, op }) = store.poll_io() {
             if class != IoClass::Background {
@@ -36,19 +49,31 @@ impl Gate {
             }
             self.waiting.push_back(Sliced { id, rest: Some(op), gathered: BytesMut::new() });
         }
-        let mut next = self.waiting.pop_front_if(|_| self.on_disk.len() < pacer.depth(now))?;
-        let (op, rest) = split(next.rest.take()?, pacer.slice(now));
-        let id = next.id;
-        self.on_disk.push(Sliced { rest, ..next });
+        if self.waiting.is_empty() {
+            return None;
+        }
+        let held: usize = self.on_disk.iter().map(|slice| slice.bytes).sum();
+        let free = pacer.on_disk(now, self.room.latest).min(self.room.bytes).saturating_sub(held);
+        let mut next = self.waiting.pop_front_if(|_| free >= LEAST_SLICE)?;
+        let most = free.min(LARGEST_SLICE) / BLOCK_SIZE * BLOCK_SIZE;
+        let (op, rest) = split(next.rest.take()?, most);
+        let (id, bytes) = (next.id, weight(&op));
+        self.on_disk.push(Slice {
+            of: Sliced { rest, ..next },
+            bytes,
+            sent: now,
+            held: held + bytes,
+        });
         Some(Io { id, class: IoClass::Background, op })
     }
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
-    pub fn finished(&mut self, id: IoId, result: IoResult) -> Option<IoResult> {
-        let Some(index) = self.on_disk.iter().position(|sliced| sliced.id == id) else {
+    pub fn finished(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
+        let Some(index) = self.on_disk.iter().position(|slice| slice.of.id == id) else {
             return Some(result);
         };
-        let mut sliced = self.on_disk.swap_remove(index);
+        let Slice { of: mut sliced, sent, held, .. } = self.on_disk.swap_remove(index);
+        self.room.note(now - sent, held);
         let Ok(bytes) = result else { return Some(result) };
         match &sliced.rest {
             None if sliced.gathered.is_empty() => return Some(Ok(bytes)),
@@ -85,4 +110,14 @@ fn split(op: IoOp, slice: usize) -> (IoOp, Option<IoOp>) {
         }
         op => (op, None),
     }
+}
+
+/// The smallest operation costs a disk as much as a small slice does.
+fn weight(op: &IoOp) -> usize {
+    let bytes = match op {
+        IoOp::Read { len, .. } => *len,
+        IoOp::Write { parts, .. } => parts.iter().map(|part| part.len()).sum(),
+        IoOp::Flush => 0,
+    };
+    bytes.max(LEAST_SLICE)
 }

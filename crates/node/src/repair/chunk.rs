@@ -20,6 +20,8 @@ use super::scrub::Tally;
 use crate::context::Context;
 
 const MOST_LOST: usize = 4096;
+/// A member that could not read a block may be able to later.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// How long a catch-up waits for a member that is down, when no other can supply some block. The
 /// group is stalled meanwhile, but to go on would be to exchange the one good copy for a bad one.
 const WAIT_FOR_GOOD_COPY: Duration = Duration::from_secs(300);
@@ -245,10 +247,10 @@ impl ChunkRepair {
         if self.purpose != Purpose::CatchUp || !members.iter().any(is_down) {
             return false;
         }
-        let (since, retry) = self.stuck.get_or_insert((cx.now, cx.now + ANSWER_WITHIN));
+        let (since, retry) = self.stuck.get_or_insert((cx.now, cx.now + ASK_AGAIN));
         // A read error may pass.
         if cx.now >= *retry {
-            *retry = cx.now + ANSWER_WITHIN;
+            *retry = cx.now + ASK_AGAIN;
             self.lacks.clear();
         }
         cx.now - *since < WAIT_FOR_GOOD_COPY

@@ -12,6 +12,7 @@ use crate::group::{Groups, Reader, Replica};
 
 const CHUNKS_IN_PAGE: usize = 1024;
 const MOST_QUEUED: usize = 4096;
+const MOST_READING: usize = 6;
 
 /// Reads that other nodes have asked for, most urgent first and then in order of arrival.
 #[derive(Default)]
@@ -60,7 +61,7 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
 /// Starts the next read if it is time to, and returns whether it did.
 pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> bool {
     let errands = &mut cx.repairs.errands;
-    let may_start = cx.pacer.is_ready(cx.now) && errands.reading <= cx.pacer.depth(cx.now);
+    let may_start = cx.pacer.is_ready(cx.now) && errands.reading < MOST_READING;
     let Some(next) =
         errands.queued.first_entry().filter(|next| may_start || next.key().0 == Urgency::Now)
     else {
