@@ -2,6 +2,7 @@
 
 use ballast_map::NodeId;
 use ballast_monitor::admin::{NodeOrder, Order, Request, Setting, VolumeOrder};
+use ballast_wire::control::Limits;
 
 use super::Mix;
 use super::workload::Workload;
@@ -28,6 +29,8 @@ pub(super) enum Chore {
     Scrub,
     Share,
     Unshare,
+    /// Holds a volume's requests back in its gateway.
+    Limit,
     /// Deletes a volume, and makes another.
     ReplaceVolume,
 }
@@ -39,7 +42,7 @@ pub(super) struct Operator {
 }
 
 impl Chore {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Drain,
         Self::Undrain,
         Self::Reweight,
@@ -52,6 +55,7 @@ impl Chore {
         Self::Scrub,
         Self::Share,
         Self::Unshare,
+        Self::Limit,
         Self::ReplaceVolume,
     ];
 }
@@ -82,6 +86,12 @@ impl Operator {
             Chore::Scrub => vec![Order::Scrub],
             Chore::Share => vec![share(workload.any_volume(), true)],
             Chore::Unshare => vec![share(workload.any_volume(), false)],
+            Chore::Limit => {
+                let operations_per_second = self.dice.pick(&[0, 100, 1000]);
+                let order =
+                    VolumeOrder::Limit(Limits { operations_per_second, ..Limits::default() });
+                vec![Order::Volume { name: workload.any_volume(), order }]
+            }
             Chore::ReplaceVolume => workload.replace_volume(cluster),
             Chore::AddNode => {
                 if cluster.nodes().count() < MOST_NODES {

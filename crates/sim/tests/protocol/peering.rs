@@ -53,10 +53,9 @@ fn a_discarded_tail_never_wins_again_however_long() {
     the_end!(s);
 }
 
-#[test]
-fn a_tail_that_differs_is_replaced_and_not_extended() {
-    let mut s = Script::exclusive();
-    let [a, b, c, ..] = s.cast;
+/// The first member has a write in its tail, and the others a no-op in its place.
+fn diverge(s: &mut Script) -> Route {
+    let [a, _, c, ..] = s.cast;
     s.write(block(0, 0));
     s.lose(Route::out_of(a).only("Append"));
     s.begin_write(block(0, 0));
@@ -64,8 +63,30 @@ fn a_tail_that_differs_is_replaced_and_not_extended() {
     s.partition(&[a.into()], &[c.into()]);
     s.until_sent(adoption);
     s.run_for(millis(1));
+    adoption
+}
 
-    // The first member has the write, and the others a no-op in its place.
+#[test]
+fn a_restarted_primary_gives_up_its_own_tail_for_a_later_one() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    diverge(&mut s);
+    [a, b, c].into_iter().for_each(|node| s.power_off(node));
+    s.mend_all();
+    s.run_for(seconds(10));
+    s.show(&["Pull"]);
+    [a, b, c].into_iter().for_each(|node| s.start(node));
+    s.run_for(millis(100));
+    s.until_active(&[a, b, c]);
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_tail_that_differs_is_replaced_and_not_extended() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    let adoption = diverge(&mut s);
     s.restart(c);
     s.until_sent(Route::out_of(c).only("Report"));
     s.mend(adoption);

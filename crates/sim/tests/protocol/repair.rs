@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use ballast_map::{GroupId, NodeId, Time};
 use ballast_monitor::admin::{Order, Setting};
+use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::world::{Cluster, DiskModel, Line, Spec, Trace, kind_of, millis, seconds};
 use ballast_wire::Message;
@@ -60,5 +61,30 @@ fn one_copy_groups_get_a_second_before_other_repair_goes_on() {
     let others: Vec<_> = during.iter().filter(|(_, group)| !endangered.contains(group)).collect();
     assert!(others.is_empty(), "fetched during {emergency:?}: {others:?}");
     assert!(during.len() > 20 && after.iter().any(|(_, group)| !endangered.contains(group)));
+    cluster.history.check();
+}
+
+/// Seeds have too few chunks in a group to need a second page of them.
+#[test]
+fn a_catch_up_walks_several_pages_of_chunks_under_load() {
+    let spec = Spec { nodes: 3, most_copies_per_node: 1, disk_bytes: 16 << 30, ..Spec::default() };
+    let mut cluster = Cluster::serving(spec);
+    let shape =
+        Profile { volumes: 1, chunks_per_volume: 3500, blocks_per_chunk: 1, ..Profile::default() };
+    let mut load = Load::attach(&mut cluster, shape);
+    load.run(&mut cluster, seconds(2));
+    cluster.kill(NodeId(2));
+    load.run(&mut cluster, millis(500));
+    load.drain(&mut cluster);
+    let guest = cluster.live_connections().next().expect("the load has one");
+    for first in [0, 900, 2000, 2400] {
+        cluster.perform(guest, Intent::Zero, first * CHUNK_SECTORS..(first + 100) * CHUNK_SECTORS);
+    }
+    cluster.start(NodeId(2));
+    load.run(&mut cluster, millis(300));
+    load.drain(&mut cluster);
+    assert!(cluster.run_until(seconds(60), |it| it.unrest().is_none()), "{:?}", cluster.unrest());
+    assert!(cluster.traffic.by_kind["AskChunks"].messages >= 3);
+    cluster.check_replicas();
     cluster.history.check();
 }

@@ -28,6 +28,7 @@ struct Transcript {
     lines: Vec<String>,
     /// The kinds of message that are shown.
     kinds: &'static [&'static str],
+    hides_map: bool,
 }
 
 /// Block `block` of chunk `chunk`, in sectors.
@@ -194,7 +195,9 @@ impl Script {
         });
     }
 
+    /// The map then changes in whatever order the news arrives, and is no longer shown.
     pub fn mend_all(&mut self) {
+        self.transcript.borrow_mut().hides_map = true;
         self.note(format_args!("mend every cut"));
         self.quietly(Cluster::mend_all);
     }
@@ -237,7 +240,7 @@ impl Transcript {
             }
             Line::Message { .. } | Line::Io(..) => return,
         };
-        if self.lines.last() != Some(&text) {
+        if self.lines.last() != Some(&text) && !(self.hides_map && text.starts_with("  map")) {
             self.lines.push(text);
         }
     }
