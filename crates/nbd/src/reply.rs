@@ -212,5 +212,9 @@ impl Buf for Replies {
             self.slices.pop_front();
         }
         self.headers.advance(sent);
+        // A buffer that has grown for a burst of errors or extents is not kept.
+        if sent > HEADERS_CAPACITY && self.headers.is_empty() {
+            self.headers = BytesMut::new();
+        }
     }
 }

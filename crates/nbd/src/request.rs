@@ -9,6 +9,11 @@ pub const MOST_BYTES: u32 = 32 << 20;
 /// The id that the handshake gives to `base:allocation`.
 pub(crate) const ALLOCATION_CONTEXT: u32 = 1;
 
+/// The most that one answer to a block status request covers. The client asks again for the rest.
+const MOST_STATUS_BYTES: u32 = 256 << 20;
+/// At worst, an answer spends eight bytes on each block of 4 KiB.
+const STATUS_RATIO: u32 = 512;
+
 const MAGIC: u32 = 0x2560_9513;
 const HEADER_LEN: usize = 28;
 
@@ -122,6 +127,7 @@ impl Session {
     pub fn peek(&mut self, input: &mut BytesMut) -> Result<Option<usize>, StreamError> {
         Ok(self.header(input)?.map(|header| match header.kind {
             kind::READ | kind::WRITE if self.check(header).is_ok() => header.len as usize,
+            kind::BLOCK_STATUS => (self.ticket(header).len / STATUS_RATIO) as usize,
             _ => 0,
         }))
     }
@@ -187,9 +193,10 @@ impl Session {
     }
 
     fn ticket(&self, header: Header) -> Ticket {
+        let most = if header.kind == kind::BLOCK_STATUS { MOST_STATUS_BYTES } else { u32::MAX };
         Ticket {
             offset: header.offset,
-            len: header.len,
+            len: header.len.min(most),
             cookie: header.cookie,
             structured: self.structured,
             in_one_piece: header.has(flag::DONT_FRAGMENT | flag::ONE_EXTENT),

@@ -102,7 +102,9 @@ fn clients_that_hoard_or_dawdle_cost_bounded_memory_and_keep_nobody_out() {
     assert_eq!(Raw::open(&uri).unwrap().write(0, &data), 0);
 
     let silent: Vec<_> = (0..2000).map(|_| Raw::connect(&uri).unwrap()).collect();
-    let idle: Vec<_> = (0..1000).map(|_| Raw::open(&uri).unwrap()).collect();
+    let mut idle: Vec<_> = (0..1000).map(|_| Raw::open(&uri).unwrap()).collect();
+    // Nor does a connection keep the buffer that its largest write needed.
+    idle[..24].iter_mut().for_each(|client| assert_eq!(client.write(0, &data), 0));
     let hostile = |bytes: Vec<u8>| {
         let mut client = Raw::open(&uri).unwrap();
         client.0.set_write_timeout(Some(Duration::from_millis(100))).unwrap();

@@ -108,6 +108,10 @@ impl Lane {
         Ok(())
     }
 
+    pub fn guest_count(&self) -> usize {
+        self.seats.len() + self.reservations.len()
+    }
+
     pub fn list(&mut self, now: Time, reply: Reply<Vec<Listing>>) {
         self.lists.insert(self.gateway.list(now), reply);
     }

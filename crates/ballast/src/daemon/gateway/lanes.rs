@@ -23,6 +23,16 @@ const BOOT_LIMIT: Duration = Duration::from_secs(8);
 const BOOT_POLL: Duration = Duration::from_millis(5);
 /// How long a stop waits for writes that a stalled group holds up.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
+/// Each guest has an allowance of memory, so their number needs a bound too.
+const MOST_GUESTS_ON_A_LANE: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Attach(#[from] AttachError),
+    #[error("the gateway has too many connections")]
+    Crowded,
+}
 
 pub struct Lanes {
     doors: Vec<Door>,
@@ -59,10 +69,10 @@ impl Lanes {
         answered(described).await
     }
 
-    pub async fn open(&self, volume: String) -> Result<Claim, AttachError> {
+    pub async fn open(&self, volume: String) -> Result<Claim, OpenError> {
         timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)?;
         let choosing = self.choosing.lock().await;
-        let door = self.choose(&volume).await.clone();
+        let door = self.choose(&volume).await?.clone();
         let (reply, opened) = oneshot::channel();
         let (give, claim) = oneshot::channel();
         door.clone().tell(move |lane, now| {
@@ -113,12 +123,17 @@ impl Lanes {
     }
 
     /// The lane that holds the volume, or else the one with the fewest volumes.
-    async fn choose(&self, volume: &str) -> &Door {
+    async fn choose(&self, volume: &str) -> Result<&Door, OpenError> {
         let volume = volume.to_owned();
-        let rank =
-            move |lane: &mut Lane, _| (!lane.gateway.holds(&volume), lane.gateway.volume_count());
+        let rank = move |lane: &mut Lane, _| {
+            let is_crowded = lane.guest_count() >= MOST_GUESTS_ON_A_LANE;
+            (!lane.gateway.holds(&volume), is_crowded, lane.gateway.volume_count())
+        };
         let ranks = self.ask_all(rank).await;
-        &self.doors[(0..ranks.len()).min_by_key(|&lane| ranks[lane]).unwrap_or(0)]
+        match ranks.into_iter().zip(&self.doors).min_by_key(|(rank, _)| *rank) {
+            Some(((_, false, _), door)) => Ok(door),
+            _ => Err(OpenError::Crowded),
+        }
     }
 }
 

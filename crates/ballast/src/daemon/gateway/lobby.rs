@@ -18,11 +18,12 @@ use rustls::{RootCertStore, ServerConfig, StreamOwned};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixStream};
+use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::lanes::{Claim, Lanes};
+use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::Connection;
 use super::stream::Stream;
 use crate::config::{GatewayConfig, NbdTls};
@@ -35,6 +36,9 @@ const STEP_LIMIT: Duration = Duration::from_secs(30);
 /// Finds a client whose machine has vanished, which would otherwise keep its volume in use.
 const KEEPALIVE: Duration = Duration::from_secs(5);
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+/// A list of every volume can be megabytes, so few are gathered or waiting to be read at once.
+static LISTS: Semaphore = Semaphore::const_new(16);
 
 pub struct Lobby {
     tcp: Option<TcpListener>,
@@ -192,10 +196,11 @@ async fn negotiate(
     mut step: Step,
     lanes: &Lanes,
 ) -> anyhow::Result<Outcome> {
-    let mut claim = None;
+    let (mut claim, mut listing) = (None, None);
     loop {
         timeout(STEP_LIMIT, socket.write_all(&handshake.take_output())).await??;
         timeout(STEP_LIMIT, socket.flush()).await??;
+        drop(listing.take());
         step = match step {
             Step::Read(len) => {
                 let mut bytes = vec![0; len];
@@ -203,17 +208,18 @@ async fn negotiate(
                 handshake.handle_bytes(&bytes)?
             }
             Step::List => {
+                listing = Some(LISTS.acquire().await?);
                 let names =
                     lanes.list().await.map(|all| all.into_iter().map(|it| it.name).collect());
                 handshake.handle_list(names.map_err(|error| Refusal::Denied(error.to_string())))
             }
             Step::Describe(name) => {
                 let size = lanes.describe(name.clone()).await.map(|listing| listing.size);
-                handshake.handle_volume(size.map_err(|error| refusal(&name, &error)))
+                handshake.handle_volume(size.map_err(|error| refusal(&name, error.into())))
             }
             Step::Open(name) => {
                 let size = lanes.open(name.clone()).await.map(|it| claim.insert(it).size);
-                handshake.handle_volume(size.map_err(|error| refusal(&name, &error)))
+                handshake.handle_volume(size.map_err(|error| refusal(&name, error)))
             }
             Step::Transmit(session) => match claim {
                 Some(claim) => return Ok(Outcome::Opened(claim, session)),
@@ -225,10 +231,12 @@ async fn negotiate(
     }
 }
 
-fn refusal(volume: &str, error: &AttachError) -> Refusal {
+fn refusal(volume: &str, error: OpenError) -> Refusal {
     tracing::info!(?volume, "refused a client: {error}");
     match error {
-        AttachError::Unknown => Refusal::Unknown(format!("there is no volume named {volume:?}")),
+        OpenError::Attach(AttachError::Unknown) => {
+            Refusal::Unknown(format!("there is no volume named {volume:?}"))
+        }
         _ => Refusal::Denied(format!("cannot open {volume:?}: {error}")),
     }
 }

@@ -75,7 +75,11 @@ impl Connection {
             self.arriving = Some(cost);
             return Ok(Pulled::All);
         };
-        self.arriving = None;
+        if self.arriving.take().is_some_and(|payload| payload > INPUT_BYTES) {
+            // Let go of the large buffer, which an idle connection would otherwise keep for ever.
+            let rest = std::mem::replace(&mut self.input, BytesMut::with_capacity(2 * LEAST_READ));
+            self.input.extend_from_slice(&rest);
+        }
         self.start(intake, request, cost);
         Ok(Pulled::Turn)
     }
