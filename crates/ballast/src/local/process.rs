@@ -34,7 +34,7 @@ pub fn start(member: Member, force: bool) -> anyhow::Result<u32> {
         // SAFETY: the closure makes one system call, and touches no memory.
         unsafe {
             command.pre_exec(|| {
-                libc::nice(19);
+                libc::nice(10);
                 Ok(())
             })
         };

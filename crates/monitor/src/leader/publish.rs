@@ -8,11 +8,15 @@ use ballast_map::{Change, Delta, Epoch, Peer, Time};
 use ballast_wire::{MapMessage, Message};
 
 use super::World;
+use crate::consensus::TICK;
 use crate::history::weight;
 
 /// How many groups' worth of bytes go out in one turn of the loop, and what a message costs besides.
 const BUDGET: usize = 50_000;
 const MESSAGE_COST: usize = 200;
+/// Those whom a change does not concern hear of it in rounds, with a rest between that grows with
+/// their number. A rebuild makes a hundred epochs, and each would otherwise wake the whole fleet.
+const REST_FOR_EACH: Duration = Duration::from_micros(200);
 /// One that has not checked in for this long is sent nothing more until it does.
 const LAPSE: Duration = Duration::from_secs(5);
 
@@ -21,6 +25,8 @@ pub struct Publisher {
     subscribers: BTreeMap<Peer, Subscriber>,
     concerned: VecDeque<Peer>,
     others: VecDeque<Peer>,
+    owes_round: bool,
+    next_round: Time,
 }
 
 #[derive(Default)]
@@ -71,6 +77,12 @@ impl Publisher {
                 self.concerned.push_back(peer);
             }
         }
+        self.owes_round = true;
+    }
+
+    fn begin_round(&mut self, now: Time) {
+        let rest = (REST_FOR_EACH * self.subscribers.len() as u32).saturating_sub(TICK);
+        (self.owes_round, self.next_round) = (false, now + rest);
         for (&peer, subscriber) in &mut self.subscribers {
             if !std::mem::replace(&mut subscriber.is_queued, true) {
                 self.others.push_back(peer);
@@ -83,6 +95,9 @@ impl Publisher {
     }
 
     pub fn publish(&mut self, world: &mut World) {
+        if self.owes_round && world.now >= self.next_round {
+            self.begin_round(world.now);
+        }
         let mut spent = 0;
         while spent < BUDGET {
             let is_concerned = !self.concerned.is_empty();
