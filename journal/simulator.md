@@ -1,0 +1,72 @@
+# The simulator: how it is aimed, and what it found
+
+[docs/simulator.md](../docs/simulator.md) says what it does. This is why, and what came of it.
+
+## The first version found almost nothing
+
+The first 3,000 seeds failed 72 times, and all but five of those were the simulator's own mistakes. That
+could mean good code or a blunt tool. The sabotage patches settled it: with 1,000 seeds each, random
+search caught only 21 of 34 removals. It missed nearly every rule about reads and takeovers. Those need
+a gateway and some members of *one* group cut off together for long enough to be replaced, and the faults
+fell evenly on up to seven nodes, most of which held nothing that the guests used.
+
+So faults now mostly fall on the members of a group that is being written; one fault strands such
+members with a gateway; one hides new maps; one rolls a disk back by less than a heartbeat; and a
+quarter come in pairs. RANDOMCATCH
+
+The rest need three or four things in a fixed order, and have a story each. A story also outlives the
+next change of timing, which a seed does not, so most rules have one whether or not seeds catch them.
+
+Four of the first stories "caught" their patches only because the transcript changed. One was a weak
+story. Three showed a hole in the checker: a client that reconnected in the same
+nanosecond as it hung up was not counted as a successor. The sabotage script now ignores transcripts.
+
+## Checking a block's history
+
+With whole-block writes of unique values, linearizability is cheap to decide. Partial writes and trims
+make it NP-complete. Checking each sector alone is cheap too, but passes a torn block, so we search.
+
+| search | result |
+| --- | --- |
+| place reads at once; never overwrite a stamp that a later read saw | 2 of 3,000 seeds undecided after two million states |
+| and treat stamps that nobody will read as one value | decided those; 2 of 4,000 undecided, with a dozen trims whose answers never came |
+| and skip states that only have fewer such trims to spend | worse: one seed ran for ten minutes comparing states. Not kept. |
+| the second, with at most four unanswered trims to a chunk | none undecided since |
+
+"Undecided" fails the seed. The search is compared with brute force on random histories, which found a
+wrong shortcut within 5,000 cases.
+
+Linearizability alone is too weak for a disk. It lets a write whose answer never came land at any later
+time, even over the new owner's data. So such a write is *fenced* by any client that connects after its
+own has gone. Our first rule for that gave 34 false alarms in 3,000 seeds: on a shared volume only the
+same gateway makes that promise, and only for the sectors that overlap.
+
+## Bugs found
+
+The seeds are in `crates/sim/tests/failed_seeds.txt`. The rate is among the seeds run when it was found.
+
+| bug | rate | cure |
+| --- | --- | --- |
+| **Lost data.** One of two members had a rotten block, or just a passing read error, while the other was down. The stalled group copied the damage to a learner and exchanged it for the member with the good copy, which then "caught up" to the damage. | 1 in 7,500 | Catch-up waits up to five minutes for a member that is down, when nobody else has a block. The group stays stalled meanwhile, unless that member is declared lost. |
+| A learner that could not finish joining was let go after 100 ms and picked again in the same turn, so its group never committed. | 1 in 1,300 | Commits get a turn first. |
+| An attachment granted just after its gateway gave up was held for ever, and the volume could be opened nowhere else. | 1 in 600 | The monitor repeats a grant until it is accepted or given back. |
+| An unaligned trim of a hole asked for a slot, and failed on a full cluster. | 1 in 25 | It becomes a trim of the block. |
+| A split dropped a scrub that was under way, which then reported that it was done. | 1 in 30,000 | The children start it again. |
+| A scrub took checksums from the cache, so it mended the blocks under a rotten page but not its holes. They read as damaged after the next restart. | 1 in 1,500; after a first, partial fix, 1 in 20,000 | Repair reads the page from the disk. |
+| Restarted monitors would not vote for a log behind the best reported. The monitor that had reported it then lost its disk, and nobody could ever be elected. | 1 in 30,000 | A monitor that is behind asks again when another restarts. |
+| A monitor was elected before it had applied its own removal. It led for ever, and could propose nothing. | 1 in 2,000 | It steps down. |
+| A monitor panicked when it stood for election just after being sent a snapshot. | 1 in 1,500 | Raft is told that the snapshot is applied. |
+| A node with an old map was redirected for ever to a new monitor whose address it lacked. | 1 in 2,000 | A redirect carries the address. |
+| A node that was removed just as it was welcomed neither served nor exited. | 1 in 20,000 | The welcome names an epoch. |
+| A gateway never went back to a member that had answered "damaged", though it mends itself in a millisecond. With the other members out of reach the read waited. | a story | It asks each in turn. |
+MOREBUGS
+Every one is in a corner that the design's randomized model had left out: corruption, Raft, space, and
+changes of membership above the group. The rules that the model did cover have not failed a seed.
+
+One finding was left as a limit. A member with no free slot at all for an entry holds its group up
+until space is freed. Nodes hold back one slot in 32 to prevent that, which on the disks of three to
+eight slots that we first simulated was none. Full clusters are now simulated with 64.
+
+## The million
+
+MILLION
