@@ -96,6 +96,10 @@ impl Errand {
         if replica.interval != self.interval || !can_answer(cx, replica) {
             return;
         }
+        // We may have freed the chunk, and an asker with an older map would think itself stale.
+        if cx.map().deleted.contains(self.key.volume) {
+            return;
+        }
         let version = cx.store.version(self.key);
         if version == Position::UNSYNCED {
             blocks = Blocks::filled(self.span, Checksum::DAMAGED);

@@ -69,6 +69,10 @@ impl Ledger {
         self.acknowledged.keys().copied().filter(|key| !self.map.deleted.contains(key.volume))
     }
 
+    pub fn is_deleted(&self, name: &str) -> bool {
+        self.volume(name).is_some_and(|volume| self.map.deleted.contains(volume))
+    }
+
     /// Known once some gateway has attached it.
     pub fn volume(&self, name: &str) -> Option<VolumeId> {
         self.volumes.get(name).copied()

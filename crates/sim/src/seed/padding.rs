@@ -26,7 +26,7 @@ pub fn fill(cluster: &mut Cluster, dice: &mut Dice) {
 }
 
 pub fn is_present(cluster: &Cluster) -> bool {
-    cluster.ledger.volume(NAME).is_some_and(|volume| !cluster.map().deleted.contains(volume))
+    cluster.ledger.volume(NAME).is_some() && !cluster.ledger.is_deleted(NAME)
 }
 
 pub fn is_overflowing(cluster: &Cluster) -> bool {

@@ -118,7 +118,12 @@ impl Workload {
     /// No error may reach a guest, unless the disks are full or have all rotted.
     pub fn answered(&mut self, cluster: &mut Cluster, number: RequestNumber) {
         let request = cluster.history.request(number);
+        let mut guests = self.volumes.iter_mut().flat_map(|volume| &mut volume.guests);
+        let guest = guests.find(|guest| guest.connection == request.connection);
         match request.answer {
+            // Its volume was abandoned, and deleted while its gateway did not answer.
+            Some((_, Err(CommandError::Denied)))
+                if cluster.ledger.is_deleted(cluster.volume_of(request.connection)) => {}
             Some((_, Err(CommandError::NoSpace)))
                 if self.mix.tight && request.intent == Intent::Write => {}
             Some((_, Err(CommandError::Unreadable))) if cluster.ledger.may_have_lost_blocks => {}
@@ -127,8 +132,7 @@ impl Workload {
             }
             _ => {}
         }
-        let mut guests = self.volumes.iter_mut().flat_map(|volume| &mut volume.guests);
-        if let Some(guest) = guests.find(|guest| guest.connection == request.connection) {
+        if let Some(guest) = guest {
             guest.outstanding -= 1;
         }
     }

@@ -75,6 +75,10 @@ impl Cluster {
         &self.guests.all[connection.0].state
     }
 
+    pub fn volume_of(&self, connection: Connection) -> &str {
+        &self.guests.all[connection.0].volume
+    }
+
     pub fn gateway_of(&self, connection: Connection) -> GatewayId {
         self.guests.all[connection.0].gateway
     }
