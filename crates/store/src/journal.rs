@@ -13,7 +13,10 @@ use crate::layout::{BLOCK, Layout};
 use crate::ops::{Ops, Purpose};
 use crate::record::Record;
 
-const MOST_IN_FLIGHT: usize = 4;
+/// With this many batches being written, the open one waits and gathers more records.
+const GATHER_AT: usize = 4;
+/// One that is sealed gains nothing by waiting, and a slow disk may have many channels.
+const MOST_IN_FLIGHT: usize = 32;
 /// A batch this long takes no more records.
 const FULL_BLOCKS: u64 = 64;
 
@@ -30,7 +33,9 @@ pub struct Journal {
     head: u64,
     durable: Ticket,
     last: Ticket,
+    /// From the oldest that is being written. `writing` counts those that are not done.
     in_flight: VecDeque<Flight>,
+    writing: usize,
     sealed: VecDeque<Batch>,
     open: Builder,
     /// Somebody waits for a record in `open`.
@@ -84,6 +89,7 @@ impl Journal {
             durable: found.last,
             last: found.last,
             in_flight: VecDeque::new(),
+            writing: 0,
             sealed: VecDeque::new(),
             open: Builder::default(),
             is_wanted: false,
@@ -161,8 +167,8 @@ impl Journal {
     }
 
     pub fn pump(&mut self, outside: Outside, ops: &mut Ops) {
-        while self.in_flight.len() < MOST_IN_FLIGHT {
-            if self.sealed.is_empty() && self.is_wanted {
+        while self.writing < MOST_IN_FLIGHT {
+            if self.sealed.is_empty() && self.is_wanted && self.writing < GATHER_AT {
                 self.seal();
             }
             let Some(batch) = self.sealed.front() else { return };
@@ -179,6 +185,7 @@ impl Journal {
     pub fn handle_written(&mut self, position: u64) {
         let flight = self.in_flight.iter_mut().find(|flight| flight.position == position);
         flight.expect("it is in flight").is_done = true;
+        self.writing -= 1;
         while let Some(flight) = self.in_flight.pop_front_if(|flight| flight.is_done) {
             (self.settled, self.durable) = (flight.end, flight.last);
         }
@@ -195,5 +202,6 @@ impl Journal {
         let block = self.layout.journal().start + position % self.layout.journal_blocks;
         ops.write_durably(Purpose::Journal(position), IoClass::Journal, block * BLOCK, parts);
         self.in_flight.push_back(Flight { position, end, last, is_done: false });
+        self.writing += 1;
     }
 }

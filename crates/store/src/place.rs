@@ -14,7 +14,7 @@ use crate::layout::Extent;
 use crate::ops::Purpose;
 use crate::{Core, Ticket};
 
-const MOST_IN_FLIGHT: usize = 4;
+const MOST_IN_FLIGHT: usize = 32;
 
 #[derive(Debug, Default)]
 pub struct Placing {
