@@ -10,7 +10,7 @@ use ballast_map::MonitorId;
 use ballast_runtime::trust::{self, Authority};
 use serde::Serialize;
 
-use super::plan::{Disk, Plan};
+use super::plan::{self, Disk, Plan};
 use crate::api::Client;
 use crate::cluster_dir::ClusterDir;
 use crate::config::{
@@ -67,6 +67,14 @@ impl Plan {
             Role::Gateway => self.gateways,
         };
         (0..count).map(move |index| Member { plan: self, role, index })
+    }
+
+    /// The plan, disks and state directories that starting will make, as they are not there yet.
+    pub fn first_files(&self) -> Vec<PathBuf> {
+        let disks = self.all(Role::Node).filter(|node| node.disk_to_create().is_some());
+        let states = self.all(Role::Monitor).map(|monitor| monitor.monitor_config().state);
+        let others = states.chain([self.dir.join(plan::FILE)]).filter(|path| !path.exists());
+        disks.map(|node| node.disk()).chain(others).collect()
     }
 
     pub fn monitor_addresses(&self) -> Monitors {
@@ -140,28 +148,25 @@ impl Member<'_> {
         }
     }
 
-    pub fn is_disk_given(&self) -> bool {
-        matches!(self.plan.disks[self.index as usize], Disk::Given { .. })
-    }
-
     /// What follows the program's name in `argv`.
     pub fn arguments(&self) -> [String; 3] {
         let config = self.path("config", "toml").display().to_string();
         ["daemon".into(), self.role_name().into(), config]
     }
 
-    /// Makes this node's disk file, if that is ours to do and nothing is in its place. A disk that
-    /// is there is not touched: it may be hung.
-    pub fn create_disk(&self) -> anyhow::Result<()> {
-        let (Disk::Created { size }, path) = (&self.plan.disks[self.index as usize], self.disk())
-        else {
-            return Ok(());
-        };
-        if fs::symlink_metadata(&path).is_ok() {
-            return Ok(());
+    /// The size of this node's disk file, if that is ours to make and nothing is in its place. A
+    /// disk that is there is not touched: it may be hung.
+    pub fn disk_to_create(&self) -> Option<u64> {
+        match self.plan.disks[self.index as usize] {
+            Disk::Created { size } if fs::symlink_metadata(self.disk()).is_err() => Some(size),
+            _ => None,
         }
+    }
+
+    pub fn create_disk(&self) -> anyhow::Result<()> {
+        let (Some(size), path) = (self.disk_to_create(), self.disk()) else { return Ok(()) };
         let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
-        file.and_then(|file| file.set_len(*size))
+        file.and_then(|file| file.set_len(size))
             .with_context(|| format!("cannot create {}", path.display()))
     }
 

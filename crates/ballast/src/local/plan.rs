@@ -11,7 +11,7 @@ use super::layout::Layout;
 use crate::units::parse_size;
 use crate::{config, files};
 
-const FILE: &str = "plan.toml";
+pub const FILE: &str = "plan.toml";
 const MOST_NODES: usize = 9_999;
 
 #[derive(clap::Args)]

@@ -1,12 +1,14 @@
 //! What can be found wrong before any process starts, or any disk is touched.
 
 use std::net::TcpListener;
+use std::path::Path;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use ballast_map::{ClusterId, NodeId};
 
 use super::member::Member;
 use crate::daemon::{open_vetted, patiently};
+use crate::units::show_size;
 
 pub fn check_ports(member: Member) -> anyhow::Result<()> {
     member.listens_on().into_iter().try_for_each(|address| {
@@ -27,8 +29,22 @@ pub fn check_disks<'a>(
 ) -> anyhow::Result<()> {
     // Each stays locked until all are checked, so that one named twice shows as in use.
     let mut held = Vec::new();
-    for node in nodes.filter(|node| node.is_disk_given() || node.disk().exists()) {
+    for node in nodes.filter(|node| node.disk_to_create().is_none()) {
         held.push(open_vetted(&node.disk(), Some((cluster, NodeId(node.number() as u32))), force)?);
     }
+    Ok(())
+}
+
+/// Running out of room half way through would leave the machine's file system full.
+pub fn check_room(dir: &Path, needed: u64) -> anyhow::Result<()> {
+    let file_system = rustix::fs::statvfs(dir)?;
+    let free = file_system.f_bavail.saturating_mul(file_system.f_frsize);
+    ensure!(
+        needed <= free,
+        "the new disks need {}, and {} has {} free; pass --sparse, or a smaller --disk-size",
+        show_size(needed),
+        dir.display(),
+        show_size(free)
+    );
     Ok(())
 }

@@ -42,10 +42,16 @@ pub fn up(args: &UpArgs) -> anyhow::Result<()> {
     // What a killed `up` left behind.
     process::stop_all(&plan);
     plan.members().try_for_each(preflight::check_ports)?;
+    let leftovers = plan.first_files();
     let outcome = run(&mut plan, args.disks.force);
+    let has_never_served = outcome.is_err() && !plan.founded;
     // Nodes may have been added meanwhile.
     process::stop_all(&Plan::load(&dir).ok().flatten().filter(|it| it.founded).unwrap_or(plan));
     _ = fs::remove_file(dir.join("cluster.json"));
+    // So that the next try, with other arguments, is a first try too.
+    for path in leftovers.iter().filter(|_| has_never_served) {
+        _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
+    }
     outcome
 }
 
@@ -73,6 +79,10 @@ fn prepare(plan: &Plan, members: &[Member], new: &[Member], force: bool) -> anyh
     let authority = plan.cluster_dir().authority()?;
     let is_node = |member: &&Member| member.role == Role::Node;
     preflight::check_disks(new.iter().filter(is_node), authority.cluster(), force)?;
+    if !plan.sparse {
+        let sizes = members.iter().filter(is_node).filter_map(Member::disk_to_create);
+        preflight::check_room(&plan.dir, sizes.fold(0, u64::saturating_add))?;
+    }
     members.iter().filter(is_node).try_for_each(Member::create_disk)?;
     plan.save()?;
     plan.cluster_dir().set_monitors(plan.monitor_addresses())?;

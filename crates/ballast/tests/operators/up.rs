@@ -9,7 +9,7 @@ use std::process::Command;
 use ballast_verify::cluster::{Process, output_of};
 use tempfile::TempDir;
 
-use crate::{Background, LIMIT, MIB, PROGRAM, eventually, io, start, under_load};
+use crate::{Background, LIMIT, MIB, PROGRAM, eventually, io, refused, start, under_load};
 
 /// A cluster on the machine's own loopback, run by a user with no privileges.
 struct Local(TempDir);
@@ -125,6 +125,14 @@ fn the_same_cluster_comes_back_whatever_became_of_up_or_of_one_disk() {
     let (_up, listed) = local.up("");
     assert_eq!(listed.len(), processes.len());
     io(&uri, "read -P 7 0 64M");
+}
+
+#[test]
+fn disks_that_cannot_fit_or_cannot_work_are_refused_and_leave_nothing_in_the_way() {
+    let local = Local::new();
+    refused(&mut local.ballast("up --dir c --any-ports --disk-size 1000T"), "--sparse");
+    refused(&mut local.ballast("up --dir c --any-ports --disk-size 1M"), "no room");
+    local.up(SMALL);
 }
 
 #[test]

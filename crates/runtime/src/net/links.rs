@@ -17,7 +17,7 @@ use slab::Slab;
 
 use super::greeter::{Dial, Greeter, Outcome};
 use super::link::{Direction, Link, LinkError, READ_AT_ONCE, SCRATCH_LEN};
-use crate::Keyring;
+use crate::{Keyring, now};
 
 /// Messages for a peer that is this far behind are dropped. Their senders try again.
 const MOST_QUEUED: usize = 32 << 20;
@@ -50,6 +50,8 @@ struct Route {
     unsent: Vec<u8>,
     is_dialling: bool,
     backoff: Duration,
+    /// Counted from the last failure, so that a peer that has since come back is dialled at once.
+    next_dial: Time,
 }
 
 pub struct Links {
@@ -191,7 +193,7 @@ impl Links {
         match machine.address_of(peer) {
             Some(address) => {
                 route.is_dialling = true;
-                self.greeter.dial(Dial { peer, address, after: route.backoff });
+                self.greeter.dial(Dial { peer, address, after: route.next_dial - now() });
             }
             None => _ = self.routes.remove(&peer),
         }
@@ -202,6 +204,7 @@ impl Links {
         route.is_dialling = false;
         if route.sending.is_none() {
             route.backoff = (2 * route.backoff).min(LONGEST_BACKOFF).max(least_backoff);
+            route.next_dial = now() + route.backoff;
             route.unsent = Vec::new();
             self.disconnected.push(peer);
         }
@@ -211,7 +214,7 @@ impl Links {
         let (peer, direction) = (link.peer, link.direction);
         let route = self.routes.entry(peer).or_default();
         route.is_dialling &= direction != Direction::Dialled;
-        route.backoff = Duration::ZERO;
+        (route.backoff, route.next_dial) = (Duration::ZERO, Time(0));
         let mut old = [route.sending, route.other].into_iter().flatten();
         if let Some(replaced) = old.find(|&key| self.open[key].link.direction == direction) {
             self.close(replaced);
