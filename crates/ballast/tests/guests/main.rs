@@ -9,6 +9,7 @@ mod common;
 mod full;
 mod qemu;
 mod raw;
+mod reconnect;
 mod tls;
 mod vhost;
 
