@@ -1,5 +1,6 @@
-//! What a device does with descriptors and memory that no real driver would give it.
+//! A device on its own, mostly with descriptors and memory that no real driver would give it.
 
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 
 use ballast_gateway::{Answer, Command, Segment};
@@ -161,4 +162,26 @@ fn the_next_life_does_exactly_what_was_left_undone() {
     assert_eq!(sectors, [0, 2, 3]);
     assert!(matches!(device.take(|_| true), Taken::Nothing));
     assert_eq!(guest.index(USED), guest.index(AVAILABLE));
+}
+
+#[test]
+fn every_page_that_the_device_changes_is_logged_for_a_migration() {
+    let (guest, log) = (FrontEnd::default(), FrontEnd::default());
+    let (socket, mut device) = connect(&guest);
+    let length_and_offset = [MEMORY_SIZE, 0].map(u64::to_ne_bytes);
+    tell(
+        &socket,
+        message::SET_LOG_BASE,
+        length_and_offset.as_flattened(),
+        Some(log.memory.as_fd()),
+    );
+    while device.handle_message().unwrap() {}
+    guest.prepare(0, request::READ, 0, 10 * 4096 - 512, 1024);
+    guest.prepare(3, request::WRITE, 0, 20 * 4096, 1024);
+    [0, 3].into_iter().for_each(|head| guest.offer(head));
+    let ((read, _), (write, _)) = (take(&mut device), take(&mut device));
+    device.complete(read, Ok(Answer::Read([Segment::Hole(1024)].into())));
+    device.complete(write, Ok(Answer::Done));
+    // The rings and statuses are in page 0, and the read straddles pages 9 and 10.
+    assert_eq!(log.read(0, 4), [0b1, 0b110, 0, 0]);
 }
