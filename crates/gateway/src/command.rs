@@ -152,6 +152,7 @@ impl Gateway {
             submitted: now,
         };
         volume.jobs += 1;
+        self.metronome.handle_request(now, self.jobs.is_empty());
         state.outstanding += job.weight();
         self.outstanding += job.weight();
         let slot = JobSlot(self.jobs.insert(job));
@@ -182,6 +183,7 @@ impl Gateway {
         let (is_write, failed) = (job.kind.is_write(), job.error.is_some());
         let (bytes, latency) = (job.data_len(), now - job.submitted);
         self.meter.record(now, &mut volume.meter, Completion { is_write, bytes, latency, failed });
+        self.metronome.handle_answer(now, latency, is_write);
         let result = job.error.map_or_else(|| Ok(job.kind.into_answer()), Err);
         self.events.push_back(Event::Completed { client: job.client, tag: job.tag, result });
     }

@@ -22,6 +22,7 @@ mod schedule;
 mod session;
 mod stats;
 mod steer;
+mod tempo;
 mod window;
 
 use std::cmp::Reverse;
@@ -31,7 +32,7 @@ use std::time::Duration;
 
 use ballast_map::{Change, Map, MonitorId, NodeId, NodeState, Peer, Time};
 use ballast_wire::control::{FromGateway, Listing, ToGateway};
-use ballast_wire::{Machine, MapFeed, MapMessage, MapNews, Message, Outbox};
+use ballast_wire::{Machine, MapFeed, MapMessage, MapNews, Message, Outbox, Tempo};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -49,6 +50,7 @@ use session::Session;
 use stats::Meter;
 pub use stats::{Counters, Latencies, VolumeStats};
 use steer::Steering;
+use tempo::Metronome;
 
 /// A sweep that is this late means that the lane itself was not running.
 const OWN_PAUSE: Duration = Duration::from_millis(30);
@@ -84,6 +86,7 @@ pub struct Gateway {
     groups: Groups,
     steering: Steering,
     hedging: Hedging,
+    metronome: Metronome,
     liveness: Liveness,
 
     timers: BinaryHeap<Reverse<(Time, Timer)>>,
@@ -120,6 +123,7 @@ impl Gateway {
             groups: Groups::default(),
             steering: Steering::default(),
             hedging: Hedging::default(),
+            metronome: Metronome::default(),
             liveness: Liveness::default(),
             timers: BinaryHeap::new(),
             attachments_due: Time::NEVER,
@@ -361,6 +365,10 @@ impl Machine for Gateway {
         let monitor = self.feed.poll_timeout().min(self.session.poll_timeout());
         let volumes = self.catalogue.poll_timeout().min(self.attachments_due);
         timer.min(self.sweep_due).min(monitor).min(volumes).min(self.meter.poll_timeout())
+    }
+
+    fn tempo(&self) -> Tempo {
+        self.metronome.tempo(!self.jobs.is_empty())
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

@@ -1,11 +1,12 @@
 //! One thread's sleep, and what ends it.
 
 use std::collections::VecDeque;
-use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
+use std::{io, thread};
 
 use ballast_map::Time;
+use ballast_wire::Tempo;
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -36,6 +37,8 @@ pub struct Poller {
     poll: Poll,
     events: Events,
     alarm: Alarm,
+    /// When the last wait ended.
+    woke: Time,
     pub waker: Waker,
     pub ready: VecDeque<Ready>,
 }
@@ -47,7 +50,7 @@ impl Poller {
         registry.register(&mut SourceFd(&alarm.as_fd().as_raw_fd()), ALARM, Interest::READABLE)?;
         let waker = Waker::new(registry, WAKER)?;
         let events = Events::with_capacity(EVENTS_AT_ONCE);
-        Ok(Self { poll, events, alarm, waker, ready: VecDeque::new() })
+        Ok(Self { poll, events, alarm, woke: Time(0), waker, ready: VecDeque::new() })
     }
 
     pub fn registry(&self) -> &Registry {
@@ -58,20 +61,53 @@ impl Poller {
     pub fn wait(
         &mut self,
         deadline: Time,
+        tempo: Tempo,
         mut on_link: impl FnMut(usize, &Event),
+    ) -> io::Result<Time> {
+        let mut has_events = false;
+        match tempo {
+            Tempo::Prompt => {}
+            Tempo::Poll { until } => has_events = self.spin(until.min(deadline), &mut on_link)?,
+            // Those who send to us meanwhile are spared waking us, too.
+            Tempo::Batch { period } if deadline > self.woke => {
+                thread::sleep(self.woke + period - now())
+            }
+            Tempo::Batch { .. } => {}
+        }
+        self.woke = if has_events { now() } else { self.sleep(deadline, &mut on_link)? };
+        Ok(self.woke)
+    }
+
+    /// Says whether anything came.
+    fn spin(&mut self, until: Time, on_link: &mut impl FnMut(usize, &Event)) -> io::Result<bool> {
+        while now() < until {
+            // Whoever we have just woken may have been put on this core.
+            thread::yield_now();
+            self.gather(false, on_link)?;
+            if !self.events.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn sleep(
+        &mut self,
+        deadline: Time,
+        on_link: &mut impl FnMut(usize, &Event),
     ) -> io::Result<Time> {
         let before = now();
         let sleep = deadline > before;
         if sleep {
             self.alarm.ring_by(deadline)?;
         }
-        self.gather(sleep, &mut on_link)?;
+        self.gather(sleep, on_link)?;
         let after = now();
         if after - deadline.max(before) <= OVERSLEPT {
             return Ok(after);
         }
         // Timers must not blame a peer whose answer came while we were not running.
-        self.gather(false, &mut on_link)?;
+        self.gather(false, on_link)?;
         Ok(now())
     }
 

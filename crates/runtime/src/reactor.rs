@@ -118,16 +118,18 @@ impl Reactor {
     /// Sleeps until there is an input, or until `deadline` or the machine's own timeout. Hands the
     /// machine what its links have brought, and returns the time at which to advance it.
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
-        let deadline = deadline.min(machine.poll_timeout());
+        let (deadline, tempo) = (deadline.min(machine.poll_timeout()), machine.tempo());
         let now;
         match &mut self.network {
             Network::Links(links) => {
                 let deadline = if links.has_input() { Time(0) } else { deadline };
-                now = self.poller.wait(deadline, |key, event| links.handle_event(key, event))?;
+                now = self
+                    .poller
+                    .wait(deadline, tempo, |key, event| links.handle_event(key, event))?;
                 links.receive(now, machine);
             }
             Network::Couriers(couriers) => {
-                now = self.poller.wait(deadline, |_, _| {})?;
+                now = self.poller.wait(deadline, tempo, |_, _| {})?;
                 courier::receive(couriers, now, machine);
             }
         }
@@ -142,6 +144,11 @@ impl Reactor {
     /// Whether the last wait left some link with more to read than one turn takes.
     pub fn is_behind(&self) -> bool {
         matches!(&self.network, Network::Links(links) if links.has_input())
+    }
+
+    /// Whether the last wait brought a single message, or none.
+    pub fn is_quiet(&self) -> bool {
+        matches!(&self.network, Network::Links(links) if links.delivered() <= 1)
     }
 
     /// Sends all that the machine has to say.

@@ -44,7 +44,9 @@ impl Arena {
             self.current.extend_from_slice(piece);
         }
         self.current.resize(len, 0);
-        self.current.split().freeze()
+        let joined = self.current.split().freeze();
+        prefetch_next_block(&mut self.current);
+        joined
     }
 
     fn next_slab(&mut self) -> BytesMut {
@@ -55,5 +57,15 @@ impl Arena {
             self.used.pop_front();
         }
         free.map_or_else(|| aligned(SLAB_BYTES), align)
+    }
+}
+
+/// A slab was last touched a checkpoint ago, so a copy into it would wait for main memory.
+fn prefetch_next_block(_slab: &mut BytesMut) {
+    #[cfg(target_arch = "x86_64")]
+    for line in _slab.spare_capacity_mut().chunks(64).take(BLOCK_SIZE / 64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: every x86-64 has the instruction, and it reads and writes nothing.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) }
     }
 }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use block::{Blocks, Checksum, MOST_BLOCKS};
 pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
-pub use machine::{Machine, Outbox};
+pub use machine::{Machine, Outbox, Tempo};
 pub use map_feed::{MapFeed, MapMessage, MapNews};
 pub use traffic::{Traffic, VolumeTraffic};
 

@@ -2,12 +2,24 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ballast_map::{Peer, Time};
 
 use crate::Message;
 
 pub type Outbox = VecDeque<(Peer, Message)>;
+
+/// How a machine would like its driver to wait. It is only advice, and changes no outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tempo {
+    /// Sleep until there is an input.
+    Prompt,
+    /// Somebody waits for an input that is imminent, so stay awake for it until then.
+    Poll { until: Time },
+    /// Nothing is gained by haste, so take turns no more often than this.
+    Batch { period: Duration },
+}
 
 /// A role's logic. It does no I/O, reads no clock, and is deterministic.
 ///
@@ -25,6 +37,10 @@ pub trait Machine {
 
     /// When to call [`Machine::advance`] if no input comes first.
     fn poll_timeout(&self) -> Time;
+
+    fn tempo(&self) -> Tempo {
+        Tempo::Prompt
+    }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)>;
 

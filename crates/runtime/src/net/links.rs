@@ -62,6 +62,8 @@ pub struct Links {
     open: Slab<Open>,
     routes: FxHashMap<Peer, Route>,
     unread: VecDeque<Key>,
+    /// Messages, in the last turn.
+    delivered: usize,
     disconnected: Vec<Peer>,
     /// Peers whose `unsent` has just ceased to be empty.
     addressed: Vec<Peer>,
@@ -79,6 +81,7 @@ impl Links {
             open: Slab::new(),
             routes: FxHashMap::default(),
             unread: VecDeque::new(),
+            delivered: 0,
             disconnected: Vec::new(),
             addressed: Vec::new(),
             spare_buffers: Vec::new(),
@@ -89,6 +92,10 @@ impl Links {
     /// Whether [`Links::receive`] has work that no event will announce.
     pub fn has_input(&self) -> bool {
         !self.unread.is_empty() || !self.disconnected.is_empty()
+    }
+
+    pub fn delivered(&self) -> usize {
+        self.delivered
     }
 
     pub fn handle_event(&mut self, key: Key, event: &Event) {
@@ -114,6 +121,7 @@ impl Links {
             }
         }
         self.close_revoked();
+        self.delivered = 0;
         // The loss of an old link comes before whatever its replacement brings.
         self.report_disconnects(now, machine);
         for _ in 0..self.unread.len() {
@@ -140,7 +148,10 @@ impl Links {
     fn read(&mut self, now: Time, key: Key, machine: &mut impl Machine) {
         let open = &mut self.open[key];
         let peer = open.link.peer;
-        let deliver = |message| machine.handle_message(now, peer, message);
+        let deliver = |message| {
+            self.delivered += 1;
+            machine.handle_message(now, peer, message);
+        };
         match open.link.receive(&mut self.scratch, deliver) {
             // A short read has emptied the socket, which saves the call that would say so.
             Ok(len) if len < READ_AT_ONCE && !(open.is_ending && len > 0) => open.is_unread = false,

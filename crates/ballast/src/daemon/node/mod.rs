@@ -133,12 +133,12 @@ impl NodeDaemon {
         let epoch = self.node.map().epoch;
         let mut now = self.reactor.wait(&mut self.node, deadline.min(self.disk.poll_timeout()))?;
         self.collect(now);
-        if now >= self.next_cpu_reading {
-            self.next_cpu_reading = now + CPU_READING;
-            self.node.handle_cpu_time(ballast_runtime::cpu_time());
-        }
         loop {
             self.node.advance(now);
+            // A lone write goes to the backups first. Under load that would double the sends.
+            if self.reactor.is_quiet() {
+                self.reactor.transmit(&mut self.node);
+            }
             while let Some(io) = self.node.poll_io(now) {
                 if !self.revival.has_the_disk() {
                     self.disk.push(now, io);
@@ -152,6 +152,10 @@ impl NodeDaemon {
         }
         self.reactor.transmit(&mut self.node);
         self.disk.kick(now);
+        if now >= self.next_cpu_reading {
+            self.next_cpu_reading = now + CPU_READING;
+            self.node.handle_cpu_time(ballast_runtime::cpu_time());
+        }
         if self.node.map().epoch != epoch {
             self.keyring.set_revoked(self.node.map().settings.revoked.iter().copied());
         }
