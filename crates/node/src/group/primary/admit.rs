@@ -59,7 +59,11 @@ impl Waiting {
 impl Admission {
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &Context) -> bool {
-        self.merges.tick();
+        self.merges.tick(|key, wanted| {
+            let is_part =
+                |write: &Write| matches!(write, Write::Partial { block, .. } if *block == wanted);
+            self.waiting.iter().any(|waiting| waiting.key == key && is_part(&waiting.write))
+        });
         self.rooms.tick(cx.now);
         !self.waiting.is_empty()
     }
@@ -95,18 +99,20 @@ impl Primary {
     }
 
     /// Requests that are outstanding together have no order, so one may pass another that waits.
+    /// That one keeps its place.
     pub(super) fn admit_waiting(&mut self, cx: &mut Context, replica: &mut Replica) {
-        for _ in 0..self.admission.waiting.len() {
-            if !self.has_room_in_tail(cx) {
-                return;
-            }
-            let waiting = self.admission.waiting.pop_front().expect("counted above");
+        let mut passed = Vec::new();
+        while !self.admission.waiting.is_empty()
+            && self.has_room_in_tail(cx)
+            && let Some(waiting) = self.admission.waiting.pop_front()
+        {
             if self.admit(cx, replica, &waiting) {
                 cx.end_waiting(waiting.bytes());
             } else {
-                self.admission.waiting.push_back(waiting);
+                passed.push(waiting);
             }
         }
+        passed.into_iter().rev().for_each(|waiting| self.admission.waiting.push_front(waiting));
     }
 
     /// Our tails are about a third of those on our disk; the backups' primaries use the rest.

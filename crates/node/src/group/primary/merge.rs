@@ -1,7 +1,7 @@
 //! Making a whole block of a partial write, from the tail or else from the store.
 //!
-//! A block read from the store is kept only until an entry touches it, so a merge never builds on
-//! bytes that another write has replaced.
+//! A block that a waiting write builds on follows every entry that touches it. So a merge never uses
+//! bytes that another write has replaced, and never has to read the store twice, however busy it is.
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
 use ballast_store::Want;
@@ -53,10 +53,8 @@ impl Merges {
         block: u16,
     ) -> Option<Blocks> {
         let span = Span::block(block);
-        match replica.log(cx).tail.iter().rev().find(|entry| entry.touches(key, span)) {
-            Some(Entry { op: Op::Write(blocks), .. }) => return Some(blocks.slice(span)),
-            Some(_) => return Some(Blocks::filled(span, Checksum::HOLE)),
-            None => {}
+        if let Some(entry) = replica.log(cx).tail.iter().rfind(|entry| entry.touches(key, span)) {
+            return Some(block_after(entry, span));
         }
         if let Some(base) = self.0.iter().find(|base| (base.key, base.block) == (key, block)) {
             return base.found.clone();
@@ -67,13 +65,26 @@ impl Merges {
         None
     }
 
-    pub fn forget_changed(&mut self, entry: &Entry) {
-        self.0.retain(|base| !entry.touches(base.key, Span::block(base.block)));
+    pub fn follow(&mut self, entry: &Entry) {
+        for base in
+            self.0.iter_mut().filter(|base| entry.touches(base.key, Span::block(base.block)))
+        {
+            base.found = Some(block_after(entry, Span::block(base.block)));
+        }
     }
 
-    /// What is still here was damaged, and may since have been mended, or is no longer wanted.
-    pub fn tick(&mut self) {
-        self.0.retain(|base| base.found.is_none());
+    /// A damaged block is read again, as it may since have been mended.
+    pub fn tick(&mut self, is_wanted: impl Fn(ChunkKey, u16) -> bool) {
+        self.0.retain(|base| {
+            !base.found.as_ref().is_some_and(Blocks::is_damaged) && is_wanted(base.key, base.block)
+        });
+    }
+}
+
+fn block_after(entry: &Entry, block: Span) -> Blocks {
+    match &entry.op {
+        Op::Write(blocks) => blocks.slice(block),
+        Op::Zero(_) | Op::Noop => Blocks::filled(block, Checksum::HOLE),
     }
 }
 
@@ -85,7 +96,13 @@ impl Primary {
         token: u64,
         blocks: Blocks,
     ) {
-        if let Some(base) = self.admission.merges.0.iter_mut().find(|base| base.token == token) {
+        if let Some(base) = self
+            .admission
+            .merges
+            .0
+            .iter_mut()
+            .find(|base| base.token == token && base.found.is_none())
+        {
             replica.mend(cx, base.key, &blocks);
             base.found = Some(blocks);
         }

@@ -148,7 +148,7 @@ impl Primary {
             sent: cx.now,
             arrived: origin.map_or(cx.now, |origin| origin.arrived),
         });
-        self.admission.merges.forget_changed(&entry);
+        self.admission.merges.follow(&entry);
         self.backups.iter_mut().for_each(|backup| backup.stream.send(cx, replica, entry.clone()));
         self.pupils.iter_mut().for_each(|pupil| pupil.send(cx, replica, &entry));
         Ok(())
