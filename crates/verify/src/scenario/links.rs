@@ -13,6 +13,7 @@ pub const ALL: &[Scenario] = &[
     cutting("cut-leader", "the leading monitor is cut off with a primary", cut_leader),
     cutting("cut-with-gateway", "a gateway is cut off with an old primary", cut_with_gateway)
         .losing_gateways(),
+    cutting("lost-answers", "writes commit unknown to their gateway, which retries", lost_answers),
     cutting("lossy-link", "a node loses a fifth of its packets", lossy_link),
 ];
 
@@ -83,6 +84,22 @@ fn cut_with_gateway(trial: &Trial) -> Result {
     split_off(trial, &["gateway-0", &trial.probed()?[0]])?;
     sleep(15.0);
     Ok(trial.cluster.heal_links()?)
+}
+
+/// The other gateway reads and overwrites those blocks meanwhile, so a write that took effect twice
+/// would show. Slow disks see to it that many are in flight at each cut.
+fn lost_answers(trial: &Trial) -> Result {
+    let nodes = trial.cluster.names("node");
+    for gateway in ["gateway-0", "gateway-1"].repeat(2) {
+        trial.every_disk("slow 0 40 1")?;
+        sleep(0.3);
+        trial.cluster.cut(&[gateway], &nodes)?;
+        trial.every_disk("heal")?;
+        sleep(3.0);
+        trial.cluster.heal_links()?;
+        trial.heals("after a gateway lost its answers")?;
+    }
+    Ok(())
 }
 
 fn lossy_link(trial: &Trial) -> Result {
