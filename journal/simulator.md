@@ -60,6 +60,7 @@ The seeds are in `crates/sim/tests/failed_seeds.txt`. The rate is among the seed
 | A node that was removed just as it was welcomed neither served nor exited. | 1 in 20,000 | The welcome names an epoch. |
 | A gateway never went back to a member that had answered "damaged", though it mends itself in a millisecond. With the other members out of reach the read waited. | a story | It asks each in turn. |
 | A scrub met a chunk of a deleted volume that the other two had freed, before it had heard of the deletion, and declared its own copy of the whole group stale. | 1 in 30,000 | Nobody answers for a deleted volume. |
+| On a volume with a limit, a command that had waited behind a closed connection's writes could be queued with no timer, and hung until the next one came. | 1 in 6,000 | The volume gets another turn. |
 MOREBUGS
 Every one is in a corner that the design's randomized model had left out: corruption, Raft, space, and
 changes of membership above the group. The rules that the model did cover have not failed a seed.

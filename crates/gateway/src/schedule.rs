@@ -88,8 +88,10 @@ impl Gateway {
         }
         self.ready.retain(|slot| {
             let backlog = &mut self.volumes[slot.0].backlog;
-            let is_allowed = !backlog.limited.is_empty() && backlog.limiter.next_start() <= now;
-            backlog.is_ready = is_allowed || backlog.next_large().is_some();
+            // A command that was let go during this very turn has no timer yet.
+            let start = backlog.limiter.next_start();
+            let is_due = !backlog.limited.is_empty() && (start <= now || start != backlog.alarm);
+            backlog.is_ready = is_due || backlog.next_large().is_some();
             backlog.is_ready
         });
     }
