@@ -133,9 +133,9 @@ impl Layout {
         self.slots * SLOT_SEGMENTS as u32
     }
 
-    /// The spare ones are enough for full tails and two generations of large writes.
+    /// The spare ones are enough for full tails and a few checkpoints' worth of large writes.
     pub fn extents(self) -> u32 {
-        let spare = (self.journal_blocks + self.tail_blocks()) / u64::from(SEGMENT_BLOCKS);
+        let spare = (2 * self.journal_blocks + self.tail_blocks()) / u64::from(SEGMENT_BLOCKS);
         self.segments() + spare as u32
     }
 
@@ -210,8 +210,7 @@ mod tests {
 
     #[test]
     fn every_size_fits_its_disk() {
-        for (size, slots) in [(32 << 20, 3), (64 << 20, 10), (4 << 30, 940), (10 << 40, 2_610_000)]
-        {
+        for (size, slots) in [(32 << 20, 2), (64 << 20, 9), (4 << 30, 930), (10 << 40, 2_610_000)] {
             let layout = layout(size).unwrap();
             assert!(layout.disk_bytes() <= size);
             assert!(layout.slots >= slots, "{size}: {layout:?}");

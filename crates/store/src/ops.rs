@@ -24,8 +24,8 @@ pub enum Purpose {
     Drain(Place),
     FoldRead(Page),
     FoldWrite(Page),
-    /// An image frame, the flush or a root.
-    Checkpoint,
+    /// A frame of the image, the flush or a root, with what it counts for in pacing.
+    Checkpoint(usize),
     Scrub,
 }
 
@@ -79,7 +79,7 @@ impl Ops {
 
     pub fn flush(&mut self) {
         self.stats.flushes += 1;
-        self.issue(Purpose::Checkpoint, IoClass::Apply, IoOp::Flush);
+        self.issue(Purpose::Checkpoint(1), IoClass::Apply, IoOp::Flush);
     }
 
     pub fn poll(&mut self) -> Option<Io> {

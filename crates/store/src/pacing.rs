@@ -9,8 +9,11 @@
 pub const MOST_DRAIN_BLOCKS: usize = 32;
 pub const MOST_DIRECT_BLOCKS: usize = 16;
 
+/// The cost of a frame of slots, which is mostly the time that the thread takes to encode it.
+pub const SLOT_FRAME_COST: usize = 16;
+
 const LEAST_DEPTH: usize = 2;
-const MOST_DEPTH: usize = 64;
+const MOST_DEPTH: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
@@ -37,21 +40,17 @@ pub fn depth(progress: Progress, urgency: Urgency) -> usize {
     let deadline = generation * 3 / 4;
     let due = total * elapsed / deadline;
     let lag = due.saturating_sub(done).max(elapsed.saturating_sub(deadline));
+    let behind = (lag * 32 / generation).min(MOST_DEPTH as u64) as usize;
     match urgency {
         Urgency::Paced if lag == 0 => 0,
         Urgency::Blocking => MOST_DEPTH,
-        _ => MOST_DEPTH.min(LEAST_DEPTH + (lag * 32 / generation) as usize),
+        _ => MOST_DEPTH.min(LEAST_DEPTH + behind + behind * behind / 64),
     }
 }
 
 /// Four blocks take about as long to transfer as one operation takes to start.
 pub fn cost(blocks: usize) -> usize {
     blocks.div_ceil(4)
-}
-
-/// How many frames of the image go together at this depth. They cost the thread, not only the disk.
-pub fn frames(depth: usize) -> usize {
-    (depth / 8).min(4)
 }
 
 /// How many direct writes may be in flight. The caller paces those: a long queue means hurry.
@@ -77,7 +76,7 @@ mod tests {
     #[test]
     fn depth_grows_with_lag() {
         let depths = [200, 1000, 3000, 6000].map(|elapsed| depth(at(100, elapsed), Urgency::Paced));
-        assert_eq!(depths, [3, 16, 48, MOST_DEPTH]);
+        assert_eq!(depths, [3, 19, 81, 234]);
     }
 
     #[test]

@@ -10,18 +10,20 @@ use ballast_store::device::{Io, IoClass, IoId, IoResult};
 use super::Engine;
 use super::operation::{Operation, len_of};
 
-/// How much work that nobody waits for is done in one kick.
+/// How much work that nobody waits for is done in one kick, beyond keeping up with the rest.
 const UNHURRIED_BYTES: usize = 256 << 10;
 
 pub struct Memory {
     file: File,
     unhurried: VecDeque<Io>,
+    /// The bytes journalled since the last kick, which all have to be written again.
+    journalled: usize,
     done: VecDeque<(IoId, IoResult)>,
 }
 
 impl Memory {
     pub fn new(file: File) -> Self {
-        Self { file, unhurried: VecDeque::new(), done: VecDeque::new() }
+        Self { file, unhurried: VecDeque::new(), journalled: 0, done: VecDeque::new() }
     }
 
     fn run(&mut self, io: Io) {
@@ -35,6 +37,9 @@ impl Engine for Memory {
     }
 
     fn push(&mut self, io: Io) {
+        if io.class == IoClass::Journal {
+            self.journalled += len_of(&io.op);
+        }
         match io.class {
             IoClass::Journal | IoClass::Read => self.run(io),
             IoClass::Apply | IoClass::Background => self.unhurried.push_back(io),
@@ -42,8 +47,8 @@ impl Engine for Memory {
     }
 
     fn kick(&mut self, _: Time) {
-        let mut bytes = 0;
-        while bytes < UNHURRIED_BYTES
+        let (mut bytes, most) = (0, UNHURRIED_BYTES + std::mem::take(&mut self.journalled));
+        while bytes < most
             && let Some(io) = self.unhurried.pop_front()
         {
             bytes += len_of(&io.op);

@@ -21,7 +21,7 @@ use crate::record::Record;
 use crate::root::ImageRoot;
 use crate::state::State;
 use crate::sums::{Loose, Seal};
-use crate::{Core, Log};
+use crate::{Core, Log, pacing};
 
 /// A frame this long takes no more items. It is nearly four blocks, and 0.1 ms of encoding.
 const FULL_BYTES: usize = 15 << 10;
@@ -69,7 +69,8 @@ impl Image {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    Wrote,
+    /// A frame, at this cost.
+    Wrote(usize),
     Done,
     /// The area is full.
     Overflow,
@@ -113,7 +114,7 @@ impl Writer {
 
     /// Writes one frame.
     pub fn step(&mut self, salt: u64, core: &mut Core) -> Step {
-        let mut frame = Builder::default();
+        let (mut frame, first_slot) = (Builder::default(), self.next_slot);
         while frame.bytes() < FULL_BYTES
             && let Some(mut item) = self.next_slot(core).or_else(|| self.next_record())
         {
@@ -129,12 +130,14 @@ impl Writer {
         let stamp = Stamp { stream, position, life: core.journal.life(), vouched: 0 };
         let (header, parts) = frame.finish(stamp, &mut core.ops.scratch);
         let offset = (core.layout.image(number).start + position) * BLOCK;
-        core.ops.write(Purpose::Checkpoint, offset, parts);
+        let least = if self.next_slot > first_slot { pacing::SLOT_FRAME_COST } else { 0 };
+        let cost = pacing::cost(header.blocks() as usize).max(least);
+        core.ops.write(Purpose::Checkpoint(cost), offset, parts);
         self.image.add(header);
         if self.is_new_image() {
             self.image.root.base = self.image.root.blocks;
         }
-        Step::Wrote
+        Step::Wrote(cost)
     }
 
     fn next_slot(&mut self, core: &mut Core) -> Option<ImageItem> {

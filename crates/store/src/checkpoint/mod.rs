@@ -76,7 +76,7 @@ pub struct Checkpoints {
     fold: Fold,
     /// By this checkpoint so far, or by the last: the estimate for the next.
     folded: u64,
-    /// Frames, the flush or the roots.
+    /// The cost of frames, the flush or the roots.
     in_flight: usize,
 }
 
@@ -140,7 +140,11 @@ impl Checkpoints {
     /// Called before each record. However far the disk lags, a generation then fits the journal,
     /// so there is always one whose checkpoint can make room.
     pub fn cut_if_due(&mut self, core: &mut Core) {
-        if core.clock() - self.opened >= core.layout.generation_blocks() {
+        let last = self.cuts.back().map_or(&self.root.point, |cut| &cut.point);
+        let size = core.layout.generation_blocks();
+        // Changes that take no room in the journal can share a checkpoint when those fall behind.
+        let most_work = if self.cuts.is_empty() { size } else { 8 * size };
+        if core.journal.end() - last.journal >= size || core.clock() - self.opened >= most_work {
             self.cut(core);
         }
     }
@@ -163,9 +167,7 @@ impl Checkpoints {
                 }
                 Phase::Draining if self.drain(core) => (Phase::Folding, false),
                 Phase::Folding if self.fold(core) => (Phase::Imaging(self.writer()), false),
-                Phase::Imaging(writer)
-                    if is_idle || self.in_flight < pacing::frames(self.depth(core)) =>
-                {
+                Phase::Imaging(writer) if is_idle || self.in_flight < self.depth(core) => {
                     (self.write_image(writer, core)?, false)
                 }
                 Phase::Imaged(image) if is_idle => (self.flush(image, core), false),
@@ -187,7 +189,8 @@ impl Checkpoints {
             Purpose::Drain(first) => self.drain.handle_written(first, core),
             Purpose::FoldRead(page) => self.fold.handle_read(page, bytes, core),
             Purpose::FoldWrite(page) => self.fold.handle_written(page, core),
-            _ => self.in_flight -= 1,
+            Purpose::Checkpoint(cost) => self.in_flight -= cost,
+            _ => unreachable!("{purpose:?} is no part of a checkpoint"),
         }
     }
 
@@ -276,8 +279,8 @@ impl Checkpoints {
 
     fn write_image(&mut self, mut writer: Writer, core: &mut Core) -> Result<Phase, Overflow> {
         match writer.step(self.root.salt, core) {
-            Step::Wrote => {
-                self.in_flight += 1;
+            Step::Wrote(cost) => {
+                self.in_flight += cost;
                 Ok(Phase::Imaging(writer))
             }
             Step::Done => Ok(Phase::Imaged(writer.image)),
@@ -304,7 +307,7 @@ impl Checkpoints {
         let bytes = self.next_root(&image).encode();
         for block in ROOTS {
             let parts = vec![bytes.clone()];
-            core.ops.write_durably(Purpose::Checkpoint, IoClass::Apply, block * BLOCK, parts);
+            core.ops.write_durably(Purpose::Checkpoint(1), IoClass::Apply, block * BLOCK, parts);
         }
         self.in_flight = ROOTS.len();
         Phase::Rooting(image)
