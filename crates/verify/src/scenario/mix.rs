@@ -32,6 +32,7 @@ pub const ALL: &[Scenario] = &[
         )
         .losing_gateways()
     },
+    scenario("random-orders", "an operator who keeps changing their mind, among kills", orders),
 ];
 
 const FAULTS: usize = 40;
@@ -55,6 +56,14 @@ const CUTS: &[(&str, &str)] = &[
     ("cut NODE OTHER", "heal-links"),
     ("cut NODE OTHER", "heal-links"),
     ("lose ANY 10", "heal-links"),
+];
+const ORDERS: &[(&str, &str)] = &[
+    ("ballast node sideline NODE", "ballast node readmit NODE"),
+    ("ballast node reweight NODE 30", "ballast node reweight NODE 100"),
+    ("ballast node drain NODE", "ballast node undrain NODE"),
+    ("ballast scrub", "ballast volume resize busy --size 1G"),
+    ("kill NODE", "restart NODE"),
+    ("stop NODE", "restart NODE"),
 ];
 
 fn without_cuts(trial: &Trial) -> Result {
@@ -123,6 +132,10 @@ fn perform(trial: &Trial, words: &str) -> Result {
     let action: Action = words.parse().expect("the menu is well formed");
     let result = action.perform(Some(&trial.cluster));
     if words.starts_with("ballast") { Ok(()) } else { Ok(result?) }
+}
+
+fn orders(trial: &Trial) -> Result {
+    mix(trial, ORDERS, |_| Ok(()))
 }
 
 fn at_peak(trial: &Trial) -> Result {

@@ -32,6 +32,8 @@ pub const ALL: &[Scenario] = &[
     scenario("pause-everything", "every process is paused for 15 s", pause_everything),
     scenario("recreate", "a volume is deleted and made anew while a node is away", recreate)
         .on_three_nodes(),
+    scenario("one-stays-down", "every node dies, and one does not come back", one_stays_down),
+    scenario("declare-lost", "a survivor that has restarted waits for an operator", declare_lost),
 ];
 
 fn no_fault(trial: &Trial) -> Result {
@@ -191,4 +193,27 @@ fn recreate(trial: &Trial) -> Result {
     let is_empty = second.exchange(Command::Read, 0, &mut data)?.is_ok() && !data.contains(&9);
     require(is_empty, "WRONG ANSWER: a new volume shows a deleted one's bytes")?;
     Ok(trial.cluster.restart(other)?)
+}
+
+fn one_stays_down(trial: &Trial) -> Result {
+    let (nodes, [absent, ..]) = (trial.cluster.names("node"), trial.probed()?);
+    trial.cluster.strike(&nodes)?;
+    let others: Vec<_> = nodes.iter().filter(|node| **node != absent).collect();
+    trial.each(&others, Cluster::restart)?;
+    trial.audit("with one node still down")?;
+    trial.serves("with one node still down")?;
+    Ok(trial.cluster.restart(&absent)?)
+}
+
+fn declare_lost(trial: &Trial) -> Result {
+    let members = trial.probed()?;
+    trial.probe_refuses_writes("by a survivor whose disk may be old", || {
+        trial.cluster.strike(&members)?;
+        trial.each(&members, Cluster::kill)?;
+        Ok(trial.cluster.restart(&members[2])?)
+    })?;
+    trial.each(&members[..2], |it, node| it.run(&format!("node declare-lost {node} --yes")))?;
+    trial.audit("with two nodes declared lost")?;
+    trial.serves("with two nodes declared lost")?;
+    trial.each(&members[..2], Cluster::restart).map(drop)
 }

@@ -22,6 +22,11 @@ pub const ALL: &[Scenario] = &[
         .needing(Needs::BuiltInInjector),
     scenario("flipped-sources", "a zeroed disk is rebuilt from two with rot", rotten_sources)
         .on_three_nodes(),
+    scenario(
+        "flipped-survivor",
+        "the last copy has rot, until the good ones return",
+        rotten_survivor,
+    ),
 ];
 
 const COLD: &str = "cold";
@@ -196,6 +201,17 @@ fn rotten_sources(trial: &Trial) -> Result {
     trial.cluster.wipe(&cold.holders[2])?;
     trial.cluster.restart(&cold.holders[2])?;
     trial.heals("after a disk was zeroed")?;
+    scrub_repairs_all(trial)?;
+    cold.is_readable()
+}
+
+fn rotten_survivor(trial: &Trial) -> Result {
+    let mut cold = Cold::write(trial)?;
+    cold.spoil(0, |block| block.is_multiple_of(16))?;
+    trial.cluster.strike(&cold.holders[1..])?;
+    sleep(6.0);
+    trial.each(&cold.holders[1..], |it, node| it.restart(node))?;
+    trial.heals("with the good copies back")?;
     scrub_repairs_all(trial)?;
     cold.is_readable()
 }
