@@ -29,6 +29,12 @@ pub const ALL: &[Scenario] = &[
     )
     .on_three_nodes()
     .losing_gateways(),
+    scenario(
+        "old-and-barely-old",
+        "one is known to be old, and must not vouch for the other",
+        old_and_barely_old,
+    )
+    .on_three_nodes(),
     scenario("old-disk-in-pair", "of two members, one dies and one is rolled back", old_in_pair)
         .on_three_nodes(),
     scenario("disk-forgets", "a disk goes back in time beneath a live node", disk_forgets)
@@ -140,6 +146,16 @@ fn barely_old(trial: &Trial) -> Result {
     let nodes = trial.probed()?;
     trial.probe_refuses_writes("by two stale nodes", || {
         let backups = back_up_just_now(trial, &nodes[..2])?;
+        restart_stale(trial, &nodes, || roll_back(&backups))
+    })?;
+    Ok(trial.cluster.restart(&nodes[2])?)
+}
+
+fn old_and_barely_old(trial: &Trial) -> Result {
+    let nodes = trial.probed()?;
+    let mut backups = back_up(trial, &nodes[1..2])?;
+    trial.probe_refuses_writes("by two stale nodes", || {
+        backups.extend(back_up_just_now(trial, &nodes[..1])?);
         restart_stale(trial, &nodes, || roll_back(&backups))
     })?;
     Ok(trial.cluster.restart(&nodes[2])?)
