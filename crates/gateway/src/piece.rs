@@ -19,6 +19,9 @@ use crate::command::JobSlot;
 use crate::read::Salvage;
 use crate::{CommandError, Gateway, cut};
 
+/// Whoever sends commands this long wants bandwidth, so floods do not yield to them.
+const STREAM_BYTES: u64 = 256 << 10;
+
 pub struct Piece {
     pub job: JobSlot,
     pub volume: VolumeSlot,
@@ -168,7 +171,8 @@ impl Gateway {
             key: piece.key,
             pass: grant.pass,
             acknowledged,
-            flood: piece.window_blocks > 0 && volume.backlog.window.is_flooding(),
+            flood: volume.backlog.window.is_flooding(now)
+                || self.jobs[piece.job.0].data_len() >= STREAM_BYTES,
             action: piece.action(settled, confirm),
         };
         self.out.push_back((Peer::Node(node), Message::Request(request)));

@@ -25,7 +25,7 @@ const RELEARN: Duration = Duration::from_secs(5);
 /// The window rests where this share of pieces is late.
 const LATE_SHARE: f64 = 0.04;
 /// A piece is late if it takes this many times as long as all but that share do in the least window.
-const LATE: f64 = 1.25;
+const LATE: f64 = 1.05;
 /// What one late piece takes off the window.
 const STEP: f64 = 0.1;
 
@@ -52,16 +52,20 @@ impl Window {
         self.in_flight < self.yielding.as_ref().map_or(FULL_WINDOW, blocks)
     }
 
-    pub fn is_flooding(&self) -> bool {
-        self.run >= FLOOD_BLOCKS
+    pub fn is_flooding(&self, now: Time) -> bool {
+        self.run >= FLOOD_BLOCKS && !self.is_on_break(now)
+    }
+
+    fn is_on_break(&self, now: Time) -> bool {
+        self.in_flight == 0 && now - self.last_answer >= BREAK
     }
 
     /// The most blocks in the piece that is about to be cut.
     pub fn next_piece(&mut self, now: Time) -> u16 {
-        if self.in_flight == 0 && now - self.last_answer >= BREAK {
+        if self.is_on_break(now) {
             self.run = 0;
         }
-        if !self.is_flooding() || now >= self.crowded_until {
+        if !self.is_flooding(now) || now >= self.crowded_until {
             self.yielding = None;
             return MOST_BLOCKS;
         }

@@ -44,7 +44,8 @@ pub fn depth(progress: Progress, urgency: Urgency) -> usize {
     match urgency {
         Urgency::Paced if lag == 0 => 0,
         Urgency::Blocking => MOST_DEPTH,
-        _ => MOST_DEPTH.min(LEAST_DEPTH + behind + behind * behind / 64),
+        // The cube is for a sick disk, which must keep up in case a group needs it back.
+        _ => MOST_DEPTH.min(LEAST_DEPTH + behind + behind.pow(3) / 64),
     }
 }
 
@@ -75,8 +76,8 @@ mod tests {
 
     #[test]
     fn depth_grows_with_lag() {
-        let depths = [200, 1000, 3000, 6000].map(|elapsed| depth(at(100, elapsed), Urgency::Paced));
-        assert_eq!(depths, [3, 19, 81, 234]);
+        let depths = [200, 500, 1000, 3000].map(|elapsed| depth(at(100, elapsed), Urgency::Paced));
+        assert_eq!(depths, [3, 11, 58, MOST_DEPTH]);
     }
 
     #[test]

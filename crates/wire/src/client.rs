@@ -23,7 +23,7 @@ pub struct Request {
     /// The last position that the gateway saw this group acknowledge. It saves a backup from
     /// asking for the commit point, and exposes a member whose disk is old.
     pub acknowledged: Position,
-    /// The volume has been sending large commands without a break.
+    /// Part of a very large command, or from a volume that sends large ones without a break.
     pub flood: bool,
     pub action: Action,
 }

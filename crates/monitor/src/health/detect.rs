@@ -49,25 +49,11 @@ pub enum Symptom {
     Stalled(Duration),
 }
 
-pub fn detector() -> &'static str {
-    static NAME: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    NAME.get_or_init(|| std::env::var("BALLAST_DETECTOR").unwrap_or_default())
-}
-
 /// The strongest finding against `own`.
 pub fn judge(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding {
-    match detector() {
-        "median" => return steady(own, peers),
-        "timeout" => {
-            let strength = own.totals(now, 0).harm / 0.02;
-            return Finding { strength, symptom: Symptom::Stalled(own.stalled) };
-        }
-        _ => {}
-    }
     let spans = usize::from(case.is_link)..SPANS.len() - usize::from(case.is_probation);
-    let steady = (detector() != "harm").then(|| steady(own, peers));
     let findings = spans.map(|span| late(now, own, peers, span));
-    findings.chain(steady).fold(stalled(now, own, peers), Finding::stronger)
+    findings.chain([steady(own, peers)]).fold(stalled(now, own, peers), Finding::stronger)
 }
 
 fn late(now: Time, own: &Series, peers: &[&Series], span: usize) -> Finding {

@@ -124,9 +124,6 @@ impl Load {
     }
 
     pub fn excuse(&self, now: Time, typical: Rates) -> Excuse {
-        if super::detect::detector() == "no-excuses" {
-            return Excuse::default();
-        }
         let own = self.rates(now);
         let busy = self.busy.get(now, PRESENT);
         let keeps_pace =

@@ -118,6 +118,7 @@ impl Ward {
                 detected.get_or_insert(ward.cluster.now());
             }
         });
+        self.cluster.afflict(self.patient, None);
         incident.0.extend(self.load.drain(&mut self.cluster).0);
         self.cluster.history.check();
         let ratio =
