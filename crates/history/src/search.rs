@@ -6,6 +6,7 @@
 //! - A write that nobody saw is placed as soon as it would leave no trace.
 //! - A write that nobody saw and that need not have happened is left out.
 //! - A trim that need not have happened is left out only once it is in the way.
+//! - A write has ended by the time that a read which saw it has.
 //! - A stamp is not overwritten while a read that saw it has yet to be placed.
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -66,15 +67,19 @@ struct Search<'a> {
 }
 
 impl<'a> Step<'a> {
-    fn new(index: usize, op: &'a Op, seen: &FxHashSet<Stamp>) -> Option<Self> {
+    fn new(index: usize, op: &'a Op, seen: &FxHashMap<Stamp, u64>) -> Option<Self> {
         let (end, fenced, certain) = match op.outcome {
             Outcome::Done(end) => (end, u64::MAX, true),
             Outcome::Failed(end) => (end, u64::MAX, false),
             Outcome::Unknown { fenced } => (u64::MAX, fenced, false),
         };
         let (unseen, is_trim) = match op.kind {
-            Kind::Write(stamp) => (!seen.contains(&stamp), stamp == Stamp::ZEROES),
+            Kind::Write(stamp) => (!seen.contains_key(&stamp), stamp == Stamp::ZEROES),
             Kind::Read(_) => (false, false),
+        };
+        let end = match op.kind {
+            Kind::Write(stamp) if !is_trim => seen.get(&stamp).map_or(end, |seen| end.min(*seen)),
+            _ => end,
         };
         let matters = certain || matches!(op.kind, Kind::Write(_)) && !unseen;
         matters.then_some(Self { index, op, end, fenced, optional: !certain && is_trim, unseen })
@@ -100,7 +105,14 @@ fn sightings(op: &Op) -> impl Iterator<Item = (Stamp, usize)> {
 
 impl<'a> Search<'a> {
     fn new(history: &'a [Op]) -> Self {
-        let seen = history.iter().flat_map(sightings).map(|(stamp, _)| stamp).collect();
+        // When the first read that saw each stamp ended.
+        let mut seen = FxHashMap::default();
+        for op in history {
+            let Outcome::Done(end) = op.outcome else { continue };
+            for (stamp, _) in sightings(op) {
+                seen.entry(stamp).and_modify(|first| *first = end.min(*first)).or_insert(end);
+            }
+        }
         let steps = history.iter().enumerate().filter_map(|(at, op)| Step::new(at, op, &seen));
         let mut steps: Vec<_> = steps.collect();
         steps.sort_by_key(|step| step.op.start);

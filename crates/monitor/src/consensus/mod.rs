@@ -270,10 +270,6 @@ impl Consensus {
         // The library would draw this from the operating system, which a simulation cannot replay.
         let jitter = mix(self.seed ^ raft.term) as usize % ELECTION_TICKS;
         raft.set_randomized_election_timeout(ELECTION_TICKS + jitter);
-        // It was elected before it had applied its own removal, and can propose nothing.
-        if raft.state == StateRole::Leader && !raft.promotable() {
-            return raft.become_follower(raft.term, INVALID_ID);
-        }
         if !may_stand
             && raft.state != StateRole::Leader
             && raft.election_elapsed + 1 >= ELECTION_TICKS
@@ -324,6 +320,11 @@ impl Consensus {
         if entry.entry_type == EntryType::EntryConfChange {
             let change = ConfChange::parse_from_bytes(&entry.data).expect("a monitor proposed it");
             self.members_changed |= self.raft.apply_conf_change(&change).is_ok();
+            // It was elected before it had applied its own removal. The library would lead on.
+            let raft = &mut self.raft.raft;
+            if raft.state == StateRole::Leader && !raft.promotable() {
+                raft.become_follower(raft.term, INVALID_ID);
+            }
         } else if !entry.data.is_empty() {
             self.committed.push_back(Committed::Entry(entry.data));
         }

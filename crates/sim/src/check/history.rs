@@ -38,6 +38,7 @@ pub struct Request {
 struct Session {
     volume: Arc<str>,
     gateway: GatewayId,
+    /// Zero if it fences nobody.
     opened: Time,
     /// When the first connection opened that none of this one's writes may land behind.
     fenced: Time,
@@ -119,7 +120,7 @@ impl History {
     }
 
     pub(crate) fn connect(&mut self, volume: Arc<str>, gateway: GatewayId) -> Connection {
-        let [opened, fenced, fenced_locally] = [Time::NEVER; 3];
+        let (opened, fenced, fenced_locally) = (Time(0), Time::NEVER, Time::NEVER);
         self.sessions.push(Session { volume, gateway, opened, fenced, fenced_locally });
         Connection(self.sessions.len() - 1)
     }

@@ -43,10 +43,16 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     cluster.ledger.may_have_lost_blocks = false;
     if let Some(victim) = nemesis.saboteur.victim().filter(|node| cluster.ledger.is_excused(*node))
     {
-        scrub(cluster);
-        // Its repairs are counted before they are durable.
-        cluster.run_for(seconds(1));
-        come_to_rest(cluster);
+        // A node that is sidelined for its read errors meanwhile does not finish its part.
+        let is_scrubbed = (0..10).any(|_| {
+            let epoch = cluster.map().epoch;
+            scrub(cluster);
+            // Its repairs are counted before they are durable.
+            cluster.run_for(seconds(1));
+            come_to_rest(cluster);
+            cluster.map().epoch <= epoch.next()
+        });
+        assert!(is_scrubbed, "no convergence: the map changes during every scrub");
         cluster.ledger.trust(victim.into());
     }
     cluster.check_replicas();

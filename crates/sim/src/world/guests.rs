@@ -46,6 +46,13 @@ pub(super) struct Guests {
     waiting: BTreeSet<RequestNumber>,
 }
 
+impl Guest {
+    /// Whether no write of `old` may land once this guest has been served, unless the volume is shared.
+    fn supersedes(&self, old: &Self) -> bool {
+        if old.gateway == self.gateway { old.closed <= self.asked } else { old.opened < self.asked }
+    }
+}
+
 impl Cluster {
     /// Begins to open a volume on a gateway that is running.
     pub fn connect(&mut self, gateway: GatewayId, volume: &str) -> Connection {
@@ -193,28 +200,18 @@ impl Cluster {
     }
 
     fn open_connection(&mut self, connection: Connection) {
-        self.history.opened(self.now, connection);
         let new = &self.guests.all[connection.0];
-        for other in &self.guests.by_volume[&new.volume] {
-            if self.supersedes(new, &self.guests.all[other.0]) {
-                self.history.fence(self.now, *other, new.gateway);
+        // A gateway that has been ended, and is yet to find out, supersedes nobody.
+        let own = self.gateway(new.gateway).and_then(|it| it.map().gateways.get(&new.gateway));
+        if own.is_some() && own == self.map().gateways.get(&new.gateway) {
+            self.history.opened(self.now, connection);
+            let others = self.guests.by_volume[&new.volume].iter();
+            for old in others.filter(|old| new.supersedes(&self.guests.all[old.0])) {
+                self.history.fence(self.now, *old, new.gateway);
             }
         }
         self.guests.all[connection.0].opened = self.now;
         self.set_state(connection, ConnectionState::Open);
-    }
-
-    /// Whether no write of `old` may land once `new` has been served, unless the volume is shared.
-    fn supersedes(&self, new: &Guest, old: &Guest) -> bool {
-        let own = self.gateway(new.gateway).and_then(|it| it.map().gateways.get(&new.gateway));
-        if own.is_none() || own != self.map().gateways.get(&new.gateway) {
-            // The new connection's gateway has itself been ended, and is yet to find out.
-            false
-        } else if old.gateway == new.gateway {
-            old.closed <= new.asked
-        } else {
-            old.opened < new.asked
-        }
     }
 
     fn end_connection(&mut self, connection: Connection, state: ConnectionState) {

@@ -49,7 +49,10 @@ pub fn floor(
     founders: &BTreeMap<MonitorId, SocketAddr>,
 ) -> Option<Floor> {
     let all = || reports.values().chain([own]);
-    let best = all().max_by_key(|report| (report.last, report.voters.len()))?;
+    // What only a learner holds was never committed, and a learner could not be elected to spread it.
+    let votes = |id| all().any(|report| report.voters.contains_key(id));
+    let of_voters = reports.iter().filter(|(id, _)| votes(id)).map(|(_, report)| report);
+    let best = of_voters.chain([own]).max_by_key(|report| (report.last, report.voters.len()))?;
     let voters = if best.is_blank() { founders } else { &best.voters };
     let others = || voters.keys().filter(|id| **id != me).map(|id| reports.get(id));
     // An empty disk says nothing of what its monitor once promised.
