@@ -73,7 +73,7 @@ impl Config {
         Self {
             journal_bytes: (size / 128).clamp(4 << 20, 256 << 20),
             // Up to the limit, that is every checksum on the disk.
-            checksum_cache_bytes: (size / 512).min(192 << 20) as usize,
+            checksum_cache_bytes: (size / 512).min(128 << 20) as usize,
             loose_checksums: usize::MAX,
         }
     }
