@@ -21,6 +21,12 @@ const SPENT: Stamp = Stamp(u64::MAX);
 /// Checks one block's history, in any order, from a start of all zeroes.
 pub fn check_block(history: &[Op]) -> Result<(), Violation> {
     let search = Search::new(history);
+    // Operations mostly take effect in about the order that they end, so such orders are tried first.
+    explore(&search, 4).or_else(|_| explore(&search, 12)).or_else(|_| explore(&search, usize::MAX))
+}
+
+/// At each step it tries only the `width` open writes that end first.
+fn explore(search: &Search, width: usize) -> Result<(), Violation> {
     let mut stack = vec![State::default()];
     let mut visited = FxHashSet::default();
     let mut furthest = (0, 0);
@@ -31,10 +37,10 @@ pub fn check_block(history: &[Op]) -> Result<(), Violation> {
             continue;
         }
         furthest = furthest.max((state.next - state.open.len(), search.steps[due].index));
-        if visited.len() > SPARE_STATES + 4 * history.len() {
+        if visited.len() > SPARE_STATES + 4 * search.steps.len() {
             return Err(Violation::Undecided(furthest.1));
         }
-        search.branch(&state, &mut stack);
+        search.branch(&state, width, &mut stack);
     }
     Err(Violation::NotLinearizable(furthest.1))
 }
@@ -167,10 +173,11 @@ impl<'a> Search<'a> {
     }
 
     /// Pushes each possible next state, the likeliest last.
-    fn branch(&self, state: &State, stack: &mut Vec<State>) {
+    fn branch(&self, state: &State, width: usize, stack: &mut Vec<State>) {
         let mut choices = state.open.clone();
-        choices.sort_by_key(|at| std::cmp::Reverse((self.steps[*at].end, *at)));
-        for at in choices {
+        choices.retain(|at| matches!(self.steps[*at].op.kind, Kind::Write(_)));
+        choices.sort_by_key(|at| (self.steps[*at].end, *at));
+        for at in choices.into_iter().take(width).rev() {
             stack.extend(self.place_write(state, at));
             if self.steps[at].optional && self.holds_up(state, &self.steps[at]) {
                 let mut skipped = state.clone();
