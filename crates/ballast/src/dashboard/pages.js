@@ -129,7 +129,8 @@ async function draw() {
     status = fresh;
     events = [...events, ...news.filter(event => event.number > (events.at(-1)?.number ?? 0))].slice(-5000);
     const cards = await ({node, volume}[page] ?? overview)(decodeURIComponent(name));
-    if (hash === location.hash) main.replaceChildren(...cards);
+    // A link that is replaced in the middle of a click is not followed.
+    if (hash === location.hash && !main.querySelector('a:active')) main.replaceChildren(...cards);
   } catch (error) {
     trouble = error.message;
   }

@@ -55,7 +55,8 @@ export function heatMap(nodes) {
   const key = (kind, text) => html('span', {}, html('i', {class: `cell ${kind}`}), text);
   return [
     html('div', {class: `racks ${density}`},
-      racks.map(([rack, members]) => html('div', {class: 'rack'}, rack, html('div', {class: 'cells'}, members.map(cell))))),
+      racks.map(([rack, members]) => html('div', {class: members.length > 60 ? 'rack long' : 'rack'}, rack,
+        html('div', {class: 'cells'}, members.map(cell))))),
     html('div', {class: 'legend'},
       SHADES.map((times, shade) => key(`heat${shade}`, `to ${latency(Math.round(times * usual))}`)),
       key(`heat${SHADES.length}`, 'slower'), key('sidelined', 'sidelined'), key('down', 'down')),

@@ -120,7 +120,9 @@ impl fmt::Display for Symptom {
         match self {
             Self::Late { span, harm, peers } => write!(
                 f,
-                "were late by {harm:.0?} in all over about {span:?}, against its peers' {peers:.0?}"
+                "were {} ms late in all over about {span:?}, and its peers' {} ms",
+                harm.as_millis(),
+                peers.as_millis()
             ),
             Self::Steady { median, peers } => {
                 write!(f, "took {median:.1?} at the median, against its peers' {peers:.1?}")

@@ -1,0 +1,34 @@
+# Restoring the monitors: the backup's map cannot be trusted
+
+The first restore loaded the backup, moved its epoch and incarnations far ahead, and started. Its test passed: back up,
+write, lose every monitor, restore, read. It passed with a node drained in between, too.
+
+Writing the runbook's sentence on how old a backup may be made us try worse. Six nodes, a backup, three of them drained,
+every block overwritten, and a restore:
+
+- 109 of 256 groups stalled, and the volume could not be read.
+- A group whose three old members had all given up their copies would not even stall. A member with no log takes the
+  group for a new one, so it would serve zeroes, and then tell the real holders to delete theirs. We found that by
+  reading the code, and did not wait to see it.
+- With a split since the backup, the cluster came up with 128 groups over disks that held 256, and none became clean.
+
+The design's one invariant, that every acting member holds every acknowledged write, is true of the *current* acting set.
+A backup has some earlier one. Ceph searches past intervals for this; we gave that up on purpose, and here is the bill.
+
+| option | verdict |
+| --- | --- |
+| Say in the docs that a backup is good only until data moves | Data moves unasked, five minutes after any failure. A warning does not stop a restore from destroying what survived |
+| Refuse a backup that is out of date | Safe, and leaves the operator with nothing in nearly every real case |
+| Have the restored monitors ask the running nodes | A new phase in the live protocol, used once in years; and the monitors cannot know when the last node has answered |
+| **Take an inventory of each stopped node, and give them to the restore** | Chosen. A pure function of files, with no change to the protocol |
+
+For each group, the complete copies with the highest position become the acting set (`state/restore.rs` has the
+argument). Ceph rebuilds a lost monitor store from its OSDs in much the same way. The price is a loop over every machine,
+and that the operator must leave out no node that joined after the backup.
+
+The test now restores a backup of three nodes after five more have joined, the groups have split, the first three are
+drained and every block is overwritten; and then restores the same backup again, without one node. Planning that second
+round showed that a fixed leap ahead of the backup is not enough, as the disks have been there already. The leap starts
+from the highest number on any disk.
+
+Volumes made after the backup are lost, and their chunks stay allocated: nodes do not know volumes' names or sizes.
