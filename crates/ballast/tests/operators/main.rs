@@ -4,6 +4,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod deploy;
+mod gray;
 mod liar;
 mod licences;
 mod openapi;
