@@ -1,0 +1,44 @@
+# Checking the promises from outside
+
+The check was written apart from the system, from its documents alone, and sees it only through NBD, the command line and
+`cluster.json`. [docs/guarantees.md](../docs/guarantees.md) lists the five promises and the scenario for each.
+
+## What it found
+
+No limit, load or seed of a scenario was changed to make it pass. The harness was corrected once, with a second reader: it
+sent an order to a node that was still starting, and now waits for the node to listen.
+
+| scenario | what went wrong | what became of it |
+| --- | --- | --- |
+| `empty-disk`, `old-disk`, `two-old-disks`, `two-old-disks-cold` | with two stale members, groups stayed stalled though a good copy was back | fixed |
+| `flipped-bytes` | scrub counted 17 for 16 spoilt blocks | fixed: it counts tenants' blocks only |
+| `barely-old-disks` | **acknowledged writes lost.** Two disks were rolled back by one write, with the third member dead. A new interval's no-op hid the short log from the gateway's check | fixed |
+| `barely-old-disks-cold` | **the same,** with every process restarted, so that only the dead member knew | a group with no witness now waits 20 s for its third member. A gap remains: see below |
+| `barely-old-disks` again, one run in three; `old-and-barely-old` every time | **stale reads.** A disk that was known to be old vouched for one that was not, and the wait was skipped | FIXED? |
+| `reconnect`, `take-from-cut-off` | with every disk slow, writes to part of a block starved for over 180 s | fixed: the primary dropped its base for the merge at each tick |
+| `reconnect` | on the same disks, large writes managed 17 MiB/s, with some 11 disk waits in series | fixed: the store keeps more in flight |
+
+The first 55 scenarios, which covered what the design lists, found stalls but no wrong answer. Every wrong answer came from
+making one fault as small as it can be: a disk that goes back by one write, not by a second.
+
+## The gap that remains
+
+If two of a group's disks both lose their last 0.75 s or less, and the third member stays away for more than 20 s, the group
+goes on without those writes. This is three faults at once, beyond promise 3's "no single" one, but the interface says that
+stale members wait "even where they would make a majority". Nothing tells such disks from current ones, so the only full remedy
+is never to go on without every member, and then a power cut from which one node does not return needs an operator. We chose the
+wait. Its price is the 20 s that `one-stays-down` stalls.
+
+## The checks can fail
+
+Besides the planted bugs of `crates/verify/tests/planted.rs`, the real program was built with one rule removed at a time:
+
+| removed | scenario | result |
+| --- | --- | --- |
+| waiting for every member's disk | `stalled-disk-no-monitors` | 3,884 writes acknowledged past the stalled disk |
+| stalling with one member | `two-of-three` | 552 writes acknowledged by one node |
+| a restarted monitor's sync | `two-old-monitors`, `forgetful-voter` | monitors that must wait answered |
+| draining before a client reconnects | `reconnect` | not linearizable |
+| durable writes to the device | `power-loss` | the cluster did not come back |
+| request ids | `kill-node`, `pause-primary`, `cut-gateway-node` | **all passed.** `lost-answers` was written for it, and is not linearizable |
+| the fence before a first read | `kill-gateway` | not shown: it failed, but by the starvation above. The simulator catches it |
