@@ -6,7 +6,8 @@ The check was written apart from the system, from its documents alone, and sees 
 ## What it found
 
 No limit, load or seed of a scenario was changed to make it pass. The harness was corrected once, with a second reader: it
-sent an order to a node that was still starting, and now waits for the node to listen.
+sent an order to a node that was still starting, and now waits for the node to listen. The judge was made stricter once: it marked garbage
+with a stamp that the shared search had since come to use itself, and now refuses garbage before searching.
 
 | scenario | what went wrong | what became of it |
 | --- | --- | --- |
@@ -41,4 +42,4 @@ Besides the planted bugs of `crates/verify/tests/planted.rs`, the real program w
 | draining before a client reconnects | `reconnect` | not linearizable |
 | durable writes to the device | `power-loss` | the cluster did not come back |
 | request ids | `kill-node`, `pause-primary`, `cut-gateway-node` | **all passed.** `lost-answers` was written for it, and is not linearizable |
-| the fence before a first read | `kill-gateway` | not shown: it failed, but by the starvation above. The simulator catches it |
+| the fence before a first read | `kill-gateway`, `take-from-dead` | **both passed.** The window is too short to hit with real processes; only the simulator catches it |

@@ -20,6 +20,8 @@ pub enum Violation {
     Block { volume: String, offset: u64, how: &'static str, excerpt: String },
     #[error("{volume} was served by one gateway after another had opened it: {event}")]
     TwoGateways { volume: String, event: Event },
+    #[error("{volume} returned bytes that no write put there: {event}")]
+    Garbage { volume: String, event: Event },
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -40,9 +42,12 @@ impl History {
         let mut blocks = BTreeMap::<_, Vec<&Event>>::new();
         for event in &self.events {
             let subject = self.sessions[event.session].subject;
+            let volume = || self.subjects[subject].name.clone();
+            if event.stamps.iter().any(|(stamp, _)| *stamp == Event::GARBAGE) {
+                return Err(Violation::Garbage { volume: volume(), event: event.clone() });
+            }
             if event.sent > takeovers[event.session] && matches!(event.answer, Answer::Done(_)) {
-                let volume = self.subjects[subject].name.clone();
-                return Err(Violation::TwoGateways { volume, event: event.clone() });
+                return Err(Violation::TwoGateways { volume: volume(), event: event.clone() });
             }
             event
                 .blocks()
