@@ -26,7 +26,9 @@ The promise check then rolled two disks back by only 0.2 s, less than a heartbea
 dead, and read old data, twice over. With the gateway alive, that was our bug: we compared sequences,
 and the new interval's no-op had made the old log long enough. Members now remember where their log
 resumed. With every process restarted, only the third disk knows. We had let a group without a witness
-wait 3 s for it, which is less than machines differ in booting; it now waits 20 s. Waiting for ever
+wait 3 s for it, which is less than machines differ in booting; it now waits 20 s. A third run found
+the way round that wait: one disk known to be old counted as the second report, was caught up from the
+other, and its promotion made both witnesses. The primary now keeps the same wait itself. Waiting for ever
 would close the gap, at the price of an operator after every power cut that kills a node.
 
 So this still gets by: two disks of one group rolled back by less than about 0.75 s, *and* the third

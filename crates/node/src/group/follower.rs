@@ -133,7 +133,7 @@ impl Follower {
     ) {
         *self = Self::at(cx.now, Stage::Learning, lesson);
         let ticket = cx.store.reset(replica.id, CopyState::Incomplete, commit, requests);
-        replica.witness = false;
+        (replica.witness, replica.resumed) = (false, None);
         replica.forget_durable();
         replica.durable_at(cx, ticket, commit.sequence);
         replica.work.begin_catch_up(&mut cx.repairs);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
+use ballast_map::{ChunkKey, Epoch, GroupId, Members, NodeId, Peer, Time};
 use ballast_store::{Log, NoSpace, Ticket};
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Report};
 use ballast_wire::{CopyState, Entry, Message, Op, Position};
@@ -16,8 +16,11 @@ pub(crate) struct Replica {
     pub acting: Members,
     /// This process has known the copy to hold every acknowledged write, so the disk is not old.
     pub witness: bool,
-    /// Where the log stood, and in which interval, when it first went on after a restart.
-    resumed: Option<(Position, Epoch)>,
+    /// Where the log stood, and in which interval, when it first went on after a restart or a
+    /// catch-up.
+    pub(super) resumed: Option<(Position, Epoch)>,
+    /// When this process first met the group.
+    pub opened: Time,
     pub work: Work,
     /// How far the log is known to be on the disk. It starts each interval at zero.
     pub durable: u64,
@@ -33,6 +36,7 @@ impl Replica {
             acting: layout.acting.clone(),
             witness: false,
             resumed: None,
+            opened: cx.now,
             work: Work::new(cx.now, id),
             durable: 0,
             journalling: VecDeque::new(),
@@ -124,7 +128,7 @@ impl Replica {
 
     pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
         let (key, sequence) = (entry.key, entry.position.sequence);
-        if !self.witness && entry.position.interval == self.interval {
+        if entry.position.interval == self.interval {
             self.note_resumption(cx);
         }
         let ticket = cx.store.append(self.id, entry)?;

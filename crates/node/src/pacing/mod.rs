@@ -54,7 +54,7 @@ impl Default for Pacer {
     fn default() -> Self {
         Self {
             law: std::env::var("BALLAST_PACING").unwrap_or_default(),
-            tails: [Tail::new(0.05, 1.3, 0.06, START), Tail::new(0.01, 1.4, 0.12, START)],
+            tails: [Tail::new(0.05, 1.3, 0.06, START), Tail::new(0.01, 1.55, 0.12, START)],
             window: Vec::new(),
             window_opened: Time(0),
             samples_left: SAMPLES_IN_TICK,

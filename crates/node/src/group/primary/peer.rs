@@ -19,6 +19,8 @@ use crate::context::Context;
 use crate::group::Replica;
 
 const ASK_AGAIN: Duration = Duration::from_millis(50);
+/// Two disks may both be old, so after a restart a member that is down is awaited as if it were up.
+const AWAIT_MISSING: Duration = Duration::from_secs(20);
 
 pub(super) struct Peering {
     stage: Stage,
@@ -116,7 +118,11 @@ impl Primary {
         reports.push((cx.id, replica.report(cx)));
         let absent =
             replica.other_members(cx).into_iter().filter(|node| !self.peering.has_report(*node));
-        let absent: Vec<_> = absent.map(|node| cx.map().state_of(node)).collect();
+        let absent = absent.map(|node| match cx.map().state_of(node) {
+            NodeState::Down if cx.now - replica.opened < AWAIT_MISSING => NodeState::Up,
+            state => state,
+        });
+        let absent: Vec<_> = absent.collect();
         if !suffices(&reports, &absent) {
             return;
         }
