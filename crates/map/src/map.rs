@@ -51,6 +51,7 @@ impl NodeState {
 
 /// Every member of `acting` holds every write that the group has acknowledged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "PackedGroup", into = "PackedGroup")]
 pub struct Group {
     /// Where the copies belong.
     pub home: Members,
@@ -62,6 +63,24 @@ pub struct Group {
     pub interval: Epoch,
     /// It is down to one good copy, which can be copied now. Other repair waits for that.
     pub emergency: bool,
+}
+
+/// Nearly every group is at home, and saying so in a byte almost halves the map.
+#[derive(Serialize, Deserialize)]
+struct PackedGroup(Members, Option<Members>, ArrayVec<Learner, COPIES>, Epoch, bool);
+
+impl From<Group> for PackedGroup {
+    fn from(Group { home, acting, learners, interval, emergency }: Group) -> Self {
+        let acting = (acting != home).then_some(acting);
+        Self(home, acting, learners, interval, emergency)
+    }
+}
+
+impl From<PackedGroup> for Group {
+    fn from(PackedGroup(home, acting, learners, interval, emergency): PackedGroup) -> Self {
+        let acting = acting.unwrap_or_else(|| home.clone());
+        Self { home, acting, learners, interval, emergency }
+    }
 }
 
 /// A node that follows a group's log without holding up acknowledgements.

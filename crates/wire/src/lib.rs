@@ -22,7 +22,7 @@ pub use block::{Blocks, Checksum, MOST_BLOCKS};
 pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
 pub use machine::{Machine, Outbox, Tempo};
-pub use map_feed::{MapFeed, MapMessage, MapNews};
+pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews};
 pub use traffic::{Traffic, VolumeTraffic};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -19,6 +19,8 @@ const RETRY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_millis(600);
 /// How many deltas are kept for peers that cannot reach a monitor.
 const HISTORY: usize = 32;
+/// A subscriber checks in at once after this many changes, so that the leader can send the next.
+pub const LARGE_NEWS: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MapMessage {
@@ -160,6 +162,7 @@ impl MapFeed {
             {
                 self.map = map;
                 self.history.clear();
+                self.last_poll = None;
                 return Some(MapNews::Everything);
             }
             (Peer::Monitor(id), MapMessage::Leading { term, epoch }) if Some(term) >= self.term => {
@@ -223,6 +226,9 @@ impl MapFeed {
         }
         let groups = self.map.groups.len();
         Arc::make_mut(&mut self.map).apply(&delta).ok()?;
+        if delta.changes.len() >= LARGE_NEWS || self.map.groups.len() != groups {
+            self.last_poll = None;
+        }
         if self.history.len() == HISTORY {
             self.history.pop_front();
         }

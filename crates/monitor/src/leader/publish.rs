@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ballast_map::{Change, Delta, Epoch, Peer, Time};
-use ballast_wire::{MapMessage, Message};
+use ballast_wire::{LARGE_NEWS, MapMessage, Message};
 
 use super::World;
 use crate::consensus::TICK;
@@ -14,6 +14,10 @@ use crate::history::weight;
 /// How many groups' worth of bytes go out in one turn of the loop, and what a message costs besides.
 const BUDGET: usize = 50_000;
 const MESSAGE_COST: usize = 200;
+/// How many groups' worth may be on the wire. A cold start sends gigabytes, and Raft's heartbeats
+/// share the link. A transfer stops counting after a while, in case its receiver is only slow.
+const WINDOW: usize = 300_000;
+const IN_FLIGHT_LIMIT: Duration = Duration::from_millis(75);
 /// Those whom a change does not concern hear of it in rounds, with a rest between that grows with
 /// their number. A rebuild makes a hundred epochs, and each would otherwise wake the whole fleet.
 const REST_FOR_EACH: Duration = Duration::from_micros(200);
@@ -25,6 +29,8 @@ pub struct Publisher {
     subscribers: BTreeMap<Peer, Subscriber>,
     concerned: VecDeque<Peer>,
     others: VecDeque<Peer>,
+    /// Large transfers that have not been acknowledged: when sent, to whom, up to what, how much.
+    in_flight: VecDeque<(Time, Peer, Epoch, usize)>,
     owes_round: bool,
     next_round: Time,
 }
@@ -46,6 +52,7 @@ impl Publisher {
         let subscriber = self.subscribers.entry(peer).or_default();
         subscriber.sent = if lost { have } else { subscriber.sent.max(have) };
         subscriber.polled = world.now;
+        self.in_flight.retain(|&(_, to, epoch, _)| to != peer || epoch > have);
         let leading = MapMessage::Leading { term, epoch: subscriber.sent };
         world.outbox.push_back((peer, Message::Map(leading)));
         if subscriber.sent < world.state.map.epoch
@@ -91,7 +98,11 @@ impl Publisher {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.concerned.is_empty() || !self.others.is_empty()
+        (!self.concerned.is_empty() || !self.others.is_empty()) && self.has_room()
+    }
+
+    fn has_room(&self) -> bool {
+        self.in_flight.iter().map(|transfer| transfer.3).sum::<usize>() < WINDOW
     }
 
     pub fn publish(&mut self, world: &mut World) {
@@ -99,7 +110,8 @@ impl Publisher {
             self.begin_round(world.now);
         }
         let mut spent = 0;
-        while spent < BUDGET {
+        while self.in_flight.pop_front_if(|it| world.now - it.0 >= IN_FLIGHT_LIMIT).is_some() {}
+        while spent < BUDGET && self.has_room() {
             let is_concerned = !self.concerned.is_empty();
             let Some(peer) = self.concerned.pop_front().or_else(|| self.others.pop_front()) else {
                 return;
@@ -110,14 +122,18 @@ impl Publisher {
                 } else {
                     &mut subscriber.is_queued
                 } = false;
-                spent += subscriber.bring_up_to_date(world, peer);
+                let size = subscriber.bring_up_to_date(world, peer);
+                if size >= LARGE_NEWS {
+                    self.in_flight.push_back((world.now, peer, subscriber.sent, size));
+                }
+                spent += size + MESSAGE_COST * usize::from(size > 0);
             }
         }
     }
 }
 
 impl Subscriber {
-    /// Returns what it cost.
+    /// Returns how many groups' worth it sent.
     fn bring_up_to_date(&mut self, world: &mut World, peer: Peer) -> usize {
         let map = &world.state.map;
         if self.sent >= map.epoch || world.now - self.polled >= LAPSE {
@@ -135,6 +151,6 @@ impl Subscriber {
             size = map.groups.len() + map.nodes.len();
         }
         self.sent = map.epoch;
-        size + MESSAGE_COST
+        size
     }
 }
