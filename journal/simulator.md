@@ -31,7 +31,8 @@ make it NP-complete. Checking each sector alone is cheap too, but passes a torn 
 | place reads at once; never overwrite a stamp that a later read saw | 2 of 3,000 seeds undecided after two million states |
 | and treat stamps that nobody will read as one value | decided those; 2 of 4,000 undecided, with a dozen trims whose answers never came |
 | and skip states that only have fewer such trims to spend | worse: one seed ran for ten minutes comparing states. Not kept. |
-| the second, with at most four unanswered trims to a chunk | none undecided since |
+| the second, with at most four unanswered trims to a chunk | 1 in a million undecided: 69 overlapping writes, and a trim spent 100 ms too early |
+| and first try only the 4, then the 12, open writes that end soonest | decides that one in 60 ms, where it had given up after 18 s |
 
 "Undecided" fails the seed. The search is compared with brute force on random histories, which found a
 wrong shortcut within 5,000 cases.
@@ -39,7 +40,8 @@ wrong shortcut within 5,000 cases.
 Linearizability alone is too weak for a disk. It lets a write whose answer never came land at any later
 time, even over the new owner's data. So such a write is *fenced* by any client that connects after its
 own has gone. Our first rule for that gave 34 false alarms in 3,000 seeds: on a shared volume only the
-same gateway makes that promise, and only for the sectors that overlap.
+same gateway makes that promise, and only for the sectors that overlap. The second gave six in a million:
+a client of a gateway that has itself been ended, unawares, fences nobody.
 
 ## Bugs found
 
@@ -61,7 +63,9 @@ The seeds are in `crates/sim/tests/failed_seeds.txt`. The rate is among the seed
 | A gateway never went back to a member that had answered "damaged", though it mends itself in a millisecond. With the other members out of reach the read waited. | a story | It asks each in turn. |
 | A scrub met a chunk of a deleted volume that the other two had freed, before it had heard of the deletion, and declared its own copy of the whole group stale. | 1 in 30,000 | Nobody answers for a deleted volume. |
 | On a volume with a limit, a command that had waited behind a closed connection's writes could be queued with no timer, and hung until the next one came. | 1 in 6,000 | The volume gets another turn. |
-MOREBUGS
+| The fix for the removed leader waited for the next tick. If a save ended first, the Raft library panicked. | 1 in a million | It steps down as it applies the removal. |
+| A lone monitor crashed while adding a second, which had by then been sent more than the first had saved. The first would not stand until it had that much, and the second was not yet a voter. | 1 in a million | Only voters' logs set the floor. |
+
 Every one is in a corner that the design's randomized model had left out: corruption, Raft, space, and
 changes of membership above the group. The rules that the model did cover have not failed a seed.
 
