@@ -71,7 +71,8 @@ changes of membership above the group. The rules that the model did cover have n
 
 One finding was left as a limit. A member with no free slot at all for an entry holds its group up
 until space is freed. Nodes hold back one slot in 32 to prevent that, which on the disks of three to
-eight slots that we first simulated was none. Full clusters are now simulated with 64.
+eight slots that we first simulated was none. Full clusters are now simulated with 64, and a review
+of that change put the tiny disks back, excused from converging and from nothing else.
 
 ## The million
 

@@ -58,6 +58,27 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     cluster.check_replicas();
 }
 
+/// Nothing need finish, but whatever is answered must be right, and every copy that counts sound.
+pub(super) fn heal_as_far_as_it_fits(
+    cluster: &mut Cluster,
+    workload: &mut Workload,
+    nemesis: &mut Nemesis,
+) {
+    cluster.note(format_args!("the faults end"));
+    nemesis.end_round(cluster);
+    revive(cluster);
+    cluster.run_for(seconds(5));
+    let open: Vec<_> = cluster.live_connections().filter(|it| cluster.has_room(*it)).collect();
+    judge_answers(cluster, workload);
+    workload.forget_guests();
+    for connection in open {
+        workload.windows().for_each(|window| _ = cluster.submit(connection, Intent::Read, window));
+    }
+    cluster.run_for(seconds(1));
+    judge_answers(cluster, workload);
+    cluster.nodes().collect::<Vec<_>>().into_iter().for_each(|node| cluster.audit(node));
+}
+
 fn come_to_rest(cluster: &mut Cluster) {
     let limit = cluster.now() + PATIENCE;
     while !(cluster.becomes_clean(seconds(1))

@@ -15,11 +15,19 @@ use crate::world::{Cpu, Dice, DiskModel, Latency, Spec, micros, millis, seconds}
 /// On each disk: the fewest of which a node holds some back, both for repair and from it.
 pub(super) const SLOTS: u32 = 64;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    Ample,
+    /// A volume of padding leaves room for only a few more chunks, until the faults are over.
+    Full,
+    /// The disks have a few slots each. The groups may never fit, so the cluster need not converge.
+    Tiny,
+}
+
 #[derive(Clone, Debug)]
 pub struct Mix {
     pub spec: Spec,
-    /// A volume of padding leaves room for only a few more chunks.
-    pub tight: bool,
+    pub room: Room,
     pub rebuild_after: Duration,
     pub rounds: u32,
     pub round: Duration,
@@ -45,14 +53,17 @@ pub struct Mix {
 
 impl Mix {
     pub fn draw(dice: &mut Dice) -> Self {
-        let tight = dice.chance(0.1);
+        let rooms = [(Room::Ample, 86), (Room::Full, 10), (Room::Tiny, 4)];
+        let room = dice.weighted(&rooms).expect("they have weights");
+        let (tight, is_tiny) = (room != Room::Ample, room == Room::Tiny);
+        let slots = if is_tiny { dice.among(3..=8) as u32 } else { SLOTS };
         let round = dice.any_scale(seconds(1), seconds(16));
         let longest_burst = dice.pick(&[2, 4, 8, 24]);
         Self {
-            spec: draw_spec(dice),
-            tight,
+            spec: draw_spec(dice, slots),
+            room,
             rebuild_after: dice.pick(&[millis(100), seconds(1), seconds(3), seconds(300)]),
-            rounds: dice.pick(&[1, 1, 1, 2]),
+            rounds: if is_tiny { 1 } else { dice.pick(&[1, 1, 1, 2]) },
             round,
             faults: draw_faults(dice, tight),
             fault_gap: round / dice.pick(&[6, 12, 25, 50]),
@@ -71,7 +82,7 @@ impl Mix {
     }
 }
 
-fn draw_spec(dice: &mut Dice) -> Spec {
+fn draw_spec(dice: &mut Dice, slots: u32) -> Spec {
     let latency = |dice: &mut Dice, least, most| {
         let mean = dice.any_scale(least, most);
         let usual = Latency { floor: mean / 4, spread: mean, ..Latency::default() };
@@ -87,7 +98,7 @@ fn draw_spec(dice: &mut Dice) -> Spec {
         gateways: dice.pick(&[1, 2, 2, 3]),
         racks: if nodes > 3 { dice.pick(&[0, 0, 0, 3, 4]) } else { 0 },
         most_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
-        disk_bytes: store.disk_bytes_for(SLOTS),
+        disk_bytes: store.disk_bytes_for(slots),
         store,
         disk: DiskModel { read: service, write: service, ..DiskModel::default() },
         save: latency(dice, micros(100), millis(8)),
@@ -99,8 +110,7 @@ fn draw_spec(dice: &mut Dice) -> Spec {
 fn draw_faults(dice: &mut Dice, tight: bool) -> Vec<(Fault, u64)> {
     let outages = Outage::ALL.map(|(outage, weight)| (Fault::Outage(outage), weight));
     let mut faults = some_of(dice, &outages);
-    // A full cluster may have no room for the copies that a damaged disk has lost.
-    if dice.chance(0.6) && !tight {
+    if dice.chance(0.6) {
         faults.extend(some_of(dice, &Damage::ALL.map(|damage| (Fault::Damage(damage), 2))));
     }
     if dice.chance(0.7) {

@@ -19,7 +19,7 @@ use std::time::Duration;
 use ballast_map::Time;
 
 use crate::world::{Cluster, Dice, Forger, Notice, Trace};
-pub use mix::Mix;
+pub use mix::{Mix, Room};
 use nemesis::Nemesis;
 pub use search::{Failure, Summary, search};
 use workload::Workload;
@@ -42,14 +42,15 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     trace.note(Time(0), format_args!("{mix:?}"));
     let mut cluster = Cluster::new(mix.spec.clone(), trace);
     cluster.settle();
-    if mix.tight {
+    if mix.room == Room::Full {
         padding::fill(&mut cluster, &mut dice);
     }
     let mut workload = Workload::new(&mut cluster, &mix, dice.fork());
     let mut nemesis = Nemesis::new(&mut cluster, &mix, dice.fork());
     for _ in 0..mix.rounds {
         storm(&mut cluster, &mut workload, &mut nemesis, mix.round);
-        heal::heal(&mut cluster, &mut workload, &mut nemesis);
+        let heal = if mix.room == Room::Tiny { heal::heal_as_far_as_it_fits } else { heal::heal };
+        heal(&mut cluster, &mut workload, &mut nemesis);
     }
     cluster.history.check();
 

@@ -29,6 +29,10 @@ pub fn is_present(cluster: &Cluster) -> bool {
     cluster.ledger.volume(NAME).is_some() && !cluster.ledger.is_deleted(NAME)
 }
 
+/// A disk has no slot at all, or one that was damaged has none that repair may use.
 pub fn is_overflowing(cluster: &Cluster) -> bool {
-    cluster.nodes().filter_map(|id| cluster.node(id)).any(|node| node.store().free_chunks() == 0)
+    cluster.nodes().any(|id| {
+        let free = cluster.node(id).map(|node| node.store().free_chunks());
+        free.is_some_and(|free| free <= u32::from(cluster.ledger.is_excused(id)))
+    })
 }

@@ -8,7 +8,7 @@ use ballast_gateway::CommandError;
 use ballast_map::{CHUNK_SIZE, Time};
 use ballast_monitor::admin::{NewVolume, Order, VolumeOrder};
 
-use super::Mix;
+use super::{Mix, Room};
 use crate::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent, RequestNumber};
 use crate::world::{Agenda, Cluster, Connection, ConnectionState, Dice, gateway};
 
@@ -125,7 +125,7 @@ impl Workload {
             Some((_, Err(CommandError::Denied)))
                 if cluster.ledger.is_deleted(cluster.volume_of(request.connection)) => {}
             Some((_, Err(CommandError::NoSpace)))
-                if self.mix.tight && request.intent == Intent::Write => {}
+                if self.mix.room != Room::Ample && request.intent == Intent::Write => {}
             Some((_, Err(CommandError::Unreadable))) if cluster.ledger.may_have_lost_blocks => {}
             Some((_, Err(_))) if cluster.forger.is_none() => {
                 panic!("an error reached a guest: {request}")
