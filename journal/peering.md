@@ -31,6 +31,9 @@ the way round that wait: one disk known to be old counted as the second report, 
 other, and its promotion made both witnesses. The primary now keeps the same wait itself. Waiting for ever
 would close the gap, at the price of an operator after every power cut that kills a node.
 
+A fourth found a new monitor dropping the third member in favour of a "witness" that had in fact
+restarted and not yet said so. A verdict now waits for a heartbeat from a witness in each group.
+
 So this still gets by: two disks of one group rolled back by less than about 0.75 s, *and* the third
 away for over 20 s. A gateway that saw the lost writes then waits instead of reading old data; one
 that has restarted cannot tell.

@@ -43,6 +43,8 @@ type Verdicts = BTreeMap<NodeId, &'static str>;
 #[derive(Default)]
 struct Watch {
     heard: Option<Time>,
+    /// Unlike a boot, a heartbeat comes from an incarnation that the state knows of.
+    heartbeat: Option<Time>,
     link_closed: Option<Time>,
     inquiry: Option<Inquiry>,
     /// When it was last sent one, whether that is still open or not.
@@ -113,6 +115,7 @@ impl Liveness {
     pub fn hear(&mut self, world: &mut World, node: NodeId, heartbeat: &Heartbeat) -> bool {
         let (now, is_alive) = (world.now, world.state.map.is_alive(node));
         let watch = self.watches.entry(node).or_default();
+        watch.heartbeat = Some(now);
         if watch.heard.replace(now).is_none() {
             self.last_arrival = now;
         }
@@ -227,8 +230,8 @@ impl Liveness {
         if doomed.is_empty() {
             return doomed;
         }
-        let is_heard = |node| self.watches.get(&node).is_some_and(|it| it.heard > Some(since));
-        let absentees = roll_call::absentees(&world.state.map, &doomed, is_heard);
+        let is_heard = |node| self.watches.get(&node).is_some_and(|it| it.heartbeat > Some(since));
+        let absentees = roll_call::absentees(world.state, &doomed, is_heard);
         if absentees.is_empty() || world.now - since >= patience {
             doomed.extend(absentees.into_iter().map(|node| (node, "it went silent with others")));
             return doomed;

@@ -2,26 +2,32 @@
 //!
 //! Members that die together are found dead one by one. If the first were dropped in favour of the
 //! other two, and their disks then came back old, the only good copy would be one that the group had
-//! disowned. So a verdict waits until each of the node's groups has shown a sign of life, or has
-//! failed to for so long that all its members go in the same verdict, which drops nobody.
+//! disowned. So a verdict waits until a witness in each of the node's groups has shown a sign of
+//! life, or the silent have been so for so long that they go in the same verdict, which drops nobody.
 
 use std::collections::BTreeMap;
 
-use ballast_map::{Map, Members, NodeId};
+use ballast_map::{Members, NodeId};
 
-/// The other two members of each group that would drop one of the `doomed`, if neither `is_heard`.
+use crate::state::State;
+
+/// The other members of each group that would drop one of the `doomed` and that have not been
+/// heard, unless a witness has. One that is not known to have restarted may be restarting now.
 pub fn absentees<T>(
-    map: &Map,
+    state: &State,
     doomed: &BTreeMap<NodeId, T>,
     is_heard: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
-    let mut absentees = Vec::new();
-    for group in &map.groups {
+    let (map, mut absentees) = (&state.map, Vec::new());
+    for (group, doubts) in map.groups.iter().zip(&state.doubts) {
         let rest: Members =
             group.acting.iter().copied().filter(|it| !doomed.contains_key(it)).collect();
-        let would_drop = group.acting.is_full() && rest.len() == 2;
-        if would_drop && rest.iter().all(|&node| map.is_alive(node) && !is_heard(node)) {
-            absentees.extend(rest);
+        let would_drop = group.acting.is_full()
+            && rest.len() == 2
+            && rest.iter().all(|node| map.is_alive(*node));
+        let is_witness = |node: &NodeId| is_heard(*node) && !doubts.restarted.contains(node);
+        if would_drop && !rest.iter().any(is_witness) {
+            absentees.extend(rest.into_iter().filter(|node| !is_heard(*node)));
         }
     }
     absentees.sort_unstable();
