@@ -12,7 +12,7 @@ fell evenly on up to seven nodes, most of which held nothing that the guests use
 
 So faults now mostly fall on the members of a group that is being written; one fault strands such
 members with a gateway; one hides new maps; one rolls a disk back by less than a heartbeat; and a
-quarter come in pairs. RANDOMCATCH
+quarter come in pairs. We tried eleven of the missed patches again, with 2,000 seeds, and six were caught.
 
 The rest need three or four things in a fixed order, and have a story each. A story also outlives the
 next change of timing, which a seed does not, so most rules have one whether or not seeds catch them.
@@ -76,4 +76,8 @@ of that change put the tiny disks back, excused from converging and from nothing
 
 ## The million
 
-MILLION
+| commit | seeds | failed | why |
+| --- | --- | --- | --- |
+| fcda634 | 1,008,000 | 179 | 166 the limit's missing timer, found minutes before; 2 the monitors' last two bugs; 11 the simulator's mistakes |
+
+It took three minutes on 48 machines of 8 cores, at about 50 ms a seed.
