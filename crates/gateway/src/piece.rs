@@ -171,6 +171,7 @@ impl Gateway {
             key: piece.key,
             pass: grant.pass,
             acknowledged,
+            lockstep: self.metronome.is_in_lockstep(),
             flood: volume.backlog.window.is_flooding(now)
                 || self.jobs[piece.job.0].data_len() >= STREAM_BYTES,
             action: piece.action(settled, confirm),

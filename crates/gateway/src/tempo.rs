@@ -4,7 +4,7 @@
 //! two extremes of load one of these is pure waste:
 //!
 //! - A guest that waits for each answer before it sends its next request waits through two of the
-//!   lane's wake-ups every time. The lane then polls.
+//!   lane's wake-ups every time. The lane then polls, and so does the node that it has asked.
 //! - When writes stand in long queues at the nodes, hurrying the next one there gains nothing. The
 //!   lane then takes fewer and larger turns, and the nodes, which get larger batches, go faster.
 
@@ -17,8 +17,6 @@ use ballast_wire::Tempo;
 const PROMPT: Duration = Duration::from_micros(150);
 /// Requests that arrive at random all but never do so this many times running.
 const LOCKSTEP: u32 = 16;
-/// Beside a longer wait than this, a wake-up is not worth a core.
-const LONGEST_POLL: Duration = Duration::from_millis(1);
 
 const WINDOW: Duration = Duration::from_millis(10);
 /// No write counts for longer than this, so that a few behind a sick disk do not pass for a queue.
@@ -50,7 +48,7 @@ impl Metronome {
 
     pub fn handle_answer(&mut self, now: Time, latency: Duration, is_write: bool) {
         (self.last_answer, self.last_event) = (now, now);
-        if latency > LONGEST_POLL {
+        if latency > Tempo::LONGEST_POLL {
             self.lockstep = self.stumble();
         }
         let elapsed = now - self.window_start;
@@ -63,9 +61,13 @@ impl Metronome {
         }
     }
 
+    pub fn is_in_lockstep(&self) -> bool {
+        self.lockstep >= LOCKSTEP
+    }
+
     pub fn tempo(&self, is_awaiting_answer: bool) -> Tempo {
-        if self.lockstep >= LOCKSTEP {
-            let patience = if is_awaiting_answer { LONGEST_POLL } else { PROMPT };
+        if self.is_in_lockstep() {
+            let patience = if is_awaiting_answer { Tempo::LONGEST_POLL } else { PROMPT };
             Tempo::Poll { until: self.last_event + patience }
         } else if self.in_flight > QUEUE && is_awaiting_answer {
             let period = (PERIOD_FOR_EACH * (self.in_flight - QUEUE)).min(LONGEST_PERIOD);

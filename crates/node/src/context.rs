@@ -41,6 +41,8 @@ pub(crate) struct Context {
     pub pacer: Pacer,
     pub repairs: Repairs,
     pub news: News,
+    /// A request that is worth staying awake for, and until when.
+    pub awaited: Option<(Receipt, Time)>,
     /// The disk may hold chunks of deleted volumes.
     pub must_purge: bool,
     pub last_append: Time,
@@ -90,6 +92,7 @@ impl Context {
             pacer: Pacer::default(),
             repairs: Repairs::default(),
             news: News::default(),
+            awaited: None,
             must_purge: false,
             last_append: Time(0),
             waiting_bytes: 0,
@@ -120,6 +123,7 @@ impl Context {
     }
 
     pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {
+        self.awaited.take_if(|(awaited, _)| *awaited == receipt);
         let Receipt { gateway, incarnation, number, epoch, crowded } = receipt;
         let reply = Reply { number, incarnation, epoch, crowded, outcome };
         self.out.push_back((Peer::Gateway(gateway), Message::Reply(reply)));

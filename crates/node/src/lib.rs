@@ -25,7 +25,7 @@ use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
 use ballast_wire::replica::{Body, Envelope, Lead};
-use ballast_wire::{Machine, Message};
+use ballast_wire::{Machine, Message, Tempo};
 
 use crate::context::{Context, Receipt};
 use crate::crowd::Crowd;
@@ -153,6 +153,9 @@ impl Node {
         let cx = &mut self.cx;
         let crowded = self.crowd.admit(cx.now, request.key.volume, request.flood);
         let receipt = Receipt::new(gateway, &request, crowded);
+        if request.lockstep {
+            cx.awaited = Some((receipt, cx.now + Tempo::LONGEST_POLL));
+        }
         let Some(key) = self.session.key().filter(|_| request.epoch <= cx.map().epoch) else {
             return self.held.push(
                 cx,
@@ -261,6 +264,10 @@ impl Machine for Node {
         let health =
             if self.session.is_serving() { self.cx.health.poll_timeout() } else { Time::NEVER };
         self.next_tick.min(self.cx.feed.poll_timeout()).min(self.cx.repairs.due).min(health)
+    }
+
+    fn tempo(&self) -> Tempo {
+        self.cx.awaited.map_or(Tempo::Prompt, |(_, until)| Tempo::Poll { until })
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

@@ -25,6 +25,8 @@ pub struct Request {
     pub acknowledged: Position,
     /// Part of a very large command, or from a volume that sends large ones without a break.
     pub flood: bool,
+    /// The guest does nothing until it has this answer, so the node stays awake for it.
+    pub lockstep: bool,
     pub action: Action,
 }
 

@@ -21,6 +21,11 @@ pub enum Tempo {
     Batch { period: Duration },
 }
 
+impl Tempo {
+    /// Beside a longer wait than this, a wake-up is not worth a core.
+    pub const LONGEST_POLL: Duration = Duration::from_millis(1);
+}
+
 /// A role's logic. It does no I/O, reads no clock, and is deterministic.
 ///
 /// The driver hands over every input that is ready, calls [`Machine::advance`] once, and then
