@@ -27,7 +27,8 @@ page has 32. Both were measured: uniform 4 KiB writes over 3.2 GiB, at 3,000 a s
 | loose, with room for only ten a page | 1% | 0.08 | 2.08 | 32% |
 
 Writes hardly notice the cache. The gain ends where traffic is uniform over far more pages than there is room
-for: at 10 TB, with 16 outstanding, a write took 2.05 disk writes instead of 1.29. A read that misses the cache
+for: at 10 TB, with 16 outstanding, a write took 2.05 disk writes instead of 1.29, and would have read a page too, had
+the run been long enough to come back to pages that it had written. A read that misses the cache
 costs two operations, side by side. Only a checksum stored with its block avoids that, and that cannot show a lost
 write.
 
