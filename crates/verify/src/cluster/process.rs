@@ -15,8 +15,12 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 const EXIT_LIMIT: Duration = Duration::from_secs(60);
 
-/// Waits for the end of its input, which comes however its parent ends.
+/// Waits for the end of its input, which comes however its parent ends. A stray is a member that
+/// some other program restarted, outside this process group.
 const JANITOR: &str = r#"trap '' INT TERM HUP; read -r _
+for stray in $(grep -lsF "$1/cluster/config/" /proc/[0-9]*/cmdline | cut -d/ -f3); do
+    kill -KILL "$stray"
+done 2>/dev/null
 for mount in "$1"/*.mount; do umount -l "$mount"; done 2>/dev/null
 rm -rf "$1"; kill -KILL 0"#;
 
