@@ -108,7 +108,9 @@ impl Node {
             Self::Reweight { target, percent } => {
                 order(target, NodeOrder::Reweight(percent), &format!("has a weight of {percent}%"))
             }
-            Self::Remove(target) => order(target, NodeOrder::Remove, "is removed"),
+            Self::Remove(target) => {
+                order(target, NodeOrder::Remove, "is removed. Stop it, and revoke its credential")
+            }
             Self::Sideline { name } => {
                 order(Target { name, wait: Wait::default() }, NodeOrder::Sideline, "is sidelined")
             }

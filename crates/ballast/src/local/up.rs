@@ -1,6 +1,7 @@
 //! `ballast up`: start every member, wait until they serve, say so, and stay until told to stop.
 
 use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::{self, Path};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -85,7 +86,9 @@ fn prepare(plan: &Plan, members: &[Member], new: &[Member], force: bool) -> anyh
     }
     members.iter().filter(is_node).try_for_each(Member::create_disk)?;
     plan.save()?;
-    plan.cluster_dir().set_monitors(plan.monitor_addresses())?;
+    if !plan.founded {
+        plan.cluster_dir().set_monitors(plan.monitor_addresses())?;
+    }
     members.iter().try_for_each(|member| member.write_files(&authority))
 }
 
@@ -139,7 +142,7 @@ fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<
                 plan.save()?;
                 process::publish(plan, pids)?;
                 // Whoever was reading may have gone, which is no reason to stop a cluster.
-                _ = std::io::Write::write_all(&mut std::io::stdout(), welcome(plan).as_bytes());
+                _ = write!(io::stdout(), "{}", welcome(plan));
             }
             News::ChildEnded => {
                 while let Some((pid, status)) = process::reap() {
