@@ -39,7 +39,6 @@ const CREDIT: Duration = Duration::from_micros(500);
 const QUIET: Duration = Duration::from_secs(1);
 
 pub(crate) struct Pacer {
-    law: String,
     tails: [Tail; 2],
     window: Vec<Duration>,
     window_opened: Time,
@@ -53,7 +52,6 @@ pub(crate) struct Pacer {
 impl Default for Pacer {
     fn default() -> Self {
         Self {
-            law: std::env::var("BALLAST_PACING").unwrap_or_default(),
             tails: [Tail::new(0.05, 1.3, 0.06, START), Tail::new(0.01, 1.55, 0.12, START)],
             window: Vec::new(),
             window_opened: Time(0),
@@ -80,7 +78,6 @@ impl Pacer {
         let is_working = self.is_working(now);
         self.window.push(latency);
         if now - self.window_opened >= WINDOW.0 && self.window.len() >= WINDOW.1 {
-            let is_working = is_working && self.law != "drifting";
             self.tails.iter_mut().for_each(|tail| tail.learn(&mut self.window, is_working));
             self.window.clear();
             self.window_opened = now;
@@ -129,17 +126,11 @@ impl Pacer {
     }
 
     fn allowed(&self) -> f64 {
-        if self.law == "p95" {
-            return self.tails[0].rate;
-        }
         self.tails[0].rate.min(self.tails[1].rate)
     }
 
     /// Bytes a second.
     fn rate(&self, now: Time) -> f64 {
-        if let Ok(fixed) = self.law.parse::<f64>() {
-            return fixed * MIB;
-        }
         match is_recent(now, self.last_request) {
             false => CEILING,
             true if self.is_emergency => self.allowed().max(IN_EMERGENCY),
