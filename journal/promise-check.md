@@ -15,7 +15,7 @@ with a stamp that the shared search had since come to use itself, and now refuse
 | `flipped-bytes` | scrub counted 17 for 16 spoilt blocks | fixed: it counts tenants' blocks only |
 | `barely-old-disks` | **acknowledged writes lost.** Two disks were rolled back by one write, with the third member dead. A new interval's no-op hid the short log from the gateway's check | fixed |
 | `barely-old-disks-cold` | **the same,** with every process restarted, so that only the dead member knew | a group with no witness now waits 20 s for its third member. A gap remains: see below |
-| `barely-old-disks` again, one run in three; `old-and-barely-old` every time | **stale reads.** A disk that was known to be old vouched for one that was not, and the wait was skipped | FIXED? |
+| `barely-old-disks` again, one run in three; `old-and-barely-old` every time | **stale reads.** A disk that was known to be old vouched for one that was not, and the wait was skipped | fixed: the primary keeps the wait itself |
 | `reconnect`, `take-from-cut-off` | with every disk slow, writes to part of a block starved for over 180 s | fixed: the primary dropped its base for the merge at each tick |
 | `reconnect` | on the same disks, large writes managed 17 MiB/s, with some 11 disk waits in series | fixed: the store keeps more in flight |
 
@@ -29,6 +29,10 @@ goes on without those writes. This is three faults at once, beyond promise 3's "
 stale members wait "even where they would make a majority". Nothing tells such disks from current ones, so the only full remedy
 is never to go on without every member, and then a power cut from which one node does not return needs an operator. We chose the
 wait. Its price is the 20 s that `one-stays-down` stalls.
+
+We entered the gap on purpose, by running `barely-old-disks` with `rebuild-after 2s`, which shortens the wait. Two runs of four
+lost writes. We had believed that a gateway which saw the acknowledgements would then never read old data. It did, once the third
+member was back; only its writes to the group went on waiting, while `status` said that all was well.
 
 ## The checks can fail
 
