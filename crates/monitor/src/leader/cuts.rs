@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ballast_map::{NodeId, Peer, Time};
 
-use super::World;
+use super::{World, always_unwell};
 use crate::state::Command;
 
 /// A complaint that is not repeated within this long is over.
@@ -75,7 +75,7 @@ impl Cuts {
     }
 
     /// Only those whose accused has shown itself alive count: many nodes may really die at once.
-    fn has_unrelated_quarrels(&self) -> bool {
+    fn has_unrelated_quarrels(&self, count: usize) -> bool {
         let mut parties = BTreeSet::new();
         self.quarrels.iter().any(|(&to, quarrels)| {
             let mut accusers = quarrels.iter().filter(|(_, quarrel)| quarrel.answered.is_some());
@@ -84,14 +84,14 @@ impl Cuts {
             {
                 parties.extend([from, Peer::Node(to)]);
             }
-            parties.len() >= 2 * UPROAR.0
+            parties.len() >= 2 * count
         })
     }
 
     /// A node should answer within `patience`.
     pub fn decide(&mut self, world: &World, patience: Duration, commands: &mut Vec<Command>) {
         let now = world.now;
-        if self.has_unrelated_quarrels() {
+        if self.has_unrelated_quarrels(UPROAR.0 + always_unwell(world.state)) {
             self.uproar_size = self.uproar(now).unwrap_or(0).max(self.quarrels.len() as u32);
             self.uproar_until = now + UPROAR.1;
         }

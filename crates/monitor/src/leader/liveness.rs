@@ -5,14 +5,14 @@
 //! node's failure to answer that which convicts it. So an accuser that is itself sick harms nobody.
 //! A wrong verdict costs time, never data.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{NodeId, Time};
 use ballast_wire::control::{Heartbeat, ToNode};
 
-use super::{World, roll_call};
-use crate::state::{Command, Node, NodeCommand, Presence};
+use super::{World, always_unwell, roll_call};
+use crate::state::{Command, Node, NodeCommand, Presence, State};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -68,7 +68,7 @@ pub struct Liveness {
     watches: BTreeMap<NodeId, Watch>,
     last_inquiry: u64,
     last_arrival: Time,
-    slow_answers: VecDeque<(Time, NodeId, Duration)>,
+    slow_answers: BTreeMap<NodeId, (Time, Duration)>,
     /// Since when a verdict has been waiting.
     roll_call: Option<Time>,
     is_deaf: bool,
@@ -85,14 +85,13 @@ impl Liveness {
         self.last_inquiry
     }
 
-    /// One node that was slow to answer may have been paused. Two mean an overloaded machine.
-    pub fn patience(&self) -> Duration {
-        let slowest = |except: Option<NodeId>| {
-            let answers = self.slow_answers.iter().filter(|(_, node, _)| Some(*node) != except);
-            answers.map(|&(_, node, took)| (took, node)).max()
-        };
-        let second = slowest(None).and_then(|(_, node)| slowest(Some(node)));
-        second.map_or(PATIENCE.0, |(took, _)| (took * 3).clamp(PATIENCE.0, PATIENCE.1))
+    /// A few nodes that were slow to answer may have been paused. More mean overload.
+    pub fn patience(&self, state: &State) -> Duration {
+        let mut slowest: Vec<Duration> =
+            self.slow_answers.values().map(|(_, took)| *took).collect();
+        slowest.sort_unstable_by(|a, b| b.cmp(a));
+        let telling = slowest.get(1 + always_unwell(state));
+        telling.map_or(PATIENCE.0, |took| (*took * 3).clamp(PATIENCE.0, PATIENCE.1))
     }
 
     /// Whether the node has been out of touch for so long that it is no use calling it up.
@@ -128,8 +127,11 @@ impl Liveness {
         };
         watch.has_returned = !is_alive;
         let took = now - inquiry.since;
-        if took * 3 > PATIENCE.0 && took < PATIENCE.1 && self.slow_answers.len() < 64 {
-            self.slow_answers.push_back((now, node, took));
+        if took * 3 > PATIENCE.0 && took < PATIENCE.1 {
+            let slowest = self.slow_answers.entry(node).or_default();
+            if took >= slowest.1 {
+                *slowest = (now, took);
+            }
         }
         true
     }
@@ -169,7 +171,7 @@ impl Liveness {
     /// Repeats the inquiries of nodes that may yet answer.
     pub fn inquire(&mut self, world: &mut World) {
         let now = world.now;
-        while self.slow_answers.pop_front_if(|(at, ..)| now - *at > MEMORY).is_some() {}
+        self.slow_answers.retain(|_, (at, _)| now - *at < MEMORY);
         self.watches.iter_mut().for_each(|(node, watch)| watch.inquire(world, *node));
     }
 
@@ -250,7 +252,9 @@ impl Liveness {
             }
         }
         Climate {
-            patience: self.patience().max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)),
+            patience: self
+                .patience(world.state)
+                .max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)),
             in_grace: world.now - self.last_arrival < GRACE.0 && world.now - Time(0) < GRACE.1,
             awaits_many: self.awaits_many(world),
             has_doubts: silent > 0 && silent * 5 >= up * 2,

@@ -65,6 +65,11 @@ impl World<'_> {
     }
 }
 
+/// In a large fleet some machine is always struggling. So many nodes say nothing of the rest.
+fn always_unwell(state: &State) -> usize {
+    state.nodes.len() / 50
+}
+
 /// A request whose answer must not be stale.
 enum Deferred {
     Gateway(ballast_map::GatewayId, FromGateway),
@@ -276,7 +281,7 @@ impl Leader {
             self.progress.decide(world, !commands.is_empty(), &mut commands);
         }
         if has_ticked {
-            self.cuts.decide(world, self.liveness.patience(), &mut commands);
+            self.cuts.decide(world, self.liveness.patience(world.state), &mut commands);
             self.rebuild.decide(world, &mut commands);
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
         }
