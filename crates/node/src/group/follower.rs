@@ -160,10 +160,9 @@ impl Follower {
         }
     }
 
-    /// A group may always have one entry in flight, or groups could wait for each other for ever.
     fn has_room(&self, cx: &Context, replica: &Replica, entry: &Entry) -> bool {
-        let is_first = replica.log(cx).tail.is_empty();
-        let most = if is_first { cx.store.tail_limit() } else { cx.store.tail_budget() };
+        let is_reserved = replica.is_within_reserve(cx, entry.data_len());
+        let most = if is_reserved { cx.store.tail_limit() } else { cx.store.tail_budget() };
         let allocates =
             || matches!(entry.op, Op::Write(_)) && cx.store.version(entry.key) == Position::ZERO;
         cx.store.tail_bytes() + entry.data_len() <= most

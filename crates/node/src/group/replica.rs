@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, Members, NodeId, Peer, Time};
+use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer, Time};
 use ballast_store::{Log, NoSpace, Ticket};
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Report};
-use ballast_wire::{CopyState, Entry, Message, Op, Position};
+use ballast_wire::{CopyState, Entry, MOST_BLOCKS, Message, Op, Position};
 
 use crate::context::Context;
 use crate::repair::Work;
@@ -86,6 +86,20 @@ impl Replica {
     pub fn next_version(&self, cx: &Context, key: ChunkKey) -> Position {
         let entries = self.log(cx).tail.iter().filter(|entry| entry.key == key);
         entries.fold(cx.store.version(key), |version, entry| entry.version_after(version))
+    }
+
+    /// Whether the tail, with an entry of `bytes` more, is no larger than one of the largest entries.
+    ///
+    /// A group may have that much however full the other tails are, or groups could wait for each
+    /// other for ever. Were it one entry of any size, a busy group's small writes would go one by one.
+    pub fn is_within_reserve(&self, cx: &Context, bytes: usize) -> bool {
+        let blocks = |bytes: usize| bytes.div_ceil(BLOCK_SIZE) + 1;
+        let tail = &self.log(cx).tail;
+        let most = usize::from(MOST_BLOCKS);
+        tail.is_empty()
+            || (tail.len() < most
+                && tail.iter().map(|entry| blocks(entry.data_len())).sum::<usize>() + blocks(bytes)
+                    <= most)
     }
 
     /// The entries of the tail after `sequence`.

@@ -46,6 +46,14 @@ pub(super) enum Obstacle {
 }
 
 impl Waiting {
+    fn entry_bytes(&self) -> usize {
+        match &self.write {
+            Write::Blocks(blocks) => blocks.data.len(),
+            Write::Partial { .. } => BLOCK_SIZE,
+            Write::Zero(_) | Write::Fence => 0,
+        }
+    }
+
     fn bytes(&self) -> usize {
         size_of::<Self>()
             + match &self.write {
@@ -102,8 +110,8 @@ impl Primary {
     /// That one keeps its place.
     pub(super) fn admit_waiting(&mut self, cx: &mut Context, replica: &mut Replica) {
         let mut passed = Vec::new();
-        while !self.admission.waiting.is_empty()
-            && self.has_room_in_tail(cx)
+        while let Some(next) = self.admission.waiting.front()
+            && self.has_room_in_tail(cx, replica, next)
             && let Some(waiting) = self.admission.waiting.pop_front()
         {
             if self.admit(cx, replica, &waiting) {
@@ -116,9 +124,10 @@ impl Primary {
     }
 
     /// Our tails are about a third of those on our disk; the backups' primaries use the rest.
-    fn has_room_in_tail(&self, cx: &Context) -> bool {
+    fn has_room_in_tail(&self, cx: &Context, replica: &Replica, next: &Waiting) -> bool {
         let budget = cx.store.tail_budget();
-        (self.in_flight.is_empty() && cx.store.tail_bytes() < cx.store.tail_limit())
+        (replica.is_within_reserve(cx, next.entry_bytes())
+            && cx.store.tail_bytes() < cx.store.tail_limit())
             || (self.in_flight.len() < MOST_ENTRIES_IN_FLIGHT
                 && cx.store.tail_bytes() < budget / 2
                 && self.in_flight.iter().map(|entry| entry.bytes).sum::<usize>()
