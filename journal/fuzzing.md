@@ -13,11 +13,12 @@ Under libFuzzer, with overflow checks and a limit of 128 MiB on any allocation, 
 
 | target | inputs | found |
 | --- | --- | --- |
-| `nbd` | NBD_RUNS | nothing |
-| `wire` | WIRE_RUNS | nothing |
-| `vhost` | VHOST_RUNS | nothing |
-| `disk` | DISK_RUNS | a counter forged to 2^62 passes the root's limit, and the store then refuses to open. That is a clean error, so the target now allows it after a forgery |
-| `cluster` | CLUSTER_RUNS, and 47,000 from plain seeds | two overflows, both from the seeds: a learner told of a commit point of 2^64 - 1, and the monitor's sum of the bytes that nodes say they have copied. Both are fixed |
+| `nbd` | 21 million | nothing |
+| `wire` | 33 million | nothing |
+| `vhost` | 960,000 | nothing |
+| `disk` | 1.5 million | a counter forged to 2^62 passes the root's limit, and the store then refuses to open. That is a clean error, so the target now allows it after a forgery |
+| `cluster` | 26,000, and 47,000 from plain seeds | two overflows, both from the seeds: a learner told of a commit point of 2^64 - 1, and the monitor's sum of the bytes that nodes say they have copied. Both are fixed |
 
 Coverage guidance makes the cluster target about four times slower, and found less than plain seeds did. Lies from a monitor
 are not tried, nor are Raft's own messages: whoever holds a monitor's key owns the cluster anyway.
+The inputs that failed are kept as tests, but a cluster input means something else once the protocol's messages change.
