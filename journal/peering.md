@@ -35,8 +35,8 @@ A fourth found a new monitor dropping the third member in favour of a "witness" 
 restarted and not yet said so. A verdict now waits for a heartbeat from a witness in each group.
 
 So this still gets by: two disks of one group rolled back by less than about 0.75 s, *and* the third
-away for over 20 s. A gateway that saw the lost writes then waits instead of reading old data; one
-that has restarted cannot tell.
+away for over 20 s. The lost writes then stay lost. Members refuse a gateway that saw them, but only
+until those members restart, and a gateway that has itself restarted cannot tell.
 
 **A blank disk counts only when nobody else could come.** The design never counts it. But failover
 takes milliseconds, so killing a cluster's processes one after another leaves many acting sets of

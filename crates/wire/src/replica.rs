@@ -48,6 +48,8 @@ pub enum Lead {
         incarnation: Incarnation,
         commit: Position,
         requests: Requests,
+        /// Where the primary's log went on after its last restart, and in which interval.
+        resumed: Option<(Position, Epoch)>,
     },
     Append {
         entry: Entry,

@@ -33,7 +33,7 @@ const CRASH_WAIT: Duration = ms(30);
 const UNACCUSED: (Duration, Duration, Duration) = (ms(1000), ms(2000), ms(5000));
 /// A new leader judges those that it has not heard from only once they have stopped arriving.
 const GRACE: (Duration, Duration) = (ms(1500), ms(45_000));
-/// How long a group without a witness waits for a missing member, unless `rebuild-after` is less.
+/// How long a group without a witness waits for a missing member.
 /// Two restarted members are surely right only if at most one of their disks is old.
 const MISSING: Duration = ms(20_000);
 
@@ -210,7 +210,7 @@ impl Liveness {
         let mut doomed = BTreeMap::new();
         for (&node, watch) in &mut self.watches {
             let Some(record) = nodes.get(&node) else { continue };
-            if let Some(command) = watch.news(world, record) {
+            if let Some(command) = watch.news(now, record) {
                 commands.push(world.about(node, command));
             } else if record.state().is_alive() {
                 doomed.extend(watch.cause_of_death(now, &climate).map(|cause| (node, cause)));
@@ -284,8 +284,7 @@ impl Watch {
     }
 
     /// What the state should be told of the node, other than that it is down.
-    fn news(&mut self, world: &World, record: &Node) -> Option<NodeCommand> {
-        let (now, wait) = (world.now, MISSING.min(world.state.policy.rebuild_after));
+    fn news(&mut self, now: Time, record: &Node) -> Option<NodeCommand> {
         if record.presence != Presence::Missing {
             self.down_since = None;
         }
@@ -295,7 +294,7 @@ impl Watch {
             Presence::Here | Presence::Leaving => None,
             _ if std::mem::take(&mut self.has_returned) => Some(NodeCommand::Up),
             Presence::Missing => {
-                (now - *self.down_since.get_or_insert(now) >= wait).then_some(NodeCommand::Gone)
+                (now - *self.down_since.get_or_insert(now) >= MISSING).then_some(NodeCommand::Gone)
             }
             Presence::Gone | Presence::Lost => None,
         }

@@ -79,13 +79,14 @@ impl Follower {
                 }
             }
             Lead::Adopt { keep } if self.stage == Stage::Apart => self.adopt(cx, replica, keep),
-            Lead::Learn { lesson, incarnation, commit, requests }
+            Lead::Learn { lesson, incarnation, commit, requests, resumed }
                 if lesson > self.lesson
                     && incarnation == cx.incarnation
                     && commit.is_plausible()
                     && !cx.store.is_faulty() =>
             {
                 self.learn(cx, replica, lesson, commit, requests);
+                replica.resumed = resumed;
             }
             Lead::Append { entry, commit } if self.is_following() => {
                 self.commit(cx, replica, commit);
@@ -133,7 +134,7 @@ impl Follower {
     ) {
         *self = Self::at(cx.now, Stage::Learning, lesson);
         let ticket = cx.store.reset(replica.id, CopyState::Incomplete, commit, requests);
-        (replica.witness, replica.resumed) = (false, None);
+        replica.witness = false;
         replica.forget_durable();
         replica.durable_at(cx, ticket, commit.sequence);
         replica.work.begin_catch_up(&mut cx.repairs);

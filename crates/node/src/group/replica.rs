@@ -16,8 +16,8 @@ pub(crate) struct Replica {
     pub acting: Members,
     /// This process has known the copy to hold every acknowledged write, so the disk is not old.
     pub witness: bool,
-    /// Where the log stood, and in which interval, when it first went on after a restart or a
-    /// catch-up.
+    /// Where the log stood, and in which interval, when it first went on after a restart. A
+    /// copy that is caught up takes its primary's.
     pub(super) resumed: Option<(Position, Epoch)>,
     /// When this process first met the group.
     pub opened: Time,
