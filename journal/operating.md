@@ -52,7 +52,8 @@ A real Prometheus and `promtool check metrics` test it.
 The dashboard does not need Prometheus. Each busy gateway lane sends the leader one histogram a second and a line for each
 busy volume, and the leader keeps ten minutes in memory. A new leader starts with an empty chart. The heat map's shades are
 multiples of the median disk, so the same picture works for NVMe and for hard disks. We looked at it live with 12 and 60
-nodes, and at 1,500 in 50 racks with those nodes' figures repeated: it takes a third of a screen, and one sick disk stands out.
+nodes; with the recorded status of a real, healthy cluster of 1,500; and at 1,500 in 50 racks, with the 60 nodes' figures
+repeated. It takes a third of a screen, and one sick disk stands out.
 
 ## The units, under a real systemd
 

@@ -29,7 +29,8 @@ Reads did not, because they go to another member.
 The wait is now counted from the failure. On the same busy machine, back to back, the longest request after each of the
 nine restarts went from 8-52 ms to 4-10 ms.
 
-RESULTS
+With the fix (a1b3fb7), three whole runs at 4d24ec2 had longest writes of **24, 21 and 20 ms**. That was on a busy 32-core
+machine, with the cluster at raised priority and its disks in memory; the healthy windows of the same runs had 19, 21 and 9 ms.
 
 ## What this does not cover
 
