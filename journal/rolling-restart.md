@@ -29,8 +29,16 @@ Reads did not, because they go to another member.
 The wait is now counted from the failure. On the same busy machine, back to back, the longest request after each of the
 nine restarts went from 8-52 ms to 4-10 ms.
 
-With the fix (a1b3fb7), three whole runs at 4d24ec2 had longest writes of **24, 21 and 20 ms**. That was on a busy 32-core
-machine, with the cluster at raised priority and its disks in memory; the healthy windows of the same runs had 19, 21 and 9 ms.
+With the fix (a1b3fb7), at 61738bb, on three quiet 8-core machines again, with every read checked and none wrong:
+
+| | longest request, on each machine | before the fix |
+| --- | --- | --- |
+| disks in memory | **3.3, 2.3, 2.3 ms** | 86, 77, 80 ms |
+| the same, 30,000 requests a second | **11, 5.2, 7.8 ms** | 78, 80, 85 ms |
+| files on the machine's disk | **6.4, 5.7, 7.1 ms** | 38, 83, 38 ms |
+
+We did not repeat the SIGKILL runs, so how much of this the hand-over earns is not measured. Before the fix, a node that
+was restarted at once, with no second away, already cost only 8 ms: the backoff had no time to grow.
 
 ## What this does not cover
 
