@@ -47,6 +47,8 @@ pub enum Lead {
         lesson: Lesson,
         incarnation: Incarnation,
         commit: Position,
+        /// Where my tail ends.
+        last: u64,
         requests: Requests,
         /// Where the primary's log went on after its last restart, and in which interval.
         resumed: Option<(Position, Epoch)>,

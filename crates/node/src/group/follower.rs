@@ -23,6 +23,9 @@ const MOST_LEARNER_BACKLOG: usize = 16 << 20;
 pub(super) struct Follower {
     stage: Stage,
     lesson: Lesson,
+    /// A stale member counts as soon as it is complete, with no promotion. So it first needs the
+    /// primary's tail this far, where there may be writes that an earlier primary acknowledged.
+    must_hold: u64,
     /// What the last acknowledgement said: how far the log is durable, and whether it is complete.
     told: (u64, bool),
     owes_ack: bool,
@@ -60,7 +63,15 @@ impl Follower {
     }
 
     fn at(now: Time, stage: Stage, lesson: Lesson) -> Self {
-        Self { stage, lesson, told: (0, false), owes_ack: false, gap: Gap::None, quiet_since: now }
+        Self {
+            stage,
+            lesson,
+            must_hold: 0,
+            told: (0, false),
+            owes_ack: false,
+            gap: Gap::None,
+            quiet_since: now,
+        }
     }
 
     pub fn is_released(&self) -> bool {
@@ -79,7 +90,7 @@ impl Follower {
                 }
             }
             Lead::Adopt { keep } if self.stage == Stage::Apart => self.adopt(cx, replica, keep),
-            Lead::Learn { lesson, incarnation, commit, requests, resumed }
+            Lead::Learn { lesson, incarnation, commit, last, requests, resumed }
                 if lesson > self.lesson
                     && incarnation == cx.incarnation
                     && commit.is_plausible()
@@ -87,6 +98,7 @@ impl Follower {
             {
                 self.learn(cx, replica, lesson, commit, requests);
                 replica.resumed = resumed;
+                self.must_hold = if replica.is_member(cx) { last } else { 0 };
             }
             Lead::Append { entry, commit } if self.is_following() => {
                 self.commit(cx, replica, commit);
@@ -182,7 +194,10 @@ impl Follower {
     }
 
     pub fn advance(&mut self, cx: &mut Context, replica: &mut Replica) {
-        if self.stage == Stage::Learning && replica.work.finish_catch_up(cx, replica.id) {
+        if self.stage == Stage::Learning
+            && replica.last(cx).sequence >= self.must_hold
+            && replica.work.finish_catch_up(cx, replica.id)
+        {
             let ticket = cx.store.set_state(replica.id, CopyState::Complete);
             cx.stir_when_durable(ticket, replica.id);
             (self.stage, replica.witness) = (Stage::Learned(ticket), true);

@@ -196,3 +196,26 @@ fn two_empty_disks_do_not_outvote_the_good_one() {
     s.read(block(0, 0));
     the_end!(s);
 }
+
+#[test]
+fn a_copy_is_not_caught_up_until_it_holds_the_tail_that_its_teacher_inherited() {
+    let mut s = Script::exclusive();
+    let [a, b, c] = s.down_to_two();
+    s.lose(Route::between(a, b).only("Commit"));
+    s.write(block(0, 0));
+    s.replace_disk(a, None);
+
+    // The one copy of the write is in the tail of a member that does not know it to be committed.
+    s.lose(Route::between(b, a).only("Append"));
+    s.start(a);
+    s.run_for(millis(500));
+    s.kill(b);
+    s.mend_all();
+    s.start(c);
+    s.run_for(seconds(10));
+    s.start(b);
+    s.restart(gateway(0));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.read(block(0, 0));
+    the_end!(s);
+}

@@ -64,8 +64,12 @@ impl Pupil {
     ) -> Self {
         let log = replica.log(cx);
         let (commit, requests) = (log.commit, log.requests.clone());
-        let resumed = replica.resumed;
-        replica.lead(cx, node, Lead::Learn { lesson, incarnation, commit, requests, resumed });
+        let (last, resumed) = (log.last().sequence, replica.resumed);
+        replica.lead(
+            cx,
+            node,
+            Lead::Learn { lesson, incarnation, commit, last, requests, resumed },
+        );
         let mut stream = Stream::new(node);
         stream.send_after(cx, replica, commit.sequence);
         let (since, heard, behind) = (cx.now, cx.now, Default::default());
