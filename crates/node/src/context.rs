@@ -143,8 +143,10 @@ impl Context {
     }
 
     /// Accounts for a request that has to wait, unless too much is waiting already.
-    pub fn begin_waiting(&mut self, bytes: usize) -> bool {
-        let fits = self.waiting_bytes + bytes <= MOST_WAITING_BYTES;
+    ///
+    /// The first in its queue always fits, so that stalled groups cannot shut out the others.
+    pub fn begin_waiting(&mut self, bytes: usize, is_first: bool) -> bool {
+        let fits = is_first || self.waiting_bytes + bytes <= MOST_WAITING_BYTES;
         self.waiting_bytes += if fits { bytes } else { 0 };
         fits
     }

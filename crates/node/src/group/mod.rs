@@ -175,7 +175,7 @@ impl Group {
             Role::Follower(follower) => follower.tick(cx, &self.replica),
         };
         let is_member = self.replica.is_member(cx);
-        role | self.reads.tick() | self.replica.work.tick(cx, is_member) | self.is_released()
+        role | self.reads.tick(cx) | self.replica.work.tick(cx, is_member) | self.is_released()
     }
 
     pub fn status(&self) -> Option<GroupStatus> {

@@ -6,6 +6,7 @@
 //! after the read has begun, since the monitor could have kept any one of them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use ballast_map::{COPIES, ChunkKey, NodeId, Time};
 use ballast_store::Want;
@@ -15,6 +16,10 @@ use ballast_wire::{Blocks, MOST_BLOCKS, Position};
 
 use super::{Reader, Replica};
 use crate::context::{Context, Receipt};
+
+/// By then the gateway has asked again, here or elsewhere. Kept longer, reads would pile up for as
+/// long as two backups are cut off from each other, or the group is stalled.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Reads {
@@ -42,7 +47,7 @@ impl Reads {
         if !read.span.is_valid() || (read.span.count > MOST_BLOCKS && !read.sums_only) {
             return cx.refuse(receipt, Refusal::Denied);
         }
-        if !cx.begin_waiting(size_of::<Waiting>()) {
+        if !cx.begin_waiting(size_of::<Waiting>(), self.waiting.is_empty()) {
             return cx.refuse(receipt, Refusal::Busy);
         }
         self.must_confirm |= read.confirm;
@@ -107,7 +112,11 @@ impl Reads {
     }
 
     /// Asks again for whatever is still awaited, and returns whether there is anything.
-    pub fn tick(&mut self) -> bool {
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
+        while let Some(read) = self.waiting.pop_front_if(|it| cx.now - it.arrived >= LONGEST_WAIT) {
+            cx.end_waiting(size_of::<Waiting>());
+            cx.refuse(read.receipt, Refusal::Busy);
+        }
         self.must_confirm |= self.waiting.iter().any(|read| read.round > 0);
         self.must_ask_commit = !self.waiting.is_empty();
         self.must_ask_commit

@@ -9,3 +9,4 @@ mod peering;
 mod reads;
 mod repair;
 mod script;
+mod waiting;

@@ -99,8 +99,11 @@ impl Primary {
         let Receipt { gateway, incarnation, number, .. } = receipt;
         let id = RequestId { gateway, incarnation, number, settled };
         let waiting = Waiting { receipt, id, key, write, arrived: cx.now };
-        if cx.begin_waiting(waiting.bytes()) {
-            self.admission.waiting.push_back(waiting);
+        let queue = &mut self.admission.waiting;
+        if let Some(earlier_try) = queue.iter_mut().find(|other| is_same(other.id, id)) {
+            earlier_try.receipt = receipt;
+        } else if cx.begin_waiting(waiting.bytes(), queue.is_empty()) {
+            queue.push_back(waiting);
         } else {
             cx.refuse(receipt, Refusal::Busy);
         }
@@ -219,9 +222,14 @@ impl Primary {
 }
 
 fn position_in_tail(cx: &Context, replica: &Replica, id: RequestId) -> Option<Position> {
-    let same = |other: RequestId| RequestId { settled: id.settled, ..other } == id;
+    let same = |other| is_same(other, id);
     let entry = replica.log(cx).tail.iter().find(|entry| entry.request.is_some_and(same))?;
     Some(entry.position)
+}
+
+/// The tries of one request differ in their watermarks.
+fn is_same(one: RequestId, other: RequestId) -> bool {
+    RequestId { settled: other.settled, ..one } == other
 }
 
 fn check(key: ChunkKey, write: &Write) -> Result<(), Refusal> {
