@@ -30,9 +30,10 @@ stale members wait "even where they would make a majority". Nothing tells such d
 is never to go on without every member, and then a power cut from which one node does not return needs an operator. We chose the
 wait. Its price is the 20 s that `one-stays-down` stalls.
 
-We entered the gap on purpose, by running `barely-old-disks` with `rebuild-after 2s`, which shortens the wait. Two runs of four
+We entered the gap on purpose, by running `barely-old-disks` with `rebuild-after 2s`, which then shortened the wait. Two runs of four
 lost writes. We had believed that a gateway which saw the acknowledgements would then never read old data. It did, once the third
-member was back; only its writes to the group went on waiting, while `status` said that all was well.
+member was back; only its writes to the group went on waiting, while `status` said that all was well. Since then the wait is fixed at 20 s,
+and the returning member refuses that gateway too, but only until it restarts. The latter has not been checked from outside.
 
 ## The checks can fail
 

@@ -1,6 +1,6 @@
 //! Disks that hang, fail or go slow.
 
-use super::trial::Trial;
+use super::trial::{Trial, sleep};
 use super::{Result, Scenario, scenario};
 use crate::cluster::Cluster;
 
@@ -15,6 +15,11 @@ pub const ALL: &[Scenario] = &[
         stalled_in_pair,
     )
     .on_three_nodes(),
+    scenario(
+        "all-disks-stall",
+        "every disk hangs, and then works off the backlog slowly",
+        all_stall,
+    ),
 ];
 
 fn stalled_disk(trial: &Trial) -> Result {
@@ -74,4 +79,13 @@ fn stalled_in_pair(trial: &Trial) -> Result {
         trial.cluster.disk_fault(node, "heal")?;
     }
     Ok(trial.cluster.restart(dead)?)
+}
+
+fn all_stall(trial: &Trial) -> Result {
+    trial.every_disk("stall")?;
+    sleep(3.0);
+    trial.every_disk("heal")?;
+    trial.every_disk("slow 0 60 0.3")?;
+    (0..4).try_for_each(|_| trial.serves("with every disk slow"))?;
+    trial.every_disk("heal")
 }
