@@ -21,7 +21,7 @@ at 4,000 requests a second. That is 432 runs for each detector, with 304 sick no
 | detector | recall | false verdicts | precision | flaps | 50 ms slow | 1.2 ms slow | 5% of operations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | timeout | 303 | 970 | 24% | 1 | 80 ms | 265 ms | 120 ms |
-MEDIAN_ROW
+| median | 195 | 0 | 100% | 9 | 1.6 s, and p99 86x | 740 ms | 3.6 s, and p99 157x |
 | harm | 303 | 0 | 100% | 0 | 100 ms | 3.2 s, and p99 2.9x | 540 ms |
 | **both** | 303 | 0 | 100% | 0 | 100 ms | 740 ms | 540 ms |
 | no excuses | 304 | 89 | 77% | 0 | 100 ms | 740 ms | 540 ms |
@@ -37,7 +37,7 @@ were overload (twice), a hot chunk, all disks slow, and 150 s of bursts.
 | **both** | 98 ms | 657 ms | 388 ms | none |
 | no excuses | 98 ms | 663 ms | 164 ms | 6 verdicts, in overload and with the hot chunk |
 
-So never being wrong costs 20 ms on the fault that matters most. The timeout shows what being wrong costs: its overload
+So giving no false verdict in these runs costs 20 ms on the fault that matters most. The timeout shows what being wrong costs: its overload
 run spent the whole minute below three copies, and copied 538 MiB.
 
 ## What we got wrong first
@@ -45,14 +45,13 @@ run spent the whole minute below three copies, and copied 538 MiB.
 **Two stalls close together are not a sick disk.** The quickest rule first took any 80 ms of lateness within a quarter of
 a second. With every disk stalling now and then, some node was always the first to stall twice, before its peers had
 stalled at all. Now that rule takes only waits of 10 ms or more with no prompt one between them, and two peers with the
-same trouble stop it. One false verdict in 16 such onsets remained in a shorter trial with those seeds, and none in the
-table above; it can happen.
+same trouble stop it. One false verdict in 16 such onsets remained at the time. The table's 16 had none, but nothing rules it out.
 
 **"It is getting through as much as its peers" excuses too much.** On 5 ms disks that serve in parallel, a disk that is
 ten times slower still keeps up with its load. Stop-and-go was caught in none of four runs, and slow reads in one. An
 excuse now also needs a queue long enough to account for the wait, and both went to four of four. The one miss in the
-table is what is left: a threefold slowdown of such a disk can pass for load, and its tenants' p99 then doubles. Halving
-the allowance did not help.
+table is what is left: a threefold slowdown of such a disk can pass for load, and its tenants' p99 then doubles. A smaller
+allowance for the queue (2.5 times, not 4) did not help.
 
 **Peers' hiccups as a reason for patience** at first included those that load had excused. After a prefill, a verdict
 then took three waits, not two: 191 ms on 90 nodes. Now it is about 110 ms.
@@ -62,10 +61,10 @@ demo, on turning isolation on, sidelined a disk that had already recovered. Both
 
 **The design times each backup against the other on the same entry.** We use late acknowledgements only to open a trial.
 They mix disk, link and processor, and stop when the node is sidelined; pings with controls have neither fault. The price
-is time: 0.5 s for a starved processor, and 2 to 4 s for a link that loses 5%.
+is time: 0.5 s for a starved processor, and 2 to 5 s for a link that loses 5%.
 
 **A lossy link stalled tenants for 533 ms**, and the detector was not to blame: TCP waits 200 ms and then 400 for a lone
-lost packet. Links now ask for 40 ms, which Linux grants from 6.15, and the worst of four runs was 320 ms. The simulator
+lost packet. Links now ask for 40 ms, which Linux grants from 6.15, and the worst of six runs was 320 ms. The simulator
 models the old timeout, and shows up to 870 ms.
 
 **A sidelined disk must keep up.** It stays a learner so that a group can take it back at once. But its checkpoints gained

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use ballast_monitor::admin::Explanation;
 use ballast_verify::bench::{Experiment, Figures, Fleet, Layout, Outcome, Pace, Workload};
 use ballast_verify::cluster::{self, Cluster, Injector};
-use ballast_verify::plot::{Plot, Series};
+use ballast_verify::plot::{Axis, Plot, Series};
 use serde_json::json;
 
 use super::Options;
@@ -98,7 +98,8 @@ impl Demo {
         );
         Plot {
             series: vec![series("isolation off", off), series("isolation on", on)],
-            marks: vec![(0.0, "the disk turns slow".into())],
+            x: Axis::linear("seconds since the disk turned slow"),
+            marks: vec![(0.0, String::new())],
             ..Plot::latency_over_time(&title)
         }
     }

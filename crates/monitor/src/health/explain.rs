@@ -1,5 +1,6 @@
 //! The evidence, as an operator sees it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{NodeId, NodeState, Time};
@@ -70,10 +71,13 @@ impl Health {
 /// Those of a node that is on probation are as they were at the verdict.
 fn accusers(now: Time, state: &State, record: &Record) -> Vec<Accuser> {
     let then = record.judged.filter(|_| record.clean_since.is_some()).unwrap_or(now);
-    let accusers = record.accusers.iter().map(|(accuser, harm)| Accuser {
-        name: state.name_of(*accuser),
-        late_ms: Duration::from_secs_f64(harm.get(then, SPANS[1])).as_millis() as u64,
-    });
+    // The lanes of one gateway share its name.
+    let mut by_name: BTreeMap<String, u64> = BTreeMap::new();
+    for (accuser, harm) in &record.accusers {
+        let late_ms = Duration::from_secs_f64(harm.get(then, SPANS[1])).as_millis() as u64;
+        *by_name.entry(state.name_of(*accuser)).or_default() += late_ms;
+    }
+    let accusers = by_name.into_iter().map(|(name, late_ms)| Accuser { name, late_ms });
     let mut accusers: Vec<_> = accusers.filter(|accuser| accuser.late_ms > 0).collect();
     accusers.sort_by_key(|accuser| std::cmp::Reverse(accuser.late_ms));
     accusers.truncate(MOST_ACCUSERS);
