@@ -1,0 +1,70 @@
+# Pacing repair
+
+**The problem.** A disk serves its queue in order. Unpaced, a rebuild on disks of 200 MiB/s took
+tenants' p99 from 0.6 ms to 26 ms. The promise is 2x, with nothing to tune.
+
+All runs here are of `bench/repair rebuild 4000` on nine nodes, one run each unless a range is given.
+The rival laws are in commit `1c373d4` (set `BALLAST_PACING`), and were removed in `8c86007`.
+
+## The laws
+
+Two 8-core machines, built-in injector, 2 GiB to copy:
+
+| law | MiB/s | worst volume's p99 | |
+| --- | --- | --- | --- |
+| unpaced, but with the disk's queue kept to 4 ms | 546 to 580 | 9x to 15x | |
+| fixed, 64 MiB/s a node | 230 to 233 | 1.32x to 1.62x | right for this disk and load only |
+| feedback, with a baseline that follows recent latency | 179 to 185 | 1.55x to 1.59x | still rising when the work ran out |
+| **feedback, with a baseline that cannot rise** | 90 to 94 | 1.30x to 1.34x | |
+
+![The four laws](img/pacing.svg)
+
+The third line shows the drift: it began lowest and ended highest, in ten seconds. We kept the last,
+since latency is the number that matters and it alone holds it on any hardware.
+
+But a fixed rate that someone has chosen well is better here on both counts, or nearly. Latency depends
+far more on whether a slice is in the way than on how often, so it is a flat function of the rate, and
+a controller on a flat function wanders. We had expected feedback to find the best fixed rate.
+
+**One percentile or two.** With only the 95th, 5% of requests may be late by any amount, and the worst
+volume reached 1.45x to 1.94x in drains and additions at 10,000 requests a second. Adding the 99th gave
+1.33x to 1.57x at 11,500. It costs speed: on 32 cores, 229 MiB/s at 1.20x became 188 at 1.27x. We then
+loosened its allowance from 1.4 to 1.55.
+
+## Pieces and slices
+
+We first fetched 16 KiB at a time, so that no tenant would wait long. At 140 MiB/s that raised the
+*median* write from 0.5 to 0.85 ms, which no disk queue explains. A profile was half wake-ups: each
+piece woke a node's thread seven times, for timers, messages, a journal record and the disk. So the
+network and the journal now deal in pieces of up to 256 KiB, and only the disk sees slices. With the
+built-in injector, the median at 220 MiB/s then rose by a tenth instead of by half.
+
+Smaller slices were not better. On 32 cores, with FUSE disks and a fixed 64 MiB/s a node:
+
+| slice | MiB/s reached | worst volume's p99 |
+| --- | --- | --- |
+| 8 KiB | 137 | 1.20x |
+| 16 KiB | 155 | 1.40x |
+| 32 KiB | 240 | 1.28x |
+
+One slice at a time cannot go faster than the disk's latency allows, so slices now grow with the rate.
+
+## What failed
+
+- **Flat out when idle.** With no tenants there is no feedback, and we gave the disk five 256 KiB
+  operations at once. On a 2 MiB/s disk that is 0.6 s, and a healthy node was sidelined for it. The
+  queue is now bounded in time, from the slices' own latency (`pacing/room.rs`).
+- **A floor that was not one.** With tenants saturating the disks, repair ran at 9 MiB/s where the floor
+  promised 32: each slice waited its turn behind a full queue. Letting enough be in flight to keep up
+  the floor gave 18 to 20.
+- **A fixed one-second timeout** for a source's answer would have had slow sources working on questions
+  already asked again. It now follows how long answers have been taking.
+- **Each node judged urgency for itself,** from who was alive. It could not see that another member was
+  stale, took a one-copy group for a two-copy one, and held its repair back for the sake of that same
+  group, for ever. The monitor now marks such groups in the map.
+
+## Left alone
+
+Twice Ceph's rate needs each disk a third busy with repair. The fixed rate shows that to be possible
+within 1.5x on a good day; the controller does not get there. A single node that joins takes all its
+data at its own paced rate, though it has few tenants to spare until it is nearly full.
