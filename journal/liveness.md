@@ -23,6 +23,8 @@ by making the third the primary. The group keeps three copies, and nobody has to
   handshake, so everyone complained of everyone, and everyone answered the monitor. A real fault has a centre, one node that is in
   every quarrel. Three quarrels with no party in common are now an *uproar*, in which every verdict waits longer. That left 657
   cuts; with the other changes in [scale.md](scale.md), none at 600 nodes on six cores.
+- *Fixed thresholds.* Two slow answers, or three quarrels, meant overload. Among 1,500 nodes on 97 machines one machine is always
+  struggling, and a paused node took 2 s to be declared down, against 360 ms in a second try. Both counts now grow by 2% of the fleet.
 - *An unknown node gets a long grace.* A new leader waited 1.5 s before judging nodes that it had never heard, so losing the leader
   and a node together stalled clients for 1,709 ms. The grace is now kept for when many are missing: 294 ms.
 

@@ -1,0 +1,33 @@
+# Going to 1,500 nodes: what broke
+
+The figures are in [docs/scale.md](../docs/scale.md). The simulator ran 1,500 nodes at the first try, and was no guide to any of
+what follows: there, processors and the leader's link were never the limit. Everything that broke was a cold start feeding its own load.
+
+**The first 1,500 processes never started.** On a busy machine they had not served after four minutes, at a load average of 1,500. We
+went on with 300 nodes, and then with 600 on six cores, which is twice as crowded.
+
+| found | cure | effect |
+| --- | --- | --- |
+| 69% of the CPU was handshakes: the certificate library's default key is P-384 | P-256 | 97 to 41 CPU seconds to start 300 nodes |
+| each boot began an interval in its groups, and sent that to everyone | a cold start's boots are gathered into one entry | not measured alone |
+| a starved node looked as if it had lost the map, and was sent it again | the leader repeats itself only when the node says that it has missed something | with the next two: 5 leaders in a start became 3 |
+| every group asked every silent peer again each 50 ms | a silent peer gets only pings, and those thin out | |
+| every handshake had 10 s, so all ran out together | the time counts from the last progress | |
+| the leader was runnable but not running for 13 s, even at nice -15 | `up` lowers a crowd of nodes; the monitor raises itself if it may | one leader, and no false verdict, at 600 on six cores |
+
+A wrong guess: we took the lost elections for long turns of the leader's loop, and profiled it. It was hardly running at all. And nice 19
+for the nodes was too much: beside other work their p99 was 236 ms, so it is 10.
+
+**On separate machines it failed again, differently.** All 1,500 nodes joined in five seconds, and then there were 100 elections in two
+minutes. Each new leader began to send everyone the map, some gigabytes, as fast as it could write; its own heartbeats queued behind that, and it was
+deposed. On one machine the loopback had hidden this. We had paced the sending by the leader's CPU, when the limit was its link. Now about five
+whole maps are unacknowledged at a time, and a group at home is sent without its acting set. The next start had one leader, and served in 31 s.
+Having nodes pass the map on to each other would remove the square from this; at 30 s we have not needed it.
+
+**Deltas in rounds.** A rebuild makes an epoch for each group that finishes, and each woke the whole fleet. Those whom a change concerns still hear
+at once; the rest hear at most every 0.3 s at 1,500 nodes. We did not measure this alone.
+
+**What we did not solve.** Throughput for each machine fell to 14% of a small cluster's. Ballast's speed comes from batching on each link, and a node
+with 260 peers and 230 requests a second has nothing to batch. The design that would help is one link between two machines, shared by all their
+nodes; or fewer peers for each node, which would slow rebuilds. Neither is built. Crossed dials also leave two links between most pairs of nodes
+after a cold start (107,000 for about 55,000 pairs), which doubles its handshakes.
