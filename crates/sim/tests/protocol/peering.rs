@@ -156,7 +156,7 @@ fn a_restarted_survivor_waits_for_the_other_member() {
     s.kill(a);
     s.replace_disk(b, Some(old));
     s.start(b);
-    s.run_for(seconds(10));
+    s.run_for(seconds(60));
     s.start(a);
     s.read(block(0, 0));
     the_end!(s);
@@ -170,7 +170,7 @@ fn or_for_an_operator_to_declare_it_lost() {
     s.kill(a);
     s.restart(b);
     let write = s.begin_write(block(0, 1));
-    s.run_for(seconds(10));
+    s.run_for(seconds(60));
     assert!(!s.is_answered(write));
     s.order_node(a, NodeOrder::DeclareLost);
     s.await_answer(write);
@@ -189,7 +189,7 @@ fn two_empty_disks_do_not_outvote_the_good_one() {
         s.start(node);
     }
     let write = s.begin_write(block(0, 1));
-    s.run_for(seconds(10));
+    s.run_for(seconds(60));
     assert!(!s.is_answered(write));
     s.start(c);
     s.await_answer(write);
