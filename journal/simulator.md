@@ -66,8 +66,9 @@ The seeds are in `crates/sim/tests/failed_seeds.txt`. The rate is among the seed
 | The fix for the removed leader waited for the next tick. If a save ended first, the Raft library panicked. | 1 in a million | It steps down as it applies the removal. |
 | A lone monitor crashed while adding a second, which had by then been sent more than the first had saved. The first would not stand until it had that much, and the second was not yet a voter. | 1 in a million | Only voters' logs set the floor. |
 
-Every one is in a corner that the design's randomized model had left out: corruption, Raft, space, and
-changes of membership above the group. The rules that the model did cover have not failed a seed.
+Nearly all are in corners that the design's randomized model had left out: corruption, Raft, space,
+and the lives of volumes and monitors. The rules that the model did cover have not failed a seed, though
+the last section has a bug in our use of them.
 
 One finding was left as a limit. A member with no free slot at all for an entry holds its group up
 until space is freed. Nodes hold back one slot in 32 to prevent that, which on the disks of three to
@@ -79,5 +80,12 @@ of that change put the tiny disks back, excused from converging and from nothing
 | commit | seeds | failed | why |
 | --- | --- | --- | --- |
 | fcda634 | 1,008,000 | 179 | 166 the limit's missing timer, found minutes before; 2 the monitors' last two bugs; 11 the simulator's mistakes |
+| 28744d3 | the same | 0 | 547 million requests, in 2,641 simulated hours |
 
-It took three minutes on 48 machines of 8 cores, at about 50 ms a seed.
+Each took three minutes on 48 machines of 8 cores, at about 50 ms a seed.
+
+**What a million seeds missed.** A reader of the code then found a way to lose a write (3200a9a): a stale
+member that was caught up in place became a witness before it held its teacher's tail. It needs a damaged
+disk, an inherited tail, a lost entry and a second death, in that order. And a damaged node is excused from
+the invariant until the round ends, so only a wrong read could have shown it. It now has a story. Excusing a
+node only until each of its groups is active again would be stricter, and is not done.
