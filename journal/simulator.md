@@ -86,6 +86,6 @@ Each took three minutes on 48 machines of 8 cores, at about 50 ms a seed.
 
 **What a million seeds missed.** A reader of the code then found a way to lose a write (3200a9a): a stale
 member that was caught up in place became a witness before it held its teacher's tail. It needs a damaged
-disk, an inherited tail, a lost entry and a second death, in that order. And a damaged node is excused from
-the invariant until the round ends, so only a wrong read could have shown it. It now has a story. Excusing a
-node only until each of its groups is active again would be stricter, and is not done.
+disk, an inherited tail, a lost entry and a second death, in that order. And a damaged node was excused from
+the invariant until the round ended, so only a wrong read could have shown it. It now has a story, and a
+node loses its excuse as soon as it takes itself for a witness.

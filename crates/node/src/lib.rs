@@ -127,6 +127,11 @@ impl Node {
         self.groups.get(group).is_some_and(|group| group.replica.is_active(&self.cx))
     }
 
+    /// Whether this node is sure that its copy has every write that the group has acknowledged.
+    pub fn is_witness(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(|group| group.replica.witness)
+    }
+
     fn route(&mut self, from: Peer, message: Message) {
         match (from, message) {
             (Peer::Gateway(gateway), Message::Request(request)) => self.request(gateway, request),

@@ -68,17 +68,21 @@ pub(super) fn check_store(cluster: &Cluster, node: NodeId, store: &Store) {
 
 /// Those who must hold the chunk.
 pub(super) fn members(cluster: &Cluster, key: ChunkKey) -> impl Iterator<Item = NodeId> {
-    let map = cluster.map();
-    let group = map.group(map.group_of(key)).filter(|_| !map.deleted.contains(key.volume));
-    let acting = group.into_iter().flat_map(|group| group.acting.iter().copied());
-    acting.filter(|node| !cluster.ledger.is_excused(*node))
+    acting(cluster, key).filter(|node| !cluster.ledger.is_excused(*node))
 }
 
-/// Acting sets have at least two members, so this also checks that there are two copies.
+fn acting(cluster: &Cluster, key: ChunkKey) -> impl Iterator<Item = NodeId> {
+    let map = cluster.map();
+    let group = map.group(map.group_of(key)).filter(|_| !map.deleted.contains(key.volume));
+    group.into_iter().flat_map(|group| group.acting.iter().copied())
+}
+
+/// Acting sets have at least two members, so this also checks that there are two copies. A damaged
+/// node has no excuse once it takes itself for a witness.
 fn check_members(cluster: &Cluster, key: ChunkKey, position: Position) {
-    for member in members(cluster, key) {
-        if let Some(node) = cluster.node(member) {
-            check_member(member, node.store(), key, position);
+    for (id, node) in acting(cluster, key).filter_map(|id| Some((id, cluster.node(id)?))) {
+        if !cluster.ledger.is_excused(id) || node.is_witness(key.group(node.store().group_bits())) {
+            check_member(id, node.store(), key, position);
         }
     }
 }
