@@ -174,7 +174,9 @@ impl Follower {
     }
 
     fn has_room(&self, cx: &Context, replica: &Replica, entry: &Entry) -> bool {
-        let is_reserved = replica.is_within_reserve(cx, entry.data_len());
+        // An inherited tail commits only whole, beneath the no-op, so waiting would free no room.
+        let is_peering = entry.position.interval < replica.interval || entry.op == Op::Noop;
+        let is_reserved = is_peering || replica.is_within_reserve(cx, entry.data_len());
         let most = if is_reserved { cx.store.tail_limit() } else { cx.store.tail_budget() };
         let allocates =
             || matches!(entry.op, Op::Write(_)) && cx.store.version(entry.key) == Position::ZERO;

@@ -9,4 +9,5 @@ mod peering;
 mod reads;
 mod repair;
 mod script;
+mod tails;
 mod waiting;
