@@ -93,5 +93,5 @@ node loses its excuse as soon as it takes itself for a witness.
 A test of real processes then stalled ten groups with every node alive. Stalled groups had filled each
 node's budget for tails, and a backup over its budget refused the no-op that ends a peering, without which
 no tail can commit. Seeds have at most a few dozen groups and never fill a budget. With 256 groups and large
-writes the simulator showed it in a third of its runs; `tests/protocol/tails.rs` keeps four. A peering's
+writes the simulator showed it in at least ten runs of 48; `tests/protocol/tails.rs` keeps four. A peering's
 entries now come out of the store's hard limit instead, and 150 such runs of 150 finish.
