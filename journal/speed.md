@@ -16,7 +16,7 @@ was the kernel, and 30% was just waking other threads. At depth 1 a write is six
 
 | step | commit | what it changed |
 | --- | --- | --- |
-| a prompt disk's operations start on the node's thread | `b3e1514` | on a real disk, reads for each core 4,900 → 9,300 ([io-runtime.md](io-runtime.md)) |
+| a prompt disk's operations start on the node's thread | `b3e1514` | on a real disk, reads for each core 4,900 → 9,300 in a prototype, but see below |
 | TLS records sealed and opened in place | `1b851f8` | see [tls-records.md](tls-records.md) |
 | the next journal buffer is prefetched | `67e9290` | that copy's share of a node's profile 11.3% → 8.4% (a busy Xeon) |
 | lanes poll, and batch | `67e9290` | the next table |
@@ -50,6 +50,12 @@ flight and is zero below 48. We also expected the larger batches to make nodes c
 **More lanes.** Eight instead of four took reads from 341,000 to 482,000 a second, but writes for each
 core from 12,100 to 9,600, and did nothing for the open-loop tail. 1 MiB reads rose only from 2,800 to
 3,100 MiB/s. Four stays the default.
+
+**That the real disk's gain would survive its safeguard.** The prototype started operations on the node's
+thread whenever fewer than 64 were in flight. What landed also demands that none be 10 ms old
+([io-runtime.md](io-runtime.md)), and the final run is back at 5,700 reads for each core. The likely cause
+is that a saturated disk's queue is itself that long. A better sign of a hung disk would be that nothing
+completes; we have not tried it.
 
 **Fewer journal writes in flight**, to spare a real disk its flushes. Peak writes were 27,400 a second
 with four, 26,300 with two and 17,800 with one, and the open-loop p99 was no better.
