@@ -52,7 +52,7 @@ pub(crate) struct Pacer {
 impl Default for Pacer {
     fn default() -> Self {
         Self {
-            tails: [Tail::new(0.05, 1.3, 0.06, START), Tail::new(0.01, 1.55, 0.12, START)],
+            tails: [Tail::new(0.05, 1.3, 0.02, START), Tail::new(0.01, 1.55, 0.04, START)],
             window: Vec::new(),
             window_opened: Time(0),
             samples_left: SAMPLES_IN_TICK,
