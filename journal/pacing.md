@@ -31,6 +31,11 @@ volume reached 1.45x to 1.94x in drains and additions at 10,000 requests a secon
 1.33x to 1.57x at 11,500. It costs speed: on 32 cores, 229 MiB/s at 1.20x became 188 at 1.27x. We then
 loosened its allowance from 1.4 to 1.55.
 
+**Smaller steps.** If wandering is the trouble, it should wander less. With steps a third the size
+(2% and 4% for a late request), the median of seven or eight runs went from 79 to 113 MiB/s, with the worst volume
+at about 1.33x either way. Wider allowances on top reached 127 MiB/s, but a drain reached 1.71x, so we
+left those. The table above is from before this.
+
 ## Pieces and slices
 
 We first fetched 16 KiB at a time, so that no tenant would wait long. At 140 MiB/s that raised the

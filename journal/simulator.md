@@ -81,6 +81,7 @@ of that change put the tiny disks back, excused from converging and from nothing
 | --- | --- | --- | --- |
 | fcda634 | 1,008,000 | 179 | 166 the limit's missing timer, found minutes before; 2 the monitors' last two bugs; 11 the simulator's mistakes |
 | 28744d3 | the same | 0 | 547 million requests, in 2,641 simulated hours |
+| 5adfc66 | 1,008,000 new ones | 0 | after the two fixes below |
 
 Each took three minutes on 48 machines of 8 cores, at about 50 ms a seed.
 

@@ -1,0 +1,52 @@
+# The benchmarks again, on the last code
+
+Commit `5adfc66`. Everything ran at once, each on an 8-core virtual machine of its own, beside 48 more that were
+running the simulator. They may have shared hosts: the healthy p99 of one workload ranged from 0.65 to 9 ms, where
+earlier it had been steady at 0.7. So ratios here are noisier than those in `docs/`, both ways. We give them all.
+No run had a wrong answer.
+
+## Failover (`bench/failover`, worst of three)
+
+| a node is | longest stall as it goes | as it returns after 40 s | copied against changed |
+| --- | --- | --- | --- |
+| killed (target 250 ms; 50 ms; 2x) | 50 ms | 8 ms | 1.05 |
+| paused (500 ms) | 347 ms | 4 ms | 1.05 |
+| cut off (500 ms) | 352 ms | 31 ms | 1.08 |
+| stopped | 5 ms | 4 ms | 1.05 |
+
+## Gray failure (`bench/gray`, FUSE disks, one run unless said)
+
+| row | sidelined after | worst volume's p99 | longest stall |
+| --- | --- | --- | --- |
+| `slow`, worst of four (p99.9: 1.05x) | 176 ms | 1.01x | 97 ms |
+| `mild` | 649 ms | 1.16x | 4 ms |
+| `decay` | 6.5 s | 0.69x | 11 ms |
+| `some` | 141 ms | 0.45x | 52 ms |
+| `few` | 46 s | **4.4x** | 68 ms |
+| `reads`; `writes` | 97 ms; 98 ms | 1.61x; 1.70x | 97 ms |
+| `stop-and-go` | 14 s | **4.8x** | 101 ms |
+| `collapse` | 177 ms | 1.77x | 117 ms |
+| `hang` | 257 ms | 1.19x | 262 ms |
+| `errors` | 24 ms | 1.01x | 20 ms |
+| `lossy` | 2.3 s | 1.26x | 142 ms |
+| `starved` | 537 ms | 1.08x | 94 ms |
+| `recovers`: degraded for 36 s | 96 ms | **3.2x** | 95 ms |
+| `two`; `then-a-death` | 97 ms | 80x; 69x, from the groups left with a sick member | 205 ms |
+| `all-slow`, `overload`, `hot`, `accusing-node` | nobody | | |
+| `flood`; `flood-elsewhere`; `flood-limited` | nobody | **6.8x; 2.03x; 9.0x** | 53 ms |
+
+The detector's bar rises with the noise among peers, which is why the rare faults took longer here. The floods had
+given 0.9x to 3.0x before. We do not know how much of the difference is the hosts and how much the store's later,
+deeper large writes.
+
+## The rest
+
+| | |
+| --- | --- |
+| repair | in [docs/repair.md](../docs/repair.md) |
+| rolling restart, longest request, worst of three | 8 ms |
+| six nodes serving; past a paused leader; no quorum said | 0.93 s; 0.63 s; 7.0 s |
+| creating 60,000 volumes; listing them | 0.54 s; 0.10 s |
+
+**Not repeated:** the comparison with Ceph (`14d3632`, two small changes earlier), everything in `docs/scale.md`,
+the transports, the store alone, and the runs on separate machines other than the promise check. Each page names its commit.
