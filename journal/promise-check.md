@@ -5,41 +5,42 @@ The check was written apart from the system, from its documents alone, and sees 
 
 ## What was promised, and the last check
 
-The list was made afresh at the end, from the design, the interface, the README and `docs/`. Commit `889544c` was checked.
+The list was made afresh at the end, from the design, the interface, the README and `docs/`. The check was run on `889544c`, where it
+found one stall, and again in full on the final code, `5adfc66`. These are the results of the latter.
 
 | promise | checked by | result |
 | --- | --- | --- |
 | 1 to 4 of the README; requests wait and get no error; open volumes work without monitors; a failed gateway's volume can be taken | all 75 scenarios that need no FUSE disk, on quiet 8-core machines | passed |
-| the same, on a busy 32-core machine | the same | 74 passed; **`random-mix` stalled** (below) |
+| the same, on a busy 32-core machine | the same | passed |
 | the same, with disk faults from outside the process, and torn sectors | 11 runs on a FUSE disk, two of them `power-loss` | passed |
 | the same, on separate machines | below | linearizable, with no error |
 | the runbook: stalled groups, `declare-lost`, lost blocks, a full cluster, drains, rebuilds, old and empty monitors | their scenarios | passed |
-| the interface: `cluster.json`, restarts from `argv`, errors, `status`, past a silent monitor in 2 s, no quorum said in 10 | 47 checks by hand | all held: under 1 s, and 7 s |
+| the interface: `cluster.json`, restarts from `argv`, errors, `status`, past a silent monitor in 2 s, no quorum said in 10 | 47 checks by hand | all held |
 | failover's figures | `bench/failover` | below |
 | 5: repair completes | `rebuild`, `drain`, `death-in-rebuild` | passed |
 
-The quiet runs recorded 8 million requests. **Not checked by this record:** promise 5's latency and the figures for gray
+**Not checked by this record:** promise 5's latency and the figures for gray
 failure, speed and scale, which have their own benchmarks; vhost-user-blk, block status, security and the monitors' restore,
 which have tests written along with them.
 
 ### On separate machines
 
 Six two-core machines with a node each, three with a monitor too and two with a gateway, and a seventh that recorded
-(`ballast verify --watch 215s`). The round trip was 2 ms or more. Power loss dropped whatever had not been synced.
+(`ballast verify --watch 215s`). The round trip was 1 ms or more. Power loss dropped whatever had not been synced.
 
 | fault | longest wait |
 | --- | --- |
-| power loss of a node's machine | 0.36 s |
+| power loss of a node's machine | 0.35 s |
 | a machine with a node and a monitor is cut off, and loses power meanwhile | 1.4 s |
 | a one-way partition of one machine | 0.35 s |
-| three against three for 12 s; every machine alone for 8 s | 12.7 s; 8.6 s |
+| three against three for 12 s; every machine alone for 8 s | 12.6 s; 8.5 s |
 | power loss of all six, three times, the last 2 s after a restart | clients reconnect |
-| power loss of a gateway's machine; a machine paused; a disk capped at 20 operations a second | 0.37 s; 0.06 s; 0.48 s |
+| power loss of a gateway's machine; a machine paused; a disk capped at 20 operations a second | 0.36 s; 0.34 s; 0.18 s |
 
-768,808 requests were answered, on 108,060 blocks, and 4,322 were cut off with their gateways. Every block was linearizable, no
-request got an error, and a scrub found no copies that differed. An earlier run on `690a6ed` went the same way. Four times, a node
-whose disk we had not touched was sidelined. These machines share their disks and processors with others, so we cannot say whether
-those verdicts were false.
+770,187 requests were answered, on 108,570 blocks, and 4,524 were cut off with their gateways. Every block was linearizable, no
+request got an error, and a scrub found no copies that differed. Runs on `690a6ed` and `889544c` went the same way. In this run only the capped disk
+was sidelined. In the one before, four verdicts fell on nodes whose disks we had not touched. These machines share their disks and
+processors with others, so we cannot say whether those were false.
 
 ### Failover on nine nodes
 
@@ -48,10 +49,13 @@ got an error. The bytes that changed are estimated from the count of writes.
 
 | a node is | longest stall (limit) | on its return after 40 s (limit 50 ms) | copied / changed (limit 2) |
 | --- | --- | --- | --- |
-| killed | 54 ms (250) | 5 ms | 1.05 |
-| paused | 338 ms (500) | 3 ms | 1.05 |
-| cut off | 340 ms (500) | 3 ms | 1.07 |
-| stopped with SIGTERM | 6 ms (50) | 6 ms | 1.05 |
+| killed | 62 ms (250) | 12 ms | 1.05 |
+| paused | 347 ms (500) | 4 ms | 1.05 |
+| cut off | 353 ms (500) | **189 ms** | 1.08 |
+| stopped with SIGTERM | 4 ms (50) | 4 ms | 1.05 |
+
+**The 189 ms is a miss.** The other two runs gave 1 and 4 ms, and six runs on earlier commits gave 6 ms at most. Its cause is
+not known, as the benchmark kept no logs. It is close to TCP's least retransmission time, but that is only a guess.
 
 ## What it found
 
@@ -68,7 +72,7 @@ with a stamp that the shared search had since come to use itself, and now refuse
 | `barely-old-disks` again, one run in three; `old-and-barely-old` every time | **stale reads.** A disk that was known to be old vouched for one that was not, and the wait was skipped | fixed: the primary keeps the wait itself |
 | `reconnect`, `take-from-cut-off` | with every disk slow, writes to part of a block starved for over 180 s | fixed: the primary dropped its base for the merge at each tick |
 | `reconnect` | on the same disks, large writes managed 17 MiB/s, with some 11 disk waits in series | fixed: the store keeps more in flight |
-| `random-mix`, once, on a busy machine | after kills, pauses and sick disks had overlapped, ten groups stayed stalled for over 40 s with every node alive. No answer was wrong | **not yet explained** |
+| `random-mix`, once, on a busy machine | after kills, pauses and sick disks had overlapped, ten groups stayed stalled for over 40 s with every node alive. No answer was wrong | fixed in `b5d58ab`: a backup whose tails were over budget refused the peering that would have freed them. The simulator matched the symptoms; the logs did not prove the cause |
 
 The first 55 scenarios, which covered what the design lists, found stalls but no wrong answer. Every wrong answer came from
 making one fault as small as it can be: a disk that goes back by one write, not by a second.
