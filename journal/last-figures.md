@@ -14,6 +14,8 @@ No run had a wrong answer.
 | cut off (500 ms) | 352 ms | 31 ms | 1.08 |
 | stopped | 5 ms | 4 ms | 1.05 |
 
+Three more runs, in [the promise check](promise-check.md), agree, but for one stall of **189 ms** as a cut healed. Its cause is unknown.
+
 ## Gray failure (`bench/gray`, FUSE disks, one run unless said)
 
 | row | sidelined after | worst volume's p99 | longest stall |
@@ -38,6 +40,17 @@ No run had a wrong answer.
 The detector's bar rises with the noise among peers, which is why the rare faults took longer here. The floods had
 given 0.9x to 3.0x before. We do not know how much of the difference is the hosts and how much the store's later,
 deeper large writes.
+
+## Two rows on a quiet machine of 32 cores
+
+Three runs each, the worst shown:
+
+| row | sidelined after | worst volume's p99 | fleet p99.9 | longest stall |
+| --- | --- | --- | --- | --- |
+| `slow`, on 90 nodes | 110 ms, once | 1.08x | 1.17x | 51 ms |
+| `flood` | nobody | 1.39x | 0.99x | 10 ms |
+
+So both meet their targets when there are cores to spare. The other rows in bold were not run there.
 
 ## The rest
 
