@@ -38,7 +38,7 @@ Six two-core machines with a node each, three with a monitor too and two with a 
 | power loss of a gateway's machine; a machine paused; a disk capped at 20 operations a second | 0.36 s; 0.34 s; 0.18 s |
 
 770,187 requests were answered, on 108,570 blocks, and 4,524 were cut off with their gateways. Every block was linearizable, no
-request got an error, and a scrub found no copies that differed. Runs on `690a6ed` and `889544c` went the same way. In this run only the capped disk
+request got an error, and a scrub found no copies that differed. Runs on `c2c5c56` and `889544c` went the same way. In this run only the capped disk
 was sidelined. In the one before, four verdicts fell on nodes whose disks we had not touched. These machines share their disks and
 processors with others, so we cannot say whether those were false.
 
