@@ -33,6 +33,9 @@ const MOST_HANDSHAKES: usize = 4096;
 const BACKLOG: u32 = 4096;
 /// How long a client may take over any one step.
 const STEP_LIMIT: Duration = Duration::from_secs(30);
+/// A client that TLS has refused is still writing. Closing at once would reset the connection, and
+/// it would never read why.
+const LINGER: Duration = Duration::from_secs(2);
 /// Finds a client whose machine has vanished, which would otherwise keep its volume in use.
 const KEEPALIVE: Duration = Duration::from_secs(5);
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -170,7 +173,15 @@ async fn admit(
             claim.seat(Connection::new(Stream::Plain(detach(&socket)?), session));
         }
         (Outcome::StartTls, Some(acceptor)) => {
-            let mut secure = timeout(STEP_LIMIT, acceptor.accept(socket)).await??;
+            let mut secure = match timeout(STEP_LIMIT, acceptor.accept(socket).into_fallible())
+                .await?
+            {
+                Ok(secure) => secure,
+                Err((error, mut socket)) => {
+                    _ = timeout(LINGER, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await;
+                    return Err(error.into());
+                }
+            };
             let next = handshake.handle_tls_started();
             let outcome = negotiate(&mut secure, &mut handshake, next, lanes).await?;
             if let Outcome::Opened(claim, session) = outcome {
