@@ -27,7 +27,8 @@ fn urgent(what: String, effect: impl Into<String>, advice: impl Into<String>) ->
 }
 
 pub fn diagnose(status: &Status) -> Vec<Finding> {
-    let checks = [lost_blocks, stalled, one_copy, down, sidelined, degraded, full, monitors];
+    let checks =
+        [lost_blocks, awaited, stalled, one_copy, down, sidelined, degraded, full, monitors];
     let mut findings: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
     findings.extend(status.warnings.iter().map(|warning| finding(warning.clone(), "", "")));
     findings.sort_by_key(|finding| !finding.urgent);
@@ -41,6 +42,19 @@ fn lost_blocks(status: &Status) -> Option<Finding> {
         format!("No good copy is left of these blocks: {}.", list(places)?),
         "Reading them gives an I/O error. Every other block is served.",
         "Tell the volumes' owners. Writing a block anew, or trimming it, clears the error.",
+    ))
+}
+
+fn awaited(status: &Status) -> Option<Finding> {
+    Some(urgent(
+        format!("Groups are waiting for {}.", list(status.awaited.iter().cloned())?),
+        "Their other members cannot prove that their disks have not gone back in time, as after a \
+         power cut. Requests to these groups wait.",
+        format!(
+            "Start what is down. If you cannot, and no disk was restored from a copy, this loses \
+             nothing: `ballast node declare-lost {}`",
+            status.awaited.join(" ")
+        ),
     ))
 }
 

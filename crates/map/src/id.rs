@@ -51,6 +51,10 @@ id! {
     /// One life of a node or gateway, from start to crash. The monitor issues them in rising order.
     Incarnation(u64)
 }
+id! {
+    /// Names a run of lives in which a disk is proved never to have gone back. Drawn at random.
+    Lineage(u64)
+}
 
 impl Epoch {
     pub fn next(self) -> Self {

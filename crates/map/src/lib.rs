@@ -11,7 +11,8 @@ mod volume_set;
 pub use chunk::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, ChunkKey, Span, mix};
 pub use delta::{Change, Delta, DeltaError};
 pub use id::{
-    ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Peer, VolumeId,
+    ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, Lineage, MonitorId, NodeId, Peer,
+    VolumeId,
 };
 pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, Settings};
 pub use placement::FailureDomain;

@@ -17,6 +17,7 @@ mod state;
 use std::collections::BTreeMap;
 
 use ballast_map::{FailureDomain, MonitorId};
+use ballast_wire::Marker;
 
 pub use durable::{Save, Stored, StoredError};
 pub use monitor::Monitor;
@@ -29,6 +30,8 @@ pub struct Config {
     pub monitors: BTreeMap<MonitorId, admin::MonitorInfo>,
     /// Drawn afresh at each start. A new cluster's secret comes from it.
     pub seed: [u8; 32],
+    /// The last that [`Monitor::marker`] gave for this disk, if the host still has it.
+    pub marker: Option<Marker>,
     /// Milliseconds since 1970 at `Time(0)`. Only events and join tokens use it.
     pub unix_ms_at_zero: u64,
     /// Used only to make a new cluster.

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use ballast_map::{Map, MonitorId, Peer, Time};
-use ballast_wire::{Machine, MapMessage, Message, Outbox};
+use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
-use crate::admin::{Answer, Key, MonitorState, Request};
+use crate::admin::{Answer, Key, MonitorState, Reply, Request};
 use crate::consensus::{self, Committed, Consensus, TICK};
 use crate::desk::{Desk, Errand};
 use crate::durable::{seal, unseal};
@@ -71,9 +71,25 @@ impl Monitor {
         self.has_news = true;
     }
 
+    /// To be kept at the start, and after [`Monitor::handle_saved`] before anything more is sent.
+    pub fn marker(&self) -> Marker {
+        self.consensus.marker()
+    }
+
     /// Always leads to an answer from [`Monitor::poll_admin`].
     pub fn handle_admin(&mut self, now: Time, key: Key, request: Request) {
+        let lost = match &request {
+            Request::DeclareMonitorLost(name) if self.consensus.leader().is_none() => {
+                Some(self.state.find_monitor(name))
+            }
+            _ => None,
+        };
         self.desk.accept(now, key, request);
+        // One with an empty disk knows no names, and leaves the answer to another.
+        if let Some(lost) = lost.filter(|_| !self.state.monitors.is_empty()) {
+            let outcome = lost.and_then(|id| self.consensus.declare_lost(now, id));
+            self.desk.answer(key, outcome.map(|()| Reply::Done));
+        }
         self.has_news = true;
     }
 
@@ -123,6 +139,7 @@ impl Monitor {
             }
             self.consensus.learn_addresses(&self.state.map.monitors);
         }
+        self.consensus.review_soundness(self.state.policy.trust_disks);
         self.consensus.compact(|| seal(&self.state));
         self.follow_role(now);
     }

@@ -32,6 +32,8 @@ pub(crate) struct Context {
     pub now: Time,
     pub id: NodeId,
     pub incarnation: Incarnation,
+    /// The disk has forgotten nothing that it made durable in this epoch or later.
+    pub unbroken_since: Epoch,
     pub store: Store,
     pub feed: MapFeed,
     pub out: Outbox,
@@ -83,6 +85,7 @@ impl Context {
             now: Time(0),
             id: store.label().node,
             incarnation: Incarnation(0),
+            unbroken_since: Epoch(u64::MAX),
             store,
             feed: MapFeed::new(monitors),
             out: Outbox::new(),

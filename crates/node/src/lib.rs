@@ -20,12 +20,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{GatewayId, GroupId, Map, MonitorId, NodeId, Peer, Time};
+use ballast_map::{GatewayId, GroupId, Lineage, Map, MonitorId, NodeId, Peer, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
 use ballast_wire::replica::{Body, Envelope, Lead};
-use ballast_wire::{Machine, Message, Tempo};
+use ballast_wire::{Machine, Marker, Message, Tempo};
 
 use crate::context::{Context, Receipt};
 use crate::crowd::Crowd;
@@ -47,6 +47,8 @@ pub struct Config {
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
     /// Drawn at random at each start.
     pub nonce: u64,
+    /// The last that [`Node::marker`] gave for this disk, if the host still has it.
+    pub marker: Option<Marker>,
 }
 
 pub struct Node {
@@ -61,9 +63,11 @@ pub struct Node {
 
 impl Node {
     pub fn new(config: Config, store: Store) -> Self {
+        let lineage = config.marker.and_then(|marker| marker.vouches_for(store.mark_found()));
+        let lineage = lineage.unwrap_or(Lineage(config.nonce));
         Self {
             cx: Context::new(store, config.monitors.clone()),
-            session: Session::new(config),
+            session: Session::new(config, lineage),
             groups: Groups::default(),
             held: Held::default(),
             crowd: Crowd::default(),
@@ -86,6 +90,11 @@ impl Node {
         if !was_probe && let Some(result) = self.gate.finished(now, id, result) {
             self.cx.store.handle_io(id, result);
         }
+    }
+
+    /// To be kept at the start, and after [`Node::handle_io`] before anything more is sent.
+    pub fn marker(&self) -> Marker {
+        Marker { lineage: self.session.lineage, mark: self.cx.store.mark() }
     }
 
     /// The processor time that the node's thread has used in all, which tells a node that is busy

@@ -6,7 +6,7 @@
 use std::mem::take;
 use std::time::Duration;
 
-use ballast_map::{Epoch, GroupId, Time};
+use ballast_map::{Epoch, GroupId, Lineage, Time};
 use ballast_store::Ticket;
 use ballast_wire::client::PassKey;
 use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, ToNode};
@@ -23,6 +23,7 @@ const LOST_BLOCKS_REPORTED: usize = 16;
 
 pub(crate) struct Session {
     config: Config,
+    pub lineage: Lineage,
     stage: Stage,
     leaving: bool,
     rejection: Option<String>,
@@ -45,9 +46,10 @@ enum Stage {
 }
 
 impl Session {
-    pub fn new(config: Config) -> Self {
+    pub fn new(config: Config, lineage: Lineage) -> Self {
         Self {
             config,
+            lineage,
             stage: Stage::Booting,
             leaving: false,
             rejection: None,
@@ -96,8 +98,10 @@ impl Session {
 
     pub fn handle(&mut self, cx: &mut Context, message: ToNode) {
         match message {
-            ToNode::Welcome { nonce, incarnation, epoch, disk, key } if self.awaits(nonce) => {
-                cx.incarnation = incarnation;
+            ToNode::Welcome { nonce, incarnation, epoch, disk, unbroken_since, key }
+                if self.awaits(nonce) =>
+            {
+                (cx.incarnation, cx.unbroken_since) = (incarnation, unbroken_since);
                 self.stage = Stage::Welcomed(key, disk, epoch);
             }
             ToNode::Rejected { nonce, reason } if self.awaits(nonce) => {
@@ -177,6 +181,7 @@ impl Session {
             disk: cx.store.label().disk,
             capacity_chunks: cx.store.capacity_chunks(),
             mark: cx.store.mark(),
+            lineage: self.lineage,
             damaged: cx.store.was_damaged(),
         }
     }

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{ChunkKey, DiskId, Epoch, GroupId, Incarnation, Members, NodeId, VolumeId};
+use ballast_map::{
+    ChunkKey, DiskId, Epoch, GroupId, Incarnation, Lineage, Members, NodeId, VolumeId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Mark;
@@ -40,6 +42,8 @@ pub struct Boot {
     pub disk: DiskId,
     pub capacity_chunks: u32,
     pub mark: Mark,
+    /// The same as at the last boot only if the disk is proved not to have gone back since.
+    pub lineage: Lineage,
     /// Recovery found damage that may have cost it acknowledged writes.
     pub damaged: bool,
 }
@@ -78,6 +82,8 @@ pub struct GroupStatus {
     pub interval: Epoch,
     /// It takes writes. Every member is then complete, and a witness.
     pub active: bool,
+    /// The primary is sure of its log, but some member keeps the group from becoming active.
+    pub held_up: bool,
     /// Members that peering found old or incomplete, perhaps the primary itself. A primary that is
     /// fit catches them up in place and asks to promote them; one that is not waits to be replaced.
     pub stale: Members,
@@ -121,6 +127,8 @@ pub enum ToNode {
         /// A map at least this late that does not name the node has removed it.
         epoch: Epoch,
         disk: DiskAge,
+        /// The disk has forgotten nothing that it made durable in this epoch or later.
+        unbroken_since: Epoch,
         key: PassKey,
     },
     Rejected {

@@ -11,6 +11,7 @@ mod histogram;
 mod log;
 mod machine;
 mod map_feed;
+mod marker;
 pub mod replica;
 mod traffic;
 pub mod vitals;
@@ -23,6 +24,7 @@ pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
 pub use machine::{Machine, Outbox, Tempo};
 pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews};
+pub use marker::Marker;
 pub use traffic::{Traffic, VolumeTraffic};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -98,7 +98,7 @@ pub struct Lesson(pub u32);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub state: CopyState,
-    /// It has not restarted since it was last known to hold every acknowledged write.
+    /// It was known to hold every acknowledged write, and its disk has not gone back since.
     pub witness: bool,
     pub commit: Position,
     pub tail: Vec<Position>,

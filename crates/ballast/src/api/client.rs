@@ -143,11 +143,21 @@ impl Client {
             };
             attempts.spawn(attempt(index, RETRY_AFTER));
         }
+        let advice = advise(&troubles);
         let lines = self.monitors.iter().zip(troubles);
-        Err(ClientError::NoQuorum(
-            lines.map(|(at, trouble)| format!("\n  {at}: {trouble}")).collect(),
-        ))
+        let lines: String = lines.map(|(at, trouble)| format!("\n  {at}: {trouble}")).collect();
+        Err(ClientError::NoQuorum(lines + advice))
     }
+}
+
+/// A majority that is up and still has no quorum is waiting for the rest.
+fn advise(troubles: &[Trouble]) -> &'static str {
+    let up = troubles.iter().filter(|it| matches!(it, Trouble::Alone)).count();
+    if up * 2 <= troubles.len() || up == troubles.len() {
+        return "";
+    }
+    "\nMonitors that have restarted wait for the others. Start those, or if you cannot: \
+     `ballast monitor declare-lost NAME`"
 }
 
 async fn exchange(

@@ -35,6 +35,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(locate))
         .routes(routes!(explain_node, change_node))
         .routes(routes!(ok_to_stop))
+        .routes(routes!(declare_monitor_lost))
         .routes(routes!(settings, set))
         .routes(routes!(scrub))
         .routes(routes!(backup))
@@ -141,6 +142,12 @@ async fn change_node(
 #[utoipa::path(get, path = "/v1/ok-to-stop/{names}", responses((status = OK, body = StopAdvice)))]
 async fn ok_to_stop(session: Session, Path(names): Path<String>) -> Answer {
     session.query(Query::OkToStop { nodes: names.split(',').map(String::from).collect() }).await
+}
+
+/// Have restarted monitors stop waiting for this one. It needs no quorum, and is refused with one
+#[utoipa::path(post, path = "/v1/monitors/{name}/lost", responses((status = OK)))]
+async fn declare_monitor_lost(session: Session, Path(name): Path<String>) -> Answer {
+    session.request(Request::DeclareMonitorLost(name)).await
 }
 
 /// The cluster's settings

@@ -92,7 +92,11 @@ impl Session {
     }
 
     pub async fn order(&self, order: Order) -> Answer {
-        self.ask(self.key, Request::Order(order)).await.map(respond)
+        self.request(Request::Order(order)).await
+    }
+
+    pub async fn request(&self, request: Request) -> Answer {
+        self.ask(self.key, request).await.map(respond)
     }
 }
 

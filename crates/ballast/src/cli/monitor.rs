@@ -8,7 +8,7 @@ use axum::http::Method;
 use ballast_monitor::admin::{MonitorStatus, Status};
 
 use super::Options;
-use super::output::{table, word};
+use super::output::{confirm, table, word};
 use crate::cluster_dir::ClusterDir;
 use crate::deploy::{self, NewMonitor};
 use crate::units::show_size;
@@ -22,11 +22,23 @@ pub enum Monitor {
     Add(NewMonitor),
     /// Remove a monitor, dead or alive
     Remove { name: String },
+    /// Have restarted monitors stop waiting for one that is down, at the risk of forgetting changes
+    DeclareLost {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
     /// Save the monitors' state, which holds secrets, to a file
     Backup { file: PathBuf },
     /// Fill a stopped monitor's empty state directory from a backup
     Restore(Restore),
 }
+
+const RISK_OF_LOSS: &str = "The other monitors will go on from the best state among them. That loses \
+    nothing, unless all of them that held some change have lost their state or gone back in time: \
+    volumes and writes may then be lost for good. If a monitor can be started, start it instead.";
 
 #[derive(clap::Args)]
 pub struct Restore {
@@ -70,6 +82,14 @@ impl Monitor {
                 options.client()?.delete(&["monitors", &name])?;
                 ClusterDir::new(options.cluster()?).set_monitors(options.client()?.monitors()?)?;
                 options.done(format!("{name} is removed. Stop it, and revoke its credential."))
+            }
+            Self::DeclareLost { names, yes } => {
+                confirm(yes, RISK_OF_LOSS, if let [name] = &names[..] { name } else { "lost" })?;
+                let client = options.client()?;
+                for name in &names {
+                    client.order(&["monitors", name, "lost"], &())?;
+                }
+                options.done(format!("No longer awaited: {}.", names.join(", ")))
             }
             Self::Backup { file } => {
                 let backup = options.client()?.send(Method::GET, &["backup"], Vec::new())?;

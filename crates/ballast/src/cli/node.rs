@@ -44,10 +44,12 @@ pub enum Node {
     Sideline { name: String },
     /// End a node's probation now
     Readmit(Target),
-    /// Stop waiting for a node that will never return, at the risk of losing writes
+    /// Stop waiting for nodes that will not return, at the risk of losing writes
     DeclareLost {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
         #[command(flatten)]
-        target: Target,
+        wait: Wait,
         /// Do not ask first
         #[arg(long)]
         yes: bool,
@@ -75,9 +77,9 @@ pub struct Wait {
     wait: bool,
 }
 
-const RISK_OF_LOSS: &str = "Groups that are waiting for this node will go on from the one copy they \
-    have left. If that copy is older than it seems, writes that were acknowledged are lost for good. \
-    If the node's disk can still be read, restart the node instead.";
+const RISK_OF_LOSS: &str = "Groups that are waiting will go on from the copies they have left. That \
+    loses nothing, unless all of a group's remaining disks have gone back in time: writes that were \
+    acknowledged are then lost for good. If a node's disk can still be read, restart it instead.";
 
 impl Node {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
@@ -115,9 +117,13 @@ impl Node {
                 order(Target { name, wait: Wait::default() }, NodeOrder::Sideline, "is sidelined")
             }
             Self::Readmit(target) => order(target, NodeOrder::Readmit, "is readmitted"),
-            Self::DeclareLost { target, yes } => {
-                confirm(yes, RISK_OF_LOSS, &target.name)?;
-                order(target, NodeOrder::DeclareLost, "is declared lost")
+            Self::DeclareLost { names, wait, yes } => {
+                confirm(yes, RISK_OF_LOSS, if let [name] = &names[..] { name } else { "lost" })?;
+                let client = options.client()?;
+                for name in &names {
+                    client.order(&["nodes", name], &NodeOrder::DeclareLost)?;
+                }
+                finish(wait, format!("Declared lost: {}.", names.join(", ")))
             }
             Self::Inventory { config } => {
                 let inventory = daemon::inventory(&daemon::load(&config)?)?;

@@ -32,6 +32,12 @@ pub enum Set {
         #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = BoolishValueParser::new())]
         on: bool,
     },
+    /// Whether, after a power cut, two copies go on without a third that is down. If both disks have
+    /// gone back in time, that loses writes
+    TrustDisks {
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = BoolishValueParser::new())]
+        on: bool,
+    },
     /// What no two copies of a group may share; changing it moves data
     FailureDomain { domain: FailureDomain },
 }
@@ -43,6 +49,7 @@ impl Config {
             let setting = match set {
                 Set::RebuildAfter { time } => Setting::RebuildAfter(time),
                 Set::Isolation { on } => Setting::Isolation(on),
+                Set::TrustDisks { on } => Setting::TrustDisks(on),
                 Set::FailureDomain { domain } => Setting::FailureDomain(domain.into()),
             };
             client.order(&["settings"], &setting)?;
@@ -55,6 +62,7 @@ fn describe(settings: &Settings) -> String {
     fields(&[
         ("rebuild-after", humantime::format_duration(settings.rebuild_after).to_string()),
         ("isolation", if settings.isolation { "on" } else { "off" }.into()),
+        ("trust-disks", if settings.trust_disks { "on" } else { "off" }.into()),
         ("failure-domain", word(settings.failure_domain)),
     ])
 }

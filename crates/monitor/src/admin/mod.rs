@@ -29,6 +29,9 @@ pub type Answer = Result<Reply, Error>;
 pub enum Request {
     Query(Query),
     Order(Order),
+    /// Monitors that have restarted stop waiting for the one with this name, and forget whatever it
+    /// alone holds. The one request that needs no quorum.
+    DeclareMonitorLost(String),
 }
 
 /// Changes nothing. Each is answered by the [`Reply`] of the same name.
@@ -148,6 +151,8 @@ pub enum Setting {
     Isolation(bool),
     #[schema(value_type = schema::FailureDomain)]
     FailureDomain(FailureDomain),
+    /// Whether members that cannot prove their disks current go on without one that is down.
+    TrustDisks(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

@@ -25,6 +25,9 @@ pub struct Status {
     pub used_bytes: u64,
     pub repair: RepairProgress,
     pub scrub: ScrubProgress,
+    /// Nodes that are down, and that groups wait for because no other member can prove that its disk
+    /// is not an old copy.
+    pub awaited: Vec<String>,
     /// Some of the blocks of which no good copy is left.
     pub lost_blocks: Vec<LostBlock>,
     /// What only the monitor can know to be wrong, in plain words.
@@ -210,6 +213,7 @@ pub struct StopAdvice {
 pub struct Settings {
     #[schema(value_type = schema::Duration)]
     pub rebuild_after: Duration,
+    pub trust_disks: bool,
     pub isolation: bool,
     #[schema(value_type = schema::FailureDomain)]
     pub failure_domain: FailureDomain,

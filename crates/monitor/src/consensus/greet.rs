@@ -33,8 +33,13 @@ impl Consensus {
             if life <= self.life_of(id) {
                 continue;
             }
-            self.raft.mut_store().promise(|promises| _ = promises.lives.insert(id, life));
-            if id != self.id {
+            let is_own = id == self.id;
+            self.raft.mut_store().promise(|promises| {
+                promises.lives.insert(id, life);
+                // It has had a life that neither this disk nor this host's marker knows of.
+                promises.sound_in.take_if(|_| is_own);
+            });
+            if !is_own {
                 self.forget(id);
                 // The log that set the floor may be gone with that life, and nobody could reach it.
                 if self.rejoining.is_none() && self.last_entry() < self.floor {
@@ -75,12 +80,11 @@ impl Consensus {
         self.ask();
     }
 
+    /// Even those who have answered: they may since have become sound, or heard from an operator.
     pub(super) fn ask(&mut self) {
-        let Some(Rejoining { nonce, reports, .. }) = &self.rejoining else { return };
-        let silent =
-            self.addresses.keys().filter(|id| **id != self.id && !reports.contains_key(id));
-        let (nonce, silent) = (*nonce, silent.copied().collect::<Vec<_>>());
-        silent.into_iter().for_each(|id| self.send(id, Body::Ask { nonce }));
+        let Some(Rejoining { nonce, .. }) = self.rejoining else { return };
+        let others: Vec<_> = self.addresses.keys().copied().filter(|id| *id != self.id).collect();
+        others.into_iter().for_each(|id| self.send(id, Body::Ask { nonce }));
     }
 
     pub(super) fn report(&self) -> Report {
@@ -88,7 +92,8 @@ impl Consensus {
         let voters =
             self.addresses.iter().filter(|(id, _)| raft.prs().conf().voters().contains(id.0));
         let voters = voters.map(|(id, address)| (*id, *address)).collect();
-        Report { term: raft.term, last: self.last_entry(), voters }
+        let (is_sound, lost) = (self.is_sound(), self.lost.clone());
+        Report { term: raft.term, last: self.last_entry(), voters, is_sound, lost }
     }
 
     pub(super) fn handle_report(&mut self, from: MonitorId, nonce: u64, report: Report) {

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::MonitorId;
+use ballast_map::{Incarnation, Lineage, MonitorId};
+use ballast_wire::Mark;
 use bytes::Bytes;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
@@ -22,6 +23,19 @@ pub struct Promises {
     pub term: u64,
     pub vote: u64,
     pub lives: BTreeMap<MonitorId, u64>,
+    /// How often the disk has been written.
+    pub saves: u64,
+    /// The lineage in which this monitor last knew that it had forgotten nothing that matters.
+    pub sound_in: Option<Lineage>,
+    /// A copy of the operator's setting, as a monitor that has just started has yet to apply its log.
+    pub trust_disks: bool,
+}
+
+impl Promises {
+    pub fn mark(&self, of: MonitorId) -> Mark {
+        let incarnation = Incarnation(self.lives.get(&of).copied().unwrap_or(0));
+        Mark { incarnation, records: self.saves }
+    }
 }
 
 #[derive(Default)]
@@ -138,6 +152,7 @@ impl Log {
     }
 
     pub fn take_save(&mut self) -> Save {
+        self.promises.saves += 1;
         let Unsaved { snapshot, entries_from, .. } = std::mem::take(&mut self.unsaved);
         let entries = entries_from.map_or(&[][..], |first| &self.entries[self.offset_of(first)..]);
         Save {

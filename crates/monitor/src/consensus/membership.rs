@@ -35,6 +35,10 @@ impl Consensus {
         }
     }
 
+    pub(super) fn is_in_touch(&self, now: Time, id: MonitorId) -> bool {
+        self.contacts.get(&id).is_some_and(|contact| now - contact.heard < SILENCE)
+    }
+
     /// Takes one step toward having exactly `wanted` as voters. A new monitor votes only once it
     /// has caught up, so that adding one never costs the quorum.
     pub fn reconcile(&mut self, now: Time, wanted: &[MonitorId]) {

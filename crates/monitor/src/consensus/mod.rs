@@ -10,12 +10,14 @@ mod greet;
 mod log;
 mod membership;
 mod rejoin;
+mod soundness;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{MonitorId, Time, mix};
+use ballast_map::{Lineage, MonitorId, Time, mix};
+use ballast_wire::{Mark, Marker};
 use bytes::Bytes;
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, Entry, EntryType, Message, MessageType};
@@ -69,6 +71,12 @@ pub struct Consensus {
     id: MonitorId,
     raft: RawNode<Log>,
     disk: disk::Disk,
+    /// With the mark of the last write that is durable.
+    marker: Marker,
+    /// The mark of the write in flight.
+    writing: Mark,
+    /// Those that an operator has given up on. Forgotten once there is a leader.
+    lost: BTreeSet<MonitorId>,
     founders: BTreeMap<MonitorId, SocketAddr>,
     genesis: Bytes,
     addresses: BTreeMap<MonitorId, SocketAddr>,
@@ -123,10 +131,15 @@ impl Consensus {
         let founders: BTreeMap<_, _> =
             config.monitors.iter().map(|(id, it)| (*id, it.address)).collect();
         let seed = u64::from_le_bytes(*config.seed.last_chunk().expect("the seed is long"));
+        let mark = log.promises.mark(config.id);
+        let lineage = config.marker.and_then(|marker| marker.vouches_for(mark));
         let mut consensus = Self {
             id: config.id,
             raft: start_raft(config.id, log),
             disk: disk::Disk::default(),
+            marker: Marker { lineage: lineage.unwrap_or(Lineage(seed)), mark },
+            writing: mark,
+            lost: BTreeSet::new(),
             addresses: founders.clone(),
             founders,
             genesis,
@@ -198,6 +211,7 @@ impl Consensus {
         if let Some(address) = address {
             self.addresses.entry(from).or_insert(address);
         }
+        self.lost.remove(&from);
         self.learn_lives(now, &lives);
         let is_current = |id| lives.get(&id).copied().unwrap_or(0) == self.life_of(id);
         let (knows_itself, knows_me) = (is_current(from), is_current(self.id));
@@ -310,11 +324,14 @@ impl Consensus {
             return None;
         }
         self.disk.begin_write();
-        Some(self.raft.mut_store().take_save())
+        let save = self.raft.mut_store().take_save();
+        self.writing = self.raft.store().promises.mark(self.id);
+        Some(save)
     }
 
     pub fn handle_saved(&mut self) {
         let waiting = self.disk.end_write();
+        self.marker.mark = self.writing;
         self.outbox.extend(waiting.messages);
         self.raft.on_persist_ready(waiting.ready);
         // Raft counts a snapshot as applied only when told, and cannot stand for election before.

@@ -35,19 +35,25 @@ fn led_by(state: &State, node: NodeId, id: GroupId, interval: Epoch) -> Option<&
     state.map.group(id).filter(|group| group.interval == interval && group.primary() == node)
 }
 
+/// Whether the group might drop a member, were it only known that it has a witness.
+fn may_shed(state: &State, group: &Group, doubts: &Doubts) -> bool {
+    let sound = group.acting.iter().filter(|it| state.is_sound(**it, doubts));
+    group.acting.is_full() && !doubts.unproved.is_empty() && sound.count() >= 2
+}
+
 impl Groups {
     pub fn hear(&mut self, state: &State, from: NodeId, statuses: Vec<GroupStatus>) {
         self.heard.resize(state.map.groups.len(), Heard::default());
-        for GroupStatus { group, interval, active, stale, caught_up } in statuses {
-            if led_by(state, from, group, interval).is_none() {
-                continue;
-            }
+        for GroupStatus { group, interval, active, held_up, stale, caught_up } in statuses {
+            let Some(layout) = led_by(state, from, group, interval) else { continue };
             let doubts = &state.doubts[group.0 as usize];
             let active = active && stale.is_empty();
             if stale.iter().any(|node| !doubts.stale.contains(node)) {
                 self.news.insert(group, (interval, GroupCommand::Stale(stale)));
             } else if active && *doubts != Doubts::default() {
                 self.news.entry(group).or_insert((interval, GroupCommand::Active));
+            } else if held_up && may_shed(state, layout, doubts) {
+                self.news.insert(group, (interval, GroupCommand::HeldUp));
             }
             self.heard[group.0 as usize] = Heard { interval, active, caught_up };
         }

@@ -33,9 +33,6 @@ const CRASH_WAIT: Duration = ms(30);
 const UNACCUSED: (Duration, Duration, Duration) = (ms(1000), ms(2000), ms(5000));
 /// A new leader judges those that it has not heard from only once they have stopped arriving.
 const GRACE: (Duration, Duration) = (ms(1500), ms(45_000));
-/// How long a group without a witness waits for a missing member.
-/// Two restarted members are surely right only if at most one of their disks is old.
-const MISSING: Duration = ms(20_000);
 
 /// Nodes, and why each is thought dead.
 type Verdicts = BTreeMap<NodeId, &'static str>;
@@ -51,7 +48,6 @@ struct Watch {
     inquired: Option<Time>,
     /// It has answered an inquiry since it was found down.
     has_returned: bool,
-    down_since: Option<Time>,
     is_faulty: bool,
     is_leaving: bool,
 }
@@ -210,7 +206,7 @@ impl Liveness {
         let mut doomed = BTreeMap::new();
         for (&node, watch) in &mut self.watches {
             let Some(record) = nodes.get(&node) else { continue };
-            if let Some(command) = watch.news(now, record) {
+            if let Some(command) = watch.news(record) {
                 commands.push(world.about(node, command));
             } else if record.state().is_alive() {
                 doomed.extend(watch.cause_of_death(now, &climate).map(|cause| (node, cause)));
@@ -284,19 +280,12 @@ impl Watch {
     }
 
     /// What the state should be told of the node, other than that it is down.
-    fn news(&mut self, now: Time, record: &Node) -> Option<NodeCommand> {
-        if record.presence != Presence::Missing {
-            self.down_since = None;
-        }
+    fn news(&mut self, record: &Node) -> Option<NodeCommand> {
         match record.presence {
             _ if self.is_faulty && !record.faulty => Some(NodeCommand::Faulty),
             Presence::Here if self.is_leaving => Some(NodeCommand::Leaving),
             Presence::Here | Presence::Leaving => None,
-            _ if std::mem::take(&mut self.has_returned) => Some(NodeCommand::Up),
-            Presence::Missing => {
-                (now - *self.down_since.get_or_insert(now) >= MISSING).then_some(NodeCommand::Gone)
-            }
-            Presence::Gone | Presence::Lost => None,
+            _ => std::mem::take(&mut self.has_returned).then_some(NodeCommand::Up),
         }
     }
 

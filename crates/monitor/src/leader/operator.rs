@@ -38,6 +38,9 @@ impl Leader {
                 }
                 Request::Query(query) => Some(self.answer(world, query)),
                 Request::Order(order) => self.pursue(world, key, order, *since, commands),
+                Request::DeclareMonitorLost(_) => Some(Err(Error::Refused(
+                    "the monitors have a quorum, and wait for nobody; use `monitor remove`".into(),
+                ))),
             };
             answer.map(|answer| world.errands.push((from, Errand::Answer(key, answer)))).is_none()
         });

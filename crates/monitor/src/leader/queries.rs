@@ -34,6 +34,7 @@ impl Leader {
             }
             Query::Settings => Reply::Settings(Settings {
                 rebuild_after: state.policy.rebuild_after,
+                trust_disks: state.policy.trust_disks,
                 isolation: state.map.settings.isolation,
                 failure_domain: state.policy.failure_domain,
             }),

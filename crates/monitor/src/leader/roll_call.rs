@@ -25,7 +25,7 @@ pub fn absentees<T>(
         let would_drop = group.acting.is_full()
             && rest.len() == 2
             && rest.iter().all(|node| map.is_alive(*node));
-        let is_witness = |node: &NodeId| is_heard(*node) && !doubts.restarted.contains(node);
+        let is_witness = |node: &NodeId| is_heard(*node) && !doubts.unproved.contains(node);
         if would_drop && !rest.iter().any(is_witness) {
             absentees.extend(rest.into_iter().filter(|node| !is_heard(*node)));
         }

@@ -49,6 +49,7 @@ impl Leader {
             nodes,
             repair: self.progress.repair(world, &self.groups),
             scrub: self.progress.scrub(state),
+            awaited: state.awaited().into_iter().map(|it| state.name_of(Peer::Node(it))).collect(),
             lost_blocks: self.lost_blocks(state),
             warnings: warnings(state).chain(self.rebuild.warning.clone()).collect(),
         }

@@ -49,8 +49,6 @@ pub enum NodeCommand {
     Down {
         reason: String,
     },
-    /// It has been down for some seconds.
-    Gone,
     Up,
     Leaving,
     Faulty,
@@ -76,6 +74,8 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GroupCommand {
     Active,
+    /// The primary is sure of its log, and waits for a member.
+    HeldUp,
     Stale(Members),
     Promote(Promotion),
 }

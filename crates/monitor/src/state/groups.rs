@@ -1,12 +1,13 @@
 //! The last step of applying an entry: plans every group that it may have touched.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Change, Group, GroupId, Members, NodeId, NodeState, Peer};
 use ballast_wire::control::Promotion;
 use rustc_hash::FxHashMap;
 
 use super::homes::FULLEST;
+use super::nodes::Continuity;
 use super::plan::{self, Fitness, Fleet, Standing};
 use super::{Doubts, GroupCommand, Node, Presence, State};
 
@@ -79,17 +80,18 @@ impl State {
         group.home = home.unwrap_or(group.home);
         // A restart ends the interval, and with it whatever the primary said in that interval.
         let mut new_interval = self.note_restarts(&group, &mut doubts);
+        let is_witnessed = !new_interval && commands.contains(&GroupCommand::HeldUp);
         for command in commands {
             if !new_interval {
                 new_interval = self.command_group(&mut group, &mut doubts, command, fleet);
             }
         }
-        group = plan::plan(id, &group, &doubts, fleet);
+        group = plan::plan(id, &group, &doubts, is_witnessed, fleet);
         if new_interval || group.acting != old_acting {
             group.interval = self.step.epoch;
         }
         doubts.stale.retain(|node| group.acting.contains(node));
-        doubts.restarted.retain(|node| group.acting.contains(node));
+        doubts.unproved.retain(|node| group.acting.contains(node));
         group.emergency = self.is_emergency(&group, &doubts);
         self.doubts[id.0 as usize] = doubts;
         if group != self.map.groups[id.0 as usize] {
@@ -100,10 +102,12 @@ impl State {
     fn note_restarts(&self, group: &Group, doubts: &mut Doubts) -> bool {
         let mut restarted = false;
         for &node in &group.acting {
-            let Some(&stale) = self.step.booted.get(&node) else { continue };
+            let Some(&continuity) = self.step.booted.get(&node) else { continue };
             restarted = true;
-            add(&mut doubts.restarted, node);
-            if stale {
+            if continuity != Continuity::Proved {
+                add(&mut doubts.unproved, node);
+            }
+            if continuity == Continuity::Stale {
                 add(&mut doubts.stale, node);
             }
         }
@@ -120,6 +124,7 @@ impl State {
     ) -> bool {
         match command {
             GroupCommand::Active => *doubts = Doubts::default(),
+            GroupCommand::HeldUp => {}
             GroupCommand::Stale(nodes) => {
                 let members = nodes.into_iter().filter(|node| group.acting.contains(node));
                 members.for_each(|node| add(&mut doubts.stale, node));
@@ -146,26 +151,44 @@ impl State {
             group.acting = acting;
         }
         // A primary feeds a learner only once it knows that it has everything.
-        for list in [&mut doubts.stale, &mut doubts.restarted] {
+        for list in [&mut doubts.stale, &mut doubts.unproved] {
             list.retain(|node| *node != learner && *node != primary);
         }
+    }
+
+    /// Whether a member is alive, and nothing is known against its copy.
+    pub fn is_sound(&self, node: NodeId, doubts: &Doubts) -> bool {
+        self.map.is_alive(node) && !doubts.stale.contains(&node)
     }
 
     /// Other repair waits only for a group whose survivor is allowed to feed a second copy.
     fn is_emergency(&self, group: &Group, doubts: &Doubts) -> bool {
         let (primary, others) = (group.primary(), &group.acting[1..]);
-        let is_sound = |node: &NodeId| self.map.is_alive(*node) && !doubts.stale.contains(node);
+        let is_sound = |node: &NodeId| self.is_sound(*node, doubts);
         let any_alive = others.iter().any(|node| self.map.is_alive(*node));
         let all_lost = others.iter().all(|node| self.map.state_of(*node) == NodeState::Lost);
-        let may_feed = !doubts.restarted.contains(&primary)
+        let may_feed = !doubts.unproved.contains(&primary)
             || all_lost
             || others.iter().all(|node| self.map.is_alive(*node));
         let has_pupil = any_alive || group.learners.iter().any(|learner| learner.wanted);
         is_sound(&primary) && !others.iter().any(is_sound) && may_feed && has_pupil
     }
 
+    /// The nodes without which some group cannot go on, as none of its live members is a witness.
+    pub fn awaited(&self) -> BTreeSet<NodeId> {
+        let mut awaited = BTreeSet::new();
+        for (group, doubts) in self.map.groups.iter().zip(&self.doubts) {
+            let members = || group.acting.iter().copied();
+            let sound = || members().filter(|it| self.is_sound(*it, doubts));
+            if sound().next().is_some() && sound().all(|node| doubts.unproved.contains(&node)) {
+                awaited.extend(members().filter(|it| self.map.state_of(*it) == NodeState::Down));
+            }
+        }
+        awaited
+    }
+
     fn fleet(&self) -> Fleet {
-        let mut fleet = Fleet::default();
+        let mut fleet = Fleet { trust_disks: self.policy.trust_disks, ..Fleet::default() };
         let mut accused = BTreeMap::<Peer, Vec<NodeId>>::new();
         for &(from, to) in self.cuts.iter().filter(|cut| self.map.is_alive(cut.1)) {
             match from {
@@ -201,7 +224,7 @@ fn fitness(node: &Node, isolated: bool) -> Fitness {
         Presence::Here => Fitness::Good,
         Presence::Leaving => Fitness::Leaving,
         Presence::Missing => Fitness::Missing,
-        Presence::Gone | Presence::Lost => Fitness::Gone,
+        Presence::Lost => Fitness::Lost,
     }
 }
 

@@ -66,6 +66,8 @@ pub struct State {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Policy {
     pub rebuild_after: Duration,
+    /// The operator's word that no two disks ever go back together.
+    pub trust_disks: bool,
     pub failure_domain: FailureDomain,
     pub expected_nodes: u32,
     pub most_copies_per_node: u32,
@@ -76,7 +78,13 @@ impl Default for Policy {
         let crate::Founding { expected_nodes, failure_domain, most_copies_per_node } =
             Default::default();
         let rebuild_after = Duration::from_secs(300);
-        Self { rebuild_after, failure_domain, expected_nodes, most_copies_per_node }
+        Self {
+            rebuild_after,
+            trust_disks: false,
+            failure_domain,
+            expected_nodes,
+            most_copies_per_node,
+        }
     }
 }
 
@@ -89,8 +97,7 @@ struct Step {
     changes: Vec<Change>,
     /// Nodes whose groups must be planned again.
     nodes: BTreeSet<NodeId>,
-    /// Nodes that have booted, and whether with a stale disk.
-    booted: BTreeMap<NodeId, bool>,
+    booted: BTreeMap<NodeId, nodes::Continuity>,
     groups: Vec<(GroupId, Epoch, GroupCommand)>,
     homes_outdated: bool,
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ballast_map::{Change, DiskId, GroupId, Incarnation, NodeId, NodeInfo, NodeState, Peer};
+use ballast_map::{
+    Change, DiskId, Epoch, GroupId, Incarnation, Lineage, NodeId, NodeInfo, NodeState, Peer,
+};
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, DiskAge};
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,10 @@ pub struct Node {
     /// Of the latest boot, and what the monitor made of its disk then.
     pub nonce: u64,
     pub age: DiskAge,
+    /// The lineage of the latest boot, and the epoch in which a boot last had a stale disk or a
+    /// different lineage from the one before.
+    pub(super) lineage: Option<Lineage>,
+    pub unbroken_since: Epoch,
     pub progress: Progress,
     pub presence: Presence,
     /// Its disk has failed. It counts as down until it restarts.
@@ -45,9 +51,15 @@ pub enum Presence {
     Here,
     Leaving,
     Missing,
-    /// Missing for some seconds.
-    Gone,
     Lost,
+}
+
+/// What a boot showed of a node's disk, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Continuity {
+    Proved,
+    Unproved,
+    Stale,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,8 +79,10 @@ impl Node {
             disk: boot.disk,
             nonce: boot.nonce,
             age: DiskAge::Current,
+            lineage: None,
+            unbroken_since: Epoch(0),
             progress: Progress::default(),
-            presence: Presence::Gone,
+            presence: Presence::Missing,
             faulty: false,
             sideline: None,
             times_sidelined: 0,
@@ -85,7 +99,7 @@ impl Node {
         match self.presence {
             Presence::Here | Presence::Leaving if self.sideline.is_some() => NodeState::Sidelined,
             Presence::Here | Presence::Leaving => NodeState::Up,
-            Presence::Missing | Presence::Gone => NodeState::Down,
+            Presence::Missing => NodeState::Down,
             Presence::Lost => NodeState::Lost,
         }
     }
@@ -102,6 +116,19 @@ impl Node {
             _ if boot.mark.incarnation == Incarnation(0) => DiskAge::Blank,
             _ => DiskAge::Old,
         }
+    }
+
+    fn judge_disk(&mut self, boot: &Boot, incarnation: Incarnation, epoch: Epoch) -> Continuity {
+        self.age = self.age_of(boot);
+        let is_stale = self.age != DiskAge::Current;
+        // A stale disk stays stale, however often it restarts, until it has written in this
+        // incarnation; and it does that only after marking its copies incomplete.
+        self.progress.mark = if is_stale { Mark { incarnation, records: 0 } } else { boot.mark };
+        if self.lineage.replace(boot.lineage) == Some(boot.lineage) && !is_stale {
+            return Continuity::Proved;
+        }
+        self.unbroken_since = epoch;
+        if is_stale { Continuity::Stale } else { Continuity::Unproved }
     }
 }
 
@@ -131,11 +158,7 @@ impl State {
         }
         let incarnation = self.next_incarnation();
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot));
-        node.age = node.age_of(&boot);
-        // A stale disk stays stale, however often it restarts, until it has written in this
-        // incarnation; and it does that only after marking its copies incomplete.
-        let stale = node.age != DiskAge::Current;
-        node.progress.mark = if stale { Mark { incarnation, records: 0 } } else { boot.mark };
+        let continuity = node.judge_disk(&boot, incarnation, self.step.epoch);
         let copied = std::mem::take(&mut node.progress.bytes_copied);
         self.bytes_copied_before = self.bytes_copied_before.saturating_add(copied);
         if node.disk != boot.disk {
@@ -154,7 +177,8 @@ impl State {
         };
         let info = NodeInfo { address: boot.address, incarnation, state: node.state() };
         self.change(Change::Node(id, Some(info)));
-        *self.step.booted.entry(id).or_default() |= stale;
+        let worst = self.step.booted.entry(id).or_insert(continuity);
+        *worst = continuity.max(*worst);
         self.touch(id, EventKind::Booted, detail);
     }
 
@@ -170,10 +194,6 @@ impl State {
             NodeCommand::Down { reason } if is_alive => {
                 node.presence = Presence::Missing;
                 self.touch(id, EventKind::Down, reason);
-            }
-            NodeCommand::Gone if node.presence == Presence::Missing => {
-                node.presence = Presence::Gone;
-                self.step.nodes.insert(id);
             }
             NodeCommand::Up if !is_alive && !node.faulty => {
                 node.presence = Presence::Here;

@@ -169,6 +169,11 @@ impl State {
                 self.policy.rebuild_after = wait;
                 format!("rebuild-after {wait:?}")
             }
+            Setting::TrustDisks(on) => {
+                self.policy.trust_disks = on;
+                self.step.nodes.extend(self.awaited());
+                format!("trust-disks {}", if on { "on" } else { "off" })
+            }
             Setting::Isolation(on) => {
                 self.change_settings(|settings| settings.isolation = on);
                 let judged = self.nodes.iter().filter(|(_, node)| {

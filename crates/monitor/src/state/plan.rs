@@ -4,7 +4,7 @@
 //! cannot break that, so [`plan`] does only those, and names learners. The one way in is
 //! [`promote`], at the primary's request. What is left to get right is never to drop a copy that
 //! the group turns out to need: a member goes only while two others are alive and not stale, and
-//! unless one of those is a witness, only after it has had some seconds to come back.
+//! unless one of those is a witness, only on an operator's word.
 
 use std::collections::BTreeSet;
 
@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 pub struct Doubts {
     /// Their copies are old or blank.
     pub stale: Members,
-    /// They have restarted since the group was last known to be active, so they are no witnesses.
-    pub restarted: Members,
+    /// They have restarted with no proof that their disks had not gone back, and the group has not
+    /// been active since, so they are no witnesses.
+    pub unproved: Members,
 }
 
 /// From most to least welcome in an acting set.
@@ -29,10 +30,9 @@ pub enum Fitness {
     /// Sidelined, or cut off from several nodes.
     Sick,
     Leaving,
-    /// Down for only a moment so far.
     Missing,
     #[default]
-    Gone,
+    Lost,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,6 +50,8 @@ pub struct Fleet {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// The nodes that may stand in for a member away from its home.
     pub substitutes: Vec<NodeId>,
+    /// Two members are as good as a witness.
+    pub trust_disks: bool,
 }
 
 impl Fleet {
@@ -75,10 +77,19 @@ impl Fleet {
 }
 
 /// The group as it should now be, but for its interval.
-pub fn plan(id: GroupId, group: &Group, doubts: &Doubts, fleet: &Fleet) -> Group {
+///
+/// It `is_witnessed` if its primary has just said that it is sure of the log. Beside an unproved disk
+/// nothing less will do: a witness that the monitor thinks alive may have died with the others.
+pub fn plan(
+    id: GroupId,
+    group: &Group,
+    doubts: &Doubts,
+    is_witnessed: bool,
+    fleet: &Fleet,
+) -> Group {
     let mut draft = Draft { group: group.clone(), doubts, fleet };
     draft.choose_primary();
-    if let Some(member) = draft.member_to_drop() {
+    if let Some(member) = draft.member_to_drop(is_witnessed) {
         draft.group.acting.retain(|node| *node != member);
         draft.choose_primary();
     }
@@ -141,13 +152,16 @@ impl Draft<'_> {
         }
     }
 
-    fn member_to_drop(&self) -> Option<NodeId> {
+    fn member_to_drop(&self, is_witnessed: bool) -> Option<NodeId> {
         let badness = |&node: &NodeId| (!self.is_usable(node), self.fleet.fitness(node));
         let worst = self.members().skip(1).max_by_key(badness)?;
         let rest = || self.members().filter(|&node| node != worst && self.is_usable(node));
-        let witnessed = rest().any(|node| !self.doubts.restarted.contains(&node));
-        let no_use_waiting =
-            self.fleet.fitness(worst) == Fitness::Gone || self.doubts.stale.contains(&worst);
+        let witnessed = is_witnessed || rest().all(|node| !self.doubts.unproved.contains(&node));
+        let no_use_waiting = match self.fleet.fitness(worst) {
+            Fitness::Lost => true,
+            Fitness::Missing if self.fleet.trust_disks => true,
+            _ => self.doubts.stale.contains(&worst),
+        };
         let unwanted = badness(&worst) != (false, Fitness::Good);
         (unwanted && rest().count() >= 2 && (witnessed || no_use_waiting)).then_some(worst)
     }

@@ -92,6 +92,7 @@ impl State {
     fn take_in(&mut self, inventory: &Inventory) {
         if let Some(node) = self.nodes.get_mut(&inventory.node) {
             (node.disk, node.progress.mark) = (inventory.boot.disk, Mark::default());
+            node.lineage = None;
         }
         self.boot_node(inventory.node, inventory.boot.clone());
     }
@@ -116,7 +117,7 @@ impl State {
             let everyone = inventories.iter().map(|it| it.node);
             let (acting, stale) =
                 choose_members(holders, everyone).ok_or(RestoreError::NoCopy(id))?;
-            self.doubts[id.0 as usize] = Doubts { stale, restarted: acting.clone() };
+            self.doubts[id.0 as usize] = Doubts { stale, unproved: acting.clone() };
             let home = self.map.groups[id.0 as usize].home.clone();
             let interval = self.step.epoch;
             self.change(Change::Group(id, Group { home, acting, interval, ..Group::default() }));

@@ -1,11 +1,11 @@
 //! Scripts of commands, and what becomes of one group. `a`, `b` and `c` are its home, in order.
 
-use ballast_map::{DiskId, GatewayId};
+use ballast_map::{DiskId, GatewayId, Lineage};
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, DiskAge, Promotion};
 
 use super::*;
-use crate::admin::{Error, NodeOrder, Order};
+use crate::admin::{Error, NodeOrder, Order, Setting};
 
 const GROUP: GroupId = GroupId(0);
 
@@ -13,11 +13,13 @@ struct Script {
     state: State,
     home: [NodeId; 3],
     nonce: u64,
+    has_markers: bool,
 }
 
 impl Script {
     fn new(nodes: u32) -> Self {
-        let mut script = Self { state: State::default(), home: [NodeId(0); 3], nonce: 0 };
+        let mut script =
+            Self { state: State::default(), home: [NodeId(0); 3], nonce: 0, has_markers: true };
         (0..nodes).for_each(|node| script.boot(NodeId(node), Mark::default()));
         script.apply([Command::Found]);
         script.home = script.group().home.clone().into_inner().unwrap();
@@ -65,6 +67,7 @@ impl Script {
             disk,
             capacity_chunks,
             mark,
+            lineage: Lineage(if self.has_markers { 0 } else { nonce }),
             damaged: false,
         };
         self.apply([Command::Boot(node, Box::new(boot))]);
@@ -163,7 +166,6 @@ fn an_old_disk_stays_old_until_it_writes_and_nobody_is_dropped_in_its_favour() {
         script.boot(node, mark);
         assert_eq!(script.state.nodes[&node].age, DiskAge::Old);
     }
-    script.tell(&[c], NodeCommand::Gone);
     assert_eq!(script.layout(), "abc");
     script.restart(c);
     assert_eq!(script.layout(), "cab");
@@ -172,15 +174,32 @@ fn an_old_disk_stays_old_until_it_writes_and_nobody_is_dropped_in_its_favour() {
 }
 
 #[test]
-fn two_restarted_members_wait_a_while_for_the_third() {
+fn two_restarted_members_go_on_without_the_third_if_one_disk_is_proved() {
     let mut script = Script::new(6);
     let [a, b, c] = script.home;
     script.kill(&[a, b, c]);
     script.restart(a);
+    script.has_markers = false;
     script.restart(b);
-    assert_eq!(script.layout(), "abc");
-    script.tell(&[c], NodeCommand::Gone);
+    assert_eq!(script.layout(), "abc", "the witness may have died again");
+    script.apply([Command::Group(GROUP, script.group().interval, GroupCommand::HeldUp)]);
     assert_eq!(script.layout(), "ab");
+}
+
+#[test]
+fn or_else_only_on_an_operators_word() {
+    let lose = |c| Order::Node { name: format!("n{c}"), order: NodeOrder::DeclareLost };
+    for word in [lose, |_| Order::Set(Setting::TrustDisks(true))] {
+        let mut script = Script::new(3);
+        let [a, b, c] = script.home;
+        script.kill(&[a, b, c]);
+        script.has_markers = false;
+        script.restart(a);
+        script.restart(b);
+        assert_eq!((script.layout(), script.state.awaited()), ("abc".into(), [c].into()));
+        script.apply([Command::Order(Key(1), word(c))]);
+        assert_eq!((script.layout(), script.state.awaited()), ("ab".into(), [].into()));
+    }
 }
 
 #[test]

@@ -58,6 +58,7 @@ impl Quorum {
             id: MonitorId(id),
             monitors,
             seed,
+            marker: None,
             unix_ms_at_zero: 0,
             founding: Founding::default(),
         }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer, Time};
+use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
 use ballast_store::{Log, NoSpace, Ticket};
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Report};
 use ballast_wire::{CopyState, Entry, MOST_BLOCKS, Message, Op, Position};
@@ -14,17 +14,21 @@ pub(crate) struct Replica {
     pub id: GroupId,
     pub interval: Epoch,
     pub acting: Members,
-    /// This process has known the copy to hold every acknowledged write, so the disk is not old.
+    /// The copy has been known to hold every acknowledged write, and the disk has not gone back since.
     pub witness: bool,
     /// Where the log stood, and in which interval, when it first went on after a restart. A
     /// copy that is caught up takes its primary's.
     pub(super) resumed: Option<(Position, Epoch)>,
-    /// When this process first met the group.
-    pub opened: Time,
     pub work: Work,
     /// How far the log is known to be on the disk. It starts each interval at zero.
     pub durable: u64,
     journalling: VecDeque<(Ticket, u64)>,
+}
+
+/// Whether a copy is a witness from the start. An entry comes only after all that its primary held,
+/// so this log has every write from before the disk was last in doubt, and has lost none since.
+fn is_proved(log: &Log, unbroken_since: Epoch) -> bool {
+    log.state == CopyState::Complete && log.last().interval >= unbroken_since
 }
 
 impl Replica {
@@ -34,9 +38,8 @@ impl Replica {
             id,
             interval: layout.interval,
             acting: layout.acting.clone(),
-            witness: false,
+            witness: cx.store.log(id).is_some_and(|log| is_proved(log, cx.unbroken_since)),
             resumed: None,
-            opened: cx.now,
             work: Work::new(cx.now, id),
             durable: 0,
             journalling: VecDeque::new(),

@@ -83,7 +83,7 @@ impl Groups {
             let parent = parents.get(&GroupId(id.0 & ((1 << parent_bits) - 1)));
             let (witness, was_scrubbing) = parent.copied().unwrap_or_default();
             let mut group = Group::new(cx, id);
-            group.replica.witness = witness;
+            group.replica.witness |= witness;
             if was_scrubbing {
                 group.replica.work.scrub_now();
             }

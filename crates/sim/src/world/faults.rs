@@ -42,13 +42,17 @@ impl Cluster {
         let process = self.processes.get_mut(&peer).expect("it exists");
         let local = Time(0) + dice.up_to(seconds(1000)) * dice.below(2) as u32;
         (process.clock, process.powered) = (Clock::new(self.now, local), true);
+        let marker = process.marker;
         match (&mut process.role, peer, store) {
             (Role::Node { machine, .. }, Peer::Node(id), Some(store)) => {
-                *machine = Some(Box::new(Node::new(spec.node_config(id, monitors, dice), store)));
+                let config =
+                    ballast_node::Config { marker, ..spec.node_config(id, monitors, dice) };
+                *machine = Some(Box::new(Node::new(config, store)));
             }
             (Role::Monitor { machine, stored, .. }, Peer::Monitor(id), _) => {
-                let monitor =
-                    Monitor::new(spec.monitor_config(id, monitors, dice), stored.clone(), local);
+                let config = spec.monitor_config(id, monitors, dice);
+                let config = ballast_monitor::Config { marker, ..config };
+                let monitor = Monitor::new(config, stored.clone(), local);
                 *machine = Some(Box::new(monitor.expect("the monitor's state is sound")));
             }
             (Role::Gateway { machine }, Peer::Gateway(id), _) => {
@@ -56,6 +60,7 @@ impl Cluster {
             }
             _ => unreachable!("a process has the role of its peer"),
         }
+        process.keep_marker();
         self.wake(peer, self.now);
         if let Peer::Node(id) = peer {
             check::recovered(self, id);
@@ -73,7 +78,7 @@ impl Cluster {
         }
     }
 
-    /// The host falls silent, and its disk tears whatever was not durable.
+    /// The host falls silent and loses its marker, and its disk tears whatever was not durable.
     pub fn power_off(&mut self, peer: impl Into<Peer>) {
         let peer = peer.into();
         self.trace.note(self.now, format_args!("power off {peer}"));
@@ -82,7 +87,8 @@ impl Cluster {
             self.disk_mut(id).contents.power_cut(seed);
         }
         self.stop(peer);
-        self.process(peer).powered = false;
+        let process = self.process(peer);
+        (process.powered, process.marker) = (false, None);
     }
 
     /// Asks a node to hand over and stop, as SIGTERM does.

@@ -7,7 +7,7 @@ use ballast_monitor::{Monitor, Save, Stored};
 use ballast_node::Node;
 use ballast_store::device::{IoId, IoResult};
 use ballast_store::testing::SimDisk;
-use ballast_wire::{Machine, Message};
+use ballast_wire::{Machine, Marker, Message};
 
 use super::clock::Clock;
 use super::{Cluster, Cpu, Disk, Due, Spec};
@@ -26,6 +26,8 @@ pub(super) struct Process {
     pub leaving: bool,
     /// A dead process on a live host refuses connections. Without power there is only silence.
     pub powered: bool,
+    /// In the host's memory, which outlives the process but not a power cut.
+    pub marker: Option<Marker>,
     pub inbox: Vec<Input>,
     next_turn: Time,
     busy_until: Time,
@@ -69,12 +71,21 @@ impl Process {
             paused: false,
             leaving: false,
             powered: true,
+            marker: None,
             inbox: Vec::new(),
             next_turn: Time::NEVER,
             busy_until: Time(0),
             cpu_time: Default::default(),
             idle_turns: 0,
         }
+    }
+
+    pub fn keep_marker(&mut self) {
+        self.marker = match &self.role {
+            Role::Node { machine, .. } => machine.as_deref().map(Node::marker),
+            Role::Monitor { machine, .. } => machine.as_deref().map(Monitor::marker),
+            Role::Gateway { .. } => None,
+        };
     }
 
     pub fn is_up(&self) -> bool {
@@ -161,6 +172,7 @@ impl Cluster {
         for input in process.inbox.drain(..) {
             process.role.handle(local, input);
         }
+        process.keep_marker();
         process.role.machine().expect("it is up").advance(local);
         match peer {
             Peer::Node(id) => self.start_io(id, local),

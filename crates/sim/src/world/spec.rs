@@ -74,6 +74,7 @@ impl Spec {
             address: address_of(id.into()),
             monitors: monitor_addresses(monitors),
             nonce: dice.any(),
+            marker: None,
         }
     }
 
@@ -100,6 +101,7 @@ impl Spec {
                 .map(|id| (id, monitor_info(id)))
                 .collect(),
             seed: std::array::from_fn(|_| dice.any() as u8),
+            marker: None,
             unix_ms_at_zero: 0,
             founding: Founding {
                 expected_nodes: self.nodes,

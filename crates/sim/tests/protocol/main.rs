@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod gateways;
+mod markers;
 mod membership;
 mod monitors;
 mod peering;

@@ -1,6 +1,8 @@
 //! The monitors are off the I/O path, and do not forget.
 
-use ballast_sim::world::{Cut, gateway, seconds};
+use ballast_map::MonitorId;
+use ballast_monitor::admin::{Order, Request, Setting};
+use ballast_sim::world::{Cluster, Cut, Spec, gateway, name_of, seconds};
 
 use crate::script::{Script, block, the_end};
 
@@ -32,4 +34,67 @@ fn an_empty_monitor_and_a_stale_one_make_no_majority() {
     s.start(leader);
     s.open(gateway(1), "new");
     the_end!(s);
+}
+
+/// The leader comes first.
+fn five_monitors() -> (Cluster, [MonitorId; 5]) {
+    let mut cluster = Cluster::serving(Spec { monitors: 5, nodes: 3, ..Spec::default() });
+    cluster.run_for(seconds(1));
+    let mut monitors: Vec<_> = cluster.monitors().collect();
+    monitors.sort_by_key(|id| Some(*id) != cluster.leader());
+    (cluster, monitors.try_into().expect("there are five"))
+}
+
+/// Stops all five, starts all but the leader, and says whether they elect another.
+fn four_go_on(
+    cluster: &mut Cluster,
+    all: [MonitorId; 5],
+    stop: fn(&mut Cluster, MonitorId),
+) -> bool {
+    cluster.create_volume("new", 1 << 30, false);
+    all.into_iter().for_each(|id| stop(cluster, id));
+    all[1..].iter().for_each(|id| cluster.start(*id));
+    cluster.run_until(seconds(10), |it| it.leader().is_some())
+}
+
+#[test]
+fn two_old_monitors_of_five_wait_for_the_only_other_that_knows() {
+    let (mut cluster, [leader, b, c, d, e]) = five_monitors();
+    let images = [b, c].map(|id| (id, cluster.image(id)));
+    [d, e].into_iter().for_each(|id| cluster.isolate(id, Cut::Drops));
+    cluster.create_volume("new", 1 << 30, false);
+    cluster.kill(leader);
+    images.into_iter().for_each(|(id, image)| cluster.replace_disk(id, Some(image)));
+    cluster.mend_all();
+    for _ in 0..2 {
+        [b, c].into_iter().for_each(|id| cluster.kill(id));
+        [b, c].into_iter().for_each(|id| cluster.start(id));
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.leader(), None, "a monitor leads that lacks a committed change");
+    }
+    cluster.start(leader);
+    cluster.open(gateway(0), "new");
+}
+
+#[test]
+fn four_of_five_that_were_only_killed_go_on() {
+    let (mut cluster, all) = five_monitors();
+    assert!(four_go_on(&mut cluster, all, Cluster::kill));
+    cluster.open(gateway(0), "new");
+}
+
+#[test]
+fn after_a_power_cut_they_wait_for_an_operator_to_tell_any_one_of_them() {
+    let (mut cluster, all) = five_monitors();
+    assert!(!four_go_on(&mut cluster, all, Cluster::power_off));
+    cluster.send_admin(all[3], Request::DeclareMonitorLost(name_of(all[0])));
+    cluster.open(gateway(0), "new");
+}
+
+#[test]
+fn unless_their_disks_are_trusted() {
+    let (mut cluster, all) = five_monitors();
+    cluster.order(Order::Set(Setting::TrustDisks(true)));
+    cluster.run_for(seconds(1));
+    assert!(four_go_on(&mut cluster, all, Cluster::power_off));
 }

@@ -121,7 +121,8 @@ fn an_old_disk_counts_as_the_second_report() {
     s.write(block(0, 0));
     s.run_for(seconds(1));
     s.replace_disk(b, Some(old));
-    s.restart(a);
+    s.power_off(a);
+    s.start(a);
     s.start(b);
     s.read(block(0, 0));
     the_end!(s);
@@ -168,7 +169,8 @@ fn or_for_an_operator_to_declare_it_lost() {
     let [a, b, _] = s.down_to_two();
     s.write(block(0, 0));
     s.kill(a);
-    s.restart(b);
+    s.power_off(b);
+    s.start(b);
     let write = s.begin_write(block(0, 1));
     s.run_for(seconds(60));
     assert!(!s.is_answered(write));

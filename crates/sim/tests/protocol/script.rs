@@ -202,7 +202,7 @@ impl Script {
         self.quietly(Cluster::mend_all);
     }
 
-    fn quietly(&mut self, act: impl FnOnce(&mut Cluster)) {
+    pub fn quietly(&mut self, act: impl FnOnce(&mut Cluster)) {
         let trace = std::mem::take(&mut self.trace);
         act(&mut self.cluster);
         self.trace = trace;

@@ -10,6 +10,7 @@ mod replay;
 use std::collections::VecDeque;
 
 use ballast_map::BLOCK_SIZE;
+use ballast_wire::Mark;
 use bytes::Bytes;
 
 use self::replay::Replay;
@@ -95,6 +96,7 @@ impl Store {
         let layout = root.layout;
         let mut store = Self {
             durable_marks: (state.incarnation, state.damaged),
+            found: Mark { incarnation: state.incarnation, records: found.last.0 },
             incarnations: VecDeque::new(),
             core: Core {
                 layout,

@@ -58,6 +58,8 @@ pub struct Store {
     pub(crate) changed: Ticket,
     /// The durable incarnation, and whether damage has been met since.
     pub(crate) durable_marks: (Incarnation, bool),
+    /// How far the disk had come before this opening wrote to it.
+    pub(crate) found: Mark,
     /// Those that are not durable yet.
     pub(crate) incarnations: VecDeque<(Ticket, Incarnation)>,
     pub(crate) is_faulty: bool,
@@ -82,6 +84,11 @@ impl Store {
     /// The durable incarnation and ticket.
     pub fn mark(&self) -> Mark {
         Mark { incarnation: self.durable_marks.0, records: self.durable().0 }
+    }
+
+    /// [`Store::mark`] as it was found. Opening a disk adds records, even to an old copy.
+    pub fn mark_found(&self) -> Mark {
+        self.found
     }
 
     pub fn capacity_chunks(&self) -> u32 {

@@ -12,7 +12,9 @@ use ballast_map::{Peer, Time};
 use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
 use ballast_monitor::{Config, Founding, Inventory, Monitor, Save, Stored, StoredError};
 use ballast_runtime::trust::Credential;
-use ballast_runtime::{Keyring, Mailbox, Reactor, ReactorConfig, Sender, StopSignal, now};
+use ballast_runtime::{
+    Keyring, Mailbox, MarkerFile, Reactor, ReactorConfig, Sender, StopSignal, now,
+};
 use ballast_wire::Machine;
 use tokio::sync::oneshot;
 
@@ -38,15 +40,19 @@ pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
         listen: Some(config.listen),
         lane: 0,
     })?;
-    let (monitor, file) = recover(config, machine_config(config, &keyring)?)
+    let marker_file = MarkerFile::open(&keyring.identity(), &config.state);
+    let machine = Config { marker: marker_file.take(), ..machine_config(config, &keyring)? };
+    let (monitor, file) = recover(config, machine)
         .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
+    marker_file.keep(monitor.marker());
     let (done, saved) = reactor.mailbox();
     let (asker, questions) = reactor.mailbox();
     let saves = file.spawn(done)?;
     let ask = move |key, request| Box::pin(ask(asker.clone(), key, request)) as _;
     api::serve(config, keyring.clone(), Box::new(ask))?;
     let askers = HashMap::new();
-    MonitorDaemon { monitor, reactor, keyring, saves, saved, questions, askers }.serve()
+    MonitorDaemon { monitor, reactor, keyring, marker_file, saves, saved, questions, askers }
+        .serve()
 }
 
 /// Fills the empty state directory of a monitor that is not running from a backup.
@@ -83,6 +89,7 @@ fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<C
         id,
         monitors: config.monitors.iter().map(founder).collect(),
         seed: rand::random(),
+        marker: None,
         unix_ms_at_zero: unix.saturating_sub(now() - Time(0)).as_millis() as u64,
         founding: Founding {
             expected_nodes: config.founding_nodes.try_into()?,
@@ -121,6 +128,7 @@ struct MonitorDaemon {
     monitor: Monitor,
     reactor: Reactor,
     keyring: Keyring,
+    marker_file: MarkerFile,
     saves: mpsc::SyncSender<Save>,
     saved: Mailbox<Result<(), redb::Error>>,
     questions: Mailbox<Question>,
@@ -148,6 +156,7 @@ impl MonitorDaemon {
         while let Some(outcome) = self.saved.take() {
             outcome.context("cannot write the monitor's state")?;
             self.monitor.handle_saved(now);
+            self.marker_file.keep(self.monitor.marker());
         }
         while let Some((key, request, reply)) = self.questions.take() {
             self.askers.insert(key, reply);

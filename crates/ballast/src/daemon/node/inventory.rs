@@ -1,7 +1,7 @@
 //! What a stopped node holds, for a restore of the monitors.
 
 use anyhow::ensure;
-use ballast_map::NodeId;
+use ballast_map::{Lineage, NodeId};
 use ballast_monitor::Inventory;
 use ballast_runtime::trust::Credential;
 use ballast_store::device::Device;
@@ -32,6 +32,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         disk: store.label().disk,
         capacity_chunks: store.capacity_chunks(),
         mark: store.mark(),
+        lineage: Lineage(rand::random()),
         damaged: store.was_damaged(),
     };
     let copies = sound.map(|(group, log)| (group, log.last())).collect();

@@ -12,7 +12,9 @@ use ballast_map::{Peer, Time};
 use ballast_node::Node;
 use ballast_runtime::fault::Injector;
 use ballast_runtime::trust::Credential;
-use ballast_runtime::{Disk, DiskQueue, Keyring, Mailbox, Reactor, ReactorConfig, StopSignal, now};
+use ballast_runtime::{
+    Disk, DiskQueue, Keyring, Mailbox, MarkerFile, Reactor, ReactorConfig, StopSignal, now,
+};
 use ballast_store::device::Device;
 use ballast_wire::Machine;
 use tokio::sync::oneshot;
@@ -46,6 +48,8 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
     let scrapes = serve_metrics(config, &keyring, &reactor)?;
     let mut sizes = ballast_store::Config::for_disk(disk.size());
     sizes.checksum_cache_bytes = config.checksum_cache_bytes.unwrap_or(sizes.checksum_cache_bytes);
+    let marker_file = MarkerFile::open(&identity, &config.disk);
+    let marker = marker_file.take();
     let store = claim(&mut disk, identity.cluster, id, &sizes, force)
         .with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
 
@@ -61,11 +65,23 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         address: reactor.address().unwrap_or(config.listen),
         monitors: config.monitors.clone(),
         nonce: rand::random(),
+        marker,
     };
     let node = Node::new(node_config.clone(), store);
+    marker_file.keep(node.marker());
     let next_cpu_reading = Time(0);
-    NodeDaemon { node, node_config, reactor, disk, revival, next_cpu_reading, keyring, scrapes }
-        .serve()
+    NodeDaemon {
+        node,
+        node_config,
+        reactor,
+        disk,
+        marker_file,
+        revival,
+        next_cpu_reading,
+        keyring,
+        scrapes,
+    }
+    .serve()
 }
 
 type Scrapes = Mailbox<oneshot::Sender<Snapshot>>;
@@ -89,6 +105,7 @@ struct NodeDaemon {
     node_config: ballast_node::Config,
     reactor: Reactor,
     disk: DiskQueue,
+    marker_file: MarkerFile,
     revival: Revival,
     next_cpu_reading: Time,
     keyring: Keyring,
@@ -124,8 +141,10 @@ impl NodeDaemon {
     /// Starts the node's next life, as a restart would, once the disk can be recovered afresh.
     fn revive(&mut self) {
         if let Some(store) = self.revival.poll_store(now(), self.disk.is_idle()) {
-            self.node_config.nonce = rand::random();
+            // A disk that has failed a write has proved nothing.
+            (self.node_config.nonce, self.node_config.marker) = (rand::random(), None);
             self.node = Node::new(self.node_config.clone(), store);
+            self.marker_file.keep(self.node.marker());
         }
     }
 
@@ -169,6 +188,8 @@ impl NodeDaemon {
             self.node.handle_io(now, id, result);
             any = true;
         }
+        // Before any acknowledgement of that can leave.
+        self.marker_file.keep(self.node.marker());
         any
     }
 }

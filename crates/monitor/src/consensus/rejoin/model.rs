@@ -1,6 +1,7 @@
-//! Every way in which one monitor can lose its disk during two terms, with votes in flight.
+//! Every way in which two monitors can lose their disks during two terms, with votes in flight.
 //!
-//! Monitor 0 is the one that goes back. Monitors 1 and 2 may both stand in term 1, and 2 again in
+//! Monitor 0 goes back and rejoins. One of monitors 3 and 4 may go back too, and after that only
+//! reports. Monitors 1 and 2 may both stand in term 1, and 2 again in
 //! term 2; a leader writes one entry. Any request that was ever sent may arrive at any later time,
 //! and so may any answer: a candidate wins, or a leader commits, with any quorum of the answers sent.
 
@@ -14,11 +15,13 @@ use super::{Report, floor};
 /// Candidate and term.
 const BALLOTS: [(usize, u8); 3] = [(1, 1), (2, 1), (2, 2)];
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Rule {
     TrustTheDisk,
     Reports,
     ReportsAndLives,
+    /// With lives, and a report says whether its sender is sound.
+    SoundReports,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,8 +30,9 @@ struct Monitor {
     has_voted: bool,
     /// Bit `t` is the entry of term `t`, so a larger log is a more up-to-date one.
     log: u8,
-    /// Its term and log when it reported to monitor 0, and so learned of that one's new life.
-    report: Option<(u8, u8)>,
+    is_old: bool,
+    /// Its term, log and age when it reported to monitor 0, and so learned of that one's new life.
+    report: Option<(u8, u8, bool)>,
 }
 
 /// Each monitor's answer, if it has sent one: whether it then knew of the new life.
@@ -56,6 +60,7 @@ struct World {
 struct Model {
     size: usize,
     rule: Rule,
+    old_disks: usize,
 }
 
 impl World {
@@ -64,7 +69,7 @@ impl World {
     }
 
     fn enter(&mut self, at: usize, term: u8) -> Option<&mut Monitor> {
-        let monitor = &mut self.monitors[at];
+        let monitor = Some(&mut self.monitors[at]).filter(|it| !it.is_old)?;
         if term > monitor.term {
             (monitor.term, monitor.has_voted) = (term, false);
         }
@@ -95,7 +100,7 @@ impl World {
 
     fn report(mut self, at: usize) -> Option<Self> {
         let monitor = &mut self.monitors[at];
-        monitor.report.get_or_insert((monitor.term, monitor.log));
+        monitor.report.get_or_insert((monitor.term, monitor.log, monitor.is_old));
         (self.is_rejoining && at != 0).then_some(self)
     }
 
@@ -111,7 +116,7 @@ impl World {
             }
         }
         if !self.is_rejoining {
-            self.monitors.iter_mut().for_each(|it| it.report = it.report.and(Some((0, 0))));
+            self.monitors.iter_mut().for_each(|it| it.report = it.report.and(Some((0, 0, false))));
         }
         let all_about = |at: usize| {
             (self.monitors[at], self.ballots.map(|it| (it.votes[at], it.acknowledgements[at])))
@@ -144,7 +149,7 @@ impl Model {
         let count = |counts: fn(&Option<bool>) -> bool, from| {
             answers[from..].iter().filter(|it| counts(it)).count()
         };
-        let is_void = self.rule == Rule::ReportsAndLives && answers[0] == Some(false);
+        let is_void = self.rule >= Rule::ReportsAndLives && answers[0] == Some(false);
         let with_old_life =
             if world.knows(counter) { 0 } else { count(|it| *it == Some(false), 0) };
         let counted = count(Option::is_some, usize::from(is_void)).max(with_old_life);
@@ -164,18 +169,29 @@ impl Model {
         (!std::mem::replace(&mut world.has_crashed, true)).then_some(world)
     }
 
+    /// It matters only for what it then reports, so it may as well happen just before.
+    fn crash_another(&self, mut world: World, at: usize) -> Option<World> {
+        let is_spent = self.old_disks < 2 || world.monitors.iter().any(|it| it.is_old);
+        (!is_spent && world.monitors[at].report.is_none()).then_some(())?;
+        world.monitors[at] = Monitor { is_old: true, ..Monitor::default() };
+        world.report(at)
+    }
+
     fn rejoin(&self, mut world: World) -> Option<World> {
         world.is_rejoining.then_some(())?;
         let ids = || (0..self.size as u64).map(MonitorId);
         let voters: BTreeMap<_, _> = ids().map(|id| (id, ([127, 0, 0, 1], 1).into())).collect();
-        let report = |(term, log): (u8, u8)| Report {
+        let report = |(term, log, is_old): (u8, u8, bool)| Report {
             term: term.into(),
             last: (log.into(), 1),
             voters: voters.clone(),
+            is_sound: !is_old || self.rule < Rule::SoundReports,
+            ..Report::default()
         };
         let reports =
             ids().zip(world.monitors).filter_map(|(id, it)| Some((id, report(it.report?))));
-        let floor = floor(MonitorId(0), &report((0, 0)), &reports.collect(), &voters)?;
+        let own = Report { is_sound: false, ..report((0, 0, true)) };
+        let floor = floor(MonitorId(0), &own, &reports.collect(), &voters)?;
         world.monitors[0] =
             Monitor { term: floor.term as u8, has_voted: true, ..Monitor::default() };
         (world.is_rejoining, world.floor) = (false, floor.last.0 as u8);
@@ -185,6 +201,7 @@ impl Model {
     fn successors(&self, world: World) -> Vec<World> {
         let mut next = vec![self.crash(world), self.rejoin(world)];
         next.extend((0..self.size).map(|at| world.report(at)));
+        next.extend((3..self.size).map(|at| self.crash_another(world, at)));
         for ballot in 0..BALLOTS.len() {
             next.push(Some(self.conclude(world, ballot)));
             next.extend(
@@ -221,18 +238,23 @@ const BOTH: [&str; 2] = ["a committed entry is lost", "two leaders in one term"]
 
 #[test]
 fn plain_raft_fails_with_an_old_disk() {
-    assert_eq!(Model { size: 3, rule: Rule::TrustTheDisk }.violations(), BOTH);
+    assert_eq!(Model { size: 3, rule: Rule::TrustTheDisk, old_disks: 1 }.violations(), BOTH);
 }
 
 #[test]
 fn reports_alone_serve_three_monitors_but_not_five() {
-    assert!(Model { size: 3, rule: Rule::Reports }.violations().is_empty());
-    assert_eq!(Model { size: 5, rule: Rule::Reports }.violations(), BOTH);
+    assert!(Model { size: 3, rule: Rule::Reports, old_disks: 1 }.violations().is_empty());
+    assert_eq!(Model { size: 5, rule: Rule::Reports, old_disks: 1 }.violations(), BOTH);
 }
 
 #[test]
-fn reports_and_lives_are_safe() {
+fn with_two_old_disks_lives_are_not_enough() {
+    assert_eq!(Model { size: 5, rule: Rule::ReportsAndLives, old_disks: 2 }.violations(), BOTH);
+}
+
+#[test]
+fn sound_reports_and_lives_are_safe() {
     for size in 3..=5 {
-        assert!(Model { size, rule: Rule::ReportsAndLives }.violations().is_empty());
+        assert!(Model { size, rule: Rule::SoundReports, old_disks: 2 }.violations().is_empty());
     }
 }

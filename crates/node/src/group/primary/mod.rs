@@ -35,8 +35,9 @@ pub(super) struct Primary {
     admission: Admission,
     /// One for each entry of this interval in the tail.
     in_flight: VecDeque<InFlight>,
-
     status: Option<GroupStatus>,
+    /// How many members were down when the status was last told, if that held the group up.
+    told_down: usize,
 }
 
 impl Primary {
@@ -49,8 +50,8 @@ impl Primary {
             lesson: Lesson(0),
             admission: Admission::default(),
             in_flight: VecDeque::new(),
-
             status: None,
+            told_down: 0,
         }
     }
 
@@ -120,20 +121,26 @@ impl Primary {
 
     /// Tells the monitor of any change. An interval that is just peering is not worth a message.
     fn announce(&mut self, cx: &mut Context, replica: &Replica) {
+        let active = self.is_active(cx, replica);
+        let is_ready = !active && self.peering.is_settled() && replica.is_complete(cx);
+        let down = replica.acting.iter().filter(|it| is_ready && !cx.map().is_alive(**it)).count();
         let status = GroupStatus {
             group: replica.id,
             interval: replica.interval,
-            active: self.is_active(cx, replica),
+            active,
+            held_up: down > 0 || is_ready && self.peering.is_overdue(cx.now),
             stale: self.stale.clone(),
             caught_up: self.caught_up(replica),
         };
         let is_news = match &self.status {
-            Some(told) => *told != status,
-            None => status.active || !status.stale.is_empty() || !status.caught_up.is_empty(),
+            Some(told) => *told != status || self.told_down != down,
+            None => {
+                active || status.held_up || !status.stale.is_empty() || !status.caught_up.is_empty()
+            }
         };
         if is_news {
             cx.news.statuses.push(status.clone());
-            self.status = Some(status);
+            (self.status, self.told_down) = (Some(status), down);
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Every member holds every acknowledged write, unless its disk is old. A witness's disk is not, so
 //! a primary that is one keeps its own log and need wait for nobody. Any other primary gathers
-//! reports and takes the best log, trusting that of two disks one is good. Each member then cuts its
+//! reports until it has a witness's or everyone's, and takes the best log. Each member then cuts its
 //! tail back to where it agrees and follows. A no-op goes last: when it commits, all hold the same
 //! log, the group is active, and no entry that was discarded can ever win again.
 
@@ -19,13 +19,12 @@ use crate::context::Context;
 use crate::group::Replica;
 
 const ASK_AGAIN: Duration = Duration::from_millis(50);
-/// Two disks may both be old, so after a restart a member that is down is awaited as if it were up.
-const AWAIT_MISSING: Duration = Duration::from_secs(20);
 
 pub(super) struct Peering {
     stage: Stage,
     /// From the other members, until the log is settled and each has been told what to keep.
     reports: Vec<(NodeId, Report)>,
+    began: Time,
     asked: Time,
 }
 
@@ -46,11 +45,15 @@ enum Stage {
 impl Peering {
     pub fn new(cx: &mut Context, replica: &Replica) -> Self {
         replica.other_members(cx).into_iter().for_each(|node| cx.peers.expect(cx.now, node));
-        Self { stage: Stage::Gathering, reports: Vec::new(), asked: cx.now }
+        Self { stage: Stage::Gathering, reports: Vec::new(), began: cx.now, asked: cx.now }
     }
 
     pub fn is_settled(&self) -> bool {
         matches!(self.stage, Stage::Settled | Stage::Done)
+    }
+
+    pub fn is_overdue(&self, now: Time) -> bool {
+        now - self.began >= ASK_AGAIN
     }
 
     fn has_report(&self, node: NodeId) -> bool {
@@ -118,11 +121,7 @@ impl Primary {
         reports.push((cx.id, replica.report(cx)));
         let absent =
             replica.other_members(cx).into_iter().filter(|node| !self.peering.has_report(*node));
-        let absent = absent.map(|node| match cx.map().state_of(node) {
-            NodeState::Down if cx.now - replica.opened < AWAIT_MISSING => NodeState::Up,
-            state => state,
-        });
-        let absent: Vec<_> = absent.collect();
+        let absent: Vec<_> = absent.map(|node| cx.map().state_of(node)).collect();
         if !suffices(&reports, &absent) {
             return;
         }
@@ -192,12 +191,10 @@ impl Primary {
 
 /// Whether one of `reports` must hold every acknowledged write, given the members yet to report.
 ///
-/// A blank disk vouches for nothing, so beside one we wait for anybody who might still come.
+/// Any number of unproved disks may all be old, so only an operator can end the wait for the rest.
 fn suffices(reports: &[(NodeId, Report)], absent: &[NodeState]) -> bool {
-    let informed = reports.iter().filter(|(_, report)| report.state != CopyState::Blank).count();
     reports.iter().any(|(_, report)| report.witness)
         || absent.iter().all(|state| *state == NodeState::Lost)
-        || (informed >= 2 && !absent.iter().any(|state| state.is_alive()))
 }
 
 /// A complete copy that holds the entry at the highest commit point that anybody knows.
@@ -245,15 +242,13 @@ mod tests {
     }
 
     #[test]
-    fn a_restarted_survivor_waits_for_a_second_opinion() {
-        let member = |state| (NodeId(0), report(state, Position::ZERO, &[]));
-        let [complete, old, blank] =
-            [CopyState::Complete, CopyState::Incomplete, CopyState::Blank].map(member);
-        let alone = std::slice::from_ref(&complete);
-        assert!(!suffices(alone, &[NodeState::Down]));
-        assert!(suffices(alone, &[NodeState::Lost]));
-        assert!(suffices(&[complete.clone(), old], &[NodeState::Down]));
-        assert!(!suffices(&[complete.clone(), blank.clone()], &[NodeState::Down]));
-        assert!(suffices(&[complete, blank], &[]));
+    fn without_a_witness_every_member_is_awaited() {
+        let unproved = (NodeId(0), report(CopyState::Complete, Position::ZERO, &[]));
+        let witness = (NodeId(1), Report { witness: true, ..unproved.1.clone() });
+        let two = [unproved.clone(), unproved.clone()];
+        assert!(!suffices(&two, &[NodeState::Down]));
+        assert!(suffices(&two, &[NodeState::Lost]));
+        assert!(suffices(&two, &[]));
+        assert!(suffices(&[unproved, witness], &[NodeState::Down]));
     }
 }

@@ -1,0 +1,46 @@
+//! Whether a monitor is *sound*: sure that it has forgotten nothing on which a quorum relied.
+//!
+//! It becomes so by rejoining and catching up, and writes that down with its lineage. It is still
+//! sound after a restart if its [`Marker`] has carried that lineage on.
+
+use ballast_map::{MonitorId, Time};
+use ballast_wire::Marker;
+
+use super::Consensus;
+use crate::admin::Error;
+
+impl Consensus {
+    pub fn marker(&self) -> Marker {
+        self.marker
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        let promises = &self.raft.store().promises;
+        promises.sound_in.is_some_and(|it| it == self.marker.lineage || promises.trust_disks)
+    }
+
+    /// To be called when nothing is left to collect, so that the write that says that the disk is
+    /// sound also holds the term and the entries that make it so.
+    pub fn review_soundness(&mut self, trust_disks: bool) {
+        if self.leader().is_none() {
+            return;
+        }
+        self.lost.clear();
+        if self.is_caught_up() {
+            let (sound_in, log) = (Some(self.marker.lineage), self.raft.mut_store());
+            if (log.promises.sound_in, log.promises.trust_disks) != (sound_in, trust_disks) {
+                log.promise(|it| (it.sound_in, it.trust_disks) = (sound_in, trust_disks));
+            }
+        }
+    }
+
+    /// The others hear of it in this monitor's reports.
+    pub fn declare_lost(&mut self, now: Time, id: MonitorId) -> Result<(), Error> {
+        if id == self.id || self.is_in_touch(now, id) {
+            return Err(Error::Refused("cannot give up on that monitor: it is alive".into()));
+        }
+        tracing::warn!(%id, "an operator has declared a monitor lost");
+        self.lost.insert(id);
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! Keeps a [`Marker`] in the host's memory, where it outlives the process but not the kernel.
+//!
+//! It is a mapped file in shared memory, so bringing it up to date is two plain stores. The file also
+//! holds the kernel's boot id, in case its directory is not as volatile as it should be, and the path
+//! of the disk, so that the markers of disks that are gone can be swept away.
+
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::ptr;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use ballast_map::{Incarnation, Lineage};
+use ballast_wire::{Mark, Marker};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+
+use crate::trust::Identity;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// Of many processes that start together, only the first sweeps.
+const SWEEP_AFTER: Duration = Duration::from_secs(10);
+
+/// The start of the file. The boot id follows, on a line of its own, and then the disk's path.
+#[repr(C)]
+struct Words {
+    /// Zero while there is no marker.
+    lineage: AtomicU64,
+    incarnation: AtomicU64,
+    records: AtomicU64,
+}
+
+/// Where the host allows no marker, this keeps none, and the disk is never proved.
+pub struct MarkerFile(Option<Mapping>);
+
+struct Mapping {
+    words: *mut Words,
+    _lock: File,
+}
+
+impl MarkerFile {
+    pub fn open(owner: &Identity, disk: &Path) -> Self {
+        let name = format!("{}-{}", owner.cluster, owner.name);
+        let mapping = directory().and_then(|dir| Mapping::new(&dir.join(name), disk));
+        let complain = |error: &io::Error| {
+            tracing::warn!(%error, "cannot keep a marker, so each restart counts as a power cut");
+        };
+        Self(mapping.inspect_err(complain).ok())
+    }
+
+    /// To be called before the disk is opened, as that moves even an old copy on. Should the process
+    /// die before it has judged the disk, the next then has no marker to be fooled by.
+    pub fn take(&self) -> Option<Marker> {
+        let words = self.0.as_ref()?.words();
+        let incarnation = Incarnation(words.incarnation.load(Ordering::Relaxed));
+        let mark = Mark { incarnation, records: words.records.load(Ordering::Relaxed) };
+        let lineage = Lineage(words.lineage.swap(0, Ordering::SeqCst));
+        (lineage != Lineage(0)).then_some(Marker { lineage, mark })
+    }
+
+    /// Death between these stores leaves a mark that covers all that has been acknowledged.
+    pub fn keep(&self, Marker { lineage, mark }: Marker) {
+        let Some(words) = self.0.as_ref().map(Mapping::words) else { return };
+        words.records.store(mark.records, Ordering::Release);
+        words.incarnation.store(mark.incarnation.0, Ordering::Release);
+        words.lineage.store(lineage.0, Ordering::Release);
+    }
+}
+
+impl Mapping {
+    fn new(path: &Path, disk: &Path) -> io::Result<Self> {
+        let (boot, disk) = (fs::read(BOOT_ID)?, std::path::absolute(disk)?);
+        let mut file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        file.try_lock()?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        if !bytes.get(size_of::<Words>()..).is_some_and(|rest| rest.starts_with(&boot)) {
+            bytes.clear();
+        }
+        bytes.resize(size_of::<Words>(), 0);
+        bytes.extend([&boot, disk.as_os_str().as_bytes()].concat());
+        // Written before it is mapped, so that a full file system gives an error and not a signal.
+        file.write_all_at(&bytes, 0)?;
+        file.set_len(bytes.len() as u64)?;
+        let (len, access) = (size_of::<Words>(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the kernel chooses the address, so no other memory is affected.
+        let words = unsafe { mmap(ptr::null_mut(), len, access, MapFlags::SHARED, &file, 0)? };
+        Ok(Self { words: words.cast(), _lock: file })
+    }
+
+    fn words(&self) -> &Words {
+        // SAFETY: it is mapped, aligned and inside the file, and any bytes are valid words.
+        unsafe { &*self.words }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: this is the mapping that `new` made, and nothing borrows it any more.
+        unsafe { munmap(self.words.cast(), size_of::<Words>()).ok() };
+    }
+}
+
+/// Anyone can make a directory in shared memory, so it counts only if it is ours alone.
+fn directory() -> io::Result<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let dir = PathBuf::from(format!("/dev/shm/ballast-{user}"));
+    DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
+    let found = fs::symlink_metadata(&dir)?;
+    if !found.is_dir() || found.uid() != user || found.mode() & 0o022 != 0 {
+        return Err(io::Error::other(format!("others can write to {}", dir.display())));
+    }
+    if found.modified()?.elapsed().is_ok_and(|age| age > SWEEP_AFTER) {
+        fs::read_dir(&dir)?.flatten().for_each(|entry| _ = remove_if_orphaned(&entry.path()));
+    }
+    Ok(dir)
+}
+
+fn remove_if_orphaned(path: &Path) -> Option<()> {
+    let bytes = fs::read(path).ok()?;
+    let disk = bytes.get(size_of::<Words>()..)?.splitn(2, |byte| *byte == b'\n').nth(1)?;
+    (!Path::new(OsStr::from_bytes(disk)).try_exists().ok()?).then_some(())?;
+    File::open(path).ok()?.try_lock().ok()?;
+    fs::remove_file(path).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MARKER: Marker =
+        Marker { lineage: Lineage(7), mark: Mark { incarnation: Incarnation(2), records: 9 } };
+
+    fn open(dir: &Path) -> MarkerFile {
+        MarkerFile(Mapping::new(&dir.join("marker"), &dir.join("disk")).ok())
+    }
+
+    #[test]
+    fn a_marker_is_found_once_by_one_process_and_only_in_the_same_boot() {
+        let dir = tempfile::tempdir().unwrap();
+        let first = open(dir.path());
+        first.keep(MARKER);
+        assert_eq!(open(dir.path()).take(), None);
+        drop(first);
+        assert_eq!(open(dir.path()).take(), Some(MARKER));
+        assert_eq!(open(dir.path()).take(), None);
+
+        open(dir.path()).keep(MARKER);
+        let file = File::options().write(true).open(dir.path().join("marker")).unwrap();
+        file.write_all_at(b"another boot", size_of::<Words>() as u64).unwrap();
+        assert_eq!(open(dir.path()).take(), None);
+    }
+
+    #[test]
+    fn a_marker_is_swept_away_once_its_disk_and_its_process_are_gone() {
+        let dir = tempfile::tempdir().unwrap();
+        let (marker, disk) = (dir.path().join("marker"), dir.path().join("disk"));
+        let running = open(dir.path());
+        assert_eq!(remove_if_orphaned(&marker), None);
+        drop(running);
+        fs::write(&disk, "").unwrap();
+        assert_eq!(remove_if_orphaned(&marker), None);
+        fs::remove_file(&disk).unwrap();
+        assert_eq!(remove_if_orphaned(&marker), Some(()));
+    }
+}

@@ -1,0 +1,132 @@
+//! When restarted members may go on without one that is down: on proof, or on an operator's word.
+
+use ballast_map::{NodeId, Peer};
+use ballast_monitor::admin::{NodeOrder, Order, Setting};
+use ballast_sim::check::Intent;
+use ballast_sim::world::{Cluster, gateway, millis, name_of, seconds};
+
+use crate::script::{Script, VOLUME, block, the_end};
+
+fn stop_all(s: &mut Script, how: fn(&mut Cluster, Peer)) {
+    s.quietly(|cluster| {
+        cluster.peers().collect::<Vec<_>>().into_iter().for_each(|it| how(cluster, it))
+    });
+    s.note(format_args!("every process stops"));
+}
+
+fn start_all_but(s: &mut Script, absent: &[NodeId]) {
+    let present = s.peers().filter(|peer| absent.iter().all(|it| *peer != (*it).into()));
+    let present: Vec<_> = present.collect();
+    s.quietly(|cluster| present.into_iter().for_each(|peer| cluster.start(peer)));
+    s.note(format_args!("all start but {:?}", absent.iter().map(|it| it.0).collect::<Vec<_>>()));
+}
+
+/// Every process is killed, and two disks lose a write of which no heartbeat has told.
+fn roll_back_two(s: &mut Script) {
+    let [a, b, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let images = [a, b].map(|node| (node, s.image(node)));
+    s.write(block(0, 0));
+    stop_all(s, Cluster::kill);
+    images.into_iter().for_each(|(node, image)| s.replace_disk(node, Some(image)));
+}
+
+/// A read waits, and `status` says for whom, until `remedy`.
+fn waits_for(s: &mut Script, absent: NodeId, remedy: impl FnOnce(&mut Script)) {
+    s.run_for(seconds(5));
+    s.guest = s.open(gateway(0), VOLUME);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(seconds(60));
+    s.history.check();
+    assert!(!s.is_answered(read), "the group has gone on without proof");
+    assert_eq!(s.status().expect("there is a quorum").awaited, [name_of(absent)]);
+    remedy(s);
+    s.await_answer(read);
+}
+
+#[test]
+fn two_barely_old_disks_wait_for_the_third_however_long() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    roll_back_two(&mut s);
+    start_all_but(&mut s, &[c]);
+    waits_for(&mut s, c, |s| s.start(c));
+    the_end!(s);
+}
+
+#[test]
+fn an_old_disk_is_not_proved_by_starting_again() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    roll_back_two(&mut s);
+    for lasts in [millis(1), seconds(5)] {
+        start_all_but(&mut s, &[c]);
+        s.run_for(lasts);
+        stop_all(&mut s, Cluster::kill);
+    }
+    start_all_but(&mut s, &[c]);
+    waits_for(&mut s, c, |s| s.start(c));
+    the_end!(s);
+}
+
+#[test]
+fn nobody_is_dropped_in_favour_of_a_witness_that_is_only_thought_alive() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let images = [a, b].map(|node| (node, s.image(node)));
+    s.write(block(0, 0));
+    [b, c].into_iter().for_each(|node| s.kill(node));
+    s.begin_write(block(0, 1));
+    s.until("both are down", |it| !it.map().is_alive(b) && !it.map().is_alive(c));
+    stop_all(&mut s, Cluster::kill);
+    images.into_iter().for_each(|(node, image)| s.replace_disk(node, Some(image)));
+    start_all_but(&mut s, &[a, c]);
+    s.until("one is back", |it| it.map().is_alive(b));
+    s.start(a);
+    waits_for(&mut s, c, |s| s.start(c));
+    the_end!(s);
+}
+
+#[test]
+fn members_that_were_only_killed_go_on_without_the_third() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    stop_all(&mut s, Cluster::kill);
+    s.power_off(a);
+    start_all_but(&mut s, &[c]);
+    let began = s.now();
+    s.until_active(&[a, b]);
+    assert!(s.now() - began < seconds(3));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn after_a_power_cut_an_operator_ends_the_wait_and_loses_nothing() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    s.write(block(0, 0));
+    stop_all(&mut s, Cluster::power_off);
+    start_all_but(&mut s, &[c]);
+    waits_for(&mut s, c, |s| s.order_node(c, NodeOrder::DeclareLost));
+    the_end!(s);
+}
+
+#[test]
+fn or_has_said_beforehand_that_disks_can_be_trusted() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    s.order(Order::Set(Setting::TrustDisks(true)));
+    s.write(block(0, 0));
+    stop_all(&mut s, Cluster::power_off);
+    start_all_but(&mut s, &[c]);
+    s.run_for(seconds(2));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.read(block(0, 0));
+    the_end!(s);
+}
