@@ -4,6 +4,7 @@
 //! scrub must find the copies in agreement, and the record is judged. Time limits here are generous,
 //! and only tell slow from stuck. Speed is measured in benchmarks.
 
+mod absence;
 mod disks;
 mod gateways;
 mod links;
@@ -105,6 +106,10 @@ impl Scenario {
         Self { nodes: 3, ..self }
     }
 
+    const fn with_five_monitors(self) -> Self {
+        Self { monitors: 5, ..self }
+    }
+
     const fn needing(self, needs: Needs) -> Self {
         Self { needs, ..self }
     }
@@ -123,7 +128,7 @@ impl Scenario {
 
     pub fn all() -> impl Iterator<Item = &'static Self> {
         let families = [nodes::ALL, links::ALL, disks::ALL, stale::ALL, rot::ALL, monitors::ALL];
-        families.into_iter().chain([gateways::ALL, upkeep::ALL, mix::ALL]).flatten()
+        families.into_iter().chain([absence::ALL, gateways::ALL, upkeep::ALL, mix::ALL]).flatten()
     }
 
     /// How many this machine can play side by side: each keeps up to four cores busy.

@@ -1,7 +1,9 @@
 //! Monitors that die, and that return knowing less than they did.
 
-use super::trial::{Trial, sleep};
-use super::{Result, Scenario, require, scenario};
+use std::time::Instant;
+
+use super::trial::{LONG_ABSENCE, Trial, sleep};
+use super::{Needs, Result, Scenario, require, scenario};
 use crate::cluster::{Backup, Cluster};
 
 pub const ALL: &[Scenario] = &[
@@ -12,7 +14,19 @@ pub const ALL: &[Scenario] = &[
     scenario("two-empty-monitors", "empty monitors would be a majority, and wait", two_empty),
     scenario("two-old-monitors", "old monitors would be a majority, and wait", two_old),
     scenario("forgetful-voter", "an old monitor must not elect one that lags", forgetful_voter),
-    Scenario { monitors: 5, ..scenario("five-monitors", "two of five are lost", five_monitors) },
+    scenario("five-monitors", "two of five are lost", five_monitors).with_five_monitors(),
+    scenario("two-old-of-five", "two forget a change, two missed it, one is dead", two_old_of_five)
+        .with_five_monitors(),
+    scenario(
+        "two-old-of-five-cut",
+        "the same, but those that missed it ran on",
+        two_old_of_five_cut,
+    )
+    .with_five_monitors()
+    .needing(Needs::Cuts),
+    scenario("old-and-empty-of-five", "the same, with one of the two empty", old_and_empty_of_five)
+        .with_five_monitors()
+        .needing(Needs::Cuts),
     scenario("all-monitors-empty", "monitors that know nothing must destroy nothing", all_empty)
         .losing_gateways(),
 ];
@@ -152,6 +166,59 @@ fn five_monitors(trial: &Trial) -> Result {
     trial.wait_until("the emptied monitor to follow", |status| status.is(other, "follower"))?;
     remembers(trial, "kept")?;
     trial.each(&[&leader, node], Cluster::restart).map(drop)
+}
+
+/// Three of five commit a change while the last two are `away`. The first two then forget it, and
+/// the third dies. Four monitors now agree with each other, and all are wrong.
+fn outvoted(
+    trial: &Trial,
+    away: fn(&Cluster, &str) -> crate::cluster::Result<()>,
+    spoil: impl FnOnce(&[String]) -> Result,
+    back: fn(&Cluster, &str) -> crate::cluster::Result<()>,
+) -> Result {
+    let monitors = trial.cluster.names("monitor");
+    let (forgetful, knowing, lagging) = (&monitors[..2], &monitors[2], &monitors[3..]);
+    let backups = [back_up(trial, &forgetful[..1])?, back_up(trial, &forgetful[1..])?];
+    trial.each(lagging, away)?;
+    sleep(3.0);
+    create(trial, "kept")?;
+    trial.cluster.strike(&monitors[..3])?;
+    trial.each(&monitors[..3], Cluster::kill)?;
+    backups.iter().flatten().try_for_each(Backup::restore)?;
+    spoil(forgetful)?;
+    trial.each(lagging, back)?;
+    for _ in 0..2 {
+        trial.each(forgetful, Cluster::restart)?;
+        never_denies(trial, "kept")?;
+    }
+    trial.cluster.restart(knowing)?;
+    remembers(trial, "kept")
+}
+
+/// For a good while, the monitors either remember the volume or give no answer.
+fn never_denies(trial: &Trial, name: &str) -> Result {
+    let deadline = Instant::now() + LONG_ABSENCE / 2;
+    while Instant::now() < deadline {
+        match lists(trial, name) {
+            Ok(listed) => require(listed, format!("WRONG ANSWER: volume {name} is not listed"))?,
+            Err(error) => require(error.to_string().contains("quorum"), error)?,
+        }
+        sleep(0.2);
+    }
+    Ok(())
+}
+
+fn two_old_of_five(trial: &Trial) -> Result {
+    outvoted(trial, Cluster::kill, |_| Ok(()), Cluster::restart)
+}
+
+fn two_old_of_five_cut(trial: &Trial) -> Result {
+    outvoted(trial, Cluster::isolate, |_| Ok(()), |cluster, _| cluster.heal_links())
+}
+
+fn old_and_empty_of_five(trial: &Trial) -> Result {
+    let empty_one = |forgetful: &[String]| Ok(trial.cluster.wipe(&forgetful[0])?);
+    outvoted(trial, Cluster::isolate, empty_one, |cluster, _| cluster.heal_links())
 }
 
 /// As when the monitors start before their file system is mounted.

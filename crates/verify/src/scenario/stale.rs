@@ -63,7 +63,7 @@ fn empty_disk(trial: &Trial) -> Result {
 
 /// Copies the nodes' disks as they are at one instant, and returns as soon as they lack a write
 /// that has been acknowledged.
-fn back_up_just_now(trial: &Trial, nodes: &[String]) -> Result<Vec<Backup>> {
+pub fn back_up_just_now(trial: &Trial, nodes: &[String]) -> Result<Vec<Backup>> {
     trial.each(nodes, Cluster::pause)?;
     sleep(0.05);
     let backups = trial.each(nodes, Cluster::back_up)?;
@@ -84,7 +84,7 @@ fn back_up(trial: &Trial, nodes: &[String]) -> Result<Vec<Backup>> {
     Ok(backups)
 }
 
-fn roll_back(backups: &[Backup]) -> Result {
+pub fn roll_back(backups: &[Backup]) -> Result {
     Ok(backups.iter().try_for_each(Backup::restore)?)
 }
 

@@ -11,6 +11,8 @@ use crate::cluster::{Cluster, Injector, Options, Status};
 /// For service to resume, and for the cluster to heal.
 pub const SERVICE_LIMIT: Duration = Duration::from_secs(30);
 pub const HEALING_LIMIT: Duration = Duration::from_secs(180);
+/// Long enough to show that a wait for a missing member does not simply run out.
+pub const LONG_ABSENCE: Duration = Duration::from_secs(50);
 /// How long a group that must refuse writes is watched.
 const VIGIL: Duration = Duration::from_secs(6);
 
