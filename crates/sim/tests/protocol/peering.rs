@@ -14,6 +14,7 @@ fn a_restarted_primary_pulls_the_tail_that_it_lost() {
     let before = s.image(a);
     s.afflict(a, Some(Ailment::Hang));
     let write = s.begin_write(block(0, 0));
+    s.power_off(a);
     s.replace_disk(a, Some(before));
     s.afflict(a, None);
     s.show(&["Report", "Pull", "Pulled", "Adopt", "Append", "Written"]);

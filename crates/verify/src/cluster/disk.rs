@@ -89,6 +89,21 @@ impl Cluster {
         Ok(File::create(storage)?.set_len(self.options.disk_size)?)
     }
 
+    /// Kills a node or monitor, and removes the marker that a reboot would take from its host.
+    pub fn power_off(&self, name: &str) -> Result<()> {
+        self.kill(name)?;
+        let process = self.process(name)?;
+        let stored = process.state.or(process.disk).unwrap_or_default();
+        let markers = format!("/dev/shm/ballast-{}", rustix::process::geteuid().as_raw());
+        for entry in fs::read_dir(markers).into_iter().flatten() {
+            let path = entry?.path();
+            if fs::read(&path).is_ok_and(|it| it.ends_with(stored.as_os_str().as_encoded_bytes())) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn served_disk(&self, node: usize) -> PathBuf {
         match self.options.injector {
             Injector::Fuse(_) => self.scratch(&format!("node-{node}.mount/disk")),

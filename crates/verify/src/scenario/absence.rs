@@ -7,7 +7,7 @@
 use std::thread;
 
 use super::stale::{back_up_just_now, roll_back};
-use super::trial::{LONG_ABSENCE, PROBE, Trial};
+use super::trial::{LONG_ABSENCE, PROBE, Trial, sleep};
 use super::{Result, Scenario, require, scenario};
 use crate::cluster::Cluster;
 
@@ -28,10 +28,24 @@ pub const ALL: &[Scenario] = &[
         .losing_gateways(),
     scenario("long-absence-with-spares", "other nodes stand ready to rebuild from the two", spares)
         .losing_gateways(),
+    scenario("long-absence-reboot", "the nodes' hosts have rebooted, and so know nothing", reboot)
+        .on_three_nodes()
+        .losing_gateways(),
+    scenario("site-killed", "a node and a monitor stay down, and all goes on", site_killed)
+        .with_five_monitors()
+        .losing_gateways(),
+    scenario("site-power-cut", "the same after a power cut, on an operator's word", site_power_cut)
+        .with_five_monitors()
+        .losing_gateways(),
 ];
 
 /// Every process in `roles` restarts whenever the two nodes do, which is `starts` times.
-fn play(trial: &Trial, roles: &[&str], starts: u32) -> Result {
+fn play(
+    trial: &Trial,
+    roles: &[&str],
+    starts: u32,
+    stop: fn(&Cluster, &str) -> crate::cluster::Result<()>,
+) -> Result {
     let (cluster, load, nodes) = (&trial.cluster, &trial.clients.load, trial.probed()?);
     let mut returning: Vec<_> = roles.iter().flat_map(|role| cluster.names(role)).collect();
     returning.extend_from_slice(&nodes[..2]);
@@ -44,6 +58,7 @@ fn play(trial: &Trial, roles: &[&str], starts: u32) -> Result {
     let victims = [&nodes[2..], &returning[..]].concat();
     cluster.strike(&victims)?;
     trial.each(&victims, Cluster::kill)?;
+    trial.each(&nodes, stop)?;
     roll_back(&backups)?;
 
     let since = load.now();
@@ -57,26 +72,72 @@ fn play(trial: &Trial, roles: &[&str], starts: u32) -> Result {
 }
 
 fn alone(trial: &Trial) -> Result {
-    play(trial, &[], 1)
+    play(trial, &[], 1, Cluster::kill)
 }
 
 fn new_gateways(trial: &Trial) -> Result {
-    play(trial, &["gateway"], 1)
+    play(trial, &["gateway"], 1, Cluster::kill)
 }
 
 fn new_monitors(trial: &Trial) -> Result {
-    play(trial, &["monitor"], 1)
+    play(trial, &["monitor"], 1, Cluster::kill)
 }
 
 fn cold(trial: &Trial) -> Result {
-    play(trial, &["gateway", "monitor"], 1)
+    play(trial, &["gateway", "monitor"], 1, Cluster::kill)
 }
 
 fn restarts(trial: &Trial) -> Result {
-    play(trial, &["gateway", "monitor"], 3)
+    play(trial, &["gateway", "monitor"], 3, Cluster::kill)
 }
 
 fn spares(trial: &Trial) -> Result {
     trial.cluster.run("config set rebuild-after 2s")?;
     cold(trial)
+}
+
+fn reboot(trial: &Trial) -> Result {
+    play(trial, &["gateway", "monitor"], 2, Cluster::power_off)
+}
+
+/// Starts every process but one monitor and one node, and returns those.
+fn start_all_but_two(trial: &Trial, node: &str) -> Result<[String; 2]> {
+    let absent = [trial.cluster.names("monitor").remove(0), node.to_owned()];
+    let mut present = trial.cluster.others(node);
+    present.retain(|name| !absent.contains(name));
+    trial.each(&present, Cluster::restart)?;
+    Ok(absent)
+}
+
+fn goes_on_without(trial: &Trial, absent: &[String]) -> Result {
+    trial.audit("with a node and a monitor still down")?;
+    trial.serves("with a node and a monitor still down")?;
+    trial.each(absent, Cluster::restart).map(drop)
+}
+
+fn site_killed(trial: &Trial) -> Result {
+    let [node, ..] = trial.probed()?;
+    trial.cluster.kill_all()?;
+    goes_on_without(trial, &start_all_but_two(trial, &node)?)
+}
+
+/// The operator does just what the commands advise.
+fn site_power_cut(trial: &Trial) -> Result {
+    let (cluster, [node, ..]) = (&trial.cluster, trial.probed()?);
+    cluster.kill_all()?;
+    trial.each(&[cluster.names("monitor"), cluster.names("node")].concat(), Cluster::power_off)?;
+    let absent = start_all_but_two(trial, &node)?;
+    let complaint = cluster.run("status").map_or_else(|error| error.to_string(), |answer| answer);
+    require(complaint.contains("ballast monitor declare-lost"), complaint)?;
+    cluster.run(&format!("monitor declare-lost {} --yes", absent[0]))?;
+
+    trial.wait_until("the node to be missed", |status| status.is(&node, "down"))?;
+    let order = format!("node declare-lost {node}");
+    let is_advised = (0..100).any(|_| {
+        sleep(0.1);
+        cluster.run("status --json").is_ok_and(|status| status.contains(&order))
+    });
+    require(is_advised, "status does not say how to go on")?;
+    cluster.run(&format!("{order} --yes"))?;
+    goes_on_without(trial, &absent)
 }

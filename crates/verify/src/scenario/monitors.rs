@@ -24,6 +24,8 @@ pub const ALL: &[Scenario] = &[
     )
     .with_five_monitors()
     .needing(Needs::Cuts),
+    scenario("two-old-of-five-reboot", "the same, after a reboot", two_old_of_five_reboot)
+        .with_five_monitors(),
     scenario("old-and-empty-of-five", "the same, with one of the two empty", old_and_empty_of_five)
         .with_five_monitors()
         .needing(Needs::Cuts),
@@ -210,6 +212,11 @@ fn never_denies(trial: &Trial, name: &str) -> Result {
 
 fn two_old_of_five(trial: &Trial) -> Result {
     outvoted(trial, Cluster::kill, |_| Ok(()), Cluster::restart)
+}
+
+fn two_old_of_five_reboot(trial: &Trial) -> Result {
+    let reboot = |forgetful: &[String]| trial.each(forgetful, Cluster::power_off).map(drop);
+    outvoted(trial, Cluster::kill, reboot, Cluster::restart)
 }
 
 fn two_old_of_five_cut(trial: &Trial) -> Result {

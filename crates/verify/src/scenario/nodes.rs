@@ -33,7 +33,7 @@ pub const ALL: &[Scenario] = &[
     scenario("recreate", "a volume is deleted and made anew while a node is away", recreate)
         .on_three_nodes(),
     scenario("one-stays-down", "every node dies, and one does not come back", one_stays_down),
-    scenario("declare-lost", "a survivor that has restarted waits for an operator", declare_lost),
+    scenario("declare-lost", "a survivor that has lost power waits for an operator", declare_lost),
 ];
 
 fn no_fault(trial: &Trial) -> Result {
@@ -209,7 +209,7 @@ fn declare_lost(trial: &Trial) -> Result {
     let members = trial.probed()?;
     trial.probe_refuses_writes("by a survivor whose disk may be old", || {
         trial.cluster.strike(&members)?;
-        trial.each(&members, Cluster::kill)?;
+        trial.each(&members, Cluster::power_off)?;
         Ok(trial.cluster.restart(&members[2])?)
     })?;
     trial.each(&members[..2], |it, node| it.run(&format!("node declare-lost {node} --yes")))?;
