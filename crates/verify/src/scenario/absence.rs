@@ -127,7 +127,7 @@ fn site_power_cut(trial: &Trial) -> Result {
     cluster.kill_all()?;
     trial.each(&[cluster.names("monitor"), cluster.names("node")].concat(), Cluster::power_off)?;
     let absent = start_all_but_two(trial, &node)?;
-    let complaint = cluster.run("status").map_or_else(|error| error.to_string(), |answer| answer);
+    let complaint = cluster.run("status").unwrap_or_else(|error| error.to_string());
     require(complaint.contains("ballast monitor declare-lost"), complaint)?;
     cluster.run(&format!("monitor declare-lost {} --yes", absent[0]))?;
 
