@@ -85,9 +85,16 @@ pub fn run(input: &[u8]) {
     }
     match Store::open(&mut disk, &Config::tiny()) {
         // A forged counter may stand just short of the most that a root can hold, and then pass it.
-        Err(OpenError::RootDamaged) if is_forged => {}
+        Err(OpenError::RootDamaged) if is_forged && has_run_out(&mut disk) => {}
         reopened => _ = reopened.expect("a store that opened once opens again"),
     }
+}
+
+/// Whether the root holds a number just past 2^62, which is where every counter ends.
+fn has_run_out(disk: &mut SimDisk) -> bool {
+    const VARINT_END: [u8; 5] = [0x80, 0x80, 0x80, 0x80, 0x40];
+    let root = disk.read(METADATA[0], BLOCK_SIZE).unwrap();
+    root.windows(VARINT_END.len()).any(|bytes| bytes == VARINT_END)
 }
 
 /// Returns whether the block's checksums were made to match.
