@@ -7,7 +7,10 @@ use std::thread;
 use std::time::Duration;
 
 use ballast_verify::bench::{Fleet, Layout, Pace, Workload};
-use ballast_verify::check::{CHUNK, Footprint, Load, Subject, Summary, Violation};
+use ballast_verify::check::{
+    Answer, CHUNK, Event, Footprint, History, Load, Session, Subject, Summary, Violation,
+};
+use ballast_verify::nbd::Command;
 
 const LIMIT: Duration = Duration::from_secs(60);
 const SIZE: usize = 2 * CHUNK as usize;
@@ -202,4 +205,26 @@ fn two_gateways_serving_one_volume_are_caught() {
     wait_for(&disk, |disk| disk.requests > 500);
     load.serves(LIMIT).unwrap();
     assert!(matches!(load.finish().judge(), Err(Violation::TwoGateways { .. })));
+}
+
+#[test]
+fn a_write_that_a_deposed_gateway_acknowledges_must_have_landed() {
+    let session = |gateway: &str, opened| Session {
+        subject: 0,
+        gateway: gateway.into(),
+        opened,
+        closed: None,
+        broke: None,
+    };
+    let event = |session, command, sent, done, stamp| {
+        let (answer, stamps) = (Answer::Done(done), vec![(stamp, 8)]);
+        Event { session, command, offset: 0, length: 4096, sent, answer, stamps }
+    };
+    let heir_reads = |stamp| History {
+        subjects: load().finish().subjects,
+        sessions: vec![session("old", 0), session("new", 10)],
+        events: vec![event(0, Command::Write, 5, 20, 1), event(1, Command::Read, 30, 31, stamp)],
+    };
+    assert!(heir_reads(1).judge().is_ok());
+    assert!(heir_reads(0).judge().is_err());
 }

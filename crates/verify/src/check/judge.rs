@@ -75,14 +75,13 @@ impl History {
     }
 
     /// A write that is left in doubt may land late, but on a volume that is not shared, never on top
-    /// of a client that has connected since.
+    /// of a client that has connected since. One that is acknowledged, however late, came before them.
     fn op(&self, event: &Event, block: u64, takeover: Moment) -> Op {
         let session = &self.sessions[event.session];
         let outcome = match event.answer {
-            _ if event.command != Command::Read && event.answered() > Some(takeover) => {
-                Outcome::Unknown { fenced: takeover - 1 }
-            }
-            Answer::Done(at) => Outcome::Done(at),
+            Answer::Done(at) if event.command == Command::Read => Outcome::Done(at),
+            Answer::Done(at) => Outcome::Done(at.min(takeover)),
+            Answer::Error(at, _) if at > takeover => Outcome::Unknown { fenced: takeover - 1 },
             Answer::Error(at, _) => Outcome::Failed(at),
             Answer::None if self.subjects[session.subject].shared => {
                 Outcome::Unknown { fenced: Moment::MAX }
