@@ -29,8 +29,10 @@ def pause(stage, name):
 def cut(stage, name):
     others = [other for other in stage.names() if other != name]
     others = stage.random.sample(others, stage.random.choice([1, 3, len(others)]))
+    hook = stage.random.choice(["input", "output"])
+    verdict = stage.random.choice(["drop", "drop", "reject with tcp reset", "numgen random mod 5 0 drop"])
     for sides in stage.random.sample([([name], others), (others, [name])], stage.random.randint(1, 2)):
-        stage.cut(*sides)
+        stage.cut(*sides, hook, verdict)
     return stage.mend_links
 
 

@@ -170,5 +170,36 @@ def garbage_at_ports(stage):
     wait_for("a healthy cluster among idle connections", stage.is_healthy, 30)
 
 
+def meddle(stage, name, saved):
+    deed = stage.random.choice(["kill", "restart", "restart", "save", "roll back", "roll back", "wipe"])
+    stage.kill(name)
+    if name in saved and deed == "save":
+        saved[name] = stage.back_up(name)
+    elif name in saved and deed == "roll back":
+        stage.roll_back(name, saved[name])
+    elif name in saved and deed == "wipe":
+        stage.wipe(name)
+    if deed != "kill":
+        stage.start(name)
+
+
+def anything_goes(stage):
+    """More is lost than any store could survive. A cluster may stop for good, but never answer wrongly."""
+    for _ in range(8):
+        set_up(stage, nodes=stage.random.choice([3, 3, 4]))
+        saved = {name: stage.back_up(name) for name in stage.names("node")}
+        for _ in range(14):
+            meddle(stage, stage.random.choice(stage.names() + stage.names("node") * 5), saved)
+            time.sleep(stage.random.choice([0, 0.03, 0.1, 0.3, 1]))
+        stage.kill(*stage.names("gateway"))
+        stage.start(*(name for name in stage.names() if not stage.is_alive(name)))
+        time.sleep(3)
+        for tenant in stage.tenants:
+            tenant.hear()
+        stage.strike()
+        stage.set()
+    set_up(stage)
+
+
 PLAYS = [started_twice, wrong_disks, partly_zeroed, torn_copies, mixed_ages, rotten_monitors]
-PLAYS += [all_monitors_old, all_monitors_old_cold, only_monitor_old, garbage_at_ports]
+PLAYS += [all_monitors_old, all_monitors_old_cold, only_monitor_old, garbage_at_ports, anything_goes]

@@ -44,8 +44,12 @@ class Stage:
 
     def __init__(self, program, seed, fuse):
         self.program, self.fuse, self.random = program, fuse, random.Random(seed)
+        self.began = time.monotonic()
+        self.set()
+
+    def set(self):
         self.root = Path(tempfile.mkdtemp(dir=os.environ.get("BALLAST_SCRATCH", "/dev/shm")))
-        self.dir, self.began = self.root / "cluster", time.monotonic()
+        self.dir = self.root / "cluster"
         self.processes, self.handles = {}, {}
         self.children, self.mounts, self.tenants, self.diary = [], [], [], []
 
@@ -161,11 +165,12 @@ class Stage:
         self.note("disk", name, order)
         (self.root / f"{name}.mount/ctl").write_text(order + "\n")
 
-    def cut(self, senders, receivers):
-        self.note("cut", senders, receivers)
+    def cut(self, senders, receivers, hook="input", verdict="drop"):
+        self.note("cut", senders, receivers, hook, verdict)
         a, b = (", ".join(self.processes[it]["host"] for it in side) for side in (senders, receivers))
-        chain = "add table ip cuts; add chain ip cuts in { type filter hook input priority 0; }"
-        subprocess.run(["nft", f"{chain}; add rule ip cuts in ip saddr {{{a}}} ip daddr {{{b}}} drop"], check=True)
+        chain = f"add table ip cuts; add chain ip cuts at_{hook} {{ type filter hook {hook} priority 0; }}"
+        rule = f"add rule ip cuts at_{hook} ip saddr {{{a}}} ip daddr {{{b}}} ip protocol tcp {verdict}"
+        subprocess.run(["nft", f"{chain}; {rule}"], check=True)
 
     def mend_links(self):
         self.note("mend links")
@@ -204,10 +209,9 @@ class Stage:
     def strike(self):
         for tenant in self.tenants:
             tenant.kill()
-        for name in self.names():
-            self.send(name, signal.SIGKILL)
         for child in self.children:
             child.kill()
+        self.kill(*self.names())
         for mount in self.mounts:
             subprocess.run(["umount", "-l", mount], **QUIET)
         shutil.rmtree(self.root, ignore_errors=True)

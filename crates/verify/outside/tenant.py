@@ -34,7 +34,11 @@ class Tenant(multiprocessing.Process):
         self.near.send(what)
         if not self.near.poll(patience):
             raise Wrong(f"{self.name} is still waiting, after {patience} s")
-        answer = self.near.recv()
+        return self.hear()
+
+    def hear(self):
+        """The answer to an order, if one has come. Raises what the tenant has found wrong."""
+        answer = self.near.recv() if self.near.poll() else None
         if isinstance(answer, str):
             raise Wrong(answer)
         return answer
