@@ -32,3 +32,11 @@ round showed that a fixed leap ahead of the backup is not enough, as the disks h
 from the highest number on any disk.
 
 Volumes made after the backup are lost, and their chunks stay allocated: nodes do not know volumes' names or sizes.
+
+## Every counter must leap, and from the disks
+
+Two more were found later. A second restore of one backup gave a new volume the number of a volume made after the first,
+so one tenant read another's bytes: volumes' numbers leapt from the backup alone. And members' numbers did not leap at
+all, so the next node to join got the number of one that had joined after the backup. The first came from an outside
+check, the second from reading. The incarnations on the disks tell how many restores there have been since the backup,
+and both counters now leap once for each.

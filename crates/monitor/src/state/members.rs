@@ -12,6 +12,8 @@ use crate::admin::{Certificate, Error, MonitorInfo, Role};
 
 /// Numbers up to here are left to whoever makes certificates without asking, as `up` does.
 const RESERVED: u32 = 100_000;
+/// More members than can have joined between a backup and its use.
+const LOST_NUMBERS: u32 = 1 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Members {
@@ -28,6 +30,13 @@ struct Token {
     role: Role,
     expires_ms: u64,
     uses: u32,
+}
+
+impl Members {
+    /// A newcomer must never share its number with a member that a backup knows nothing of.
+    pub(super) fn skip_lost_numbers(&mut self) {
+        self.issued += LOST_NUMBERS;
+    }
 }
 
 impl State {

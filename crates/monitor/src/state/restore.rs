@@ -78,12 +78,23 @@ impl State {
     /// From what the nodes have seen, too: the same backup may have been restored before.
     fn leap(&mut self, config: &Config, inventories: &[Inventory]) {
         let incarnations = inventories.iter().map(|it| it.boot.mark.incarnation);
-        self.last_incarnation = incarnations.fold(self.last_incarnation, Ord::max);
-        self.last_incarnation.0 += LEAP;
+        let highest = incarnations.fold(self.last_incarnation, Ord::max);
+        // One for this restore, and one for each other since the backup was made.
+        let leaps = highest.0 / LEAP - self.last_incarnation.0 / LEAP + 1;
+        self.last_incarnation.0 = highest.0 + LEAP;
         let intervals = inventories.iter().flat_map(|it| &it.copies).map(|(_, last)| last.interval);
-        let epoch = Epoch(intervals.fold(self.map.epoch, Ord::max).0 + LEAP);
-        self.catalogue.skip_lost_ids();
+        let earlier = Epoch(self.map.epoch.0 + (leaps - 1) * LEAP);
+        let epoch = Epoch(intervals.fold(earlier, Ord::max).0 + LEAP);
+        for _ in 0..leaps.min(u8::MAX.into()) {
+            self.catalogue.skip_lost_ids();
+            self.members.skip_lost_numbers();
+        }
+        let known = std::mem::take(&mut self.monitors);
         self.start_at(epoch, config);
+        // A configuration gives only a monitor's number and address.
+        for (id, monitor) in &mut self.monitors {
+            monitor.name = known.get(id).unwrap_or(monitor).name.clone();
+        }
         self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
         self.step.homes_outdated = true;
     }
