@@ -10,6 +10,7 @@ tests:
       - {series: 'ballast_node_out_seconds{node="n", rack="r", state="sidelined"}', values: 20 80 stale}
       - {series: 'ballast_groups{state="stalled"}', values: 0 3 0x28}
       - {series: 'ballast_groups{state="moving"}', values: 9x30}
+      - {series: ballast_credential_expiry_timestamp_seconds, values: 31536000x30}
       - {series: ballast_copied_bytes_total, values: 0+1000x30}
       - {series: 'ballast_gateway_request_duration_seconds_bucket{le="0.002048"}', values: 0+995x30}
       - {series: ballast_gateway_request_duration_seconds_count, values: 0+1000x30}
@@ -21,6 +22,7 @@ tests:
   - name: every kind of lasting trouble fires its alert
     interval: 1m
     input_series:
+      - {series: ballast_credential_expiry_timestamp_seconds, values: 86400x30}
       - {series: ballast_lost_blocks, values: 1x30}
       - {series: ballast_monitor_quorum, values: 0x30}
       - {series: ballast_monitors_absent, values: 1x30}
@@ -37,7 +39,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 10}]
+        exp_samples: [{labels: "{}", value: 11}]
     alert_rule_test:
       - alertname: BallastSlowDisk
         eval_time: 5m

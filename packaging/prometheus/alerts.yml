@@ -51,3 +51,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Tenants' p99 is above 2 ms.", runbook: slow-disk}
+      - alert: BallastCredentialExpiring
+        expr: ballast_credential_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The credential at {{ $labels.instance }} ends within 90 days.", runbook: credentials}

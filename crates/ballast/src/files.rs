@@ -1,8 +1,8 @@
 //! Files that others may read at any moment, so they change all at once or not at all.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{self, Path};
 
 use anyhow::Context;
@@ -36,6 +36,11 @@ fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<
         let draft = path.with_added_extension(format!("{:08x}.new", rand::random::<u32>()));
         fs::create_dir_all(directory)?;
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        file.set_permissions(Permissions::from_mode(mode))?; // Whatever the umask.
+        if let Ok(old) = path.metadata() {
+            // When root renews a daemon's credential, the daemon must still be able to read it.
+            _ = fchown(&file, Some(old.uid()), Some(old.gid()));
+        }
         file.write_all(contents)?;
         file.sync_all()?;
         fs::rename(&draft, &path)?;

@@ -37,7 +37,7 @@ pub enum Caller {
 
 pub struct Server {
     runtime: Handle,
-    keyring: Keyring,
+    pub keyring: Keyring,
 }
 
 impl Server {

@@ -16,8 +16,8 @@ pub enum ApiError {
     Unidentified(String),
     #[error("a {0} credential may not do this")]
     Forbidden(&'static str),
-    #[error("this monitor's configuration names no `authority`, so it cannot sign")]
-    NoAuthority,
+    #[error("this monitor cannot sign: {0:#}")]
+    NoAuthority(anyhow::Error),
     #[error(transparent)]
     Trust(#[from] TrustError),
 }
@@ -34,7 +34,7 @@ impl IntoResponse for ApiError {
         let status = match &self {
             Self::Monitor(NoQuorum) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Monitor(NotFound(_)) => StatusCode::NOT_FOUND,
-            Self::Monitor(Exists(_) | Refused(_)) | Self::NoAuthority => StatusCode::CONFLICT,
+            Self::Monitor(Exists(_) | Refused(_)) | Self::NoAuthority(_) => StatusCode::CONFLICT,
             Self::Monitor(Invalid(_)) | Self::Trust(_) => StatusCode::BAD_REQUEST,
             Self::Monitor(BadToken) | Self::Unidentified(_) => StatusCode::UNAUTHORIZED,
             Self::Forbidden(_) => StatusCode::FORBIDDEN,

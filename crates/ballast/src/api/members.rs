@@ -87,7 +87,7 @@ async fn issue(session: Session, Json(application): Json<Application>) -> Answer
 }
 
 async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -> Answer {
-    let authority = api.authority.as_ref().ok_or(ApiError::NoAuthority)?;
+    let authority = api.authority().map_err(ApiError::NoAuthority)?;
     let Application { role, name, public_key } = &application;
     let role = Role::parse(role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
     let number = match (member_role(role), token) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::Path;
+use axum::response::IntoResponse;
 use axum::{Json, Router};
 use ballast_monitor::admin::*;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use super::error::Problem;
 use super::members;
 use super::server::Api;
 use super::session::{Answer, Session};
+use crate::config::Ports;
 use crate::diagnosis::Finding;
 
 const INTRODUCTION: &str = "Served by every monitor, on the port after its own, over TLS with a \
@@ -30,6 +32,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(status))
         .routes(routes!(activity))
         .routes(routes!(events))
+        .routes(routes!(metrics_targets))
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(volume, change_volume))
         .routes(routes!(locate))
@@ -86,6 +89,20 @@ async fn activity(session: Session) -> Answer {
 #[utoipa::path(get, path = "/v1/events/{after}", responses((status = OK, body = Vec<Event>)))]
 async fn events(session: Session, Path(after): Path<u64>) -> Answer {
     session.query(Query::Events { after }).await
+}
+
+#[derive(Serialize, ToSchema)]
+struct MetricsTargets {
+    targets: Vec<String>,
+}
+
+/// The monitors' and nodes' usual metrics ports, for Prometheus's HTTP service discovery
+#[utoipa::path(get, path = "/v1/metrics-targets", responses((status = OK, body = Vec<MetricsTargets>)))]
+async fn metrics_targets(session: Session) -> Answer {
+    let Status { monitors, nodes, .. } = session.status().await?;
+    let addresses = monitors.iter().map(|it| it.address).chain(nodes.iter().map(|it| it.address));
+    let targets = addresses.map(|address| Ports(address).metrics().to_string()).collect();
+    Ok(Json([MetricsTargets { targets }]).into_response())
 }
 
 /// Every volume, in name order

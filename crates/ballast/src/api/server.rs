@@ -1,9 +1,10 @@
 //! What a monitor serves over HTTP, and to whom.
 
+use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use axum::extract::DefaultBodyLimit;
 use ballast_monitor::admin::{Answer, Key, Request};
 use ballast_runtime::Keyring;
@@ -23,15 +24,24 @@ pub type Ask =
 pub struct Api {
     pub ask: Ask,
     pub keyring: Keyring,
-    pub authority: Option<Authority>,
+    authority: Option<PathBuf>,
+}
+
+impl Api {
+    /// Read anew for each signature, so that it can be replaced without a restart.
+    pub(super) fn authority(&self) -> anyhow::Result<Authority> {
+        let path = self.authority.as_ref().context("its configuration names no `authority`")?;
+        Ok(Authority::from_pem(&files::read(path)?)?)
+    }
 }
 
 /// Returns once the ports are open, and serves them for as long as the process lives.
 pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Result<()> {
     let server = Server::start(&keyring, &config.credential)?;
-    let authority = config.authority.as_deref().map(files::read).transpose()?;
-    let authority = authority.as_deref().map(Authority::from_pem).transpose()?;
-    let api = Arc::new(Api { ask, keyring, authority });
+    let api = Arc::new(Api { ask, keyring, authority: config.authority.clone() });
+    if api.authority.is_some() {
+        api.authority()?;
+    }
     let router =
         routes::router().merge(dashboard::router()).layer(DefaultBodyLimit::max(MOST_BODY_BYTES));
     let router = router.with_state(api.clone());

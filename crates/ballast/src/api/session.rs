@@ -9,7 +9,7 @@ use axum::http::header::HOST;
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::response::{IntoResponse, Response};
-use ballast_monitor::admin::{self, Key, Order, Query, Reply, Request};
+use ballast_monitor::admin::{self, Key, Order, Query, Reply, Request, Status};
 use ballast_runtime::trust::Role;
 use serde_json::json;
 
@@ -89,6 +89,13 @@ impl Session {
     /// Under a key of its own: a caller who could name another's key could share in its answer.
     pub async fn query(&self, query: Query) -> Answer {
         self.ask(Key(rand::random()), Request::Query(query)).await.map(respond)
+    }
+
+    pub async fn status(&self) -> Result<Status, ApiError> {
+        match self.ask(Key(rand::random()), Request::Query(Query::Status)).await? {
+            Reply::Status(status) => Ok(*status),
+            other => unreachable!("the status was answered with {other:?}"),
+        }
     }
 
     pub async fn order(&self, order: Order) -> Answer {

@@ -1,19 +1,20 @@
 //! `ballast credential`.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::ensure;
 use ballast_monitor::admin::Certificate;
-use ballast_runtime::trust::{self, Role};
+use ballast_runtime::trust::{self, Authority, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::Options;
 use super::output::table;
 use crate::api::Client;
 use crate::cluster_dir::ClusterDir;
-use crate::deploy::obtain;
+use crate::deploy::{Step, obtain, replace_authority};
 use crate::files;
 use crate::http::RENEWAL_POLL;
 use crate::units::count;
@@ -46,35 +47,54 @@ pub enum Credential {
         #[arg(long, conflicts_with = "name")]
         serial: Option<u64>,
     },
+    /// Replace the cluster's signing key, in three steps; see docs/deploy.md
+    ReplaceAuthority { step: Step },
+    /// Replace a lost or expired admin credential, using the signing key in the cluster's directory
+    RecoverAdmin,
 }
 
 impl Credential {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
-        let client = options.client()?;
-        let issue = |role, name: &str, file: &PathBuf| {
-            let credential = obtain(&client, &["credentials"], role, name)?;
-            files::replace_secret(file, credential.to_pem())?;
-            anyhow::Ok(credential.identity().serial)
-        };
-        let (serial, file) = match self {
+        let cluster = ClusterDir::new(options.cluster()?);
+        match self {
             Self::List => {
-                return options.show::<Vec<_>>(&client.get(&["credentials"])?, |all| list(all));
+                options.show::<Vec<_>>(&options.client()?.get(&["credentials"])?, |all| list(all))
             }
-            Self::Revoke { name, serial } => return revoke(options, &client, name, serial),
-            Self::Issue { role, name, output } => (issue(role, &name, &output)?, output),
+            Self::Issue { role, name, output } => issue(options, role, &name, &output),
             Self::Renew { file, revoke_old } => {
                 let old = trust::Credential::load(&file)?.identity().clone();
-                let serial = issue(old.role, &old.name, &file)?;
+                issue(options, old.role, &old.name, &file)?;
                 if revoke_old {
                     thread::sleep(2 * RENEWAL_POLL);
                     options.client()?.delete(&["credentials", &old.serial.to_string()])?;
                 }
-                (serial, file)
+                Ok(())
             }
-        };
-        let text = format!("Wrote {}, with serial number {serial}.", file.display());
-        options.show(&serde_json::json!({ "serial": serial, "file": file }), |_| text)
+            Self::Revoke { name, serial } => revoke(options, &options.client()?, name, serial),
+            Self::ReplaceAuthority { step } => {
+                options.done(replace_authority(&cluster, &options.credential()?, step)?)
+            }
+            Self::RecoverAdmin => {
+                // It lasts only until the monitors have signed one, which they keep on record.
+                let authority = Authority::from_pem(&files::read(&cluster.authority_path())?)?;
+                let stopgap = authority.issue(Role::Admin, 0, "admin", Duration::from_secs(60))?;
+                let admin =
+                    obtain(&cluster.client(stopgap)?, &["credentials"], Role::Admin, "admin")?;
+                save(options, &admin, &cluster.credential_path("admin"))
+            }
+        }
     }
+}
+
+fn issue(options: &Options, role: Role, name: &str, file: &Path) -> anyhow::Result<()> {
+    save(options, &obtain(&options.client()?, &["credentials"], role, name)?, file)
+}
+
+fn save(options: &Options, credential: &trust::Credential, file: &Path) -> anyhow::Result<()> {
+    files::replace_secret(file, credential.to_pem())?;
+    let serial = credential.identity().serial;
+    let text = format!("Wrote {}, with serial number {serial}.", file.display());
+    options.show(&serde_json::json!({ "serial": serial, "file": file }), |_| text)
 }
 
 fn revoke(

@@ -16,6 +16,7 @@ mod volume;
 mod wait;
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use ballast_runtime::trust::Credential;
@@ -25,6 +26,8 @@ use crate::cluster_dir::ClusterDir;
 use crate::daemon::Daemon;
 use crate::deploy::{self, InitArgs, JoinArgs, Token, TokenArgs};
 use crate::local::{self, UpArgs};
+
+const EXPIRY_WARNING: Duration = Duration::from_secs(90 * 24 * 3600);
 
 /// A replicated block store that stays fast when disks go slow
 #[derive(clap::Parser)]
@@ -64,7 +67,12 @@ impl Options {
     }
 
     pub fn client(&self) -> anyhow::Result<Client> {
-        ClusterDir::new(self.cluster()?).client(self.credential()?)
+        let credential = self.credential()?;
+        if credential.expiry() < SystemTime::now() + EXPIRY_WARNING {
+            let date = humantime::format_rfc3339(credential.expiry());
+            eprintln!("warning: your credential ends at {date}. Renew it, and the daemons' too.");
+        }
+        ClusterDir::new(self.cluster()?).client(credential)
     }
 }
 

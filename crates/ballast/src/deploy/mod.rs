@@ -1,9 +1,11 @@
-//! A cluster on machines of its own: making one, joining it, and changing its monitors.
+//! A cluster on machines of its own: making one, joining it, and changing its monitors or authority.
 
+mod authority;
 mod join;
 mod monitors;
 mod token;
 
+pub use authority::{Step, replace_authority};
 pub use join::{JoinArgs, join};
 pub use monitors::{InitArgs, NewMonitor, add_monitor, init};
 pub use token::{Token, TokenArgs};

@@ -16,7 +16,7 @@ use crate::cluster_dir::ClusterDir;
 use crate::config::{self, FailureDomain, LogConfig, MonitorConfig, Monitors, Ports};
 use crate::files;
 
-const STATE_DIR: &str = "/var/lib/ballast";
+const STATE_DIR: &str = "/var/lib/ballast-monitor";
 
 #[derive(clap::Args)]
 pub struct InitArgs {
@@ -121,7 +121,7 @@ impl NewMonitor {
         files::replace_secret(&folder.join(&config.credential), credential.to_pem())?;
         files::replace(&folder.join(format!("{name}.toml")), &toml::to_string(config)?)?;
         Ok(format!(
-            "\n  on {}, from a copy of {}:\n    install -m 640 -g ballast * /etc/ballast/ && \
+            "\n  on {}, from a copy of {}:\n    install -m 640 -g ballast-monitor * /etc/ballast/ && \
              systemctl enable --now ballast-monitor@{name}\n",
             self.address.ip(),
             folder.display()

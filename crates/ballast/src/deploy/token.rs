@@ -50,7 +50,7 @@ impl Token {
             role,
             secret,
             monitors: client.monitors()?,
-            authority: admin.authority().to_vec(),
+            authority: admin.authorities()[0].to_vec(),
         })
     }
 

@@ -10,28 +10,68 @@ pub mod node;
 
 use std::fmt::{Display, Write};
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use axum::Router;
+use aws_lc_rs::digest::{SHA256, digest};
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use axum::{Extension, Router};
+use ballast_runtime::trust::{Credential, Role};
 use ballast_wire::Histogram;
 
-use crate::http::Server;
+use crate::http::{Caller, Server};
 
 /// Bounds that [`Histogram`] has too, so that counts are exact: from 64 µs to 4 s.
 const BOUNDS_MICROS: [u64; 12] =
     [64, 128, 256, 512, 1024, 2048, 4096, 16_384, 65_536, 262_144, 1 << 20, 1 << 22];
 
+/// On loopback, to anyone. Beyond it, over TLS and only to an admin or a read-only credential:
+/// metrics name tenants' volumes and show their load.
 pub fn serve<F: Future<Output = Page> + Send + 'static>(
     server: &Server,
     address: Option<SocketAddr>,
     scrape: impl Fn() -> F + Clone + Send + Sync + 'static,
 ) -> anyhow::Result<()> {
-    let handler =
-        move || async move { ([(CONTENT_TYPE, "text/plain; version=0.0.4")], scrape().await.text) };
+    let keyring = server.keyring.clone();
+    let handler = move |Extension(caller)| async move {
+        if let Caller::Tls(chain) = caller {
+            let role = keyring.identify(chain.as_deref()).map(|identity| identity.role);
+            if !matches!(role, Ok(Role::Admin | Role::ReadOnly)) {
+                return Err((StatusCode::FORBIDDEN, "show a read-only credential\n"));
+            }
+        }
+        let mut page = scrape().await;
+        describe_daemon(&mut page, &keyring.credential());
+        Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.text))
+    };
     let router = Router::new().route("/metrics", get(handler));
-    address.map_or(Ok(()), |address| server.serve_plain(address, router))
+    match address {
+        Some(address) if address.ip().is_loopback() => server.serve_plain(address, router),
+        Some(address) => server.serve_tls(address, router),
+        None => Ok(()),
+    }
+}
+
+fn describe_daemon(page: &mut Page, credential: &Credential) {
+    let identity = credential.identity();
+    let fingerprints = credential.authorities().iter().map(|certificate| {
+        let hash = digest(&SHA256, certificate);
+        hash.as_ref()[..4].iter().map(|byte| format!("{byte:02x}")).collect::<String>()
+    });
+    let labels = [
+        ("role", identity.role.as_str()),
+        ("name", &identity.name),
+        ("version", env!("CARGO_PKG_VERSION")),
+        ("authorities", &fingerprints.collect::<Vec<_>>().join(",")),
+    ];
+    page.family("daemon_info", "Who this is, and which authorities it trusts.").sample(&labels, 1);
+    let expiry = credential.expiry().duration_since(UNIX_EPOCH).unwrap_or_default();
+    page.single(
+        "credential_expiry_timestamp_seconds",
+        "When its credential ends.",
+        expiry.as_secs(),
+    );
 }
 
 /// One scrape, in Prometheus's text format. Names get the prefix `ballast_`.

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use ballast_verify::cluster::Options;
 
-use crate::{LIMIT, MIB, PROGRAM, command, io, is_root, options, refused, sh};
+use crate::{LIMIT, MIB, PROGRAM, REPOSITORY, command, io, is_root, options, refused, sh};
 
 #[test]
 fn a_cluster_is_deployed_loses_a_monitor_then_all_and_keeps_its_data() {
@@ -15,6 +15,7 @@ fn a_cluster_is_deployed_loses_a_monitor_then_all_and_keeps_its_data() {
     let mut script = Command::new("unshare");
     script.args("--net --pid --mount-proc --fork --kill-child bash -exc".split(' '));
     script.arg(include_str!("deploy.sh")).env("PROGRAM", PROGRAM).current_dir(&dir);
+    script.env("PACKAGING", format!("{REPOSITORY}/packaging"));
     assert!(script.status().unwrap().success());
 }
 
@@ -49,6 +50,10 @@ fn an_old_backup_finds_data_that_has_since_been_split_and_moved_to_other_nodes()
         sh(&cluster, &format!("{restore} {nodes}"));
         cluster.up().unwrap();
         io(&uri, &format!("read -P {round} 0 128M"));
+        // The volume that the first round makes is lost in the second, and its bytes must not show.
+        let later = cluster.create_volume("later", 8 * MIB).unwrap();
+        io(&later, "read -P 0 0 8M");
+        io(&later, "write -P 9 0 8M");
         cluster.wait_healthy(LIMIT).unwrap();
         assert_eq!(cluster.scrub().unwrap().corrupt, 0);
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use ballast_runtime::trust::Credential;
+use ballast_runtime::trust::{Authority, Credential, Role};
 use ballast_verify::cluster::{Cluster, Options, output_of};
 use serde_json::Value;
 
@@ -148,6 +148,47 @@ fn every_credential_is_renewed_and_the_old_revoked_while_tenants_work() {
 
     let mut status = cluster.command("status --credential");
     refused(status.arg(cluster.scratch("old/admin.pem")), "revoked");
+}
+
+#[test]
+fn the_authority_is_replaced_while_tenants_work_and_the_old_one_then_opens_nothing() {
+    let cluster = start();
+    let old = Authority::from_pem(&sh(&cluster, "cat cluster/credentials/authority.pem")).unwrap();
+    let next = |step| format!("credential replace-authority {step}");
+    refused(&mut cluster.command(&next("finish")), "the next step is `begin`");
+
+    let renew = |name: &str| format!("0s ballast credential renew {}", credential(&cluster, name));
+    let renewed = |name: &str| {
+        let (url, seen) = (path_of(&cluster, name, "metrics"), cluster.scratch(name));
+        let trusted = format!("curl -sf --noproxy '*' {url} | grep -o 'authorities=.*'");
+        let seen = seen.display();
+        let changed = format!("until {trusted} | grep -vxFf {seen}; do sleep 0.1; done");
+        [format!("0s sh {trusted} >{seen}"), renew(name), format!("0s sh {changed}")]
+    };
+    for step in ["begin", "switch", "finish"] {
+        let mut steps = vec![format!("0s ballast {}", next(step))];
+        // A node that is a step ahead of all the others makes its links anew.
+        steps.extend(renewed("node-0"));
+        steps.extend(
+            ["stop node-0", "restart node-0", "ballast status --wait"].map(|it| format!("0s {it}")),
+        );
+        steps.extend(cluster.others("node-0").iter().flat_map(|name| renewed(name)));
+        under_load(&cluster, 15, &steps);
+        refused(&mut cluster.command(&next(step)), "has not been renewed");
+        cluster.run(&format!("credential renew {}", credential(&cluster, "admin"))).unwrap();
+    }
+    cluster.down().unwrap();
+    cluster.up().unwrap();
+    cluster.wait_healthy(LIMIT).unwrap();
+
+    // The thief knows the new authority's certificate, which is no secret.
+    let new = Authority::from_pem(&sh(&cluster, "cat cluster/credentials/authority.pem")).unwrap();
+    let forged = old.also_trusting(Some(&new)).issue(Role::Admin, 0, "admin", LIMIT).unwrap();
+    fs::write(credential(&cluster, "admin"), forged.to_pem()).unwrap();
+    refused(&mut cluster.command("status"), "received fatal alert");
+    refused(&mut cluster.command("status"), "your credential ends at");
+    cluster.run("credential recover-admin").unwrap();
+    cluster.run("status").unwrap();
 }
 
 #[test]

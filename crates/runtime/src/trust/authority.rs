@@ -10,7 +10,7 @@ use rcgen::{
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use super::identity::{cluster_uri, read_uri};
+use super::identity::{ANY_DAEMON, cluster_uri, read_uri};
 use super::{ANY_MONITOR, Credential, Identity, Role, TrustError};
 
 /// A certificate is valid from this long ago, for the sake of machines whose clocks are behind.
@@ -21,6 +21,7 @@ const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
 pub struct Authority {
     cluster: ClusterId,
     key: KeyPair,
+    /// Its own, and then any other authority's that the holders of its credentials are to trust.
     certificate_pem: String,
 }
 
@@ -54,6 +55,17 @@ impl Authority {
 
     pub fn certificate_pem(&self) -> &str {
         &self.certificate_pem
+    }
+
+    /// The same authority, whose credentials also trust `other`, or else nobody but itself.
+    pub fn also_trusting(mut self, other: Option<&Self>) -> Self {
+        self.certificate_pem = self.own_pem().to_owned() + other.map_or("", Self::own_pem);
+        self
+    }
+
+    fn own_pem(&self) -> &str {
+        let second = self.certificate_pem.match_indices(CERTIFICATE_BEGINS).nth(1);
+        second.map_or(&self.certificate_pem, |(at, _)| &self.certificate_pem[..at])
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -129,6 +141,9 @@ fn holder_params(identity: &Identity, lifetime: Duration) -> Result<CertificateP
         vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
     let own_name = identity.role.server_name(identity.number);
     params.subject_alt_names.push(SanType::DnsName(own_name.try_into()?));
+    if identity.peer(0).is_some() {
+        params.subject_alt_names.push(SanType::DnsName(ANY_DAEMON.try_into()?));
+    }
     if identity.role == Role::Monitor {
         params.subject_alt_names.push(SanType::DnsName(ANY_MONITOR.try_into()?));
     }

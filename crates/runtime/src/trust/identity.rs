@@ -10,6 +10,8 @@ use super::TrustError;
 
 /// A server name that every monitor's certificate bears, for clients of the admin API.
 pub const ANY_MONITOR: &str = "monitor.ballast";
+/// And one that every daemon's bears, so that one Prometheus job can scrape them all.
+pub(super) const ANY_DAEMON: &str = "metrics.ballast";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {

@@ -25,7 +25,7 @@ struct Shared {
 }
 
 struct Configs {
-    identity: Identity,
+    credential: Credential,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     server_for_strangers: Arc<ServerConfig>,
@@ -38,7 +38,11 @@ impl Keyring {
     }
 
     pub fn identity(&self) -> Identity {
-        lock(&self.0.configs).identity.clone()
+        lock(&self.0.configs).credential.identity().clone()
+    }
+
+    pub fn credential(&self) -> Credential {
+        lock(&self.0.configs).credential.clone()
     }
 
     /// New links will show this credential. Those that are open stay open.
@@ -94,7 +98,7 @@ impl Keyring {
 impl Configs {
     fn new(credential: &Credential) -> Result<Self, TrustError> {
         let mut roots = RootCertStore::empty();
-        roots.add(credential.authority.clone())?;
+        credential.authorities().iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let roots = Arc::new(roots);
         let mut client = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
@@ -108,7 +112,7 @@ impl Configs {
         client.enable_secret_extraction = true;
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider());
         Ok(Self {
-            identity: credential.identity().clone(),
+            credential: credential.clone(),
             client: Arc::new(client),
             server: server_config(credential, verifier.clone())?,
             server_for_strangers: server_config(credential, verifier.allow_unauthenticated())?,
@@ -121,12 +125,10 @@ fn server_config(
     credential: &Credential,
     verifier: ClientCertVerifierBuilder,
 ) -> Result<Arc<ServerConfig>, TrustError> {
-    // The authority goes along, for a newcomer who knows it only by its fingerprint.
-    let chain = vec![credential.certificate.clone(), credential.authority.clone()];
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(verifier.build().expect("it has a root"))
-        .with_single_cert(chain, credential.key.clone_key())?;
+        .with_single_cert(vec![credential.certificate.clone()], credential.key.clone_key())?;
     config.send_tls13_tickets = 0;
     config.enable_secret_extraction = true;
     config.session_storage = Arc::new(NoServerSessionStorage {});
