@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use ballast_map::{NodeId, Time};
+use ballast_map::{COPIES, NodeId, Time};
 
 use crate::piece::{Alarm, Piece};
 use crate::{CommandError, Gateway, Timer};
@@ -20,6 +20,8 @@ const REFUSED: (Duration, Duration) = (Duration::from_millis(1), Duration::from_
 const WRITE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
 /// The same for a read, which is small and has other members to go to.
 const READ: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
+/// How long each member is asked for a new map, in place of the monitors.
+const ASK_EACH: Duration = Duration::from_millis(200);
 
 fn backoff((first, longest): (Duration, Duration), tries: u8) -> Duration {
     (first * (1 << tries.saturating_sub(1).min(16))).min(longest)
@@ -71,7 +73,23 @@ impl Gateway {
                 self.finish(now, piece, Err(CommandError::Denied));
             } else if self.seems_lost(now, piece) {
                 self.retry(now, number);
+            } else if self.feed.term().is_none() {
+                self.look_for_news(now, number);
             }
+        }
+    }
+
+    /// With no monitor in reach, news of a map comes in refusals, and a dead node sends none. So the
+    /// group's other members are asked in turn.
+    fn look_for_news(&mut self, now: Time, number: u64) {
+        let (piece, map) = (&self.pieces[&number], self.feed.map());
+        let node = piece.latest().0;
+        let others = piece.group(map).acting.iter().copied().filter(|other| *other != node);
+        let turn = ((now - Time(0)).as_millis() / ASK_EACH.as_millis()) as usize % COPIES;
+        if let Some(other) = others.cycle().nth(turn)
+            && !self.liveness.is_answering(now, node)
+        {
+            self.feed.want(now, map.epoch.next(), other.into());
         }
     }
 

@@ -182,6 +182,7 @@ impl Session {
             capacity_chunks: cx.store.capacity_chunks(),
             mark: cx.store.mark(),
             lineage: self.lineage,
+            latest_interval: cx.store.latest_interval(),
             damaged: cx.store.was_damaged(),
         }
     }

@@ -44,6 +44,8 @@ pub struct Boot {
     pub mark: Mark,
     /// The same as at the last boot only if the disk is proved not to have gone back since.
     pub lineage: Lineage,
+    /// Of any entry on the disk.
+    pub latest_interval: Epoch,
     /// Recovery found damage that may have cost it acknowledged writes.
     pub damaged: bool,
 }
@@ -98,6 +100,8 @@ pub struct Promotion {
     /// A learner, or a stale member that has been caught up in place.
     pub learner: NodeId,
     pub incarnation: Incarnation,
+    /// As in the learner's heartbeat, which may come only after the group shows as clean.
+    pub bytes_copied: u64,
 }
 
 /// A node or gateway cannot get an answer from a node. Repeated while that lasts.

@@ -19,13 +19,15 @@ const RETRY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_millis(600);
 /// How many deltas are kept for peers that cannot reach a monitor.
 const HISTORY: usize = 32;
+/// After passing on the whole map, so that a node spends little of its time on that.
+const REST_FOR_EACH_GROUP: Duration = Duration::from_micros(10);
 /// A subscriber checks in at once after this many changes, so that the leader can send the next.
 pub const LARGE_NEWS: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MapMessage {
     /// The leader answers with what follows `have`, then [`MapMessage::Leading`], and from then on
-    /// sends each new delta unasked. Another monitor redirects. A node sends what deltas it has.
+    /// sends each new delta unasked. Another monitor redirects. A node sends what it has.
     Subscribe {
         have: Epoch,
         /// The leader has said that it sent more than that. Only then does it send anything twice:
@@ -80,6 +82,7 @@ pub struct MapFeed {
     wanted: (Epoch, Option<Peer>),
     /// How far the leader has said that it sent.
     sent: Epoch,
+    next_whole: Time,
 }
 
 impl MapFeed {
@@ -96,6 +99,7 @@ impl MapFeed {
             last_poll: None,
             wanted,
             sent,
+            next_whole: Time(0),
         }
     }
 
@@ -146,19 +150,12 @@ impl MapFeed {
         if from == self.monitor() {
             self.asked = None;
         }
+        let is_trusted = matches!(from, Peer::Monitor(_)) || self.relay() == Some(from);
         match (from, message) {
-            (_, MapMessage::Subscribe { have, .. }) => {
-                let missed = self.history.iter().filter(|delta| delta.epoch > have);
-                out.extend(
-                    missed.map(|delta| (from, Message::Map(MapMessage::Delta(delta.clone())))),
-                );
-            }
-            (Peer::Monitor(_), MapMessage::Delta(delta)) => return self.apply(now, from, delta),
-            (Peer::Node(_), MapMessage::Delta(delta)) if self.relay() == Some(from) => {
-                return self.apply(now, from, delta);
-            }
-            (Peer::Monitor(_), MapMessage::Whole(map))
-                if map.epoch > self.map.epoch && map.is_well_formed() =>
+            (_, MapMessage::Subscribe { have, .. }) => self.pass_on(now, from, have, out),
+            (_, MapMessage::Delta(delta)) if is_trusted => return self.apply(now, from, delta),
+            (_, MapMessage::Whole(map))
+                if is_trusted && map.epoch > self.map.epoch && map.is_well_formed() =>
             {
                 self.map = map;
                 self.history.clear();
@@ -210,11 +207,23 @@ impl MapFeed {
         self.last_poll.map_or(Time(0), |last| last + wait)
     }
 
+    /// The deltas after `have` if they are all here, and otherwise, now and then, the whole map.
+    fn pass_on(&mut self, now: Time, to: Peer, have: Epoch, out: &mut Outbox) {
+        let mut send = |message| out.push_back((to, Message::Map(message)));
+        let missed = self.history.iter().filter(|delta| delta.epoch > have);
+        if missed.clone().count() as u64 >= self.map.epoch.0.saturating_sub(have.0) {
+            missed.for_each(|delta| send(MapMessage::Delta(delta.clone())));
+        } else if now >= self.next_whole {
+            self.next_whole = now + REST_FOR_EACH_GROUP * self.map.groups.len() as u32;
+            send(MapMessage::Whole(self.map.clone()));
+        }
+    }
+
     fn is_behind(&self) -> bool {
         self.wanted.0 > self.map.epoch
     }
 
-    /// A node is trusted to pass on deltas only while no monitor answers.
+    /// A node is trusted to pass on the map only while no monitor answers.
     fn relay(&self) -> Option<Peer> {
         self.wanted.1.filter(|_| self.is_behind() && (self.term.is_none() || self.asked.is_some()))
     }

@@ -115,6 +115,8 @@ pub struct Ack {
     pub resend_after: Option<u64>,
     /// As in [`Message::Pong`](crate::Message::Pong).
     pub free_chunks: u32,
+    /// From a pupil: all that its node has copied in this incarnation.
+    pub bytes_copied: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

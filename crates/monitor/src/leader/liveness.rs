@@ -148,12 +148,6 @@ impl Liveness {
         accused.1 |= disconnected;
     }
 
-    pub fn ask_for_heartbeat(&mut self, world: &mut World, node: NodeId) {
-        if world.state.map.is_alive(node) {
-            self.open_inquiry(world, node);
-        }
-    }
-
     fn open_inquiry(&mut self, world: &mut World, node: NodeId) -> &mut Inquiry {
         let number = self.next_inquiry();
         let watch = self.watches.entry(node).or_default();

@@ -13,6 +13,7 @@ mod groups;
 mod growth;
 mod liveness;
 mod operator;
+mod outdated;
 mod progress;
 mod publish;
 mod queries;
@@ -83,6 +84,8 @@ pub struct Leader {
     has_news: bool,
     has_ticked: bool,
     last_event: u64,
+    /// The node that has shown the state to be [`outdated`].
+    outdated_by: Option<NodeId>,
     barrier: barrier::Barrier<Deferred>,
     boots: boots::Boots,
     cuts: cuts::Cuts,
@@ -105,6 +108,7 @@ impl Leader {
             has_news: false,
             has_ticked: false,
             last_event: state.events.back().map_or(0, |event| event.number),
+            outdated_by: None,
             barrier: barrier::Barrier::new(term),
             boots: Default::default(),
             cuts: Default::default(),
@@ -136,7 +140,14 @@ impl Leader {
     }
 
     pub fn handle_message(&mut self, world: &mut World, from: Peer, message: Message) {
+        if let (Peer::Node(node), None) = (from, self.outdated_by)
+            && outdated::is_ahead(world.state, node, &message)
+        {
+            tracing::error!("{}", outdated::complaint(&world.state.name_of(from)));
+            self.outdated_by = Some(node);
+        }
         match (from, message) {
+            _ if self.outdated_by.is_some() => {}
             (_, Message::Map(MapMessage::Subscribe { have, lost })) => {
                 self.publisher.subscribe(world, from, have, lost, self.term);
             }
@@ -178,8 +189,6 @@ impl Leader {
             }
             FromNode::Groups(statuses) => self.groups.hear(world.state, node, statuses),
             FromNode::Promote(promotions) => {
-                // So that the bytes copied are counted by the time that the group shows as clean.
-                promotions.iter().for_each(|it| self.liveness.ask_for_heartbeat(world, it.learner));
                 self.groups.hear_promotions(world.state, node, promotions);
                 self.has_news = true;
             }
@@ -229,6 +238,7 @@ impl Leader {
     pub fn handle_confirmed(&mut self, world: &mut World, round: u64) {
         for deferred in self.barrier.end(round) {
             match deferred {
+                Deferred::Gateway(..) if self.outdated_by.is_some() => {}
                 Deferred::Gateway(gateway, request) => {
                     self.has_news |= self.gateways.serve(world, gateway, request);
                 }
@@ -271,6 +281,10 @@ impl Leader {
         let mut commands = Vec::new();
         let has_ticked = std::mem::take(&mut self.has_ticked);
         if !std::mem::take(&mut self.has_news) && !has_ticked {
+            return commands;
+        }
+        if let Some(node) = self.outdated_by {
+            self.turn_operator_away(world, node);
             return commands;
         }
         self.log_events(world.state);

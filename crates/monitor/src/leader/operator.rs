@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{MonitorId, Time};
+use ballast_map::{MonitorId, NodeId, Time};
 
-use super::{Leader, World};
+use super::{Leader, World, outdated};
 use crate::admin::{Answer, Error, Key, MonitorState, Order, Query, Request};
 use crate::desk::Errand;
 use crate::state::{ANSWERS_KEPT, Command};
@@ -45,6 +45,17 @@ impl Leader {
             answer.map(|answer| world.errands.push((from, Errand::Answer(key, answer)))).is_none()
         });
         self.operator.waiting = waiting;
+    }
+
+    /// An outdated state is good only as a backup to restore from.
+    pub(super) fn turn_operator_away(&mut self, world: &mut World, witness: NodeId) {
+        for ((key, from), (_, request)) in std::mem::take(&mut self.operator.waiting) {
+            let answer = match request {
+                Request::Query(Query::Backup) => self.answer(world, &Query::Backup),
+                _ => Err(outdated::complaint(&world.state.name_of(witness.into()))),
+            };
+            world.errands.push((from, Errand::Answer(key, answer)));
+        }
     }
 
     fn is_new(&self, world: &World) -> bool {

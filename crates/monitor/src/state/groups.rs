@@ -116,7 +116,7 @@ impl State {
 
     /// Says whether the interval is over.
     fn command_group(
-        &self,
+        &mut self,
         group: &mut Group,
         doubts: &mut Doubts,
         command: GroupCommand,
@@ -138,11 +138,13 @@ impl State {
         false
     }
 
-    fn promote(&self, group: &mut Group, doubts: &mut Doubts, asked: Promotion, fleet: &Fleet) {
+    fn promote(&mut self, group: &mut Group, doubts: &mut Doubts, asked: Promotion, fleet: &Fleet) {
         let Promotion { learner, incarnation, .. } = asked;
         if self.incarnation_of(learner) != Some(incarnation) || !fleet.is_alive(learner) {
             return;
         }
+        let progress = &mut self.node_mut(learner).progress;
+        progress.bytes_copied = progress.bytes_copied.max(asked.bytes_copied);
         let primary = group.primary();
         if !group.acting.contains(&learner) {
             let is_wanted = group.learner(learner).is_some_and(|learner| learner.wanted);

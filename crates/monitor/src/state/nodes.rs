@@ -137,15 +137,12 @@ impl State {
         self.map.nodes.get(&node).map(|info| info.incarnation)
     }
 
+    pub fn last_incarnation(&self) -> Incarnation {
+        self.last_incarnation
+    }
+
     /// Why a node may not join, if it may not.
     pub fn objection_to(&self, id: NodeId, boot: &Boot) -> Option<String> {
-        if boot.mark.incarnation > self.last_incarnation {
-            return Some(
-                "this disk has been in use since the monitors' state was current; \
-                 if they have all lost theirs, restore it from a backup"
-                    .into(),
-            );
-        }
         let namesake =
             self.nodes.iter().any(|(other, node)| *other != id && node.name == boot.name);
         namesake.then(|| format!("another node is already named {}", boot.name))
@@ -188,8 +185,9 @@ impl State {
         let is_alive = node.state().is_alive();
         match command {
             NodeCommand::Progress(progress) => {
-                node.progress =
-                    Progress { mark: node.progress.mark.max(progress.mark), ..progress };
+                let mark = node.progress.mark.max(progress.mark);
+                let bytes_copied = node.progress.bytes_copied.max(progress.bytes_copied);
+                node.progress = Progress { mark, bytes_copied, ..progress };
             }
             NodeCommand::Down { reason } if is_alive => {
                 node.presence = Presence::Missing;

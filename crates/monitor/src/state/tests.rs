@@ -68,6 +68,7 @@ impl Script {
             capacity_chunks,
             mark,
             lineage: Lineage(if self.has_markers { 0 } else { nonce }),
+            latest_interval: Epoch(0),
             damaged: false,
         };
         self.apply([Command::Boot(node, Box::new(boot))]);
@@ -92,7 +93,7 @@ impl Script {
 
     fn promotion(&self, learner: NodeId) -> Command {
         let (interval, incarnation) = (self.group().interval, self.mark_of(learner).incarnation);
-        let promotion = Promotion { group: GROUP, interval, learner, incarnation };
+        let promotion = Promotion { group: GROUP, interval, learner, incarnation, bytes_copied: 0 };
         Command::Group(GROUP, interval, GroupCommand::Promote(promotion))
     }
 

@@ -220,6 +220,7 @@ impl Follower {
                 complete,
                 resend_after,
                 free_chunks,
+                bytes_copied: if self.stage == Stage::Backup { 0 } else { cx.repairs.bytes_copied },
             };
             replica.tell_primary(cx, Follow::Ack(ack));
             (self.told, self.owes_ack) = (news, false);

@@ -3,6 +3,7 @@
 //! The invariant: every member of the acting set holds every write that the group has acknowledged.
 //! All that is kept here dies with the interval, except the log, which is in the store.
 
+mod confirm;
 mod follower;
 mod primary;
 mod read;
@@ -120,7 +121,7 @@ impl Group {
     }
 
     pub fn handle(&mut self, cx: &mut Context, from: NodeId, body: Body) {
-        let may_confirm = self.may_confirm();
+        let nominee = self.nominee();
         let replica = &mut self.replica;
         match (body, &mut self.role) {
             (Body::Lead(lead), Role::Follower(follower)) if from == replica.primary() => {
@@ -129,13 +130,15 @@ impl Group {
             (Body::Follow(follow), Role::Primary(primary)) => {
                 primary.handle(cx, replica, from, follow)
             }
-            (Body::Confirm { round }, _) if may_confirm => {
-                replica.send(cx, from, Body::Confirmed { round })
+            (Body::Confirm { round }, _) => {
+                self.reads.confirmations.handle_question(cx, replica, nominee, from, round)
             }
-            (Body::Confirmed { round }, _) => self.reads.confirmed(replica, from, round),
+            (Body::Confirmed { round }, _) => {
+                self.reads.confirmations.handle_answer(replica, nominee, from, round)
+            }
             (Body::Ask(ask), _) => repair::handle_ask(cx, replica, from, ask),
             (Body::Answer(answer), _) => repair::handle_answer(cx, replica, answer),
-            (Body::Lead(_) | Body::Follow(_) | Body::Confirm { .. }, _) => {}
+            (Body::Lead(_) | Body::Follow(_), _) => {}
         }
     }
 
@@ -164,8 +167,8 @@ impl Group {
             Role::Primary(primary) => primary.advance(cx, &mut self.replica),
             Role::Follower(follower) => follower.advance(cx, &mut self.replica),
         }
-        let may_confirm = self.may_confirm();
-        self.reads.advance(cx, &mut self.replica, may_confirm);
+        let nominee = self.nominee();
+        self.reads.advance(cx, &mut self.replica, nominee);
     }
 
     /// Returns whether anything is unfinished.
@@ -183,9 +186,9 @@ impl Group {
         primary.status().cloned()
     }
 
-    /// Once a promotion is asked for, the monitor can replace members whom we would never hear from.
-    fn may_confirm(&self) -> bool {
-        !matches!(&self.role, Role::Primary(primary) if primary.has_asked_to_promote())
+    fn nominee(&self) -> Option<NodeId> {
+        let Role::Primary(primary) = &self.role else { return None };
+        primary.nominee()
     }
 
     fn is_released(&self) -> bool {

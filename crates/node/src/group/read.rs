@@ -2,18 +2,19 @@
 //!
 //! A member holds every acknowledged write, applied or in its tail. So it waits for the entries of
 //! its tail that touch the blocks, and then reads the store. What remains is to know that it is
-//! still a member. A gateway with a lease knows that for it; otherwise every other member is asked,
-//! after the read has begun, since the monitor could have kept any one of them.
+//! still a member. A gateway with a lease knows that for it; otherwise the read is
+//! [confirmed](super::confirm).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ballast_map::{COPIES, ChunkKey, NodeId, Time};
+use ballast_map::{ChunkKey, NodeId, Time};
 use ballast_store::Want;
 use ballast_wire::client::{Outcome, Read, Refusal};
-use ballast_wire::replica::{Body, Follow};
+use ballast_wire::replica::Follow;
 use ballast_wire::{Blocks, MOST_BLOCKS, Position};
 
+use super::confirm::Confirmations;
 use super::{Reader, Replica};
 use crate::context::{Context, Receipt};
 
@@ -24,10 +25,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Reads {
     waiting: VecDeque<Waiting>,
-    /// The last round of confirmation asked for, and the last that each member has answered.
-    round: u64,
-    confirmed: [u64; COPIES],
-    must_confirm: bool,
+    pub confirmations: Confirmations,
     must_ask_commit: bool,
 }
 
@@ -50,27 +48,20 @@ impl Reads {
         if !cx.begin_waiting(size_of::<Waiting>(), self.waiting.is_empty()) {
             return cx.refuse(receipt, Refusal::Busy);
         }
-        self.must_confirm |= read.confirm;
-        let round = if read.confirm { self.round + 1 } else { 0 };
+        let round = if read.confirm { self.confirmations.next_round() } else { 0 };
         self.waiting.push_back(Waiting { receipt, key, read, arrived: cx.now, round, after: None });
     }
 
-    pub fn confirmed(&mut self, replica: &Replica, from: NodeId, round: u64) {
-        if let Some(index) = replica.acting.iter().position(|node| *node == from) {
-            self.confirmed[index] = self.confirmed[index].max(round.min(self.round));
-        }
-    }
-
-    pub fn advance(&mut self, cx: &mut Context, replica: &mut Replica, may_confirm: bool) {
+    pub fn advance(&mut self, cx: &mut Context, replica: &mut Replica, nominee: Option<NodeId>) {
+        self.confirmations.advance(cx, replica, nominee);
         if self.waiting.is_empty() {
             return;
         }
         if !replica.is_complete(cx) {
             return self.drain(cx, |cx, receipt| cx.refuse(receipt, Refusal::Busy));
         }
-        self.ask_to_confirm(cx, replica);
         if replica.is_active(cx) {
-            self.start_ready(cx, replica, may_confirm);
+            self.start_ready(cx, replica, nominee);
         }
         let behind = self.waiting.iter().any(|read| read.after != Some(0));
         if std::mem::take(&mut self.must_ask_commit) && behind && replica.primary() != cx.id {
@@ -79,19 +70,8 @@ impl Reads {
         }
     }
 
-    fn ask_to_confirm(&mut self, cx: &mut Context, replica: &Replica) {
-        if std::mem::take(&mut self.must_confirm) {
-            self.round += 1;
-            for node in replica.other_members(cx) {
-                cx.peers.expect(cx.now, node);
-                replica.send(cx, node, Body::Confirm { round: self.round });
-            }
-        }
-    }
-
-    fn start_ready(&mut self, cx: &mut Context, replica: &Replica, may_confirm: bool) {
-        let others = replica.acting.iter().zip(self.confirmed).filter(|(node, _)| **node != cx.id);
-        let confirmed = others.map(|(_, round)| round).min().filter(|_| may_confirm).unwrap_or(0);
+    fn start_ready(&mut self, cx: &mut Context, replica: &Replica, nominee: Option<NodeId>) {
+        let confirmed = self.confirmations.confirmed(cx, replica, nominee);
         self.waiting.retain_mut(|waiting| {
             let Waiting { receipt, key, read, arrived, .. } = *waiting;
             let log = replica.log(cx);
@@ -117,7 +97,9 @@ impl Reads {
             cx.end_waiting(size_of::<Waiting>());
             cx.refuse(read.receipt, Refusal::Busy);
         }
-        self.must_confirm |= self.waiting.iter().any(|read| read.round > 0);
+        if self.waiting.iter().any(|read| read.round > 0) {
+            self.confirmations.next_round();
+        }
         self.must_ask_commit = !self.waiting.is_empty();
         self.must_ask_commit
     }

@@ -160,3 +160,16 @@ fn a_restarted_node_answers_nothing_under_its_old_map() {
     s.await_answer(read);
     the_end!(s);
 }
+
+#[test]
+fn the_bytes_copied_are_counted_by_the_time_that_the_group_is_clean() {
+    let mut s = Script::exclusive();
+    let [a, b, c] = s.down_to_two();
+    s.write(block(0, 0));
+    s.start(c);
+    s.until_sent(Route::out_of(c).only("AskData"));
+    s.lose(Route::out_of(c).only("Heartbeat"));
+    s.until_active(&[a, b, c]);
+    let status = s.status().expect("there is a quorum");
+    assert_eq!((status.groups.clean, status.bytes_copied), (1, 4096));
+}

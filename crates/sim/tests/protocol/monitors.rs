@@ -1,8 +1,8 @@
 //! The monitors are off the I/O path, and do not forget.
 
 use ballast_map::MonitorId;
-use ballast_monitor::admin::{Order, Request, Setting};
-use ballast_sim::world::{Cluster, Cut, Spec, gateway, name_of, seconds};
+use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Request, Setting};
+use ballast_sim::world::{Cluster, Cut, Image, Route, Spec, gateway, name_of, seconds};
 
 use crate::script::{Script, block, the_end};
 
@@ -97,4 +97,73 @@ fn unless_their_disks_are_trusted() {
     cluster.order(Order::Set(Setting::TrustDisks(true)));
     cluster.run_for(seconds(1));
     assert!(four_go_on(&mut cluster, all, Cluster::power_off));
+}
+
+/// Every monitor goes back to before the group moved off all three of its members.
+fn all_go_back(restart_nodes: bool) {
+    let mut s = Script::exclusive();
+    let spare = s.add_node();
+    s.until("it has joined", |it| it.map().is_alive(spare));
+    s.run_for(seconds(1));
+    let monitors: Vec<_> = s.monitors().collect();
+    let images: Vec<_> = monitors.iter().map(|id| s.image(*id)).collect();
+    s.write(block(0, 0));
+    s.group().acting.clone().into_iter().for_each(|node| s.order_node(node, NodeOrder::Drain));
+    s.run_for(seconds(5));
+    let stored = monitors.iter().map(|id| s.image(*id)).collect();
+
+    let nodes: Vec<_> = s.nodes().filter(|_| restart_nodes).collect();
+    let start_on = |s: &mut Script, images: Vec<Image>| {
+        monitors.iter().zip(images).for_each(|(id, image)| s.replace_disk(*id, Some(image)));
+        monitors.iter().for_each(|id| s.start(*id));
+        nodes.iter().for_each(|node| s.restart(*node));
+        s.run_for(seconds(10));
+    };
+    start_on(&mut s, images);
+    let answer = s.ask(Request::Query(Query::Volumes));
+    assert!(matches!(&answer, Err(Error::Refused(why)) if why.contains("older")), "{answer:?}");
+    start_on(&mut s, stored);
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn monitors_that_are_all_old_are_stopped_by_running_nodes() {
+    all_go_back(false);
+}
+
+#[test]
+fn or_by_what_is_on_the_disks() {
+    all_go_back(true);
+}
+
+#[test]
+fn a_gateway_that_reaches_no_monitor_gets_past_a_dead_primary_however_far_behind() {
+    let mut s = Script::exclusive();
+    let [a, .., spare] = s.cast;
+    let monitors: Vec<_> = s.monitors().map(Into::into).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    for order in [NodeOrder::Sideline, NodeOrder::Readmit].into_iter().cycle().take(40) {
+        s.order_node(spare, order);
+    }
+    s.power_off(a);
+    s.write(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn reads_go_on_if_the_monitors_stop_with_a_promotion_outstanding() {
+    let mut s = Script::shared();
+    let [a, b, c] = s.down_to_two();
+    s.write(block(0, 0));
+    s.lose(Route::default().only("Promote"));
+    s.start(c);
+    s.until_sent(Route::default().only("Promote"));
+    s.monitors().collect::<Vec<_>>().into_iter().for_each(|id| s.kill(id));
+    for shunned in [a, b] {
+        let reads = s.lose(Route::towards(shunned).only("ConfirmedRead"));
+        s.read(block(0, 0));
+        s.mend(reads);
+    }
+    s.end();
 }

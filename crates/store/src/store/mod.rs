@@ -6,7 +6,7 @@ mod drive;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, GroupId, Incarnation};
+use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation};
 use ballast_wire::{Mark, Position};
 
 use crate::arena::Arena;
@@ -141,6 +141,11 @@ impl Store {
 
     pub fn log(&self, group: GroupId) -> Option<&Log> {
         self.core.state.logs.get(&group).map(Arc::as_ref)
+    }
+
+    /// Of any entry in any log.
+    pub fn latest_interval(&self) -> Epoch {
+        self.core.state.logs.values().map(|log| log.last().interval).max().unwrap_or_default()
     }
 
     /// [`Position::ZERO`] if the chunk is not allocated.

@@ -33,6 +33,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         capacity_chunks: store.capacity_chunks(),
         mark: store.mark(),
         lineage: Lineage(rand::random()),
+        latest_interval: store.latest_interval(),
         damaged: store.was_damaged(),
     };
     let copies = sound.map(|(group, log)| (group, log.last())).collect();

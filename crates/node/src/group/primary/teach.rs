@@ -39,6 +39,7 @@ pub(super) struct Pupil {
     /// The sequence and size of what it has yet to acknowledge.
     behind: VecDeque<(u64, usize)>,
     behind_bytes: usize,
+    bytes_copied: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,6 +83,7 @@ impl Pupil {
             heard,
             behind,
             behind_bytes: 0,
+            bytes_copied: 0,
         }
     }
 
@@ -110,7 +112,7 @@ impl Pupil {
     }
 
     fn acknowledge(&mut self, cx: &mut Context, replica: &Replica, ack: Ack) {
-        self.heard = cx.now;
+        (self.heard, self.bytes_copied) = (cx.now, self.bytes_copied.max(ack.bytes_copied));
         self.stream.acknowledge(cx, replica, ack);
         let durable = self.stream.durable;
         while let Some((_, bytes)) = self.behind.pop_front_if(|(sequence, _)| *sequence <= durable)
@@ -134,6 +136,7 @@ impl Pupil {
             interval: replica.interval,
             learner: self.stream.node,
             incarnation: self.incarnation,
+            bytes_copied: self.bytes_copied,
         });
     }
 
@@ -154,8 +157,9 @@ impl Pupil {
 }
 
 impl Primary {
-    pub fn has_asked_to_promote(&self) -> bool {
-        self.pupils.iter().any(|pupil| pupil.stage == Stage::Asked)
+    /// The pupil that the monitor may make a member at any moment.
+    pub fn nominee(&self) -> Option<NodeId> {
+        self.pupils.iter().find(|pupil| pupil.stage == Stage::Asked).map(|it| it.stream.node)
     }
 
     /// The pupil, if there is one, that commits must wait for.
