@@ -31,6 +31,8 @@ pub const ALL: &[Scenario] = &[
     scenario("long-absence-reboot", "the nodes' hosts have rebooted, and so know nothing", reboot)
         .on_three_nodes()
         .losing_gateways(),
+    scenario("old-survivor", "the only member to return is barely old, and waits", old_survivor),
+    scenario("sound-survivor", "the only member to return is current, and goes on", sound_survivor),
     scenario("site-killed", "a node and a monitor stay down, and all goes on", site_killed)
         .with_five_monitors()
         .losing_gateways(),
@@ -98,6 +100,27 @@ fn spares(trial: &Trial) -> Result {
 
 fn reboot(trial: &Trial) -> Result {
     play(trial, &["gateway", "monitor"], 2, Cluster::power_off)
+}
+
+fn old_survivor(trial: &Trial) -> Result {
+    let (cluster, nodes) = (&trial.cluster, trial.probed()?);
+    trial.probe_refuses_writes("by a survivor whose disk is old", || {
+        let backups = back_up_just_now(trial, &nodes[..1])?;
+        cluster.strike(&nodes)?;
+        trial.each(&nodes, Cluster::kill)?;
+        roll_back(&backups)?;
+        Ok(cluster.restart(&nodes[0])?)
+    })?;
+    trial.each(&nodes[1..], Cluster::restart).map(drop)
+}
+
+fn sound_survivor(trial: &Trial) -> Result {
+    let nodes = trial.probed()?;
+    trial.cluster.strike(&nodes)?;
+    trial.cluster.restart(&nodes[0])?;
+    trial.audit("from one survivor")?;
+    trial.serves("from one survivor")?;
+    trial.each(&nodes[1..], Cluster::restart).map(drop)
 }
 
 /// Starts every process but one monitor and one node, and returns those.
