@@ -25,9 +25,13 @@ class Nbd:
         self.handle.add_meta_context("base:allocation")
         try:
             self.handle.connect_uri(uri)
-            self.descriptor = os.dup(self.handle.aio_get_fd())
+            self.socket = socket.socket(fileno=os.dup(self.handle.aio_get_fd()))
         except nbd.Error as error:
             raise Broken(error.string) from None
+        # A machine that has lost power closes nothing.
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
+            self.socket.setsockopt(socket.IPPROTO_TCP, option, 2)
 
     def has_room(self):
         return len(self.waiting) < 24
@@ -48,7 +52,7 @@ class Nbd:
 
     def watched(self):
         is_writing = self.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE
-        return [self.descriptor], [self.descriptor] if is_writing else []
+        return [self.socket], [self.socket] if is_writing else []
 
     def pump(self):
         try:
@@ -83,8 +87,8 @@ class Nbd:
         return found
 
     def close(self):
-        with socket.socket(fileno=self.descriptor) as connection, contextlib.suppress(OSError):
-            connection.shutdown(socket.SHUT_RDWR)
+        with self.socket, contextlib.suppress(OSError):
+            self.socket.shutdown(socket.SHUT_RDWR)
 
 
 class Vhost:
