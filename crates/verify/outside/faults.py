@@ -1,5 +1,6 @@
 """Storms: faults drawn at random, while tenants and an operator check every answer."""
 
+import errno
 import itertools
 import signal
 import threading
@@ -33,6 +34,12 @@ def cut(stage, name):
     verdict = stage.random.choice(["drop", "drop", "reject with tcp reset", "numgen random mod 5 0 drop"])
     for sides in stage.random.sample([([name], others), (others, [name])], stage.random.randint(1, 2)):
         stage.cut(*sides, hook, verdict)
+    return stage.mend_links
+
+
+def isolate(stage, name):
+    stage.cut([name], stage.names())
+    stage.cut(stage.names(), [name])
     return stage.mend_links
 
 
@@ -119,6 +126,7 @@ def set_up(stage, **counts):
     for name in stage.names("node") * bool(stage.fuse):
         stage.disk(name, "volatile on")
     stage.run("config", "set", "rebuild-after", "3s")
+    stage.admit("roaming", 8, [0, 1], roams=True)
     stage.admit_usual()
     return Operator(stage)
 
@@ -135,9 +143,9 @@ def storm_of_three(stage):
     operator.finish()
 
 
-def storm_with_amnesia(stage):
+def amnesia(stage):
     """One node and one monitor keep coming back old or empty."""
-    operator, saved = set_up(stage, nodes=5), {"node-0": [], "monitor-0": []}
+    saved = {"node-0": [], "monitor-0": []}
 
     def forget(victims):
         name = stage.random.choice(list(saved))
@@ -151,7 +159,34 @@ def storm_with_amnesia(stage):
             stage.wipe(name)
         stage.start(name)
 
-    rage(stage, after(60), meanwhile=forget)
+    return forget
+
+
+def storm_with_amnesia(stage):
+    operator = set_up(stage, nodes=5)
+    rage(stage, after(60), meanwhile=amnesia(stage))
+    operator.finish()
+
+
+def storm_when_full(stage):
+    """The tenants want half as much again as there is."""
+    stage.DISK_SIZE = 256 << 20
+    stage.up()
+    stage.run("config", "set", "rebuild-after", "3s")
+    tenants = [stage.admit(f"greedy-{number}", 50, [number % 2], tolerated=[errno.ENOSPC]) for number in range(3)]
+    rage(stage, after(60), meanwhile=amnesia(stage))
+    require(any(tenant.order("audit")["refused"] for tenant in tenants), "the cluster never filled")
+
+
+def no_verdicts(stage):
+    """Crashes, pauses and cuts are not held against a node's disk."""
+    operator = set_up(stage)
+    for fault, name in zip([crash, pause, isolate] * 6, itertools.cycle(stage.names("node")[:5])):
+        undo = fault(stage, name)
+        time.sleep(stage.random.choice([0.1, 0.3, 1, 3]))
+        undo()
+        counts = {node["name"]: node["times_sidelined"] for node in stage.heals()["nodes"]}
+        require(not any(counts.values()), f"after a {fault.__name__} of {name}, sidelined: {counts}")
     operator.finish()
 
 
@@ -171,4 +206,4 @@ def blackouts(stage):
     operator.finish()
 
 
-PLAYS = [storm, storm_of_three, storm_with_amnesia, blackouts]
+PLAYS = [storm, storm_of_three, storm_with_amnesia, storm_when_full, no_verdicts, blackouts]

@@ -103,15 +103,15 @@ class Stage:
         done = self.attempt(*words, "--json")
         return None if done.returncode else json.loads(done.stdout)
 
-    def admit(self, name, chunks, gateways, shared=False, vhost=False):
-        self.run("volume", "create", name, "--size", chunks * CHUNK, *["--shared"] * shared)
-        return self.serve(name, chunks, gateways, shared, vhost)
+    def admit(self, name, chunks, gateways, **habits):
+        self.run("volume", "create", name, "--size", chunks * CHUNK, *["--shared"] * ("shared" in habits))
+        return self.serve(name, chunks, gateways, **habits)
 
-    def serve(self, name, chunks, gateways, shared=False, vhost=False):
+    def serve(self, name, chunks, gateways, vhost=False, **habits):
         places = [f"{self.processes[f'gateway-{number}']['nbd']}/{name}" for number in gateways]
         if vhost:
             places = [self.run("vhost", "add", name).strip()]
-        self.tenants.append(Tenant(name, chunks, places, shared))
+        self.tenants.append(Tenant(name, chunks, places, **habits))
         return self.tenants[-1]
 
     def admit_usual(self, chunks=48):

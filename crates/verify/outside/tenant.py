@@ -17,11 +17,15 @@ REACH = 128 << 10
 
 
 class Tenant(multiprocessing.Process):
-    """`places` are NBD URIs, all in use at once, or the path of one vhost-user socket."""
+    """`places` are NBD URIs, all in use at once, or the path of one vhost-user socket.
 
-    def __init__(self, name, chunks, places, shared=False, rate=1500):
+    One that `roams` uses its places in turn, and leaves each with requests in flight.
+    """
+
+    def __init__(self, name, chunks, places, shared=False, rate=1500, roams=False, tolerated=()):
         super().__init__(name=name, daemon=True)
         self.chunks, self.places, self.rate = chunks, places, rate
+        self.roams, self.tolerated = roams, tolerated
         self.shadow, self.random = Shadow(name, shared), random.Random(name)
         self.is_vhost = not places[0].startswith("nbd")
         self.links, self.open, self.counts = [], {}, collections.Counter()
@@ -72,7 +76,7 @@ class Tenant(multiprocessing.Process):
                 time.sleep(0.05)
 
     def connect(self):
-        for place in self.places:
+        for place in [self.random.choice(self.places)] if self.roams else self.places:
             self.links.append(Vhost(place) if self.is_vhost else Nbd(place))
         for number in self.shadow.in_doubt():
             self.send("read", number * BLOCK, BLOCK)
@@ -91,6 +95,8 @@ class Tenant(multiprocessing.Process):
         began, count = time.monotonic(), self.random.randint(1, 16)
         for _ in range(count):
             self.send(*self.draw())
+        if self.roams and self.random.random() < 0.01:
+            raise Broken("moving on")
         while (left := began + count / self.rate - time.monotonic()) > 0:
             self.pump(left)
         self.pump(0)
@@ -122,11 +128,11 @@ class Tenant(multiprocessing.Process):
             return
 
         def done(error, answer):
-            if error:
+            if error and (kind == "read" or error not in self.tolerated):
                 raise Wrong(f"{self.name}: error {error} for {kind} {offset}+{length}")
             del self.open[key]
-            end(answer or b"")
-            self.counts[kind] += 1
+            end(None if error else answer or b"")
+            self.counts["refused" if error else kind] += 1
             self.counts["longest ms"] = max(self.counts["longest ms"], int(1e3 * (time.monotonic() - sent)))
 
         self.open[key] = lambda: end(None)
