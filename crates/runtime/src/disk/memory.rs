@@ -60,7 +60,7 @@ impl Engine for Memory {
         self.done.pop_front()
     }
 
-    fn is_pending(&self) -> bool {
-        !self.unhurried.is_empty() || !self.done.is_empty()
+    fn poll_timeout(&self) -> Time {
+        if self.unhurried.is_empty() && self.done.is_empty() { Time::NEVER } else { Time(0) }
     }
 }

@@ -3,6 +3,7 @@
 //! A [`Disk`] blocks, and serves for formatting and recovery. It then becomes a [`DiskQueue`], which
 //! never does: a node with a hung disk must go on answering, or it could not say what is wrong.
 
+mod admission;
 mod file;
 mod memory;
 mod operation;
@@ -27,8 +28,8 @@ trait Engine: Send {
 
     fn poll_completion(&mut self) -> Option<(IoId, IoResult)>;
 
-    /// Whether another kick is due although nothing will announce it.
-    fn is_pending(&self) -> bool {
-        false
+    /// When another kick is due although nothing will announce it.
+    fn poll_timeout(&self) -> Time {
+        Time::NEVER
     }
 }

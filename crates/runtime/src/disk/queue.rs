@@ -75,10 +75,8 @@ impl DiskQueue {
 
     /// When to take another turn, if nothing else causes one.
     pub fn poll_timeout(&self) -> Time {
-        if self.engine.is_pending() {
-            return Time(0);
-        }
-        self.injector.as_ref().map_or(Time::NEVER, Injector::poll_timeout)
+        let injected = self.injector.as_ref().map_or(Time::NEVER, Injector::poll_timeout);
+        self.engine.poll_timeout().min(injected)
     }
 
     fn release(&mut self, now: Time) {

@@ -1,46 +1,40 @@
 //! io_uring: one system call starts a turn's operations, and none is needed to collect them.
 //!
 //! The kernel first tries each operation on the submitting thread, unless told to leave it to a
-//! worker. A worker is safe from a hung disk, but more than doubles the cost of a read.
+//! worker. [`Admission`] says which, and when.
 
-use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::mem;
 use std::os::fd::AsRawFd;
-use std::time::Duration;
 
 use ballast_map::Time;
-use ballast_store::device::{Io, IoId, IoResult};
+use ballast_store::device::{Io, IoClass, IoId, IoResult};
 use io_uring::squeue::{Entry, Flags};
 use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{IoUring, Probe, opcode};
 use slab::Slab;
 
 use super::Engine;
+use super::admission::{Admission, DEPTH, Load, Thread};
 use super::file::{Disk, Medium};
 use super::operation::Operation;
 use crate::Reactor;
-
-const DEPTH: usize = 256;
-/// Fewer than a disk's queue holds.
-const MOST_STARTED_HERE: usize = 64;
-/// A disk that has sat on an operation for this long may be filling its queue with others' too.
-const PROMPT: Duration = Duration::from_millis(10);
 
 pub struct Ring {
     ring: IoUring,
     file: File,
     is_direct: bool,
-    medium: Medium,
     /// The kernel holds pointers into these until they complete.
     in_flight: Slab<InFlight>,
-    waiting: VecDeque<Io>,
+    admission: Admission,
+    next_kick: Time,
     is_unsubmitted: bool,
 }
 
 struct InFlight {
     id: IoId,
+    class: IoClass,
     started: Time,
     operation: Operation,
     vectors: Vec<libc::iovec>,
@@ -52,7 +46,9 @@ unsafe impl Send for InFlight {}
 impl Ring {
     /// Fails where io_uring is forbidden or too old.
     pub fn new(disk: &Disk, reactor: &Reactor) -> io::Result<Self> {
-        let ring = IoUring::new(DEPTH as u32)?;
+        // A thread that is awake will see a completion soon enough without being interrupted for it.
+        let ring = IoUring::builder().setup_coop_taskrun().build(DEPTH as u32);
+        let ring = ring.or_else(|_before_linux_5_19| IoUring::new(DEPTH as u32))?;
         let mut probe = Probe::new();
         ring.submitter().register_probe(&mut probe)?;
         if !probe.is_supported(opcode::Read::CODE) {
@@ -64,28 +60,25 @@ impl Ring {
             ring,
             file: disk.file.try_clone()?,
             is_direct: disk.is_direct,
-            medium: if disk.is_direct { disk.medium } else { Medium::Other },
             in_flight: Slab::new(),
-            waiting: VecDeque::new(),
+            admission: Admission::new(if disk.is_direct { disk.medium } else { Medium::Other }),
+            next_kick: Time::NEVER,
             is_unsubmitted: false,
         })
     }
 
-    /// How many operations may be in flight before starting another here could block this thread.
-    fn safe_depth(&self, now: Time) -> usize {
-        let is_prompt = || self.in_flight.iter().all(|(_, flight)| now - flight.started < PROMPT);
-        match self.medium {
-            // It declines rather than wait.
-            Medium::BlockDevice => DEPTH,
-            // These wait only for room in the disk's queue.
-            Medium::Extents if is_prompt() => MOST_STARTED_HERE,
-            _ => 0,
+    fn start_admitted(&mut self, now: Time) {
+        let in_flight = self.in_flight.iter().map(|(_, flight)| (flight.class, flight.started));
+        let mut load = Load::of(now, in_flight);
+        while let Some((io, thread)) = self.admission.admit(&mut load) {
+            self.start(now, io, if thread == Thread::Ours { Flags::empty() } else { Flags::ASYNC });
         }
+        self.next_kick = self.admission.poll_timeout(&load);
     }
 
-    fn start(&mut self, now: Time, io: Io, flags: Flags) {
-        let operation = Operation::new(io.op, self.is_direct);
-        let mut flight = InFlight { id: io.id, started: now, operation, vectors: Vec::new() };
+    fn start(&mut self, now: Time, Io { id, class, op }: Io, flags: Flags) {
+        let operation = Operation::new(op, self.is_direct);
+        let mut flight = InFlight { id, class, started: now, operation, vectors: Vec::new() };
         let entry = flight.entry(Fd(self.file.as_raw_fd())).flags(flags);
         let entry = entry.user_data(self.in_flight.insert(flight) as u64);
         // SAFETY: the entry points to heap memory that `in_flight` keeps until the completion.
@@ -120,16 +113,12 @@ impl Engine for Ring {
     }
 
     fn push(&mut self, io: Io) {
-        self.waiting.push_back(io);
+        self.admission.push(io);
     }
 
     fn kick(&mut self, now: Time) {
-        let safe_depth = if self.waiting.is_empty() { 0 } else { self.safe_depth(now) };
-        while self.in_flight.len() < DEPTH
-            && let Some(io) = self.waiting.pop_front()
-        {
-            let is_safe = self.in_flight.len() < safe_depth;
-            self.start(now, io, if is_safe { Flags::empty() } else { Flags::ASYNC });
+        if !self.admission.is_empty() {
+            self.start_admitted(now);
         }
         if self.is_unsubmitted {
             // What the kernel had no memory for stays in the queue, for the next kick.
@@ -141,6 +130,9 @@ impl Engine for Ring {
     fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
         let completion = self.ring.completion().next()?;
         let InFlight { id, operation, .. } = self.in_flight.remove(completion.user_data() as usize);
+        if !self.admission.is_empty() {
+            self.next_kick = Time(0);
+        }
         let result = match usize::try_from(completion.result()) {
             // SAFETY: the count is the kernel's, for this operation.
             Ok(transferred) => unsafe { operation.finish(transferred) },
@@ -149,8 +141,8 @@ impl Engine for Ring {
         Some((id, result))
     }
 
-    fn is_pending(&self) -> bool {
-        self.is_unsubmitted || !self.waiting.is_empty() && self.in_flight.len() < DEPTH
+    fn poll_timeout(&self) -> Time {
+        if self.is_unsubmitted { Time(0) } else { self.next_kick }
     }
 }
 
