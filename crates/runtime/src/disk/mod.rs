@@ -5,6 +5,7 @@
 
 mod admission;
 mod file;
+mod interrupts;
 mod memory;
 mod operation;
 mod pool;

@@ -3,12 +3,12 @@
 use ballast_map::Time;
 use ballast_store::device::{Io, IoId, IoResult};
 
-use super::Engine;
 use super::file::{Disk, Medium};
 use super::memory::Memory;
 use super::operation::len_of;
 use super::pool::Pool;
 use super::ring::Ring;
+use super::{Engine, interrupts};
 use crate::Reactor;
 use crate::fault::Injector;
 
@@ -20,7 +20,9 @@ pub struct DiskQueue {
 }
 
 impl DiskQueue {
+    /// Call it on the thread that will drive it, which may be kept off one processor from then on.
     pub fn new(disk: Disk, reactor: &Reactor, injector: Option<Injector>) -> Self {
+        interrupts::keep_away(&disk.file);
         let engine: Box<dyn Engine> = if disk.medium == Medium::Memory {
             Box::new(Memory::new(disk.file))
         } else {
