@@ -23,6 +23,7 @@ tests:
     interval: 1m
     input_series:
       - {series: ballast_credential_expiry_timestamp_seconds, values: 86400x30}
+      - {series: ballast_gateways_silent, values: 1x30}
       - {series: ballast_lost_blocks, values: 1x30}
       - {series: ballast_monitor_quorum, values: 0x30}
       - {series: ballast_monitors_absent, values: 1x30}
@@ -39,7 +40,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 11}]
+        exp_samples: [{labels: "{}", value: 12}]
     alert_rule_test:
       - alertname: BallastSlowDisk
         eval_time: 5m

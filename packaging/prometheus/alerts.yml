@@ -26,6 +26,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A monitor is not voting.", runbook: lost-quorum}
+      - alert: BallastGatewaySilent
+        expr: ballast_gateways_silent > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A gateway went silent with volumes open. `ballast status` names it.", runbook: dead-gateway}
       - alert: BallastNodeDown
         expr: max by (job, node, rack) (ballast_node_out_seconds{state="down"}) > 120
         labels: {severity: warning}

@@ -1,6 +1,6 @@
 //! What is wrong with a cluster, whom it affects and what to do, in plain words. The worst is first.
 
-use ballast_monitor::admin::{MonitorState, NodeCondition, NodeStatus, Status};
+use ballast_monitor::admin::{NodeCondition, NodeStatus, Status};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -27,10 +27,21 @@ fn urgent(what: String, effect: impl Into<String>, advice: impl Into<String>) ->
 }
 
 pub fn diagnose(status: &Status) -> Vec<Finding> {
-    let checks =
-        [lost_blocks, awaited, stalled, one_copy, down, sidelined, degraded, full, monitors];
+    let checks = [
+        lost_blocks,
+        awaited,
+        stalled,
+        one_copy,
+        gateways,
+        down,
+        sidelined,
+        degraded,
+        full,
+        monitors,
+    ];
     let mut findings: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
-    findings.extend(status.warnings.iter().map(|warning| finding(warning.clone(), "", "")));
+    findings
+        .extend(status.warnings.iter().map(|warning| finding(format!("Note: {warning}."), "", "")));
     findings.sort_by_key(|finding| !finding.urgent);
     findings
 }
@@ -90,11 +101,22 @@ fn degraded(status: &Status) -> Option<Finding> {
     ))
 }
 
+fn gateways(status: &Status) -> Option<Finding> {
+    let silent = status.gateways.iter().filter(|gateway| gateway.is_missed());
+    let silent =
+        silent.map(|it| format!("{} ({})", it.name, count(it.open_volumes as usize, "volume")));
+    Some(finding(
+        format!("Gateways that went silent with volumes open: {}.", list(silent)?),
+        "If one is dead, its VMs wait. No data is at risk.",
+        "Restart it, or start the VMs elsewhere: another gateway takes a volume over in seconds.",
+    ))
+}
+
 fn down(status: &Status) -> Option<Finding> {
     Some(finding(
         format!("Down: {}.", nodes_that_are(status, NodeCondition::Down)?),
         "Other nodes serve the data, which is rebuilt elsewhere after `rebuild-after`.",
-        "Restart it, on a blank disk if need be. If it is gone for good: `ballast node remove`.",
+        "Restart it, on a blank disk if need be. If it is gone for good, drain it and then remove it.",
     ))
 }
 
@@ -118,8 +140,7 @@ fn full(status: &Status) -> Option<Finding> {
 }
 
 fn monitors(status: &Status) -> Option<Finding> {
-    use MonitorState::{CatchingUp, Down};
-    let absent = status.monitors.iter().filter(|it| matches!(it.state, Down | CatchingUp));
+    let absent = status.monitors.iter().filter(|monitor| !monitor.votes());
     Some(finding(
         format!("Monitors that are not voting: {}.", list(absent.map(|it| it.name.clone()))?),
         "None yet. Without a majority, open volumes go on but no failed node is replaced.",

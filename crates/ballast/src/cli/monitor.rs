@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use axum::http::Method;
 use ballast_monitor::admin::{MonitorStatus, Status};
 
@@ -30,6 +30,8 @@ pub enum Monitor {
         #[arg(long)]
         yes: bool,
     },
+    /// Succeed only if stopping this monitor leaves a quorum
+    OkToStop { name: String },
     /// Save the monitors' state, which holds secrets, to a file
     Backup { file: PathBuf },
     /// Fill a stopped monitor's empty state directory from a backup
@@ -90,6 +92,17 @@ impl Monitor {
                     client.order(&["monitors", name, "lost"], &())?;
                 }
                 options.done(format!("No longer awaited: {}.", names.join(", ")))
+            }
+            Self::OkToStop { name } => {
+                let all = options.client()?.get::<Status>(&["status"])?.monitors;
+                ensure!(all.iter().any(|it| it.name == name), "no such monitor: {name}");
+                let left = all.iter().filter(|it| it.name != name && it.votes()).count();
+                ensure!(
+                    2 * left > all.len(),
+                    "only {left} of {} monitors would be voting",
+                    all.len()
+                );
+                options.done("Yes.".into())
             }
             Self::Backup { file } => {
                 let backup = options.client()?.send(Method::GET, &["backup"], Vec::new())?;

@@ -7,7 +7,7 @@ use std::io::Read;
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use ballast_monitor::admin::{MonitorState, NodeCondition, Status};
+use ballast_monitor::admin::{MonitorStatus, NodeCondition, Status};
 
 /// How long to wait for stragglers once every group serves, and once only some do.
 const GRACE: Duration = Duration::from_secs(2);
@@ -24,8 +24,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn of(status: &Status) -> Self {
-        use MonitorState::{Follower, Leader};
-        let monitors_up = status.monitors.iter().all(|it| matches!(it.state, Leader | Follower));
+        let monitors_up = status.monitors.iter().all(MonitorStatus::votes);
         Self {
             nodes_up: status.nodes.iter().filter(|node| node.state == NodeCondition::Up).count(),
             groups: status.groups.total,

@@ -153,10 +153,7 @@ fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<
                     if !serving && (!plan.founded || member.role == Role::Gateway) {
                         bail!(words);
                     }
-                    _ = std::io::Write::write_all(
-                        &mut std::io::stderr(),
-                        (words + "\n").as_bytes(),
-                    );
+                    _ = writeln!(io::stderr(), "{words}");
                 }
             }
         }

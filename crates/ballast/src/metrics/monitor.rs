@@ -74,9 +74,8 @@ fn describe_members(page: &mut Page, status: &Status) {
     }
     let verdicts: u64 = status.nodes.iter().map(|node| u64::from(node.times_sidelined)).sum();
     page.single("sidelinings_total", "Verdicts against the present nodes.", verdicts);
-    let absent = status
-        .monitors
-        .iter()
-        .filter(|it| matches!(it.state, MonitorState::Down | MonitorState::CatchingUp));
+    let missed = status.gateways.iter().filter(|gateway| gateway.is_missed());
+    page.single("gateways_silent", "Gateways that went silent with volumes open.", missed.count());
+    let absent = status.monitors.iter().filter(|monitor| !monitor.votes());
     page.single("monitors_absent", "Monitors that are down or catching up.", absent.count());
 }

@@ -3,7 +3,9 @@
 use ballast_verify::cluster::Options;
 use serde_json::{Value, json};
 
-use crate::{LIMIT, curl, eventually, io, options, qemu_io, refused, start, under_load};
+use crate::{
+    Background, LIMIT, curl, eventually, io, options, qemu_io, refused, start, under_load,
+};
 
 #[test]
 fn a_volume_lives_and_dies() {
@@ -86,6 +88,21 @@ fn status_says_what_is_wrong_and_ok_to_stop_says_no() {
     refused(&mut cluster.command("node ok-to-stop node-0"), "fewer than two copies");
     refused(&mut cluster.command("node declare-lost node-1"), "lost for good");
     assert!(cluster.run("events").unwrap().contains("node-1"));
+
+    cluster.run("monitor ok-to-stop monitor-0").unwrap();
+    cluster.kill("monitor-1").unwrap();
+    eventually("the absence", || {
+        cluster.run("status").ok()?.contains("voting: monitor-1").then_some(())
+    });
+    refused(&mut cluster.command("monitor ok-to-stop monitor-0"), "only 1 of 3");
+
+    let uri = cluster.create_volume("disk", 1 << 20).unwrap();
+    let _guest = Background::start(&mut qemu_io(&uri, "sleep 600000"));
+    eventually("the guest", || cluster.run("status").unwrap().contains("1 open").then_some(()));
+    cluster.kill("gateway-0").unwrap();
+    eventually("the silence", || {
+        cluster.run("status").unwrap().contains("gateway-0 (1 volume)").then_some(())
+    });
 }
 
 #[test]

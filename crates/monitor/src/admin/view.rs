@@ -58,6 +58,12 @@ pub struct MonitorStatus {
     pub address: SocketAddr,
 }
 
+impl MonitorStatus {
+    pub fn votes(&self) -> bool {
+        matches!(self.state, MonitorState::Leader | MonitorState::Follower)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum MonitorState {
@@ -140,6 +146,13 @@ pub struct GatewayStatus {
     pub name: String,
     pub up: bool,
     pub open_volumes: u32,
+}
+
+impl GatewayStatus {
+    /// One that was stopped in good order has closed its volumes.
+    pub fn is_missed(&self) -> bool {
+        !self.up && self.open_volumes > 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -120,7 +120,7 @@ impl fmt::Display for Symptom {
         match self {
             Self::Late { span, harm, peers } => write!(
                 f,
-                "were {} ms late in all over about {span:?}, and its peers' {} ms",
+                "lost {} ms to delays within about {span:?}, against its peers' {} ms",
                 harm.as_millis(),
                 peers.as_millis()
             ),
