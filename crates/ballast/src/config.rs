@@ -1,7 +1,8 @@
 //! One TOML file configures a daemon. Who it is, it learns from its certificate.
 //!
 //! Unknown keys are refused, so that a misspelt setting is never silently ignored. Relative paths
-//! start from the file's own directory.
+//! start from the file's own directory. The three files repeat their common keys: a flattened struct
+//! would neither refuse unknown keys nor give a mistake's line.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -10,8 +11,8 @@ use std::time::Duration;
 use std::{fs, io};
 
 use ballast_map::MonitorId;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Where monitors and nodes listen unless told otherwise.
 pub const PORT: u16 = 7400;
@@ -80,6 +81,7 @@ pub struct NodeConfig {
     /// Turns on the fault injector beneath the store, which takes its orders from this path.
     pub faults: Option<PathBuf>,
     pub metrics: Option<SocketAddr>,
+    #[serde(deserialize_with = "at_least_one")]
     pub monitors: Monitors,
     #[serde(default)]
     pub log: LogConfig,
@@ -106,6 +108,7 @@ pub struct MonitorConfig {
     pub founding_nodes: usize,
     pub metrics: Option<SocketAddr>,
     /// The founders, if this monitor is among them; otherwise the monitors that it joins.
+    #[serde(deserialize_with = "at_least_one")]
     pub monitors: Monitors,
     #[serde(default)]
     pub log: LogConfig,
@@ -131,6 +134,7 @@ pub struct GatewayConfig {
     /// How many threads serve volumes. By default this follows the number of cores.
     pub lanes: Option<u8>,
     pub metrics: Option<SocketAddr>,
+    #[serde(deserialize_with = "at_least_one")]
     pub monitors: Monitors,
     #[serde(default)]
     pub log: LogConfig,
@@ -165,6 +169,11 @@ impl From<FailureDomain> for ballast_map::FailureDomain {
 
 /// Where to find the monitors at start-up. After that the map says where they are.
 pub type Monitors = BTreeMap<MonitorId, SocketAddr>;
+
+fn at_least_one<'de, D: Deserializer<'de>>(table: D) -> Result<Monitors, D::Error> {
+    let monitors = Some(Monitors::deserialize(table)?).filter(|monitors| !monitors.is_empty());
+    monitors.ok_or_else(|| D::Error::custom("name at least one monitor"))
+}
 
 pub fn founder_name(id: MonitorId) -> String {
     format!("monitor-{}", id.0.saturating_sub(1))
@@ -219,7 +228,9 @@ mod tests {
 
     #[test]
     fn a_mistake_is_reported_with_its_line() {
-        for (right, wrong, line) in [("nbd", "ndb", 2), (":1'", "'", 2), ("1 =", "one =", 4)] {
+        for (right, wrong, line) in
+            [("nbd", "ndb", 2), (":1'", "'", 2), ("1 =", "one =", 4), ("1 =", "#", 3)]
+        {
             let error = load_text(&GATEWAY.replace(right, wrong)).unwrap_err().to_string();
             assert!(error.contains(&format!("line {line}")), "{error}");
         }

@@ -13,11 +13,6 @@ const CHAIN: &str =
     "add table ip cuts; add chain ip cuts input { type filter hook input priority 0; };";
 
 impl Cluster {
-    /// Whether links can be cut here.
-    pub fn can_cut(&self) -> bool {
-        self.network.is_private()
-    }
-
     /// Silently drops the packets that `from` sends to `to`. The other direction stays open.
     pub fn cut_one_way(&self, from: &str, to: &str) -> Result<()> {
         self.network.drop_packets(&[(self.process(from)?.host, self.process(to)?.host)], 100)
@@ -82,7 +77,7 @@ impl Network {
         Ok(Self::Shared { _turn: turn })
     }
 
-    pub fn is_private(&self) -> bool {
+    fn is_private(&self) -> bool {
         matches!(self, Self::Private)
     }
 
