@@ -36,7 +36,7 @@ impl Courier {
         let (to_machine, incoming) = mpsc::sync_channel(MOST_TURNS_AHEAD);
         let (outgoing, from_machine) = mpsc::channel();
         let waker = reactor.waker();
-        let carry = move || Relay::default().run(reactor, &from_machine, &to_machine, &machine);
+        let carry = move || StandIn::default().run(reactor, &from_machine, &to_machine, &machine);
         thread::Builder::new().name("courier".into()).spawn(carry)?;
         Ok(Self { incoming, outgoing: Some(outgoing), batch: Vec::new(), waker })
     }
@@ -76,13 +76,13 @@ pub fn transmit(couriers: &mut [Courier], machine: &mut impl Machine) {
 
 /// Stands in for the machine on a courier's thread.
 #[derive(Default)]
-struct Relay {
+struct StandIn {
     incoming: Vec<Incoming>,
     outgoing: VecDeque<Outgoing>,
     addresses: FxHashMap<Peer, Option<SocketAddr>>,
 }
 
-impl Relay {
+impl StandIn {
     fn run(
         mut self,
         mut reactor: Reactor,
@@ -110,7 +110,7 @@ impl Relay {
     }
 }
 
-impl Machine for Relay {
+impl Machine for StandIn {
     fn handle_message(&mut self, _: Time, from: Peer, message: Message) {
         self.incoming.push((from, Some(message)));
     }

@@ -14,6 +14,7 @@ mod marker;
 mod net;
 mod poller;
 mod reactor;
+mod relay;
 mod signal;
 pub mod trust;
 
@@ -24,5 +25,6 @@ pub use marker::MarkerFile;
 pub use mio::Interest;
 pub use poller::Ready;
 pub use reactor::{Reactor, ReactorConfig, ReactorError};
+pub use relay::{Relay, RelayError};
 pub use signal::StopSignal;
 pub use trust::Keyring;

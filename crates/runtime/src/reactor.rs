@@ -23,6 +23,8 @@ pub struct ReactorConfig {
     pub listen: Option<SocketAddr>,
     /// Zero, except in a gateway's further lanes.
     pub lane: u8,
+    /// This host's relay, if it has one.
+    pub relay: Option<SocketAddr>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -73,7 +75,7 @@ impl Reactor {
         let greeters =
             Greeter::spawn(config.clone(), listener, pollers.iter().map(|it| &it.waker))?;
         let join = |(poller, greeter): (Poller, _)| {
-            let links = Links::new(config.keyring.clone(), greeter, poller.registry().try_clone()?);
+            let links = Links::new(&config, greeter, poller.registry().try_clone()?);
             Ok(Self { poller, network: Network::Links(Box::new(links)), address })
         };
         pollers.into_iter().zip(greeters).map(join).collect()

@@ -12,6 +12,7 @@ mod log;
 mod machine;
 mod map_feed;
 mod marker;
+mod offer;
 pub mod replica;
 mod traffic;
 pub mod vitals;
@@ -25,6 +26,7 @@ pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
 pub use machine::{Machine, Outbox, Tempo};
 pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews};
 pub use marker::Marker;
+pub use offer::{Offer, Slot};
 pub use traffic::{Traffic, VolumeTraffic};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub enum Message {
         /// How many slots are free beyond those that unannounced first writes could take.
         free_chunks: u32,
     },
+    /// Between the two ends of a link. No machine sees it.
+    Offer(Box<Offer>),
 }
 
 impl Message {

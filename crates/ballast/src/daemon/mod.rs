@@ -1,8 +1,9 @@
-//! The three daemons: each reads one file, and runs its role's machine on real sockets and disks.
+//! The daemons: each reads one file, and runs its role's machine on real sockets and disks.
 
 pub mod gateway;
 mod monitor;
 mod node;
+mod relay;
 
 use std::net::TcpListener;
 use std::path::{self, Path, PathBuf};
@@ -11,7 +12,7 @@ use std::{env, thread};
 
 use serde::de::DeserializeOwned;
 
-use crate::config::{self, GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
+use crate::config::{self, GatewayConfig, LogConfig, MonitorConfig, NodeConfig, RelayConfig};
 use crate::logging;
 pub use monitor::restore;
 pub use node::{claim, inventory, open_vetted};
@@ -29,6 +30,8 @@ pub enum Daemon {
     },
     /// Serve volumes to the VMs of this machine
     Gateway { config: PathBuf },
+    /// Carry this machine's small messages over one connection to each other machine
+    Relay { config: PathBuf },
 }
 
 impl Daemon {
@@ -48,6 +51,10 @@ impl Daemon {
                 let config: GatewayConfig = load(&config)?;
                 _ = patiently(|| config.nbd.map(TcpListener::bind).transpose());
                 logged(&config.log, || gateway::run(&config))
+            }
+            Self::Relay { config } => {
+                let config: RelayConfig = load(&config)?;
+                logged(&config.log, || relay::run(&config))
             }
         }
     }

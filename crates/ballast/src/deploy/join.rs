@@ -43,6 +43,9 @@ pub struct JoinArgs {
     /// A node's rack
     #[arg(long, default_value = "default")]
     rack: String,
+    /// The address of this machine's relay, if it runs one (`ballast daemon relay`)
+    #[arg(long, value_name = "IP:PORT")]
+    relay: Option<SocketAddr>,
 }
 
 /// Returns what to tell the operator.
@@ -124,6 +127,7 @@ impl JoinArgs {
             disk: format!("{name}.disk").into(),
             sparse: false,
             couriers: 0,
+            relay: self.relay,
             checksum_cache_bytes: None,
             host: self.host.clone().map_or_else(hostname, Ok)?,
             rack: self.rack.clone(),
@@ -139,6 +143,7 @@ impl JoinArgs {
         GatewayConfig {
             credential: format!("{name}.pem").into(),
             address: Some(ports.cluster().ip()),
+            relay: self.relay,
             nbd_socket: Some(sockets.join("nbd.sock")),
             vhost: Some(sockets.join("vhost")),
             metrics: Some(ports.metrics()),

@@ -79,18 +79,20 @@ impl Link {
         scratch[..kept].copy_from_slice(&self.unopened);
         let mut sealed = &mut scratch[..kept + len];
         while let Some(record) = record_len(sealed)?.and_then(|len| sealed.split_off_mut(..len)) {
-            let mut plain = self.records.open(record)?;
-            while let Some(message) = self.assembler.next(&mut plain)? {
-                match claimed_name(&message) {
-                    Some(name) if name != self.identity.name => {
-                        return Err(LinkError::Impostor(name.to_owned()));
-                    }
-                    _ => deliver(message),
-                }
-            }
+            let plain = self.records.open(record)?;
+            unpack(&mut self.assembler, &self.identity, plain, &mut deliver)?;
         }
         self.unopened = sealed.to_vec();
         Ok(len)
+    }
+
+    /// Takes whole frames that the peer sent through the relays.
+    pub fn receive_relayed(
+        &self,
+        frames: &[u8],
+        deliver: impl FnMut(Message),
+    ) -> Result<(), LinkError> {
+        unpack(&mut Assembler::default(), &self.identity, frames, deliver)
     }
 
     /// Takes all of `frames`, and writes as much as the socket will have.
@@ -134,6 +136,21 @@ impl Link {
     pub fn backlog(&self) -> usize {
         self.backlog.len()
     }
+}
+
+fn unpack(
+    assembler: &mut Assembler,
+    sender: &Identity,
+    mut plain: &[u8],
+    mut deliver: impl FnMut(Message),
+) -> Result<(), LinkError> {
+    while let Some(message) = assembler.next(&mut plain)? {
+        match claimed_name(&message) {
+            Some(name) if name != sender.name => return Err(LinkError::Impostor(name.to_owned())),
+            _ => deliver(message),
+        }
+    }
+    Ok(())
 }
 
 /// Leaves in `bytes` what the socket would not take. If there is any, an event will follow.

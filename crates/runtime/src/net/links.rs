@@ -17,7 +17,8 @@ use slab::Slab;
 
 use super::greeter::{Dial, Greeter, Outcome};
 use super::link::{Direction, Link, LinkError, READ_AT_ONCE, SCRATCH_LEN};
-use crate::{Keyring, now};
+use crate::relay::{Kind, Parcel, Postbox, Shortcut, parcels};
+use crate::{Keyring, ReactorConfig, now};
 
 /// Messages for a peer that is this far behind are dropped. Their senders try again.
 const MOST_QUEUED: usize = 32 << 20;
@@ -36,6 +37,7 @@ type Key = usize;
 
 struct Open {
     link: Link,
+    shortcut: Option<Box<Shortcut>>,
     since: Time,
     is_unread: bool,
     /// The end of the stream follows its bytes, and will cause no further event.
@@ -58,6 +60,7 @@ pub struct Links {
     registry: Registry,
     greeter: Greeter,
     keyring: Keyring,
+    postbox: Option<Postbox>,
     revocations_seen: u64,
     open: Slab<Open>,
     routes: FxHashMap<Peer, Route>,
@@ -72,11 +75,12 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(keyring: Keyring, greeter: Greeter, registry: Registry) -> Self {
+    pub fn new(config: &ReactorConfig, greeter: Greeter, registry: Registry) -> Self {
         Self {
             registry,
             greeter,
-            keyring,
+            keyring: config.keyring.clone(),
+            postbox: config.relay.map(Postbox::new),
             revocations_seen: 0,
             open: Slab::new(),
             routes: FxHashMap::default(),
@@ -91,7 +95,9 @@ impl Links {
 
     /// Whether [`Links::receive`] has work that no event will announce.
     pub fn has_input(&self) -> bool {
-        !self.unread.is_empty() || !self.disconnected.is_empty()
+        !self.unread.is_empty()
+            || !self.disconnected.is_empty()
+            || self.postbox.as_ref().is_some_and(Postbox::has_input)
     }
 
     pub fn delivered(&self) -> usize {
@@ -99,6 +105,9 @@ impl Links {
     }
 
     pub fn handle_event(&mut self, key: Key, event: &Event) {
+        if let Some(postbox) = self.postbox.as_mut().filter(|_| key == Postbox::KEY) {
+            return postbox.handle_event(event);
+        }
         let Some(open) = self.open.get_mut(key) else { return };
         open.is_ending |= event.is_error() || event.is_read_closed();
         if (event.is_readable() || open.is_ending) && !mem::replace(&mut open.is_unread, true) {
@@ -124,6 +133,7 @@ impl Links {
         self.delivered = 0;
         // The loss of an old link comes before whatever its replacement brings.
         self.report_disconnects(now, machine);
+        self.read_parcels(now, machine);
         for _ in 0..self.unread.len() {
             if let Some(key) = self.unread.pop_front() {
                 self.read(now, key, machine);
@@ -136,27 +146,68 @@ impl Links {
         while let Some((peer, message)) = machine.poll_transmit() {
             self.queue(peer, message);
         }
-        let mut addressed = mem::take(&mut self.addressed);
+        let (now, mut addressed) = (now(), mem::take(&mut self.addressed));
         for peer in addressed.drain(..) {
-            if !self.send(peer) {
+            if !self.send(now, peer) {
                 self.dial(peer, machine);
             }
         }
         self.addressed = addressed;
+        if let Some(postbox) = &mut self.postbox {
+            postbox.flush(now, &self.registry);
+        }
     }
 
     fn read(&mut self, now: Time, key: Key, machine: &mut impl Machine) {
         let open = &mut self.open[key];
         let peer = open.link.peer;
-        let deliver = |message| {
-            self.delivered += 1;
-            machine.handle_message(now, peer, message);
+        let deliver = |message| match (message, open.shortcut.as_mut().zip(self.postbox.as_ref())) {
+            (Message::Offer(offer), Some((shortcut, postbox))) => shortcut.accept(postbox, *offer),
+            (Message::Offer(_), None) => {}
+            (message, _) => {
+                self.delivered += 1;
+                machine.handle_message(now, peer, message);
+            }
         };
         match open.link.receive(&mut self.scratch, deliver) {
             // A short read has emptied the socket, which saves the call that would say so.
             Ok(len) if len < READ_AT_ONCE && !(open.is_ending && len > 0) => open.is_unread = false,
             Ok(_) => self.unread.push_back(key),
             Err(error) => self.fail(key, &error),
+        }
+    }
+
+    fn read_parcels(&mut self, now: Time, machine: &mut impl Machine) {
+        let Some(postbox) = &mut self.postbox else { return };
+        let mut scratch = mem::take(&mut postbox.scratch);
+        for parcel in parcels(postbox.read(&mut scratch)) {
+            let key = parcel.label.destination().link as Key;
+            if let Err(error) = self.handle_parcel(now, key, parcel, machine) {
+                self.fail(key, &error);
+            }
+        }
+        self.postbox.as_mut().expect("it was just read").scratch = scratch;
+    }
+
+    /// A parcel that does not open is ignored: it may be for an earlier link with the same key.
+    fn handle_parcel(
+        &mut self,
+        now: Time,
+        key: Key,
+        parcel: Parcel,
+        machine: &mut impl Machine,
+    ) -> Result<(), LinkError> {
+        let kind = parcel.label.kind();
+        let Some(Open { link, shortcut: Some(shortcut), .. }) = self.open.get_mut(key) else {
+            return Ok(());
+        };
+        match shortcut.open(now, parcel) {
+            Some(frames) if kind == Kind::Returned => link.send(frames, &mut self.scratch),
+            Some(frames) => link.receive_relayed(frames, |message| {
+                self.delivered += 1;
+                machine.handle_message(now, link.peer, message);
+            }),
+            None => Ok(()),
         }
     }
 
@@ -181,12 +232,18 @@ impl Links {
     }
 
     /// Sends what waits for `peer`, if there is a link to it.
-    fn send(&mut self, peer: Peer) -> bool {
+    fn send(&mut self, now: Time, peer: Peer) -> bool {
         let Some(Route { sending: Some(key), unsent, .. }) = self.routes.get_mut(&peer) else {
             return false;
         };
         let (key, mut frames) = (*key, mem::take(unsent));
-        if let Err(error) = self.open[key].link.send(&frames, &mut self.scratch) {
+        let Open { link, shortcut, .. } = &mut self.open[key];
+        // A parcel must not overtake what is queued on the link.
+        let relay = shortcut.as_mut().zip(self.postbox.as_mut()).filter(|_| link.backlog() == 0);
+        if !frames.is_empty()
+            && !relay.is_some_and(|(shortcut, postbox)| shortcut.send(now, postbox, &mut frames))
+            && let Err(error) = link.send(&frames, &mut self.scratch)
+        {
             self.fail(key, &error);
         }
         if self.spare_buffers.len() < SPARE_BUFFERS && frames.capacity() <= SPARE_BUFFER_BYTES {
@@ -238,7 +295,13 @@ impl Links {
             return self.handle_failed_dial(peer, FIRST_BACKOFF);
         }
         let serial = link.identity.serial;
-        let key = self.open.insert(Open { link, since: now, is_unread: true, is_ending: false });
+        let key = self.open.insert(Open {
+            link,
+            shortcut: None,
+            since: now,
+            is_unread: true,
+            is_ending: false,
+        });
         self.unread.push_back(key);
         let route = self.routes.entry(peer).or_default();
         route.other = match route.sending {
@@ -248,8 +311,21 @@ impl Links {
         tracing::debug!(%peer, ?direction, "linked");
         if self.keyring.is_revoked(serial) {
             self.close(key);
+        } else if let Err(error) = self.offer_shortcut(key) {
+            self.fail(key, &error);
         }
-        self.send(peer);
+        self.send(now, peer);
+    }
+
+    /// Monitors are always reached directly, so that they can judge a host whose relay is sick.
+    fn offer_shortcut(&mut self, key: Key) -> Result<(), LinkError> {
+        let open = &mut self.open[key];
+        let is_wanted = !matches!(open.link.peer, Peer::Monitor(_));
+        let Some(postbox) = self.postbox.as_ref().filter(|_| is_wanted) else { return Ok(()) };
+        let ((shortcut, offer), mut frames) = (Shortcut::new(postbox, key), Vec::new());
+        open.shortcut = Some(Box::new(shortcut));
+        frame::encode(Message::Offer(Box::new(offer)), &mut frames);
+        open.link.send(&frames, &mut self.scratch)
     }
 
     fn close_revoked(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
@@ -16,7 +16,7 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(1700);
 /// Only to free the idle links of machines that have vanished.
 const KEEPALIVE: Duration = Duration::from_secs(300);
 const LEAST_RETRANSMISSION: Duration = Duration::from_millis(40);
-const BACKLOG: i32 = 4096;
+pub const BACKLOG: i32 = 4096;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = open(address)?;
@@ -32,23 +32,28 @@ pub fn dial(source: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream
     if let Some(source) = source.filter(|source| !source.is_unspecified()) {
         socket.bind(&SocketAddr::new(source, 0).into())?;
     }
+    start_connecting(&socket, address)?;
+    Ok(TcpStream::from_std(socket.into()))
+}
+
+pub fn start_connecting(socket: &Socket, address: SocketAddr) -> io::Result<()> {
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-        _ => Ok(TcpStream::from_std(socket.into())),
+        _ => Ok(()),
     }
 }
 
-pub fn tune(stream: &TcpStream) -> io::Result<()> {
+pub fn tune(stream: &impl AsFd) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-    hasten_retransmission(stream);
+    hasten_retransmission(&socket);
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))
 }
 
 /// A lone packet that is lost is not sent again for 200 ms, and then 400, which on a lossy link is
 /// most of a tenant's latency. Linux lets a socket choose since 6.15; before that, this does nothing.
-fn hasten_retransmission(stream: &TcpStream) {
+fn hasten_retransmission(stream: &Socket) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
     const TCP_DELACK_MAX_US: libc::c_int = 46;
     for (option, time) in
@@ -61,6 +66,6 @@ fn hasten_retransmission(stream: &TcpStream) {
     }
 }
 
-fn open(address: SocketAddr) -> io::Result<Socket> {
+pub fn open(address: SocketAddr) -> io::Result<Socket> {
     Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
 }

@@ -177,7 +177,8 @@ fn strangers_disturb_nobody() {
 fn a_port_in_use_is_named() {
     let host = Host::node(&authority(), 1);
     let listen = Some(host.address());
-    let config = ReactorConfig { keyring: host.keyring.clone(), source: None, listen, lane: 0 };
+    let config =
+        ReactorConfig { keyring: host.keyring.clone(), source: None, listen, lane: 0, relay: None };
     let error = Reactor::new(config).err().unwrap().to_string();
     assert!(error.contains(&format!("cannot listen on {}", host.address())), "{error}");
 }

@@ -148,9 +148,14 @@ fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8) -> anyhow::Result<
         monitors: config.monitors.clone(),
         nonce: rand::random(),
     });
-    let (keyring, source) = (keyring.clone(), config.address);
-    let reactor =
-        Reactor::new(ReactorConfig { keyring: keyring.clone(), source, listen: None, lane })?;
+    let (keyring, source, relay) = (keyring.clone(), config.address, config.relay);
+    let reactor = Reactor::new(ReactorConfig {
+        keyring: keyring.clone(),
+        source,
+        listen: None,
+        lane,
+        relay,
+    })?;
     let (door, orders) = reactor.mailbox();
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
         if let Err(error) = Lane::new(gateway, reactor).run(&orders, &keyring) {

@@ -39,6 +39,7 @@ pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
         source: Some(config.listen.ip()),
         listen: Some(config.listen),
         lane: 0,
+        relay: None,
     })?;
     let marker_file = MarkerFile::open(&keyring.identity(), &config.state);
     let machine = Config { marker: marker_file.take(), ..machine_config(config, &keyring)? };

@@ -43,6 +43,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         source: Some(config.listen.ip()),
         listen: Some(config.listen),
         lane: 0,
+        relay: config.relay,
     };
     let reactor = Reactor::with_couriers(links, config.couriers.into())?;
     let scrapes = serve_metrics(config, &keyring, &reactor)?;

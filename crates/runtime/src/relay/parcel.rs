@@ -1,0 +1,122 @@
+//! What travels through a relay: a label that anyone may read, and a body that only its ends can.
+
+use std::net::{Ipv6Addr, SocketAddr};
+
+use ballast_wire::Slot;
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+pub const LABEL_LEN: usize = size_of::<Label>();
+/// Label included. More than this fills packets by itself, and would hold up what is behind it.
+pub const MOST_PARCEL: usize = 48 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Says only that the sender is running.
+    Beat = 0,
+    /// A daemon tells its relay which postbox is its own.
+    Claim = 1,
+    Outward = 2,
+    /// On its way back to the sender, undelivered.
+    Returned = 3,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Label {
+    body_len: U16,
+    kind: u8,
+    relay_ip: [u8; 16],
+    relay_port: U16,
+    to: End,
+    from: End,
+    pub sequence: U64,
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct End {
+    postbox: U64,
+    link: U32,
+}
+
+impl From<Slot> for End {
+    fn from(slot: Slot) -> Self {
+        Self { postbox: slot.postbox.into(), link: slot.link.into() }
+    }
+}
+
+impl Label {
+    pub fn beat() -> Self {
+        Self::new_zeroed()
+    }
+
+    pub fn claim(postbox: u64) -> Self {
+        let from = Slot { postbox, link: 0 }.into();
+        Self { kind: Kind::Claim as u8, from, ..Self::new_zeroed() }
+    }
+
+    pub fn outward(relay: SocketAddr, to: Slot, from: Slot, sequence: u64, len: usize) -> Self {
+        let ip = match relay {
+            SocketAddr::V4(relay) => relay.ip().to_ipv6_mapped(),
+            SocketAddr::V6(relay) => *relay.ip(),
+        };
+        Self {
+            body_len: u16::try_from(len).expect("a parcel is small").into(),
+            kind: Kind::Outward as u8,
+            relay_ip: ip.octets(),
+            relay_port: relay.port().into(),
+            to: to.into(),
+            from: from.into(),
+            sequence: sequence.into(),
+        }
+    }
+
+    /// A kind from a later version is taken for a beat.
+    pub fn kind(&self) -> Kind {
+        let kinds = [Kind::Outward, Kind::Returned, Kind::Claim];
+        kinds.into_iter().find(|kind| *kind as u8 == self.kind).unwrap_or(Kind::Beat)
+    }
+
+    pub fn relay(&self) -> SocketAddr {
+        SocketAddr::new(Ipv6Addr::from(self.relay_ip).to_canonical(), self.relay_port.get())
+    }
+
+    /// Where it is going now, which for all but an outward parcel is where it came from.
+    pub fn destination(&self) -> Slot {
+        let end = if self.kind() == Kind::Outward { self.to } else { self.from };
+        Slot { postbox: end.postbox.get(), link: end.link.get() }
+    }
+}
+
+pub struct Parcel<'a> {
+    pub label: &'a mut Label,
+    pub body: &'a mut [u8],
+}
+
+impl Parcel<'_> {
+    pub fn turn_back(&mut self) {
+        self.label.kind = Kind::Returned as u8;
+    }
+}
+
+/// How many of `bytes` are whole parcels.
+pub fn whole_len(bytes: &[u8]) -> usize {
+    let mut rest = bytes;
+    while let Ok((label, after)) = Label::ref_from_prefix(rest)
+        && let Some(next) = after.get(label.body_len.get().into()..)
+    {
+        rest = next;
+    }
+    bytes.len() - rest.len()
+}
+
+/// The whole parcels at the start of `bytes`.
+pub fn parcels(mut bytes: &mut [u8]) -> impl Iterator<Item = Parcel<'_>> {
+    std::iter::from_fn(move || {
+        let (label, rest) = Label::mut_from_prefix(std::mem::take(&mut bytes)).ok()?;
+        let (body, rest) = rest.split_at_mut_checked(label.body_len.get().into())?;
+        bytes = rest;
+        Some(Parcel { label, body })
+    })
+}

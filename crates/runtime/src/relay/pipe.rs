@@ -1,0 +1,150 @@
+//! A stream of parcels: between a daemon and its relay, or between two relays.
+//!
+//! A relay that has been sent something says something back within [`BEAT_AFTER`], if only a beat. So
+//! a longer silence means that it is paused or cut off, and a pipe with no traffic costs nothing.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice, Read};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use ballast_map::Time;
+use mio::event::Event;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use socket2::{SockAddr, Socket};
+use zerocopy::IntoBytes;
+
+use super::parcel::{Kind, LABEL_LEN, Label, whole_len};
+
+pub const BEAT_AFTER: Duration = Duration::from_millis(20);
+/// Short enough that a peer's ping, sent over the link, is answered before anybody complains.
+const STALLED_AFTER: Duration = Duration::from_millis(80);
+const MOST_QUEUED: usize = 4 << 20;
+/// A queue that has grown beyond this gives its memory back once it is empty.
+const KEPT_CAPACITY: usize = 256 << 10;
+const READ_AT_ONCE: usize = 512 << 10;
+/// Room for one read, behind the start of the longest parcel that a label can describe.
+pub const SCRATCH_LEN: usize = READ_AT_ONCE + LABEL_LEN + u16::MAX as usize;
+
+pub struct Pipe {
+    socket: Socket,
+    token: Token,
+    /// The start of a parcel whose end has yet to come.
+    partial: Vec<u8>,
+    queue: VecDeque<u8>,
+    /// When the first parcel went that nothing has come after.
+    unanswered_since: Time,
+    pub is_unread: bool,
+    is_ending: bool,
+    /// The socket is full, and an event will say when it is not.
+    is_blocked: bool,
+}
+
+impl Pipe {
+    pub fn new(socket: Socket, registry: &Registry, token: Token) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
+        Ok(Self {
+            socket,
+            token,
+            partial: Vec::new(),
+            queue: VecDeque::new(),
+            // Nothing is entrusted to it until the other end has spoken.
+            unanswered_since: Time(0),
+            is_unread: false,
+            is_ending: false,
+            is_blocked: false,
+        })
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        self.is_ending |= event.is_error() || event.is_read_closed();
+        self.is_unread |= event.is_readable() || self.is_ending;
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        now - self.unanswered_since >= STALLED_AFTER
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.queue.len() < MOST_QUEUED
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn push(&mut self, now: Time, label: &Label, body: &[u8]) {
+        if label.kind() == Kind::Outward {
+            self.unanswered_since = self.unanswered_since.min(now);
+        }
+        self.queue.extend(label.as_bytes());
+        self.queue.extend(body);
+    }
+
+    /// Reads once, and returns the parcels that are now whole.
+    pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> io::Result<&'a mut [u8]> {
+        let kept = self.partial.len();
+        let len = match self.socket.read(&mut scratch[kept..kept + READ_AT_ONCE]) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            other => other?,
+        };
+        // A short read has emptied the socket, which saves the call that would say so.
+        self.is_unread = len == READ_AT_ONCE || (self.is_ending && len > 0);
+        if len > 0 {
+            self.unanswered_since = Time::NEVER;
+        }
+        scratch[..kept].copy_from_slice(&self.partial);
+        let filled = &mut scratch[..kept + len];
+        let (whole, partial) = filled.split_at_mut(whole_len(filled));
+        self.partial = partial.to_vec();
+        Ok(whole)
+    }
+
+    /// Writes as much as the socket will have.
+    pub fn flush(&mut self, registry: &Registry) -> io::Result<()> {
+        while self.has_output() {
+            let (front, back) = self.queue.as_slices();
+            let slices = [IoSlice::new(front), IoSlice::new(back)];
+            match self.socket.send_vectored_with_flags(&slices, libc::MSG_NOSIGNAL) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                written => _ = self.queue.drain(..written?),
+            }
+        }
+        if !self.has_output() {
+            self.queue.clear();
+            self.queue.shrink_to(KEPT_CAPACITY);
+        }
+        // A Unix socket would otherwise wake its writer whenever the reader took something.
+        if self.is_blocked != self.has_output() {
+            self.is_blocked = self.has_output();
+            let both = Interest::READABLE | Interest::WRITABLE;
+            let interest = if self.is_blocked { both } else { Interest::READABLE };
+            registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), self.token, interest)?;
+        }
+        Ok(())
+    }
+}
+
+/// Where the relay at `address` meets the daemons of its own host. The name is abstract, so that it
+/// goes when the relay does, and one setting is all that a daemon needs.
+pub fn local_address(address: SocketAddr) -> io::Result<SockAddr> {
+    SockAddr::unix(format!("\0ballast-relay-{address}"))
+}
+
+/// Anybody may use an abstract name, so each end checks that the other is its own user, or root.
+pub fn check_user(socket: &Socket) -> io::Result<()> {
+    let (theirs, ours) =
+        (rustix::net::sockopt::socket_peercred(socket)?.uid, rustix::process::geteuid());
+    if theirs == ours || theirs.is_root() {
+        return Ok(());
+    }
+    Err(io::Error::other("a relay and its daemons must run as the same user"))
+}
