@@ -37,6 +37,9 @@ pub struct JoinArgs {
     /// Erase the disk even if it holds foreign data, or another cluster's
     #[arg(long, requires = "disk")]
     force: bool,
+    /// Leave the holes in a disk file unallocated, so that a full file system can fail writes later
+    #[arg(long, requires = "disk")]
+    sparse: bool,
     /// A node's host [default: this machine's name]
     #[arg(long, requires = "disk")]
     host: Option<String>,
@@ -63,8 +66,11 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
         .and_then(|()| tempfile::tempfile_in(&args.config_dir))
         .with_context(|| format!("cannot write in {}", args.config_dir.display()))?;
     let ports = args.free_ports()?;
-    let disk =
-        args.disk.as_ref().map(|disk| daemon::open_vetted(disk, None, args.force)).transpose()?;
+    let disk = args
+        .disk
+        .as_ref()
+        .map(|disk| daemon::open_vetted(disk, args.sparse, None, args.force))
+        .transpose()?;
 
     let credential = obtain(&args.token.client()?, &["join", &args.token.secret], role, &name)?;
     files::replace_secret(&file("pem"), credential.to_pem())?;
@@ -125,7 +131,7 @@ impl JoinArgs {
             credential: format!("{name}.pem").into(),
             listen: ports.cluster(),
             disk: format!("{name}.disk").into(),
-            sparse: false,
+            sparse: self.sparse,
             couriers: 0,
             relay: self.relay,
             checksum_cache_bytes: None,

@@ -30,7 +30,12 @@ pub fn check_disks<'a>(
     // Each stays locked until all are checked, so that one named twice shows as in use.
     let mut held = Vec::new();
     for node in nodes.filter(|node| node.disk_to_create().is_none()) {
-        held.push(open_vetted(&node.disk(), Some((cluster, NodeId(node.number() as u32))), force)?);
+        held.push(open_vetted(
+            &node.disk(),
+            false,
+            Some((cluster, NodeId(node.number() as u32))),
+            force,
+        )?);
     }
     Ok(())
 }

@@ -28,10 +28,11 @@ pub fn claim(
 /// Opens a disk that [`claim`] would accept for this owner, and changes nothing on it.
 pub fn open_vetted(
     path: &Path,
+    sparse: bool,
     owner: Option<(ClusterId, NodeId)>,
     force: bool,
 ) -> anyhow::Result<Disk> {
-    let mut disk = Disk::open(path, false)?;
+    let mut disk = Disk::open(path, sparse)?;
     vet(&mut disk, owner, force)
         .with_context(|| format!("cannot use the disk {}", path.display()))?;
     Ok(disk)

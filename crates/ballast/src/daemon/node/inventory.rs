@@ -15,7 +15,7 @@ use crate::config::NodeConfig;
 pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     let identity = Credential::load(&config.credential)?.identity().clone();
     let (cluster, node) = (identity.cluster, NodeId(identity.number.try_into()?));
-    let mut disk = open_vetted(&config.disk, Some((cluster, node)), false)?;
+    let mut disk = open_vetted(&config.disk, false, Some((cluster, node)), false)?;
     ensure!(Store::inspect(&mut disk)? != Contents::Blank, "{} is blank", config.disk.display());
     let sizes = ballast_store::Config::for_disk(disk.size());
     let store = Store::open(&mut disk, &sizes)?;
