@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::group::Reader;
 use crate::health::Health;
+use crate::notices::Notices;
 use crate::pacing::Pacer;
 use crate::peers::{Overdue, Peers};
 use crate::repair::Repairs;
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     pub store: Store,
     pub feed: MapFeed,
     pub out: Outbox,
+    pub notices: Notices,
     pub peers: Peers,
     pub space: Space,
     pub health: Health,
@@ -89,6 +91,7 @@ impl Context {
             store,
             feed: MapFeed::new(monitors),
             out: Outbox::new(),
+            notices: Notices::default(),
             peers: Peers::default(),
             space: Space::default(),
             health: Health::default(),
@@ -221,6 +224,6 @@ impl Context {
             self.repairs.lost.retain(|(key, _)| !deleted.contains(key.volume));
             self.must_purge = !deleted.is_empty() && self.store.purge(deleted, PURGE_STEP) > 0;
         }
-        self.must_purge || self.peers.is_waiting()
+        self.notices.tick(self.now, &mut self.out) || self.must_purge || self.peers.is_waiting()
     }
 }

@@ -10,6 +10,7 @@ mod group;
 mod health;
 mod held;
 mod membership;
+mod notices;
 mod pacing;
 mod peers;
 mod repair;
@@ -285,7 +286,8 @@ impl Machine for Node {
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
-        self.cx.out.pop_front()
+        let Context { out, notices, .. } = &mut self.cx;
+        out.pop_front().inspect(|(peer, _)| notices.release(*peer, out))
     }
 
     fn address_of(&self, peer: Peer) -> Option<SocketAddr> {

@@ -126,6 +126,12 @@ impl Replica {
         self.send(cx, to, Body::Lead(lead));
     }
 
+    /// The same, when `to` is next sent anything else.
+    pub fn lead_later(&self, cx: &mut Context, to: NodeId, lead: Lead) {
+        let envelope = Envelope { group: self.id, interval: self.interval, body: Body::Lead(lead) };
+        cx.notices.hold(cx.now, to, Message::Replica(envelope));
+    }
+
     pub fn tell_primary(&self, cx: &mut Context, follow: Follow) {
         self.send(cx, self.primary(), Body::Follow(follow));
     }

@@ -1,7 +1,8 @@
 //! Sending entries to the members, and committing those that all of them have on disk.
 //!
 //! An entry goes to the backups while our own disk is still writing it. The commit point rides on
-//! later entries, or goes by itself at the next tick.
+//! later entries. Failing those it goes at the next tick, or if little hangs on it, with whatever
+//! next goes to the same node.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,12 +21,16 @@ use crate::group::Replica;
 const PROBE_AFTER: Duration = Duration::from_millis(50);
 /// Backups are told at once when this much of their tails could be let go.
 const EAGER_COMMIT_BYTES: usize = 64 << 10;
+/// They may be left holding this much for a while: two blocks.
+const LAZY_COMMIT_BYTES: usize = 8 << 10;
 
 /// Our log, flowing to one other node.
 pub(super) struct Stream {
     pub node: NodeId,
     pub durable: u64,
     told_commit: u64,
+    /// What it could let go if it were told the commit point.
+    untold_bytes: usize,
     /// The node has a read that is waiting for this entry to commit.
     wants_commit: u64,
     /// When it last made progress or was probed, while it owes an acknowledgement.
@@ -56,11 +61,18 @@ pub(super) struct Origin {
 
 impl Stream {
     pub fn new(node: NodeId) -> Self {
-        Self { node, durable: 0, told_commit: 0, wants_commit: 0, owed_since: None }
+        Self {
+            node,
+            durable: 0,
+            told_commit: 0,
+            untold_bytes: 0,
+            wants_commit: 0,
+            owed_since: None,
+        }
     }
 
     pub fn send(&mut self, cx: &mut Context, replica: &Replica, entry: Entry) {
-        self.told_commit = replica.log(cx).commit.sequence;
+        (self.told_commit, self.untold_bytes) = (replica.log(cx).commit.sequence, 0);
         self.owed_since.get_or_insert(cx.now);
         cx.peers.expect(cx.now, self.node);
         replica.lead(cx, self.node, Lead::Append { entry, commit: self.told_commit });
@@ -83,11 +95,16 @@ impl Stream {
         }
     }
 
-    fn tell_commit(&mut self, cx: &mut Context, replica: &Replica) {
+    fn take_commit(&mut self, cx: &Context, replica: &Replica) -> Option<Lead> {
         let commit = replica.log(cx).commit.sequence;
-        if commit > self.told_commit {
-            self.told_commit = commit;
-            replica.lead(cx, self.node, Lead::Commit { commit });
+        let is_news = commit > self.told_commit;
+        (self.told_commit, self.untold_bytes) = (self.told_commit.max(commit), 0);
+        is_news.then_some(Lead::Commit { commit })
+    }
+
+    fn tell_commit(&mut self, cx: &mut Context, replica: &Replica) {
+        if let Some(commit) = self.take_commit(cx, replica) {
+            replica.lead(cx, self.node, commit);
         }
     }
 
@@ -100,7 +117,11 @@ impl Stream {
 
     /// Returns whether an acknowledgement is owed.
     pub fn tick(&mut self, cx: &mut Context, replica: &Replica) -> bool {
-        self.tell_commit(cx, replica);
+        if self.untold_bytes > LAZY_COMMIT_BYTES {
+            self.tell_commit(cx, replica);
+        } else if let Some(commit) = self.take_commit(cx, replica) {
+            replica.lead_later(cx, self.node, commit);
+        }
         if self.owed_since.is_some_and(|since| cx.now - since >= PROBE_AFTER) {
             self.owed_since = Some(cx.now);
             self.probe(cx, replica);
@@ -203,6 +224,7 @@ impl Primary {
             }
         }
         for stream in self.streams() {
+            stream.untold_bytes += bytes;
             if !was_active
                 || bytes >= EAGER_COMMIT_BYTES
                 || stream.wants_commit > stream.told_commit
