@@ -25,6 +25,6 @@ pub use marker::MarkerFile;
 pub use mio::Interest;
 pub use poller::Ready;
 pub use reactor::{Reactor, ReactorConfig, ReactorError};
-pub use relay::{Relay, RelayError};
+pub use relay::{Relay, RelayCounts, RelayError};
 pub use signal::StopSignal;
 pub use trust::Keyring;

@@ -18,6 +18,8 @@ pub struct Offer {
 pub struct Slot {
     pub postbox: u64,
     pub link: u32,
+    /// Tells the link from earlier ones that had the same number.
+    pub generation: u32,
 }
 
 impl fmt::Debug for Offer {

@@ -9,6 +9,7 @@ mod liar;
 mod licences;
 mod openapi;
 mod package;
+mod relay;
 mod trust;
 mod up;
 mod watch;

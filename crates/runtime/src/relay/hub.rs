@@ -50,6 +50,14 @@ pub struct Relay {
     scratch: Vec<u8>,
     tempo: Tempo,
     next_turn: Time,
+    counts: RelayCounts,
+}
+
+/// Parcels that a relay has passed on, and those that it has given back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RelayCounts {
+    pub passed: u64,
+    pub returned: u64,
 }
 
 /// A pipe, and who is at its other end.
@@ -90,11 +98,17 @@ impl Relay {
             scratch: vec![0; SCRATCH_LEN],
             tempo: Tempo::Prompt,
             next_turn: Time::NEVER,
+            counts: RelayCounts::default(),
         })
     }
 
     pub fn waker(&self) -> Waker {
         self.poller.waker.clone()
+    }
+
+    /// Since it was last asked.
+    pub fn take_counts(&mut self) -> RelayCounts {
+        mem::take(&mut self.counts)
     }
 
     /// Waits for something to do, or until `deadline`. Then it reads each pipe once, and writes each
@@ -151,24 +165,29 @@ impl Relay {
 
     fn sort(&mut self, now: Time, from: usize, mut parcel: Parcel) {
         let postbox = Name::Postbox(parcel.label.destination().postbox);
-        let End { name, beat_due, .. } = &mut self.ends[from];
-        match (parcel.label.kind(), *name) {
+        let End { name, beat_due, pipe } = &mut self.ends[from];
+        // A pipe that is not being emptied gets nothing back, or a stranger could fill it.
+        let (source, takes_returns) = (*name, !pipe.is_blocked());
+        let to = match (parcel.label.kind(), source) {
             (Kind::Claim, Name::Newcomer) => {
                 (*name, *beat_due) = (postbox, now);
                 self.by_name.insert(postbox, from);
+                return;
             }
-            (Kind::Outward, source) => {
-                *beat_due = (*beat_due).min(now + BEAT_AFTER);
-                let is_arriving = matches!(source, Name::Trunk(_));
-                let to = if is_arriving { postbox } else { Name::Trunk(parcel.label.relay()) };
-                // A pipe that is not being emptied gets nothing back, or a stranger could fill it.
-                if !self.pass_on(now, to, &parcel) && !self.ends[from].pipe.is_blocked() {
-                    parcel.turn_back();
-                    self.pass_on(now, source, &parcel);
-                }
+            (Kind::Beat | Kind::Claim, _) | (_, Name::Newcomer) => return,
+            (_, Name::Postbox(_)) => Name::Trunk(parcel.label.relay()),
+            (_, Name::Trunk(address)) => {
+                parcel.label.set_relay(address);
+                postbox
             }
-            (Kind::Returned, Name::Trunk(_)) => _ = self.pass_on(now, postbox, &parcel),
-            _ => {}
+        };
+        *beat_due = (*beat_due).min(now + BEAT_AFTER);
+        if self.pass_on(now, to, &parcel) {
+            self.counts.passed += 1;
+        } else if parcel.label.kind() == Kind::Outward && takes_returns {
+            self.counts.returned += 1;
+            parcel.turn_back();
+            self.pass_on(now, source, &parcel);
         }
     }
 
@@ -267,4 +286,18 @@ fn bind_shared(address: SocketAddr) -> io::Result<Socket> {
     socket.set_reuse_port(true)?;
     socket.bind(&address.into())?;
     Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_relay_rests_and_never_for_long() {
+        let micros = Duration::from_micros;
+        let after = |work| tempo_after(micros(work), micros(1000));
+        assert_eq!(after(30), Tempo::Prompt);
+        assert_eq!(after(300), Tempo::Batch { period: micros(600) });
+        assert_eq!(after(50_000), Tempo::Batch { period: micros(51_000) });
+    }
 }

@@ -20,7 +20,7 @@ mod pipe;
 mod postbox;
 mod shortcut;
 
-pub use hub::{Relay, RelayError};
+pub use hub::{Relay, RelayCounts, RelayError};
 pub(crate) use parcel::{Kind, Parcel, parcels};
 pub(crate) use postbox::Postbox;
 pub(crate) use shortcut::Shortcut;

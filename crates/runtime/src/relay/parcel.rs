@@ -26,6 +26,7 @@ pub enum Kind {
 pub struct Label {
     body_len: U16,
     kind: u8,
+    /// The relay at the other end of the trunk: the one that it is for, and then the one that it is from.
     relay_ip: [u8; 16],
     relay_port: U16,
     to: End,
@@ -38,11 +39,16 @@ pub struct Label {
 struct End {
     postbox: U64,
     link: U32,
+    generation: U32,
 }
 
 impl From<Slot> for End {
     fn from(slot: Slot) -> Self {
-        Self { postbox: slot.postbox.into(), link: slot.link.into() }
+        Self {
+            postbox: slot.postbox.into(),
+            link: slot.link.into(),
+            generation: slot.generation.into(),
+        }
     }
 }
 
@@ -52,24 +58,21 @@ impl Label {
     }
 
     pub fn claim(postbox: u64) -> Self {
-        let from = Slot { postbox, link: 0 }.into();
+        let from = Slot { postbox, link: 0, generation: 0 }.into();
         Self { kind: Kind::Claim as u8, from, ..Self::new_zeroed() }
     }
 
     pub fn outward(relay: SocketAddr, to: Slot, from: Slot, sequence: u64, len: usize) -> Self {
-        let ip = match relay {
-            SocketAddr::V4(relay) => relay.ip().to_ipv6_mapped(),
-            SocketAddr::V6(relay) => *relay.ip(),
-        };
-        Self {
+        let mut label = Self {
             body_len: u16::try_from(len).expect("a parcel is small").into(),
             kind: Kind::Outward as u8,
-            relay_ip: ip.octets(),
-            relay_port: relay.port().into(),
             to: to.into(),
             from: from.into(),
             sequence: sequence.into(),
-        }
+            ..Self::new_zeroed()
+        };
+        label.set_relay(relay);
+        label
     }
 
     /// A kind from a later version is taken for a beat.
@@ -82,10 +85,18 @@ impl Label {
         SocketAddr::new(Ipv6Addr::from(self.relay_ip).to_canonical(), self.relay_port.get())
     }
 
+    pub fn set_relay(&mut self, relay: SocketAddr) {
+        let ip = match relay {
+            SocketAddr::V4(relay) => relay.ip().to_ipv6_mapped(),
+            SocketAddr::V6(relay) => *relay.ip(),
+        };
+        (self.relay_ip, self.relay_port) = (ip.octets(), relay.port().into());
+    }
+
     /// Where it is going now, which for all but an outward parcel is where it came from.
     pub fn destination(&self) -> Slot {
         let end = if self.kind() == Kind::Outward { self.to } else { self.from };
-        Slot { postbox: end.postbox.get(), link: end.link.get() }
+        Slot { postbox: end.postbox.get(), link: end.link.get(), generation: end.generation.get() }
     }
 }
 
@@ -119,4 +130,30 @@ pub fn parcels(mut bytes: &mut [u8]) -> impl Iterator<Item = Parcel<'_>> {
         bytes = rest;
         Some(Parcel { label, body })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_that_is_cut_anywhere_gives_only_whole_parcels() {
+        let (to, from) = (
+            Slot { postbox: 1, link: 2, generation: 3 },
+            Slot { postbox: 4, link: 5, generation: 6 },
+        );
+        for relay in ["10.0.0.1:7390", "[fd00::1]:1"].map(|it| it.parse().unwrap()) {
+            let one = [Label::outward(relay, to, from, 7, 4).as_bytes(), b"body"].concat();
+            for cut in 0..=2 * one.len() {
+                let mut stream = one.repeat(2)[..cut].to_vec();
+                assert_eq!(whole_len(&stream), cut - cut % one.len());
+                assert_eq!(parcels(&mut stream).count(), cut / one.len());
+                for mut parcel in parcels(&mut stream) {
+                    assert_eq!((parcel.label.relay(), parcel.label.destination()), (relay, to));
+                    parcel.turn_back();
+                    assert_eq!((parcel.label.destination(), &*parcel.body), (from, &b"body"[..]));
+                }
+            }
+        }
+    }
 }

@@ -139,11 +139,9 @@ pub fn local_address(address: SocketAddr) -> io::Result<SockAddr> {
     SockAddr::unix(format!("\0ballast-relay-{address}"))
 }
 
-/// Anybody may use an abstract name, so each end checks that the other is its own user, or root.
+/// Anybody may use an abstract name, so each end checks that the other is its own user.
 pub fn check_user(socket: &Socket) -> io::Result<()> {
-    let (theirs, ours) =
-        (rustix::net::sockopt::socket_peercred(socket)?.uid, rustix::process::geteuid());
-    if theirs == ours || theirs.is_root() {
+    if rustix::net::sockopt::socket_peercred(socket)?.uid == rustix::process::geteuid() {
         return Ok(());
     }
     Err(io::Error::other("a relay and its daemons must run as the same user"))

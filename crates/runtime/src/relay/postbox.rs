@@ -10,7 +10,7 @@ use mio::event::Event;
 use mio::{Registry, Token};
 use socket2::{Domain, Socket, Type};
 
-use super::parcel::Label;
+use super::parcel::{Kind, Label, Parcel};
 use super::pipe::{self, Pipe};
 
 const CONNECT_AGAIN: Duration = Duration::from_secs(1);
@@ -41,8 +41,8 @@ impl Postbox {
         }
     }
 
-    pub fn slot(&self, link: usize) -> Slot {
-        Slot { postbox: self.number, link: link as u32 }
+    pub(super) fn new_slot(&self, link: usize) -> Slot {
+        Slot { postbox: self.number, link: link as u32, generation: rand::random() }
     }
 
     pub fn has_input(&self) -> bool {
@@ -58,6 +58,14 @@ impl Postbox {
     /// The way to the relay, if parcels would go promptly.
     pub(super) fn open_pipe(&mut self, now: Time) -> Option<&mut Pipe> {
         self.pipe.as_mut().filter(|pipe| pipe.has_room() && !pipe.is_stalled(now))
+    }
+
+    /// The parcel is for a link that has closed. Its sender may not have heard, and will by using it.
+    pub fn refuse(&mut self, now: Time, mut parcel: Parcel) {
+        if let Some(pipe) = self.open_pipe(now).filter(|_| parcel.label.kind() == Kind::Outward) {
+            parcel.turn_back();
+            pipe.push(now, parcel.label, parcel.body);
+        }
     }
 
     /// Returns whole parcels.

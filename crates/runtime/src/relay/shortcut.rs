@@ -24,7 +24,7 @@ const AFTER_BULK: Duration = Duration::from_millis(100);
 const AFTER_RETURN: Duration = Duration::from_millis(500);
 
 pub struct Shortcut {
-    slot: Slot,
+    pub slot: Slot,
     receiving: Seal,
     sending: Option<Way>,
     direct_until: Time,
@@ -48,7 +48,7 @@ impl Shortcut {
     /// With the offer to send to the peer.
     pub fn new(postbox: &Postbox, link: usize) -> (Self, Offer) {
         let offer =
-            Offer { relay: postbox.relay, slot: postbox.slot(link), secret: rand::random() };
+            Offer { relay: postbox.relay, slot: postbox.new_slot(link), secret: rand::random() };
         let receiving = Seal::new(offer.secret);
         (Self { slot: offer.slot, receiving, sending: None, direct_until: Time(0) }, offer)
     }

@@ -83,6 +83,13 @@ impl Host {
         Self { reactor: Reactor::with_couriers(config, couriers).unwrap(), ..self }
     }
 
+    pub fn with_relay(self, relay: SocketAddr) -> Self {
+        let (listen, relay) = (Some("127.0.0.1:0".parse().unwrap()), Some(relay));
+        let config =
+            ReactorConfig { keyring: self.keyring.clone(), source: None, listen, lane: 0, relay };
+        Self { reactor: Reactor::new(config).unwrap(), ..self }
+    }
+
     pub fn address(&self) -> SocketAddr {
         self.reactor.address().unwrap()
     }

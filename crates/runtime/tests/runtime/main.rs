@@ -3,3 +3,4 @@
 mod disks;
 mod host;
 mod links;
+mod relays;

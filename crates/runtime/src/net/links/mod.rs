@@ -4,6 +4,8 @@
 //! One of the other direction may be a dial that crossed ours. Closing either could lose messages,
 //! so both stay and both are read, and each side sends on one.
 
+mod relayed;
+
 use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
@@ -17,7 +19,7 @@ use slab::Slab;
 
 use super::greeter::{Dial, Greeter, Outcome};
 use super::link::{Direction, Link, LinkError, READ_AT_ONCE, SCRATCH_LEN};
-use crate::relay::{Kind, Parcel, Postbox, Shortcut, parcels};
+use crate::relay::{Postbox, Shortcut};
 use crate::{Keyring, ReactorConfig, now};
 
 /// Messages for a peer that is this far behind are dropped. Their senders try again.
@@ -177,40 +179,6 @@ impl Links {
         }
     }
 
-    fn read_parcels(&mut self, now: Time, machine: &mut impl Machine) {
-        let Some(postbox) = &mut self.postbox else { return };
-        let mut scratch = mem::take(&mut postbox.scratch);
-        for parcel in parcels(postbox.read(&mut scratch)) {
-            let key = parcel.label.destination().link as Key;
-            if let Err(error) = self.handle_parcel(now, key, parcel, machine) {
-                self.fail(key, &error);
-            }
-        }
-        self.postbox.as_mut().expect("it was just read").scratch = scratch;
-    }
-
-    /// A parcel that does not open is ignored: it may be for an earlier link with the same key.
-    fn handle_parcel(
-        &mut self,
-        now: Time,
-        key: Key,
-        parcel: Parcel,
-        machine: &mut impl Machine,
-    ) -> Result<(), LinkError> {
-        let kind = parcel.label.kind();
-        let Some(Open { link, shortcut: Some(shortcut), .. }) = self.open.get_mut(key) else {
-            return Ok(());
-        };
-        match shortcut.open(now, parcel) {
-            Some(frames) if kind == Kind::Returned => link.send(frames, &mut self.scratch),
-            Some(frames) => link.receive_relayed(frames, |message| {
-                self.delivered += 1;
-                machine.handle_message(now, link.peer, message);
-            }),
-            None => Ok(()),
-        }
-    }
-
     fn report_disconnects(&mut self, now: Time, machine: &mut impl Machine) {
         for peer in self.disconnected.drain(..) {
             machine.handle_disconnect(now, peer);
@@ -315,17 +283,6 @@ impl Links {
             self.fail(key, &error);
         }
         self.send(now, peer);
-    }
-
-    /// Monitors are always reached directly, so that they can judge a host whose relay is sick.
-    fn offer_shortcut(&mut self, key: Key) -> Result<(), LinkError> {
-        let open = &mut self.open[key];
-        let is_wanted = !matches!(open.link.peer, Peer::Monitor(_));
-        let Some(postbox) = self.postbox.as_ref().filter(|_| is_wanted) else { return Ok(()) };
-        let ((shortcut, offer), mut frames) = (Shortcut::new(postbox, key), Vec::new());
-        open.shortcut = Some(Box::new(shortcut));
-        frame::encode(Message::Offer(Box::new(offer)), &mut frames);
-        open.link.send(&frames, &mut self.scratch)
     }
 
     fn close_revoked(&mut self) {
