@@ -1,5 +1,8 @@
 //! What is wrong with a cluster, whom it affects and what to do, in plain words. The worst is first.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use ballast_monitor::admin::{NodeCondition, NodeStatus, Status};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -149,10 +152,30 @@ fn monitors(status: &Status) -> Option<Finding> {
 }
 
 fn nodes_that_are(status: &Status, condition: NodeCondition) -> Option<String> {
-    list(status.nodes.iter().filter(|node| node.state == condition).map(|node| {
+    let nodes: Vec<_> = status.nodes.iter().filter(|node| node.state == condition).collect();
+    if nodes.len() > MOST_NAMES {
+        return Some(format!(
+            "{} nodes ({}); `ballast node list` names them",
+            nodes.len(),
+            by_rack(status, &nodes)?
+        ));
+    }
+    list(nodes.iter().map(|node| {
         let reason = node.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
         let time = show_seconds(node.seconds_in_state);
         format!("{} ({}, {}, for {time}{reason})", node.name, node.host, node.rack)
+    }))
+}
+
+/// Many at once have a cause in common, which their places show better than their names.
+fn by_rack(status: &Status, nodes: &[&NodeStatus]) -> Option<String> {
+    let mut racks = BTreeMap::<&str, usize>::new();
+    nodes.iter().for_each(|node| *racks.entry(&node.rack).or_default() += 1);
+    let mut racks = Vec::from_iter(racks);
+    racks.sort_by_key(|(_, affected)| Reverse(*affected));
+    list(racks.into_iter().map(|(rack, affected)| {
+        let all = status.nodes.iter().filter(|node| node.rack == rack).count();
+        format!("{affected} of {all} in {rack}")
     }))
 }
 

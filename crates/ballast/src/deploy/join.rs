@@ -7,7 +7,7 @@ use std::process::Command;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use ballast_map::NodeId;
+use ballast_map::{FailureDomain, NodeId};
 use ballast_monitor::admin;
 use ballast_runtime::trust::Role;
 use ballast_store::device::Device;
@@ -43,9 +43,9 @@ pub struct JoinArgs {
     /// A node's host [default: this machine's name]
     #[arg(long, requires = "disk")]
     host: Option<String>,
-    /// A node's rack
-    #[arg(long, default_value = "default")]
-    rack: String,
+    /// A node's rack; required if racks are the cluster's failure domains
+    #[arg(long)]
+    rack: Option<String>,
     /// The address of this machine's relay, if it runs one (`ballast daemon relay`)
     #[arg(long, value_name = "IP:PORT")]
     relay: Option<SocketAddr>,
@@ -56,6 +56,12 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
     let is_node = args.token.role == admin::Role::Node;
     ensure!(is_node || args.disk.is_none(), "this is a gateway's token, and a gateway has no disk");
     ensure!(!is_node || args.disk.is_some(), "this is a node's token: name its disk with --disk");
+    // A default would count as one more rack, and let two copies share a real one.
+    let needs_rack = is_node && args.token.failure_domain == FailureDomain::Rack;
+    ensure!(
+        !needs_rack || args.rack.is_some(),
+        "this cluster keeps copies apart by rack: pass --rack"
+    );
     let role = if is_node { Role::Node } else { Role::Gateway };
     let name = args.name.clone().map_or_else(|| args.default_name(), Ok)?;
     let file = |extension: &str| args.config_dir.join(format!("{name}.{extension}"));
@@ -136,7 +142,7 @@ impl JoinArgs {
             relay: self.relay,
             checksum_cache_bytes: None,
             host: self.host.clone().map_or_else(hostname, Ok)?,
-            rack: self.rack.clone(),
+            rack: self.rack.clone().unwrap_or("default".into()),
             faults: None,
             metrics: Some(ports.metrics()),
             monitors: self.token.monitors.clone(),

@@ -6,7 +6,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_monitor::admin::Role;
+use ballast_map::FailureDomain;
+use ballast_monitor::admin::{Role, Settings};
 use ballast_runtime::trust::Credential;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use rustls::crypto::aws_lc_rs;
@@ -36,6 +37,7 @@ pub struct Token {
     pub role: Role,
     pub secret: String,
     pub monitors: Monitors,
+    pub failure_domain: FailureDomain,
     /// The authority's certificate, so that the secret is told to no impostor.
     authority: Vec<u8>,
 }
@@ -50,6 +52,7 @@ impl Token {
             role,
             secret,
             monitors: client.monitors()?,
+            failure_domain: client.get::<Settings>(&["settings"])?.failure_domain,
             authority: admin.authorities()[0].to_vec(),
         })
     }

@@ -22,19 +22,20 @@ eventually() { for _ in $(seq 600); do "$@" && return; sleep 0.2; done; false; }
 voters() { [ "$(ballast monitor list | grep -cE 'leader|follower')" = $1 ]; }
 add_node() {
     truncate -s 256M $1/$2
-    on $1 ballast join ${token:-$(ballast token node)} --config-dir $1 --disk $1/$2 --name $1-$2 --host $1
+    on $1 ballast join ${token:-$(ballast token node)} --config-dir $1 --disk $1/$2 --name $1-$2 --host $1 --rack $1
     run $1 node $1-$2
 }
 nodes_up() { [ "$(ballast node list | grep -c ' up ')" = $1 ]; }
 guest() { on m4 qemu-io -f raw 'nbd+unix:///disk?socket=m4/nbd.sock' -c "$1"; }
 
-ballast init --dir cluster --state-dir $PWD/state --monitor 192.0.2.1 --monitor 192.0.2.2 --monitor 192.0.2.3
+ballast init --dir cluster --failure-domain rack --state-dir $PWD/state --monitor 192.0.2.1 --monitor 192.0.2.2 --monitor 192.0.2.3
 export BALLAST_CLUSTER=cluster
 for n in 1 2 3; do run_monitor m$n monitor-$((n - 1)); done
 eventually voters 3
 
 token=$(ballast token node)
 for n in 1 2 3; do for disk in a b; do add_node m$n $disk; done; done
+on m1 ballast join $token --config-dir m1 --disk m1/a 2>&1 | grep -q 'pass --rack'
 unset token
 on m4 ballast join "$(ballast token gateway)" --config-dir m4 --name hypervisor
 run m4 gateway hypervisor
@@ -56,6 +57,14 @@ prometheus --config.file=prometheus.yml --storage.tsdb.path=data --web.listen-ad
 scraped() { promtool query instant http://192.0.2.100:9090 "count(ballast_daemon_info) == $1" | grep '=>'; }
 eventually scraped 10
 kill $!
+
+# A machine is reinstalled, and keeps its disk.
+destroy m1-a
+eventually nodes_up 5
+ballast credential revoke m1-a
+ballast credential issue node m1-a -o m1/m1-a.pem
+run m1 node m1-a
+eventually nodes_up 6
 
 # A monitor's machine dies, and another takes its place. Then a second can fail.
 destroy monitor-2

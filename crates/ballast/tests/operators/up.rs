@@ -26,7 +26,9 @@ impl Local {
         use std::os::unix::process::CommandExt;
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).env_clear().current_dir(self.0.path());
-        if crate::is_root() {
+        // The root of a user namespace with no other user is a normal user already.
+        let is_alone = fs::read_to_string("/proc/self/uid_map").unwrap().ends_with(" 1\n");
+        if crate::is_root() && !is_alone {
             command.uid(65534).gid(65534);
         }
         command

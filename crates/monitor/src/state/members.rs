@@ -86,7 +86,10 @@ impl State {
                 .filter(|it| it.role == role && it.uses > 0 && it.expires_ms > self.step.unix_ms)
                 .ok_or(Error::BadToken)?;
             if namesake.is_some() {
-                return Err(Error::Exists(format!("a member named {name}")));
+                return Err(Error::Refused(format!(
+                    "a member named {name} already exists. Choose another name, or if this is \
+                     that member, see \"Reinstalled machine\" in the runbook"
+                )));
             }
             token.uses -= 1;
         }
