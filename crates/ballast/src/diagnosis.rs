@@ -32,6 +32,8 @@ fn urgent(what: String, effect: impl Into<String>, advice: impl Into<String>) ->
 pub fn diagnose(status: &Status) -> Vec<Finding> {
     let checks = [
         lost_blocks,
+        salvageable,
+        last_copies,
         awaited,
         stalled,
         one_copy,
@@ -56,6 +58,29 @@ fn lost_blocks(status: &Status) -> Option<Finding> {
         format!("No good copy is left of these blocks: {}.", list(places)?),
         "Reading them gives an I/O error. Every other block is served.",
         "Tell the volumes' owners. Writing a block anew, or trimming it, clears the error.",
+    ))
+}
+
+fn salvageable(status: &Status) -> Option<Finding> {
+    Some(urgent(
+        format!(
+            "Some groups have only old or blank copies, on {}.",
+            list(status.salvageable.iter().cloned())?
+        ),
+        "Requests to these groups wait.",
+        "Put a current disk back. If there is none, `ballast node salvage NAME` goes on from what \
+         that node has, and loses the rest: name the node with the newest disk first.",
+    ))
+}
+
+fn last_copies(status: &Status) -> Option<Finding> {
+    Some(urgent(
+        format!(
+            "The only good copy of some blocks may be on {}.",
+            list(status.last_copies.iter().cloned())?
+        ),
+        "Their groups make no new copy until it is back, and may take no writes.",
+        "Start what is down. `ballast node declare-lost` gives those blocks up.",
     ))
 }
 

@@ -147,7 +147,7 @@ impl Node {
             (Peer::Gateway(gateway), Message::Request(request)) => self.request(gateway, request),
             (Peer::Node(node), Message::Replica(envelope)) => self.envelope(node, envelope),
             (Peer::Monitor(_), Message::ToNode(message)) => {
-                self.session.handle(&mut self.cx, message)
+                self.session.handle(&mut self.cx, &mut self.groups, message)
             }
             (_, Message::Map(message)) => {
                 let cx = &mut self.cx;

@@ -96,7 +96,7 @@ impl Session {
         true
     }
 
-    pub fn handle(&mut self, cx: &mut Context, message: ToNode) {
+    pub fn handle(&mut self, cx: &mut Context, groups: &mut Groups, message: ToNode) {
         match message {
             ToNode::Welcome { nonce, incarnation, epoch, disk, unbroken_since, key }
                 if self.awaits(nonce) =>
@@ -110,6 +110,9 @@ impl Session {
             ToNode::Welcome { .. } | ToNode::Rejected { .. } => {}
             ToNode::Inquire { inquiry } => (self.inquiry, self.next_heartbeat) = (inquiry, cx.now),
             ToNode::ReportGroups => self.next_report = cx.now,
+            ToNode::Salvage { group, interval } => {
+                groups.stir(group).into_iter().for_each(|group| group.salvage(cx, interval))
+            }
             ToNode::Watch(watch) => cx.health.handle_watch(cx.now, watch),
         }
     }
@@ -198,6 +201,11 @@ impl Session {
             bytes_to_copy: cx.repairs.bytes_to_copy(groups),
             scrub: cx.repairs.scrub.status(groups),
             lost_blocks: cx.repairs.lost.iter().copied().take(LOST_BLOCKS_REPORTED).collect(),
+            stuck: groups
+                .iter()
+                .filter(|it| it.replica.work.is_stuck())
+                .map(|it| it.replica.id)
+                .collect(),
         }
     }
 }

@@ -66,6 +66,8 @@ pub struct Heartbeat {
     pub scrub: ScrubStatus,
     /// Some of the blocks of which this node found no good copy anywhere.
     pub lost_blocks: Vec<(ChunkKey, u16)>,
+    /// Groups whose catch-up here needs a block that only a member that is down might have.
+    pub stuck: Vec<GroupId>,
 }
 
 /// Counted in copies of blocks, for one round.
@@ -84,7 +86,7 @@ pub struct GroupStatus {
     pub interval: Epoch,
     /// It takes writes. Every member is then complete, and a witness.
     pub active: bool,
-    /// The primary is sure of its log, but some member keeps the group from becoming active.
+    /// The primary is sure of its log and has a sound backup, but the group is not active.
     pub held_up: bool,
     /// Members that peering found old or incomplete, perhaps the primary itself. A primary that is
     /// fit catches them up in place and asks to promote them; one that is not waits to be replaced.
@@ -145,6 +147,11 @@ pub enum ToNode {
     },
     /// Asks for the status of every group that the node leads.
     ReportGroups,
+    /// On an operator's word, the primary's stale copy is to be the group's, whatever it lacks.
+    Salvage {
+        group: GroupId,
+        interval: Epoch,
+    },
     Watch(Watch),
 }
 

@@ -145,7 +145,7 @@ async fn explain_node(session: Session, Path(name): Path<String>) -> Answer {
     session.query(Query::Explain { name }).await
 }
 
-/// Drain, reweight, sideline, remove or give up on a node
+/// Drain, reweight, sideline, remove, salvage or give up on a node
 #[utoipa::path(post, path = "/v1/nodes/{name}", responses((status = OK)))]
 async fn change_node(
     session: Session,

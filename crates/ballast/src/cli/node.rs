@@ -54,6 +54,14 @@ pub enum Node {
         #[arg(long)]
         yes: bool,
     },
+    /// Have groups that have only old or blank copies go on from this node's, which loses writes
+    Salvage {
+        #[command(flatten)]
+        target: Target,
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
     /// Print what a stopped node's disk holds, for `ballast monitor restore`
     Inventory { config: PathBuf },
     /// Succeed only if stopping these nodes together leaves every group taking writes
@@ -80,6 +88,10 @@ pub struct Wait {
 const RISK_OF_LOSS: &str = "Groups that are waiting will go on from the copies they have left. That \
     loses nothing, unless all of a group's remaining disks have gone back in time: writes that were \
     acknowledged are then lost for good. If a node's disk can still be read, restart it instead.";
+
+const CERTAIN_LOSS: &str = "Groups that have no current copy will go on from this node's, and their \
+    other copies will be overwritten. Writes that it lacks are lost for good, so any volume may then \
+    hold a mixture of old and new data, and should be checked.";
 
 impl Node {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
@@ -124,6 +136,10 @@ impl Node {
                     client.order(&["nodes", name], &NodeOrder::DeclareLost)?;
                 }
                 finish(wait, format!("Declared lost: {}.", names.join(", ")))
+            }
+            Self::Salvage { target, yes } => {
+                confirm(yes, CERTAIN_LOSS, &target.name)?;
+                order(target, NodeOrder::Salvage, "now has the copies that count")
             }
             Self::Inventory { config } => {
                 let inventory = daemon::inventory(&daemon::load(&config)?)?;

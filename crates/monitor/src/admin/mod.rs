@@ -141,6 +141,8 @@ pub enum NodeOrder {
     DeclareLost,
     Sideline,
     Readmit,
+    /// Groups that have only old or blank copies go on from this node's, and lose what it lacks.
+    Salvage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -28,6 +28,11 @@ pub struct Status {
     /// Nodes that are down, and that groups wait for because no other member can prove that its disk
     /// is not an old copy.
     pub awaited: Vec<String>,
+    /// Nodes that are down, and that a catch-up waits for because they may have the only good copy
+    /// of some block.
+    pub last_copies: Vec<String>,
+    /// The live members of groups that have only old or blank copies, those with old ones first.
+    pub salvageable: Vec<String>,
     /// Some of the blocks of which no good copy is left.
     pub lost_blocks: Vec<LostBlock>,
     /// What only the monitor can know to be wrong, in plain words.

@@ -42,13 +42,16 @@ fn may_shed(state: &State, group: &Group, doubts: &Doubts) -> bool {
 }
 
 impl Groups {
-    pub fn hear(&mut self, state: &State, from: NodeId, statuses: Vec<GroupStatus>) {
+    pub fn hear(&mut self, world: &mut World, from: NodeId, statuses: Vec<GroupStatus>) {
+        let state = world.state;
         self.heard.resize(state.map.groups.len(), Heard::default());
         for GroupStatus { group, interval, active, held_up, stale, caught_up } in statuses {
             let Some(layout) = led_by(state, from, group, interval) else { continue };
             let doubts = &state.doubts[group.0 as usize];
             let active = active && stale.is_empty();
-            if stale.iter().any(|node| !doubts.stale.contains(node)) {
+            if doubts.salvage_in == interval && stale.contains(&from) {
+                world.tell_node(from, ToNode::Salvage { group, interval });
+            } else if stale.iter().any(|node| !doubts.stale.contains(node)) {
                 self.news.insert(group, (interval, GroupCommand::Stale(stale)));
             } else if active && *doubts != Doubts::default() {
                 self.news.entry(group).or_insert((interval, GroupCommand::Active));

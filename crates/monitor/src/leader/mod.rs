@@ -187,7 +187,7 @@ impl Leader {
                 self.health.advance(world.now, world.state, world.outbox);
                 self.has_news |= self.health.has_verdicts();
             }
-            FromNode::Groups(statuses) => self.groups.hear(world.state, node, statuses),
+            FromNode::Groups(statuses) => self.groups.hear(world, node, statuses),
             FromNode::Promote(promotions) => {
                 self.groups.hear_promotions(world.state, node, promotions);
                 self.has_news = true;

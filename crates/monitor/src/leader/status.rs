@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{CHUNK_SIZE, NodeId, NodeState, Peer};
+use ballast_wire::control::DiskAge;
 use rustc_hash::FxHashMap;
 
 use super::{Leader, World};
@@ -49,7 +50,9 @@ impl Leader {
             nodes,
             repair: self.progress.repair(world, &self.groups),
             scrub: self.progress.scrub(state),
-            awaited: state.awaited().into_iter().map(|it| state.name_of(Peer::Node(it))).collect(),
+            awaited: names(state, state.awaited()),
+            last_copies: names(state, self.last_copies(state)),
+            salvageable: names(state, salvageable(state)),
             lost_blocks: self.lost_blocks(state),
             warnings: warnings(state).chain(self.rebuild.warning.clone()).collect(),
         }
@@ -112,6 +115,14 @@ impl Leader {
         processes.into_values().collect()
     }
 
+    fn last_copies(&self, state: &State) -> BTreeSet<NodeId> {
+        let live = state.nodes.keys().filter(|node| state.map.is_alive(**node));
+        let stuck =
+            live.filter_map(|node| self.progress.heartbeat(state, *node)).flat_map(|it| &it.stuck);
+        let members = stuck.filter_map(|id| state.map.group(*id)).flat_map(|group| &group.acting);
+        members.copied().filter(|node| state.map.state_of(*node) == NodeState::Down).collect()
+    }
+
     fn lost_blocks(&self, state: &State) -> Vec<LostBlock> {
         let heartbeats =
             state.nodes.keys().filter_map(|node| self.progress.heartbeat(state, *node));
@@ -121,6 +132,17 @@ impl Leader {
         });
         blocks.collect::<BTreeSet<_>>().into_iter().take(MOST_LOST_BLOCKS).collect()
     }
+}
+
+fn names(state: &State, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> {
+    nodes.into_iter().map(|node| state.name_of(Peer::Node(node))).collect()
+}
+
+fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
+    let members = state.stranded().flat_map(|(_, group)| group.acting.iter().copied());
+    let live = members.filter(|node| state.map.is_alive(*node));
+    let ranked = live.map(|node| (state.nodes[&node].age == DiskAge::Blank, node));
+    ranked.collect::<BTreeSet<_>>().into_iter().map(|(_, node)| node)
 }
 
 fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {

@@ -77,6 +77,8 @@ pub enum GroupCommand {
     /// The primary is sure of its log, and waits for a member.
     HeldUp,
     Stale(Members),
+    /// From an operator.
+    Salvage(NodeId),
     Promote(Promotion),
 }
 

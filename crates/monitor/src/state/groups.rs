@@ -129,6 +129,11 @@ impl State {
                 let members = nodes.into_iter().filter(|node| group.acting.contains(node));
                 members.for_each(|node| add(&mut doubts.stale, node));
             }
+            GroupCommand::Salvage(node) => {
+                doubts.stale.retain(|stale| *stale != node);
+                doubts.salvage_in = self.step.epoch;
+                return true;
+            }
             GroupCommand::Promote(promotion) => {
                 self.promote(group, doubts, promotion, fleet);
                 // Granted or not: the primary waits for the learner until the interval changes.
@@ -187,6 +192,15 @@ impl State {
             }
         }
         awaited
+    }
+
+    /// The groups in which every member is stale or has been declared lost.
+    pub fn stranded(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        self.map.all_groups().filter(|(id, group)| {
+            let stale = &self.doubts[id.0 as usize].stale;
+            let is_lost = |node| self.map.state_of(node) == NodeState::Lost;
+            group.acting.iter().all(|node| stale.contains(node) || is_lost(*node))
+        })
     }
 
     fn fleet(&self) -> Fleet {

@@ -4,7 +4,7 @@ use ballast_map::{Change, GatewayId, Incarnation, NodeId, Peer};
 
 use super::catalogue::check_size;
 use super::nodes::Sideline;
-use super::{Presence, State, Volume};
+use super::{GroupCommand, Presence, State, Volume};
 use crate::admin::{Answer, Error, EventKind, NodeOrder, Order, Reply, Role, Setting, VolumeOrder};
 
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
@@ -132,6 +132,7 @@ impl State {
                 self.touch(id, EventKind::Ordered, "declared lost");
                 self.rebuild(id);
             }
+            NodeOrder::Salvage => self.salvage(id).map_err(|why| refusal("salvage", why.into()))?,
             NodeOrder::Sideline => {
                 self.sideline(
                     id,
@@ -143,6 +144,22 @@ impl State {
             }
             NodeOrder::Readmit => self.readmit(id, "an operator's order"),
         }
+        Ok(())
+    }
+
+    fn salvage(&mut self, id: NodeId) -> Result<(), &'static str> {
+        if !self.map.is_alive(id) {
+            return Err("it is down");
+        }
+        let held = self.stranded().filter(|(_, group)| group.acting.contains(&id));
+        let orders = held.map(|(group, it)| (group, it.interval, GroupCommand::Salvage(id)));
+        let orders: Vec<_> = orders.collect();
+        if orders.is_empty() {
+            return Err("each of its groups has a member that may be current; \
+                        start those that are down, or declare them lost");
+        }
+        self.touch(id, EventKind::Ordered, format!("{} groups go on from it", orders.len()));
+        self.step.groups.extend(orders);
         Ok(())
     }
 

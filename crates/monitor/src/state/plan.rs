@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use arrayvec::ArrayVec;
-use ballast_map::{COPIES, Group, GroupId, Learner, Members, NodeId, mix};
+use ballast_map::{COPIES, Epoch, Group, GroupId, Learner, Members, NodeId, mix};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub struct Doubts {
     /// They have restarted with no proof that their disks had not gone back, and the group has not
     /// been active since, so they are no witnesses.
     pub unproved: Members,
+    /// The interval in which an operator has said to go on from the primary's stale copy.
+    pub salvage_in: Epoch,
 }
 
 /// From most to least welcome in an acting set.

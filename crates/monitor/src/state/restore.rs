@@ -128,7 +128,8 @@ impl State {
             let everyone = inventories.iter().map(|it| it.node);
             let (acting, stale) =
                 choose_members(holders, everyone).ok_or(RestoreError::NoCopy(id))?;
-            self.doubts[id.0 as usize] = Doubts { stale, unproved: acting.clone() };
+            self.doubts[id.0 as usize] =
+                Doubts { stale, unproved: acting.clone(), ..Doubts::default() };
             let home = self.map.groups[id.0 as usize].home.clone();
             let interval = self.step.epoch;
             self.change(Change::Group(id, Group { home, acting, interval, ..Group::default() }));

@@ -167,6 +167,7 @@ fn an_old_disk_stays_old_until_it_writes_and_nobody_is_dropped_in_its_favour() {
         script.boot(node, mark);
         assert_eq!(script.state.nodes[&node].age, DiskAge::Old);
     }
+    script.apply([Command::Group(GROUP, script.group().interval, GroupCommand::HeldUp)]);
     assert_eq!(script.layout(), "abc");
     script.restart(c);
     assert_eq!(script.layout(), "cab");

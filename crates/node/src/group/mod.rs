@@ -8,6 +8,7 @@ mod follower;
 mod primary;
 mod read;
 mod replica;
+mod salvage;
 mod table;
 
 use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Time};

@@ -22,9 +22,6 @@ use crate::context::Context;
 const MOST_LOST: usize = 4096;
 /// A member that could not read a block may be able to later.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
-/// How long a catch-up waits for a member that is down, when no other can supply some block. The
-/// group is stalled meanwhile, but to go on would be to exchange the one good copy for a bad one.
-const WAIT_FOR_GOOD_COPY: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -52,8 +49,8 @@ pub(super) struct ChunkRepair {
     needed: BlockSet,
     /// What each source has said that it cannot supply.
     lacks: ArrayVec<(NodeId, BlockSet), COPIES>,
-    /// Since when we have waited for a member that is down, and when the others are asked again.
-    stuck: Option<(Time, Time)>,
+    /// While we wait for a member that is down: when the others are asked again.
+    stuck: Option<Time>,
     pending: Vec<Pending>,
     tally: Tally,
 }
@@ -242,18 +239,24 @@ impl ChunkRepair {
         self.finish(cx, nowhere)
     }
 
+    pub fn is_stuck(&self) -> bool {
+        self.stuck.is_some() && !self.needed.without(self.fresh).is_empty()
+    }
+
+    /// When no live member can supply some block, a catch-up waits for any that is down. The group
+    /// may be stalled meanwhile, but to go on would be to exchange the one good copy for a bad one.
     fn awaits_absent(&mut self, cx: &Context, members: &Members) -> bool {
         let is_down = |node: &NodeId| cx.map().state_of(*node) == NodeState::Down;
         if self.purpose != Purpose::CatchUp || !members.iter().any(is_down) {
             return false;
         }
-        let (since, retry) = self.stuck.get_or_insert((cx.now, cx.now + ASK_AGAIN));
+        let retry = self.stuck.get_or_insert(cx.now + ASK_AGAIN);
         // A read error may pass.
         if cx.now >= *retry {
             *retry = cx.now + ASK_AGAIN;
             self.lacks.clear();
         }
-        cx.now - *since < WAIT_FOR_GOOD_COPY
+        true
     }
 
     fn unconsulted(&self, sources: &Members) -> Option<NodeId> {

@@ -33,6 +33,9 @@ pub(crate) struct Errand {
 
 pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, ask: Ask) {
     replica.learn_commit(cx, ask.since);
+    if replica.is_member(cx) && !replica.is_complete(cx) {
+        return decline(cx, replica, from, ask);
+    }
     if !can_answer(cx, replica) || replica.log(cx).commit < ask.since {
         return;
     }
@@ -56,6 +59,19 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         cx.repairs.errands.queued.insert(place, errand);
         cx.repairs.wake();
     }
+}
+
+/// A stale member says that it has nothing. Were it silent, two of them would wait for each other
+/// for ever over a block that the third cannot supply.
+fn decline(cx: &mut Context, replica: &Replica, to: NodeId, ask: Ask) {
+    let span = match ask.question {
+        Question::Sums { .. } => Span::WHOLE,
+        Question::Data { span, .. } if span.is_valid() => span,
+        _ => return,
+    };
+    let (version, blocks) = (Position::UNSYNCED, Blocks::filled(span, Checksum::DAMAGED));
+    let finding = Finding::Blocks { version, blocks };
+    replica.send(cx, to, Body::Answer(Answer { token: ask.token, commit: ask.since, finding }));
 }
 
 /// Starts the next read if it is time to, and returns whether it did.

@@ -89,6 +89,11 @@ impl Work {
         self.survey.as_ref().is_some_and(|survey| survey.purpose == Purpose::Scrub)
     }
 
+    /// Whether a catch-up needs a block that only a member that is down might have.
+    pub fn is_stuck(&self) -> bool {
+        self.chunks.iter().any(ChunkRepair::is_stuck)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.survey.is_none() && self.chunks.is_empty()
     }

@@ -2,8 +2,9 @@
 //!
 //! That is the limit of what two copies can promise: with two damaged nodes, a group that is down
 //! to those two might have nothing left. The victims change once the cluster has healed.
+//! Only while every group still has three copies can a second node's disk go back as well.
 
-use ballast_map::{BLOCK_SIZE, CHUNK_SIZE, NodeId, Peer};
+use ballast_map::{BLOCK_SIZE, CHUNK_SIZE, Epoch, NodeId, Peer};
 use ballast_store::testing::Mishap;
 
 use super::mix::SLOTS;
@@ -37,6 +38,14 @@ pub(super) struct Saboteur {
     node: Option<Victim>,
     /// A lone monitor has nobody to recover from.
     monitor: Option<Victim>,
+    /// The second node to go back, if one has in this round.
+    pub accomplice: Option<NodeId>,
+}
+
+/// The victim's disk and another's, as they were at one instant.
+pub(super) struct TwoImages {
+    epoch: Epoch,
+    disks: [(NodeId, Image); 2],
 }
 
 impl Damage {
@@ -92,7 +101,7 @@ impl Victim {
 
 impl Saboteur {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, node: None, monitor: None }
+        Self { dice, node: None, monitor: None, accomplice: None }
     }
 
     pub fn choose_victims(&mut self, cluster: &mut Cluster) {
@@ -142,6 +151,41 @@ impl Saboteur {
             }
         }
         None
+    }
+
+    pub fn image_two(&mut self, cluster: &mut Cluster) -> Option<TwoImages> {
+        let victim = self.victim()?;
+        let groups = cluster.map().groups.iter().filter(|group| group.acting.contains(&victim));
+        let partners = groups.flat_map(|group| group.acting.clone()).filter(|it| *it != victim);
+        let disks = [victim, self.dice.pick_from(partners)?].map(|it| (it, cluster.image(it)));
+        Some(TwoImages { epoch: cluster.map().epoch, disks })
+    }
+
+    /// Many processes stop at once, and the two disks go back. Returns those that stay down.
+    pub fn roll_back_two(&mut self, cluster: &mut Cluster, images: TwoImages) -> Option<Remedy> {
+        let map = cluster.map();
+        if map.epoch != images.epoch || !map.groups.iter().all(|group| map.is_clean(group)) {
+            return None;
+        }
+        let (share, unpowered) = (self.dice.pick(&[0.5, 1.0]), self.dice.pick(&[0.0, 0.5, 1.0]));
+        let is_old = |peer: Peer| images.disks.iter().any(|(node, _)| peer == (*node).into());
+        let stopped = cluster.peers().filter(|peer| is_old(*peer) || self.dice.chance(share));
+        let mut absent = Vec::new();
+        let stopped: Vec<_> = stopped.collect();
+        for &peer in &stopped {
+            if self.dice.chance(unpowered) {
+                cluster.power_off(peer)
+            } else {
+                cluster.kill(peer)
+            }
+            if matches!(peer, Peer::Node(_)) && !is_old(peer) && self.dice.chance(0.7) {
+                absent.push(peer);
+            }
+        }
+        self.accomplice = Some(images.disks[1].0);
+        images.disks.into_iter().for_each(|(node, it)| cluster.replace_disk(node, Some(it)));
+        stopped.into_iter().filter(|it| !absent.contains(it)).for_each(|it| cluster.start(it));
+        Some(Remedy::Start(absent))
     }
 
     fn written_block(&mut self, cluster: &Cluster, node: NodeId) -> Option<u64> {

@@ -55,6 +55,7 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
         assert!(is_scrubbed, "no convergence: the map changes during every scrub");
         cluster.ledger.trust(victim.into());
     }
+    nemesis.saboteur.accomplice.take().into_iter().for_each(|it| cluster.ledger.trust(it.into()));
     cluster.check_replicas();
 }
 

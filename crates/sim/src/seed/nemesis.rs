@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 
 use ballast_map::{ChunkKey, NodeId, Peer, Time};
 
-use super::Mix;
-use super::damage::{Damage, Saboteur, rot_everywhere};
+use super::damage::{Damage, Saboteur, TwoImages, rot_everywhere};
 use super::operator::{Chore, Operator};
 use super::outage::{Outage, Remedy};
 use super::workload::Workload;
+use super::{Mix, Room};
 use crate::world::{Agenda, Cluster, Dice, Route, micros, millis};
 
 /// The messages that mark a protocol's delicate moments.
@@ -46,6 +46,8 @@ pub(super) enum Fault {
     Damage(Damage),
     Chore(Chore),
     RotEverywhere,
+    /// Only ever at the start of a round.
+    TwoOldDisks,
 }
 
 enum Plan {
@@ -53,6 +55,8 @@ enum Plan {
     Strike,
     Remedy(Remedy),
     Audit,
+    ImageTwo,
+    RollBackTwo(Box<TwoImages>),
 }
 
 pub(super) struct Nemesis {
@@ -81,7 +85,11 @@ impl Nemesis {
 
     pub fn begin_round(&mut self, cluster: &mut Cluster) {
         self.saboteur.choose_victims(cluster);
-        self.plans.add(cluster.now() + self.dice.up_to(self.mix.fault_gap), Plan::Choose);
+        let has_old_disks =
+            self.mix.faults.iter().any(|it| it.0 == Fault::Damage(Damage::SlightlyOldDisk));
+        let opens_with_two = has_old_disks && self.mix.room == Room::Ample && self.dice.chance(0.5);
+        let first = if opens_with_two { Plan::ImageTwo } else { Plan::Choose };
+        self.plans.add(cluster.now() + self.dice.up_to(self.mix.fault_gap), first);
         for _ in 0..3 {
             self.plans.add(cluster.now() + self.dice.up_to(self.mix.round), Plan::Audit);
         }
@@ -117,6 +125,13 @@ impl Nemesis {
                     remedy.apply(cluster);
                     workload.burst(cluster);
                 }
+                Plan::ImageTwo => {
+                    let images = self.saboteur.image_two(cluster).map(Box::new);
+                    workload.burst(cluster);
+                    let later = cluster.now() + self.dice.any_scale(millis(1), millis(256));
+                    self.plans.add(later, images.map_or(Plan::Choose, Plan::RollBackTwo));
+                }
+                Plan::RollBackTwo(images) => self.roll_back_two(cluster, *images),
                 Plan::Audit => {
                     let node = self.dice.pick_from(cluster.nodes()).expect("there are nodes");
                     cluster.audit(node);
@@ -151,6 +166,16 @@ impl Nemesis {
         }
     }
 
+    /// No other fault has struck yet, so each group's third member has all that the two forget.
+    fn roll_back_two(&mut self, cluster: &mut Cluster, images: TwoImages) {
+        if let Some(remedy) = self.saboteur.roll_back_two(cluster, images) {
+            *self.struck.entry(Fault::TwoOldDisks).or_default() += 1;
+            self.plans.add(cluster.now() + self.dice.up_to(self.mix.round), Plan::Remedy(remedy));
+            self.in_force += 1;
+        }
+        self.plans.add(cluster.now() + self.dice.up_to(self.mix.fault_gap), Plan::Choose);
+    }
+
     fn lay_ambush(&mut self, cluster: &mut Cluster) {
         cluster.watch(Route::default().only(self.dice.pick(&DELICATE)));
     }
@@ -168,6 +193,7 @@ impl Nemesis {
                 rot_everywhere(cluster, &mut self.dice);
                 None
             }
+            Fault::TwoOldDisks => None,
             Fault::Chore(chore) => {
                 self.operator.perform(cluster, workload, chore);
                 None

@@ -4,7 +4,7 @@ use ballast_gateway::CommandError;
 use ballast_map::{BLOCK_SIZE, NodeId};
 use ballast_monitor::admin::Order;
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
-use ballast_sim::world::{Route, millis, seconds};
+use ballast_sim::world::{Route, millis, name_of, seconds};
 
 use crate::script::{Script, block, the_end};
 
@@ -161,7 +161,8 @@ fn the_one_good_copy_is_not_exchanged_for_a_copy_of_a_rotten_one() {
     s.run_for(seconds(2));
     s.rot(a, 1);
     s.kill(b);
-    s.run_for(seconds(10));
+    s.run_for(seconds(400));
+    assert_eq!(s.status().expect("a quorum").last_copies, [name_of(b)]);
     s.start(b);
     s.read(block(0, 0));
     the_end!(s);

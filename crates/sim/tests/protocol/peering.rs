@@ -2,7 +2,7 @@
 
 use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Ailment, Route, gateway, millis, seconds};
+use ballast_sim::world::{Ailment, Route, gateway, millis, name_of, seconds};
 
 use crate::script::{Script, VOLUME, block, the_end};
 
@@ -221,4 +221,35 @@ fn a_copy_is_not_caught_up_until_it_holds_the_tail_that_its_teacher_inherited() 
     s.guest = s.open(gateway(0), VOLUME);
     s.read(block(0, 0));
     the_end!(s);
+}
+
+#[test]
+fn a_group_with_no_current_copy_goes_on_from_the_one_that_an_operator_names() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(1));
+    let older = s.image(b);
+    s.write(block(0, 1));
+    s.run_for(seconds(1));
+    let newer = s.image(c);
+    s.write(block(1, 0));
+    s.run_for(seconds(1));
+    [(a, None), (b, Some(older)), (c, Some(newer))].into_iter().for_each(|(node, image)| {
+        s.replace_disk(node, image);
+        s.start(node);
+    });
+    let write = s.begin_write(block(0, 2));
+    s.run_for(seconds(60));
+    assert!(!s.is_answered(write));
+    let named = s.status().expect("there is a quorum").salvageable;
+    assert_eq!((named.len(), named.last()), (3, Some(&name_of(a))));
+
+    s.order_node(b, NodeOrder::Salvage);
+    s.await_answer(write);
+    s.until_active(&[a, b, c]);
+    s.read(block(0, 0));
+    s.read(block(0, 2));
+    s.history.check();
+    assert_eq!(s.unrest(), None);
 }

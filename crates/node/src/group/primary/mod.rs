@@ -122,7 +122,10 @@ impl Primary {
     /// Tells the monitor of any change. An interval that is just peering is not worth a message.
     fn announce(&mut self, cx: &mut Context, replica: &Replica) {
         let active = self.is_active(cx, replica);
-        let is_ready = !active && self.peering.is_settled() && replica.is_complete(cx);
+        let is_ready = !active
+            && self.peering.is_settled()
+            && self.peering.has_any_report()
+            && self.stale.is_empty();
         let down = replica.acting.iter().filter(|it| is_ready && !cx.map().is_alive(**it)).count();
         let status = GroupStatus {
             group: replica.id,

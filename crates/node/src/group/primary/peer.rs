@@ -56,6 +56,10 @@ impl Peering {
         now - self.began >= ASK_AGAIN
     }
 
+    pub fn has_any_report(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
     fn has_report(&self, node: NodeId) -> bool {
         self.reports.iter().any(|(from, _)| *from == node)
     }

@@ -1,0 +1,37 @@
+//! Going on from a stale copy, when an operator has said that no better one will come.
+//!
+//! This gives up whatever writes the copy lacks. Its log leaps past every position that the group can
+//! have used, so that the other members and the gateways find it ahead of all that they remember.
+
+use ballast_map::Epoch;
+use ballast_wire::{CopyState, Position};
+
+use super::{Group, Role};
+use crate::context::Context;
+
+/// More entries than a group can have had.
+const LEAP: u64 = 1 << 48;
+
+impl Group {
+    pub fn salvage(&mut self, cx: &mut Context, interval: Epoch) {
+        let replica = &mut self.replica;
+        if replica.interval != interval || replica.primary() != cx.id || replica.is_complete(cx) {
+            return;
+        }
+        tracing::warn!(group = %replica.id, "going on from a stale copy, on an operator's word");
+        replica.commit(cx, u64::MAX);
+        let log = replica.log(cx);
+        let (sequence, requests) = (log.commit.sequence + LEAP, log.requests.clone());
+        // Not of this interval, or the group would count as active before it has peered.
+        let commit = Position { interval: Epoch(interval.0.saturating_sub(1)), sequence };
+        let chunks = cx.store.chunks(replica.id, None);
+        let unsynced: Vec<_> = chunks.filter(|it| it.1 == Position::UNSYNCED).collect();
+        for (key, _) in unsynced {
+            cx.store.set_version(key, commit).expect("the chunk has its slot");
+        }
+        cx.store.reset(replica.id, CopyState::Complete, commit, requests);
+        (replica.witness, replica.resumed) = (true, None);
+        self.end_interval(cx);
+        self.role = Role::new(cx, &self.replica);
+    }
+}
