@@ -196,6 +196,7 @@ impl Session {
             inquiry: self.inquiry,
             mark: cx.store.mark(),
             used_chunks: cx.store.capacity_chunks() - cx.store.free_chunks(),
+            latest_volume: cx.store.latest_volume(),
             faulty: cx.store.is_faulty(),
             bytes_copied: cx.repairs.bytes_copied,
             bytes_to_copy: cx.repairs.bytes_to_copy(groups),

@@ -114,6 +114,10 @@ impl Index {
         pairs.filter(move |(key, _)| key.group(self.group_bits) == group).map(|(&k, &s)| (k, s))
     }
 
+    pub fn latest_volume(&self) -> VolumeId {
+        self.chunk_counts.keys().next_back().copied().unwrap_or_default()
+    }
+
     pub fn in_volumes(&self, volumes: &VolumeSet) -> impl Iterator<Item = ChunkKey> {
         let present = self.chunk_counts.keys().filter(|volume| volumes.contains(**volume));
         present.flat_map(move |&volume| {

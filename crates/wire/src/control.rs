@@ -57,6 +57,8 @@ pub struct Heartbeat {
     pub inquiry: u64,
     pub mark: Mark,
     pub used_chunks: u32,
+    /// The highest-numbered that has a chunk on the disk.
+    pub latest_volume: VolumeId,
     /// The disk has failed a write or a flush, and the node takes no more part until restarted.
     pub faulty: bool,
     /// Received by catch-up and repair in this incarnation.

@@ -200,15 +200,29 @@ impl Liveness {
         let mut doomed = BTreeMap::new();
         for (&node, watch) in &mut self.watches {
             let Some(record) = nodes.get(&node) else { continue };
-            if let Some(command) = watch.news(record) {
-                commands.push(world.about(node, command));
-            } else if record.state().is_alive() {
+            commands.extend(watch.news(record).map(|command| world.about(node, command)));
+            if record.state().is_alive() {
                 doomed.extend(watch.cause_of_death(now, &climate).map(|cause| (node, cause)));
             }
         }
         for (node, cause) in self.call_roll(world, doomed, climate.patience) {
             commands.push(world.about(node, NodeCommand::Down { reason: cause.into() }));
         }
+    }
+
+    /// Takes out whatever would drop a node in favour of members that may well be dead. It is
+    /// proposed again, once they have been heard or declared down. See [`roll_call`].
+    pub fn hold_back_drops(&self, state: &State, commands: &mut Vec<Command>) {
+        let is_heard = |node| {
+            self.watches
+                .get(&node)
+                .is_some_and(|it| it.heartbeat.is_some() && it.link_closed.is_none())
+        };
+        commands.retain(|command| {
+            roll_call::dropped_by(state, command).is_none_or(|node| {
+                roll_call::absentees(state, &BTreeMap::from([(node, ())]), is_heard).is_empty()
+            })
+        });
     }
 
     /// Those to declare down now. See [`roll_call`].

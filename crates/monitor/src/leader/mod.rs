@@ -303,6 +303,7 @@ impl Leader {
         self.groups.decide(has_ticked, &mut commands);
         self.gateways.decide(world, &mut commands);
         self.serve_operator(world, &mut commands);
+        self.liveness.hold_back_drops(world.state, &mut commands);
         commands
     }
 

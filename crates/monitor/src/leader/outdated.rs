@@ -1,9 +1,9 @@
 //! Noticing that every monitor has gone back in time.
 //!
 //! Monitors that are all old agree with each other, so only the nodes can tell: no node ever has an
-//! epoch or incarnation that the log has yet to reach. Acting sets in such a state may name copies
-//! that are long out of date, or deleted. So from the first sign the leader does nothing more, which
-//! also keeps its epoch from catching up with the evidence.
+//! epoch, incarnation or volume that the log has yet to reach. Acting sets in such a state may name
+//! copies that are long out of date, and a new volume would get another's number and bytes. So from
+//! the first sign the leader does nothing more, which also keeps it from overtaking the evidence.
 //!
 //! A leader that has been deposed without knowing it sees the same signs, and loses nothing by them.
 
@@ -19,7 +19,9 @@ pub fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
     let issued = state.incarnation_of(node).unwrap_or(state.last_incarnation());
     match message {
         Message::Map(MapMessage::Subscribe { have, .. }) => *have > state.map.epoch,
-        Message::FromNode(FromNode::Heartbeat(heartbeat)) => heartbeat.incarnation > issued,
+        Message::FromNode(FromNode::Heartbeat(heartbeat)) => {
+            heartbeat.incarnation > issued || heartbeat.latest_volume > state.catalogue.last_id()
+        }
         Message::FromNode(FromNode::Boot(boot)) => {
             boot.mark.incarnation > issued || boot.latest_interval > state.map.epoch
         }

@@ -4,12 +4,27 @@
 //! other two, and their disks then came back old, the only good copy would be one that the group had
 //! disowned. So a verdict waits until a witness in each of the node's groups has shown a sign of
 //! life, or the silent have been so for so long that they go in the same verdict, which drops nobody.
+//!
+//! A node that is alive must go quickly, so there it is enough that a witness's link is open.
 
 use std::collections::BTreeMap;
 
 use ballast_map::{Members, NodeId};
 
-use crate::state::State;
+use crate::admin::{NodeOrder, Order};
+use crate::state::{Command, NodeCommand, State};
+
+/// The live node that `command` takes out of its acting sets, if any.
+pub fn dropped_by(state: &State, command: &Command) -> Option<NodeId> {
+    use NodeCommand::{Faulty, Leaving, Sideline};
+    match command {
+        Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => Some(*node),
+        Command::Order(_, Order::Node { name, order: NodeOrder::Sideline }) => {
+            state.find_node(name).ok()
+        }
+        _ => None,
+    }
+}
 
 /// The other members of each group that would drop one of the `doomed` and that have not been
 /// heard, unless a witness has. One that is not known to have restarted may be restarting now.

@@ -52,6 +52,10 @@ impl Catalogue {
         self.volumes.len()
     }
 
+    pub fn last_id(&self) -> VolumeId {
+        self.last_id
+    }
+
     pub fn get(&self, id: VolumeId) -> Option<&Volume> {
         self.volumes.get(&id)
     }

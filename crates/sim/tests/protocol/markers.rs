@@ -1,7 +1,7 @@
 //! When restarted members may go on without one that is down: on proof, or on an operator's word.
 
 use ballast_map::{NodeId, Peer};
-use ballast_monitor::admin::{NodeOrder, Order, Setting};
+use ballast_monitor::admin::{NodeOrder, Order, Request, Setting};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Cluster, gateway, millis, name_of, seconds};
 
@@ -88,6 +88,23 @@ fn nobody_is_dropped_in_favour_of_a_witness_that_is_only_thought_alive() {
     s.start(a);
     waits_for(&mut s, c, |s| s.start(c));
     the_end!(s);
+}
+
+#[test]
+fn nor_is_a_node_sidelined_in_favour_of_two() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    roll_back_two(&mut s);
+    start_all_but(&mut s, &[a, b]);
+    s.until("a monitor leads", |it| it.leader().is_some());
+    let monitor = s.leader().expect("it does");
+    let order = Order::Node { name: name_of(c), order: NodeOrder::Sideline };
+    s.send_admin(monitor, Request::Order(order));
+    s.run_for(millis(500));
+    [a, b].into_iter().for_each(|node| s.start(node));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.read(block(0, 0));
+    s.end();
 }
 
 #[test]

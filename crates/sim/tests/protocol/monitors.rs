@@ -167,3 +167,19 @@ fn reads_go_on_if_the_monitors_stop_with_a_promotion_outstanding() {
     }
     s.end();
 }
+
+#[test]
+fn monitors_that_have_all_forgotten_a_volume_do_not_give_its_number_to_another() {
+    let mut s = Script::exclusive();
+    let images: Vec<_> =
+        s.monitors().collect::<Vec<_>>().into_iter().map(|id| (id, s.image(id))).collect();
+    s.create_volume("new", 1 << 30, false);
+    s.guest = s.open(gateway(0), "new");
+    s.write(block(0, 0));
+    for (id, image) in &images {
+        s.replace_disk(*id, Some(image.clone()));
+    }
+    images.iter().for_each(|(id, _)| s.start(*id));
+    s.run_for(seconds(2));
+    assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
+}

@@ -6,7 +6,7 @@ mod drive;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation};
+use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, VolumeId};
 use ballast_wire::{Mark, Position};
 
 use crate::arena::Arena;
@@ -141,6 +141,11 @@ impl Store {
 
     pub fn log(&self, group: GroupId) -> Option<&Log> {
         self.core.state.logs.get(&group).map(Arc::as_ref)
+    }
+
+    /// The highest-numbered that has a chunk here.
+    pub fn latest_volume(&self) -> VolumeId {
+        self.core.state.index.latest_volume()
     }
 
     /// Of any entry in any log.
