@@ -187,9 +187,9 @@ def anything_goes(stage):
     """More is lost than any store could survive. A cluster may stop for good, but never answer wrongly."""
     for _ in range(8):
         set_up(stage, nodes=stage.random.choice([3, 3, 4]))
-        saved = {name: stage.back_up(name) for name in stage.names("node")}
+        saved = {name: stage.back_up(name) for name in stage.names("node") + stage.names("monitor")}
         for _ in range(14):
-            meddle(stage, stage.random.choice(stage.names() + stage.names("node") * 5), saved)
+            meddle(stage, stage.random.choice(stage.names() * 2 + stage.names("node") * 3), saved)
             time.sleep(stage.random.choice([0, 0.03, 0.1, 0.3, 1]))
         stage.kill(*stage.names("gateway"))
         stage.start(*(name for name in stage.names() if not stage.is_alive(name)))

@@ -117,6 +117,25 @@ def renewal(stage):
     require(not any(it.get("broken") for it in counts.values()), f"renewal broke connections: {counts}")
 
 
+def new_authority(stage):
+    """A node is down during each step."""
+    stage.up()
+    stage.admit_usual()
+    former = stage.root / "former.pem"
+    stage.run("credential", "issue", "admin", "former", "-o", former)
+    for step in "begin", "switch", "finish":
+        stage.kill("node-0")
+        stage.run("credential", "replace-authority", step)
+        for name in stage.names() + ["admin"]:
+            stage.run("credential", "renew", credential(stage, name))
+        time.sleep(3)
+        stage.start("node-0")
+        stage.heals()
+    require(stage.attempt("--credential", former, "status").returncode, "the old key still opens")
+    stage.kill(*stage.names())
+    stage.start(*stage.names())
+
+
 def old_bytes(stage):
     """Slots that held one tenant's bytes go to the next, while a node misses the deletion."""
     stage.up(nodes=4)
@@ -143,4 +162,4 @@ def old_bytes(stage):
     stage.admit_usual()
 
 
-PLAYS = [roles, grants, revocation, renewal, old_bytes]
+PLAYS = [roles, grants, revocation, renewal, new_authority, old_bytes]
