@@ -158,6 +158,25 @@ def only_monitor_old(stage):
     monitors_go_back(stage, stage.names("node")[:2] + stage.names("gateway"))
 
 
+def monitors_barely_old(stage):
+    """All that they forget is one volume, whose number and bytes must not go to the next."""
+    set_up(stage)
+    monitors = stage.names("monitor")
+    old = [stage.back_up(name) for name in monitors]
+    late = stage.admit("late", 16, [0])
+    time.sleep(1)
+    late.order("hold")
+    stage.kill(*monitors)
+    true = [stage.back_up(name) for name in monitors]
+    for states in old, true:
+        stage.kill(*monitors)
+        for name, state in zip(monitors, states):
+            stage.roll_back(name, state)
+        stage.start(*monitors)
+        listed = stage.ask("volume", "list")
+        require(listed is None or len(listed) == 4, "WRONG ANSWER: a volume is denied")
+
+
 def garbage_at_ports(stage):
     set_up(stage)
     hosts = [(it["host"], port) for it in stage.processes.values() if "nbd" not in it for port in (7400, 7402)]
@@ -202,4 +221,5 @@ def anything_goes(stage):
 
 
 PLAYS = [started_twice, wrong_disks, partly_zeroed, torn_copies, mixed_ages, rotten_monitors]
-PLAYS += [all_monitors_old, all_monitors_old_cold, only_monitor_old, garbage_at_ports, anything_goes]
+PLAYS += [all_monitors_old, all_monitors_old_cold, only_monitor_old, monitors_barely_old]
+PLAYS += [garbage_at_ports, anything_goes]
