@@ -6,7 +6,7 @@ import signal
 import threading
 import time
 
-from stage import require
+from stage import require, wait_for
 
 
 def crash(stage, name):
@@ -190,6 +190,29 @@ def no_verdicts(stage):
     operator.finish()
 
 
+def repair_at_peak(stage):
+    """Repair ends while tenants take all that slow disks can give."""
+    stage.up()
+    stage.run("config", "set", "rebuild-after", "1s")
+    stage.admit("witness", 16, [1], rate=100)
+    stage.run("volume", "create", "hog", "--size", "256M")
+    uri = stage.processes["gateway-0"]["nbd"] + "/hog"
+    fio = ["fio", "--name=hog", "--ioengine=nbd", f"--uri={uri}", "--size=256M", "--iodepth=64"]
+    stage.spawn([*fio, "--rw=write", "--bs=1M"]).wait()
+    for name in stage.names("node") * bool(stage.fuse):
+        stage.disk(name, "limit 30 2000")
+    for name, (kind, size) in zip(stage.names("node"), [("randwrite", "4k"), ("randrw", "96k"), ("write", "1M")]):
+        hog = stage.spawn([*fio, f"--rw={kind}", f"--bs={size}", "--time_based", "--runtime=900", "--thread"])
+        time.sleep(2)
+        stage.kill(name)
+        time.sleep(2)
+        wait_for(f"a rebuild beside {size} {kind}", stage.is_clean)
+        stage.wipe(name)
+        stage.start(name)
+        wait_for(f"a refill beside {size} {kind}", stage.is_healthy)
+        hog.kill()
+
+
 def blackouts(stage):
     """Everything dies at once, again and again, and each time one node stays away."""
     operator = set_up(stage)
@@ -206,4 +229,5 @@ def blackouts(stage):
     operator.finish()
 
 
-PLAYS = [storm, storm_of_three, storm_with_amnesia, storm_when_full, no_verdicts, blackouts]
+PLAYS = [storm, storm_of_three, storm_with_amnesia, storm_when_full, no_verdicts]
+PLAYS += [repair_at_peak, blackouts]

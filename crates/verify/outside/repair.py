@@ -41,16 +41,11 @@ def measure(stage, prepare, begin):
     onset = time.time()
     begin()
     time.sleep(3)
-    status = wait_for("the repair", lambda: time.sleep(0.5) or is_repaired(stage), 300)
+    status = wait_for("the repair", lambda: time.sleep(0.5) or stage.is_clean(), 300)
     end = time.time()
     load.send_signal(signal.SIGINT)
     load.wait()
     report(stage, onset, end, status)
-
-
-def is_repaired(stage):
-    status = stage.ask("status")
-    return status["groups"]["clean"] == status["groups"]["total"] and status
 
 
 def report(stage, onset, end, status):

@@ -176,11 +176,14 @@ class Stage:
         self.note("mend links")
         subprocess.run(["nft", "flush ruleset"], check=True)
 
-    def is_healthy(self):
+    def is_clean(self):
         status = self.ask("status")
+        return status and status["groups"]["clean"] == status["groups"]["total"] and status
+
+    def is_healthy(self):
+        status = self.is_clean()
         states = status and {member["state"] for member in status["nodes"] + status["monitors"]}
-        is_clean = status and status["groups"]["clean"] == status["groups"]["total"]
-        return is_clean and states <= {"up", "leader", "follower"} and status
+        return status and states <= {"up", "leader", "follower"} and status
 
     def heals(self):
         self.tell_tenants("audit")
