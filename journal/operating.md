@@ -61,3 +61,29 @@ repeated. It takes a third of a screen, and one sick disk stands out.
 bc195cb, we installed the package on a throwaway machine, booted systemd in a container, and followed `docs/deploy.md` with
 loop devices: init, three joins, a gateway, load, a renewal, a restart and removal. All worked, with io_uring. A node gets its
 one device by `chown`, since the `disk` group would open every disk on the machine to it.
+
+We did it again after the changes below, with files for disks, and added a relay, a replaced disk, a reinstalled machine, a
+restore, and a guest under libvirt 9.0 on both transports. Reading the result as an attacker showed what the first try
+had missed. One group served for everything, so the QEMU that we told operators to add to it could read the gateway's
+key, and on a machine with a monitor, the cluster's signing key. So could any node. Monitors now have a user of their own,
+and the sockets a group of their own.
+
+## Metrics beyond loopback
+
+They name tenants' volumes and show their load, and `join` put them on the cluster's network in the clear.
+
+| option | verdict |
+| --- | --- |
+| Loopback by default | Safe, and useless to a central Prometheus: everyone would turn it off |
+| A bearer token | A second kind of secret to issue and revoke, sent in the clear |
+| **The admin API's rule: TLS and a read-only credential** | Chosen. No new setting, and revocation already works |
+
+Prometheus checks one server name for a whole job, so every daemon's certificate also bears `metrics.ballast`.
+
+## Replacing the authority
+
+Cross-signing would need two rounds of renewal, but the authority's certificate forbids an intermediate, and curl,
+Prometheus and browsers would each have to build the longer chain. Instead a credential may carry two authorities, and
+there are three rounds: trust the new one, sign with it, drop the old. That took no change to the protocol or the monitors'
+state. The price is that the cluster cannot tell when a round is complete: the monitors know what they signed, not what was
+installed. Each daemon therefore shows the authorities that it trusts as a metric, and the operator looks.
