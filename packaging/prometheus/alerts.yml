@@ -49,6 +49,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The disk at {{ $labels.instance }} is over 85% full.", runbook: full-cluster}
+      # Choose the bucket that your disks can meet: 0.002048, 0.004096, 0.016384 or 0.065536.
       - alert: BallastTenantsLate
         expr: >-
           sum by (job) (rate(ballast_gateway_request_duration_seconds_bucket{le="0.002048"}[5m]))

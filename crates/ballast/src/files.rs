@@ -41,9 +41,10 @@ fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<
             // When root renews a daemon's credential, the daemon must still be able to read it.
             _ = fchown(&file, Some(old.uid()), Some(old.gid()));
         }
-        file.write_all(contents)?;
-        file.sync_all()?;
-        fs::rename(&draft, &path)?;
+        let written = file.write_all(contents).and_then(|()| file.sync_all());
+        written
+            .and_then(|()| fs::rename(&draft, &path))
+            .inspect_err(|_| _ = fs::remove_file(&draft))?;
         File::open(directory)?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))

@@ -87,6 +87,12 @@ impl Credential {
 }
 
 fn issue(options: &Options, role: Role, name: &str, file: &Path) -> anyhow::Result<()> {
+    let is_own = |old: trust::Credential| old.identity().name == name;
+    ensure!(
+        !file.exists() || trust::Credential::load(file).is_ok_and(is_own),
+        "{} exists, and is not a credential of {name}",
+        file.display()
+    );
     save(options, &obtain(&options.client()?, &["credentials"], role, name)?, file)
 }
 
@@ -104,8 +110,11 @@ fn revoke(
     serial: Option<u64>,
 ) -> anyhow::Result<()> {
     let mut serials = BTreeSet::from_iter(serial);
+    let signed: Vec<Certificate> = client.get(&["credentials"])?;
+    if let Some(serial) = serial.filter(|serial| signed.iter().all(|it| it.serial != *serial)) {
+        eprintln!("warning: {serial} is not on record. Unless `init` or `up` signed it, check it.");
+    }
     if let Some(name) = name {
-        let signed: Vec<Certificate> = client.get(&["credentials"])?;
         serials.extend(signed.iter().filter(|it| it.name == name).map(|it| it.serial));
         // `up` and `init` sign before there is a monitor to tell, and keep what they signed.
         let first =

@@ -3,7 +3,9 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ballast_monitor::admin::{Location, NewVolume, VolumeDetail, VolumeOrder, VolumeSummary};
+use ballast_monitor::admin::{
+    Location, NewVolume, Status, VolumeDetail, VolumeOrder, VolumeSummary,
+};
 use ballast_wire::control::Limits;
 
 use super::Options;
@@ -126,6 +128,11 @@ impl Volume {
                 order(&limit.name, VolumeOrder::Limit(limits), &format!("has {}", show(limits)))
             }
             Self::Grant { name, gateways, all, .. } => {
+                let known = client.get::<Status>(&["status"])?.gateways;
+                for name in gateways.iter().filter(|name| known.iter().all(|it| it.name != **name))
+                {
+                    eprintln!("warning: no gateway named {name} has started so far");
+                }
                 let gateways = (!all).then_some(gateways);
                 let outcome = format!("opens on {}", grantees(&gateways));
                 order(&name, VolumeOrder::Grant(gateways), &outcome)

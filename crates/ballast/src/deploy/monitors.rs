@@ -2,7 +2,7 @@
 //! one: the operator carries a folder of files to its machine.
 
 use std::collections::BTreeSet;
-use std::net::{AddrParseError, Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
@@ -44,16 +44,21 @@ pub struct NewMonitor {
     state_dir: PathBuf,
 }
 
-fn address(text: &str) -> Result<SocketAddr, AddrParseError> {
-    text.parse().or_else(|_| Ok(SocketAddr::new(text.parse()?, config::PORT)))
+fn address(text: &str) -> anyhow::Result<SocketAddr> {
+    let address =
+        text.parse().or_else(|_| text.parse().map(|ip| SocketAddr::new(ip, config::PORT)))?;
+    ensure!(!address.ip().is_unspecified() && address.port() > 0, "others must be able to dial it");
+    Ok(address)
 }
 
 /// Returns what to tell the operator.
 pub fn init(args: &InitArgs) -> anyhow::Result<String> {
     let cluster = ClusterDir::new(&args.dir);
     ensure!(!cluster.authority_path().exists(), "{} already holds a cluster", args.dir.display());
-    let distinct = BTreeSet::from_iter(&args.monitors).len() == args.monitors.len();
-    ensure!(distinct, "each monitor needs an address of its own");
+    let ports = args.monitors.iter().map(|address| Ports(*address));
+    let all: Vec<_> = ports.flat_map(|it| [it.cluster(), it.admin(), it.metrics()]).collect();
+    let distinct = BTreeSet::from_iter(&all).len() == all.len();
+    ensure!(distinct, "each monitor needs an address of its own, and the two ports after it");
     let authority = cluster.authority()?;
     let monitors: Monitors = (1..).map(MonitorId).zip(args.monitors.iter().copied()).collect();
     cluster.set_monitors(monitors.clone())?;

@@ -200,6 +200,8 @@ fn a_revoked_member_is_cut_off_and_stays_out() {
         cluster.run(&format!("credential revoke {name}")).unwrap();
     }
     refused(&mut cluster.command("credential revoke admin"), "in use");
+    let over_the_key = format!("credential issue admin x -o {}", credential(&cluster, "authority"));
+    refused(&mut cluster.command(&over_the_key), "is not a credential of x");
     eventually("the refusal", || {
         (curl(&cluster, Some("leaver"), "", "/v1/status").0 == 401).then_some(())
     });

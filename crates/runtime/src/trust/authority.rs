@@ -94,7 +94,8 @@ impl Authority {
         name: &str,
         lifetime: Duration,
     ) -> Result<String, TrustError> {
-        if !name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c)) {
+        if name.is_empty() || !name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
+        {
             return Err(TrustError::BadName(name.to_owned()));
         }
         // 53 bits survive a trip through JSON in any language.

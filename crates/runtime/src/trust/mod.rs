@@ -20,7 +20,7 @@ pub enum TrustError {
     Read { path: std::path::PathBuf, cause: std::io::Error },
     #[error("not a Ballast credential: {0}")]
     Malformed(&'static str),
-    #[error("the name {0:?} has characters other than letters, digits, '-', '_' and '.'")]
+    #[error("{0:?} is not a valid name: use letters, digits, '-', '_' and '.'")]
     BadName(String),
     #[error("no certificate was shown")]
     Anonymous,
