@@ -24,6 +24,10 @@ impl History {
         }
     }
 
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
     /// Every delta after `have`, unless some have been forgotten.
     pub fn after(&self, have: Epoch) -> Option<impl Iterator<Item = &Arc<Delta>>> {
         let skip = have.next().0.checked_sub(self.deltas.front()?.epoch.0)?;

@@ -13,6 +13,10 @@ use super::schema;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub epoch: u64,
+    /// How many changes to the map the leader keeps, for those who are a little behind.
+    pub map_history: u64,
+    /// The leader's log since its last snapshot.
+    pub log_bytes: u64,
     pub groups: GroupCounts,
     /// The total moved by catch-up, repair and rebalance.
     pub bytes_copied: u64,
@@ -117,6 +121,8 @@ pub struct DiskFigures {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     pub node: NodeStatus,
+    /// The groups in which it acts, and whose writes therefore wait for it.
+    pub groups: Vec<u32>,
     /// The median of each figure over the other nodes that are up.
     pub peers: DiskFigures,
     /// It has so much to do that slowness is not held against it just now.

@@ -105,6 +105,11 @@ impl Log {
         self.snapshot.get_metadata().index
     }
 
+    /// Of the entries after the snapshot.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     fn last(&self) -> u64 {
         self.base() + self.entries.len() as u64
     }

@@ -181,6 +181,10 @@ impl Consensus {
         raft.raft_log.applied == raft.raft_log.last_index() && raft.lead_transferee.is_none()
     }
 
+    pub fn log_bytes(&self) -> usize {
+        self.raft.store().bytes()
+    }
+
     pub fn address_of(&self, id: MonitorId) -> Option<SocketAddr> {
         self.addresses.get(&id).copied()
     }

@@ -37,7 +37,9 @@ impl Health {
         let (unheard, offences) = (Record::default(), state.nodes[&id].offences);
         let record = self.records.get(&id).unwrap_or(&unheard);
         let left = |since| policy::probation(offences).saturating_sub(now - since).as_secs() + 1;
+        let groups = state.map.all_groups().filter(|(_, group)| group.acting.contains(&id));
         Explanation {
+            groups: groups.map(|(group, _)| group.0).collect(),
             history: state.events.iter().filter(|it| it.subject == node.name).cloned().collect(),
             node,
             peers: self.typical_figures(state, id),

@@ -40,6 +40,8 @@ impl Leader {
         let alive = alive.filter(|node| state.map.is_alive(*node)).collect();
         Status {
             epoch: state.map.epoch.0,
+            map_history: world.history.weight() as u64,
+            log_bytes: world.consensus.log_bytes() as u64,
             groups: self.groups.count(state, &alive),
             bytes_copied: self.progress.bytes_copied(state),
             monitors: monitors.collect(),
