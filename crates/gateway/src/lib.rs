@@ -88,6 +88,7 @@ pub struct Gateway {
     hedging: Hedging,
     metronome: Metronome,
     liveness: Liveness,
+    slowest_write: retry::Slowest,
 
     timers: BinaryHeap<Reverse<(Time, Timer)>>,
     attachments_due: Time,
@@ -125,6 +126,7 @@ impl Gateway {
             hedging: Hedging::default(),
             metronome: Metronome::default(),
             liveness: Liveness::default(),
+            slowest_write: retry::Slowest::default(),
             timers: BinaryHeap::new(),
             attachments_due: Time::NEVER,
             sweep_due: Time::NEVER,

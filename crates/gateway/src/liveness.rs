@@ -2,15 +2,22 @@
 //!
 //! A node that owes a late answer is pinged, which a live one answers whatever its disk is doing.
 //! Only total silence is complained of, and only silence that this lane was awake to hear.
+//! Answers are late mostly because of overload, so the later they are the fewer pings are added.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::time::Duration;
 
 use ballast_map::{Map, NodeId, Peer, Time};
 use ballast_wire::control::{Complaint, Trouble};
 use ballast_wire::{Message, Outbox};
 
-const PING_EVERY: Duration = Duration::from_millis(20);
+const PING_AFTER: Duration = Duration::from_millis(50);
+const REDIAL_AFTER: Duration = Duration::from_millis(20);
+/// A node that is heard from while it owes only old answers is left alone for up to this long.
+const LONGEST_RESPITE: Duration = Duration::from_millis(400);
+/// A debt is noticed within this long, unless the lane was not running.
+const NOTICE: Duration = Duration::from_millis(20);
 const SILENCE: Duration = Duration::from_millis(150);
 const COMPLAIN_EVERY: Duration = Duration::from_millis(50);
 /// A node that answers its pings stays watched this long after its last debt.
@@ -19,33 +26,52 @@ const WATCH_FOR: Duration = Duration::from_millis(30);
 #[derive(Default)]
 pub struct Liveness {
     watched: BTreeMap<NodeId, Watch>,
+    retractions: Vec<(NodeId, Duration)>,
 }
 
 struct Watch {
+    heard: Time,
+    /// In the future, during a respite.
     silent_since: Time,
     last_owed: Time,
+    /// When the latest of the requests that it is late with was sent.
+    latest_debt: Time,
     next_ping: Time,
     next_complaint: Time,
     is_disconnected: bool,
-    owes_pong: bool,
+    /// Nothing has come from it since it was last asked something.
+    is_awaited: bool,
+    is_accused: bool,
 }
 
 impl Liveness {
     /// `node` has yet to answer something that was `sent`.
     pub fn expect(&mut self, now: Time, node: NodeId, sent: Time) {
-        self.watch(now, node, sent).last_owed = now;
+        let since = sent.max(Time(now.0.saturating_sub(NOTICE.as_nanos() as u64)));
+        let watch = self.watch(now, node, since);
+        watch.last_owed = now;
+        if sent > watch.latest_debt {
+            (watch.latest_debt, watch.is_awaited) = (sent, true);
+            watch.silent_since = watch.silent_since.min(since.max(watch.heard));
+            watch.next_ping = watch.next_ping.min(since.max(watch.heard) + PING_AFTER);
+        }
     }
 
     pub fn handle_heard(&mut self, now: Time, node: NodeId) {
         if let Some(watch) = self.watched.get_mut(&node) {
-            (watch.silent_since, watch.next_ping) = (now, now + PING_EVERY);
-            (watch.is_disconnected, watch.owes_pong) = (false, false);
+            if take(&mut watch.is_accused) {
+                self.retractions.push((node, now - watch.silent_since));
+            }
+            let since = now + ((now - watch.latest_debt) / 2).min(LONGEST_RESPITE);
+            (watch.heard, watch.silent_since, watch.next_ping) = (now, since, since + PING_AFTER);
+            (watch.is_disconnected, watch.is_awaited) = (false, false);
         }
     }
 
     pub fn handle_disconnect(&mut self, now: Time, node: NodeId) {
         let watch = self.watch(now, node, now);
-        (watch.is_disconnected, watch.owes_pong, watch.next_ping) = (true, true, now + PING_EVERY);
+        (watch.is_disconnected, watch.is_awaited) = (true, true);
+        (watch.silent_since, watch.next_ping) = (watch.silent_since.min(now), now + REDIAL_AFTER);
     }
 
     /// This lane has not been running, so it cannot know who was silent.
@@ -65,33 +91,41 @@ impl Liveness {
     pub fn advance(&mut self, now: Time, map: &Map, out: &mut Outbox) -> Vec<Complaint> {
         // The monitor takes a cut for healed when the complaints stop, so they outlast the debts.
         self.watched.retain(|node, watch| {
-            now - watch.last_owed < WATCH_FOR || (watch.owes_pong && map.is_alive(*node))
+            now - watch.last_owed < WATCH_FOR || (watch.is_awaited && map.is_alive(*node))
         });
-        let mut complaints = Vec::new();
+        let mut troubles: Vec<_> =
+            self.retractions.drain(..).map(|(node, after)| (node, Trouble::Over(after))).collect();
         for (&node, watch) in &mut self.watched {
             if now >= watch.next_ping {
                 // The longer the silence, the fewer pings queue up behind it.
-                watch.next_ping = now + PING_EVERY.max((now - watch.silent_since) / 4).min(SILENCE);
-                watch.owes_pong = true;
+                watch.next_ping = now + PING_AFTER.max((now - watch.silent_since) / 2).min(SILENCE);
+                watch.is_awaited = true;
                 out.push_back((Peer::Node(node), Message::Ping { token: now.0 }));
             }
-            let alive = map.nodes.get(&node).filter(|info| info.state.is_alive());
-            if let (Some(info), Some(trouble)) = (alive, watch.trouble(now)) {
+            if let Some(trouble) = watch.trouble(now) {
                 watch.next_complaint = now + COMPLAIN_EVERY;
-                complaints.push(Complaint { node, incarnation: info.incarnation, trouble });
+                watch.is_accused |= trouble != Trouble::Disconnected;
+                troubles.push((node, trouble));
             }
         }
-        complaints
+        let complain = |(node, trouble)| {
+            let info = map.nodes.get(&node).filter(|info| info.state.is_alive())?;
+            Some(Complaint { node, incarnation: info.incarnation, trouble })
+        };
+        troubles.into_iter().filter_map(complain).collect()
     }
 
     fn watch(&mut self, now: Time, node: NodeId, since: Time) -> &mut Watch {
         self.watched.entry(node).or_insert(Watch {
-            silent_since: since.max(Time(now.0.saturating_sub(PING_EVERY.as_nanos() as u64))),
+            heard: Time(0),
+            silent_since: since,
             last_owed: now,
-            next_ping: now,
+            latest_debt: Time(0),
+            next_ping: since + PING_AFTER,
             next_complaint: now,
             is_disconnected: false,
-            owes_pong: false,
+            is_awaited: true,
+            is_accused: false,
         })
     }
 }

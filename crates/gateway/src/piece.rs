@@ -200,6 +200,7 @@ impl Gateway {
         match outcome {
             Outcome::Read(blocks) if is_read => self.handle_blocks(now, number, from, blocks),
             Outcome::Written(position) if !is_read => {
+                self.slowest_write.record(now, now - piece.latest().1);
                 self.handle_written(now, number, from, position)
             }
             Outcome::Refused(refusal) if is_latest => {

@@ -23,6 +23,25 @@ const READ: (Duration, Duration) = (Duration::from_millis(20), Duration::from_se
 /// How long each member is asked for a new map, in place of the monitors.
 const ASK_EACH: Duration = Duration::from_millis(200);
 
+/// How long the slowest write is remembered.
+const MEMORY: Duration = Duration::from_secs(2);
+
+/// The longest that a write has lately taken. One that has waited no longer is queued, and not lost.
+#[derive(Default)]
+pub struct Slowest(Time, Duration);
+
+impl Slowest {
+    pub fn record(&mut self, now: Time, latency: Duration) {
+        if latency >= self.get(now) {
+            *self = Self(now, latency.min(WRITE.1));
+        }
+    }
+
+    fn get(&self, now: Time) -> Duration {
+        if now - self.0 < MEMORY { self.1 } else { Duration::ZERO }
+    }
+}
+
 fn backoff((first, longest): (Duration, Duration), tries: u8) -> Duration {
     (first * (1 << tries.saturating_sub(1).min(16))).min(longest)
 }
@@ -100,7 +119,8 @@ impl Gateway {
             let waits = if steers { READ } else { WRITE };
             now - sent >= backoff(waits, piece.tries) + self.hedging.patience()
         } else {
-            now - sent >= backoff(WRITE, piece.tries) && self.liveness.is_answering(now, node)
+            let patience = backoff(WRITE, piece.tries) + self.slowest_write.get(now) * 2;
+            now - sent >= patience && self.liveness.is_answering(now, node)
         }
     }
 

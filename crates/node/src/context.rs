@@ -192,6 +192,12 @@ impl Context {
         self.map().is_alive(node) && !self.peers.is_silent(self.now, node)
     }
 
+    pub fn heard(&mut self, node: NodeId) {
+        if let Some(silence) = self.peers.heard(self.now, node) {
+            self.complain(node, Trouble::Over(silence));
+        }
+    }
+
     pub fn disconnected(&mut self, node: NodeId) {
         if self.peers.disconnected(self.now, node) {
             self.complain(node, Trouble::Disconnected);

@@ -246,7 +246,7 @@ impl Machine for Node {
     fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
         self.cx.now = now;
         if let Peer::Node(node) = from {
-            self.cx.peers.heard(node);
+            self.cx.heard(node);
         }
         self.route(from, message);
     }

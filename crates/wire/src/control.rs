@@ -124,6 +124,8 @@ pub enum Trouble {
     Silent(Duration),
     /// It has no room for an entry of this group.
     Full(GroupId),
+    /// It was complained of as silent, and has been heard from after all, after this long.
+    Over(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

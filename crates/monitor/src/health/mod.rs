@@ -197,10 +197,24 @@ impl Health {
         let mut late: Vec<_> = up().map(|(node, record)| (record.lateness(now), *node)).collect();
         late.retain(|(harm, _)| *harm >= LATENESS + 3.0 * self.norms.lateness);
         late.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        self.count_company(state, late.iter().map(|(_, node)| *node));
         for (_, node) in late.into_iter().filter(|_| self.is_isolating) {
             self.trials.links.open(now, node, MOST_LINK_TRIALS.min(state.nodes.len() / 3));
         }
         self.review_probations(now, state);
+    }
+
+    fn count_company(&mut self, state: &State, late: impl Iterator<Item = NodeId>) {
+        let mut by_domain = BTreeMap::<_, Vec<_>>::new();
+        for node in late {
+            by_domain.entry(state.domain_of(&state.nodes[&node])).or_default().push(node);
+        }
+        self.records.values_mut().for_each(|record| record.late_together = 0);
+        for nodes in by_domain.values() {
+            for node in nodes {
+                self.records.entry(*node).or_default().late_together = nodes.len();
+            }
+        }
     }
 
     fn review_probations(&mut self, now: Time, state: &State) {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{FailureDomain, NodeId, NodeState, Time, mix};
+use ballast_map::{NodeId, NodeState, Time, mix};
 use ballast_wire::vitals::Watch;
 
 use crate::state::State;
@@ -92,10 +92,7 @@ impl Trials {
     }
 
     fn pick_witnesses(&self, state: &State) -> BTreeMap<NodeId, Vec<NodeId>> {
-        let domain = |node: &NodeId| match state.policy.failure_domain {
-            FailureDomain::Host => &state.nodes[node].host,
-            FailureDomain::Rack => &state.nodes[node].rack,
-        };
+        let domain = |node: &NodeId| state.domain_of(&state.nodes[node]);
         let fit: Vec<_> =
             self.panel.iter().copied().filter(|node| !self.is_pinged(*node)).collect();
         let mut witnesses = BTreeMap::new();

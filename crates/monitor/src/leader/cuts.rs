@@ -3,22 +3,27 @@
 //! A cut is a complaint that goes on while the accused answers the monitor's inquiries. It is healed
 //! when the complaints have stopped for a while, which doubles each time that it comes back.
 //!
-//! Quarrels between many unrelated pairs at once are what an overloaded cluster looks like, as in a
-//! cold start. Moving primaries would add to the load, so in such an *uproar* a cut must last longer.
+//! Moving primaries would add to the load of an overloaded machine, so a cut must outlast the
+//! [strain](super::strain) at both its ends. A cold start has had no false alarms to go by yet, but shows as quarrels between
+//! many unrelated pairs at once. In such an *uproar* every cut must last longer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{NodeId, Peer, Time};
 
-use super::{World, always_unwell};
+use super::World;
+use super::liveness::Liveness;
+use super::strain::Place;
 use crate::state::Command;
 
 /// A complaint that is not repeated within this long is over.
 const REPEAT: Duration = Duration::from_millis(400);
-/// This many quarrels with no party in common make an uproar, which lasts this long after them.
+/// This many quarrels with no party in common make an uproar, which lasts this long after them. It
+/// takes one more for each `NODES_TO_A_QUARREL`, since in a large fleet there are always some.
 const UPROAR: (usize, Duration) = (3, Duration::from_secs(2));
-const PROOF_IN_UPROAR: Duration = Duration::from_secs(12);
+const NODES_TO_A_QUARREL: usize = 50;
+const LONGEST_PROOF: Duration = Duration::from_secs(12);
 const FIRST_HOLD: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 6;
 /// How long a pair's past cuts count against it.
@@ -61,6 +66,12 @@ impl Cuts {
         false
     }
 
+    /// Says whether the complaint had yet to be taken for a cut.
+    pub fn hear_retraction(&mut self, world: &World, from: Peer, to: NodeId) -> bool {
+        self.quarrels.get_mut(&to).map(|quarrels| quarrels.remove(&from));
+        !world.state.cuts.contains(&(from, to))
+    }
+
     /// An accused node has answered an inquiry.
     pub fn hear_answer(&mut self, now: Time, node: NodeId) {
         for quarrel in self.quarrels.get_mut(&node).into_iter().flat_map(BTreeMap::values_mut) {
@@ -75,10 +86,11 @@ impl Cuts {
     }
 
     /// Only those whose accused has shown itself alive count: many nodes may really die at once.
-    fn has_unrelated_quarrels(&self, count: usize) -> bool {
+    fn has_unrelated_quarrels(&self, count: usize, is_calm: impl Fn(Peer) -> bool) -> bool {
         let mut parties = BTreeSet::new();
-        self.quarrels.iter().any(|(&to, quarrels)| {
-            let mut accusers = quarrels.iter().filter(|(_, quarrel)| quarrel.answered.is_some());
+        self.quarrels.iter().filter(|(to, _)| is_calm(Peer::Node(**to))).any(|(&to, quarrels)| {
+            let mut accusers =
+                quarrels.iter().filter(|(from, it)| it.answered.is_some() && is_calm(**from));
             if !parties.contains(&Peer::Node(to))
                 && let Some((&from, _)) = accusers.find(|(from, _)| !parties.contains(*from))
             {
@@ -88,14 +100,15 @@ impl Cuts {
         })
     }
 
-    /// A node should answer within `patience`.
-    pub fn decide(&mut self, world: &World, patience: Duration, commands: &mut Vec<Command>) {
+    pub fn decide(&mut self, world: &World, liveness: &Liveness, commands: &mut Vec<Command>) {
         let now = world.now;
-        if self.has_unrelated_quarrels(UPROAR.0 + always_unwell(world.state)) {
+        let strain = |peer| liveness.strain().at(Place::of(world.state, peer));
+        let count = UPROAR.0 + world.state.nodes.len() / NODES_TO_A_QUARREL;
+        if self.has_unrelated_quarrels(count, |peer| strain(peer).is_zero()) {
             self.uproar_size = self.uproar(now).unwrap_or(0).max(self.quarrels.len() as u32);
             self.uproar_until = now + UPROAR.1;
         }
-        let proof = self.uproar(now).map_or(patience * 2 / 3, |_| PROOF_IN_UPROAR);
+        let proof = self.uproar(now).map_or(liveness.patience() * 2 / 3, |_| LONGEST_PROOF);
         for &(from, to) in &world.state.cuts {
             let past = self.past.entry((from, to)).or_default();
             if now - past.last_complaint >= FIRST_HOLD * (1 << past.times_healed) {
@@ -106,7 +119,8 @@ impl Cuts {
         self.past.retain(|_, past| now - past.last_complaint < MEMORY);
         self.quarrels.retain(|&to, quarrels| {
             quarrels.retain(|&from, quarrel| {
-                let is_proven = quarrel.lasted >= proof;
+                let excused = || strain(from).max(strain(Peer::Node(to))).min(LONGEST_PROOF);
+                let is_proven = quarrel.lasted >= proof && quarrel.lasted >= excused();
                 if is_proven {
                     self.past.entry((from, to)).or_default().last_complaint = now;
                     commands.push(Command::Cut { from, to, healed: false });

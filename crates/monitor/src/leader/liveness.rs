@@ -3,16 +3,17 @@
 //! Heartbeats are too slow to decide this and too easily late. The quick evidence is a complaint
 //! from someone who is waiting on the node; but a complaint only starts an inquiry, and it is the
 //! node's failure to answer that which convicts it. So an accuser that is itself sick harms nobody.
-//! A wrong verdict costs time, never data.
+//! A wrong verdict costs time, never data. How long the node is given depends on the [`Strain`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{NodeId, Time};
+use ballast_map::{NodeId, Peer, Time};
 use ballast_wire::control::{Heartbeat, ToNode};
 
-use super::{World, always_unwell, roll_call};
-use crate::state::{Command, Node, NodeCommand, Presence, State};
+use super::strain::{Place, Strain};
+use super::{World, roll_call};
+use crate::state::{Command, Node, NodeCommand, Presence};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -22,7 +23,7 @@ const fn ms(millis: u64) -> Duration {
 const PATIENCE: (Duration, Duration) = (ms(170), ms(1500));
 /// The same in an [uproar](super::cuts), for each node that is accused, and at most.
 const UPROAR: (Duration, Duration) = (ms(200), ms(10_000));
-/// How long a slow answer from an innocent node is remembered.
+/// How long a node that is not on the map is remembered.
 const MEMORY: Duration = ms(10_000);
 const INQUIRE_EVERY: Duration = ms(40);
 /// A process whose links have all closed is dead. This only lets nodes that die together be dropped
@@ -43,6 +44,8 @@ struct Watch {
     /// Unlike a boot, a heartbeat comes from an incarnation that the state knows of.
     heartbeat: Option<Time>,
     link_closed: Option<Time>,
+    /// When someone who had complained of it last heard from it after all.
+    vouched: Option<Time>,
     inquiry: Option<Inquiry>,
     /// When it was last sent one, whether that is still open or not.
     inquired: Option<Time>,
@@ -64,7 +67,7 @@ pub struct Liveness {
     watches: BTreeMap<NodeId, Watch>,
     last_inquiry: u64,
     last_arrival: Time,
-    slow_answers: BTreeMap<NodeId, (Time, Duration)>,
+    strain: Strain,
     /// Since when a verdict has been waiting.
     roll_call: Option<Time>,
     is_deaf: bool,
@@ -81,13 +84,13 @@ impl Liveness {
         self.last_inquiry
     }
 
-    /// A few nodes that were slow to answer may have been paused. More mean overload.
-    pub fn patience(&self, state: &State) -> Duration {
-        let mut slowest: Vec<Duration> =
-            self.slow_answers.values().map(|(_, took)| *took).collect();
-        slowest.sort_unstable_by(|a, b| b.cmp(a));
-        let telling = slowest.get(1 + always_unwell(state));
-        telling.map_or(PATIENCE.0, |took| (*took * 3).clamp(PATIENCE.0, PATIENCE.1))
+    /// How long a node has to answer, unless its own place is strained.
+    pub fn patience(&self) -> Duration {
+        self.strain.everywhere().clamp(PATIENCE.0, PATIENCE.1)
+    }
+
+    pub fn strain(&self) -> &Strain {
+        &self.strain
     }
 
     /// Whether the node has been out of touch for so long that it is no use calling it up.
@@ -124,12 +127,21 @@ impl Liveness {
         watch.has_returned = !is_alive;
         let took = now - inquiry.since;
         if took * 3 > PATIENCE.0 && took < PATIENCE.1 {
-            let slowest = self.slow_answers.entry(node).or_default();
-            if took >= slowest.1 {
-                *slowest = (now, took);
-            }
+            self.strain.hear_slow_answer(now, world.state, node, took);
         }
         true
+    }
+
+    /// A silence in which either end was found down, or started again, was no false alarm.
+    pub fn hear_false_alarm(&mut self, world: &World, from: Peer, node: NodeId, lasted: Duration) {
+        let was_there = |node| {
+            let since = world.state.nodes.get(&node).map_or(u64::MAX, |it| it.since_ms);
+            ms(world.unix_ms.saturating_sub(since)) > lasted
+        };
+        if was_there(node) && !matches!(from, Peer::Node(accuser) if !was_there(accuser)) {
+            self.watches.entry(node).or_default().vouched = Some(world.now);
+            self.strain.hear_false_alarm(world.now, world.state, (from, node), lasted);
+        }
     }
 
     pub fn hear_leaving(&mut self, world: &World, node: NodeId) {
@@ -160,8 +172,7 @@ impl Liveness {
 
     /// Repeats the inquiries of nodes that may yet answer.
     pub fn inquire(&mut self, world: &mut World) {
-        let now = world.now;
-        self.slow_answers.retain(|_, (at, _)| now - *at < MEMORY);
+        self.strain.review(world.now, world.state);
         self.watches.iter_mut().for_each(|(node, watch)| watch.inquire(world, *node));
     }
 
@@ -200,9 +211,13 @@ impl Liveness {
         let mut doomed = BTreeMap::new();
         for (&node, watch) in &mut self.watches {
             let Some(record) = nodes.get(&node) else { continue };
-            commands.extend(watch.news(record).map(|command| world.about(node, command)));
+            let news = watch.news(record);
+            commands.extend(news.map(|command| world.about(node, command)));
             if record.state().is_alive() {
-                doomed.extend(watch.cause_of_death(now, &climate).map(|cause| (node, cause)));
+                let strain = || self.strain.at(Place::of(world.state, Peer::Node(node)));
+                let cause = watch.cause_of_death(now, &climate);
+                let cause = cause.filter(|_| !watch.may_be_swamped(now, strain()));
+                doomed.extend(cause.map(|cause| (node, cause)));
             }
         }
         for (node, cause) in self.call_roll(world, doomed, climate.patience) {
@@ -256,9 +271,7 @@ impl Liveness {
             }
         }
         Climate {
-            patience: self
-                .patience(world.state)
-                .max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)),
+            patience: self.patience().max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)),
             in_grace: world.now - self.last_arrival < GRACE.0 && world.now - Time(0) < GRACE.1,
             awaits_many: self.awaits_many(world),
             has_doubts: silent > 0 && silent * 5 >= up * 2,
@@ -295,6 +308,17 @@ impl Watch {
             Presence::Here | Presence::Leaving => None,
             _ => std::mem::take(&mut self.has_returned).then_some(NodeCommand::Up),
         }
+    }
+
+    /// Where there is so much `strain` the monitor's one link proves little, and the node's many
+    /// others say more: it is alive for as long as complaints of it keep being withdrawn.
+    fn may_be_swamped(&self, now: Time, strain: Duration) -> bool {
+        let accused = self.inquiry.as_ref().and_then(|inquiry| inquiry.accused);
+        let (missed_since, longest) = match accused {
+            Some((_, true)) if self.link_closed.is_some() => (None, PATIENCE.0),
+            _ => (accused.map(|(since, _)| since).or(self.heard), PATIENCE.1),
+        };
+        missed_since.max(self.vouched).is_some_and(|at| now - at < strain.min(longest))
     }
 
     fn cause_of_death(&self, now: Time, climate: &Climate) -> Option<&'static str> {

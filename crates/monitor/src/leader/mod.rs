@@ -20,6 +20,7 @@ mod queries;
 mod rebuild;
 mod roll_call;
 mod status;
+mod strain;
 
 use std::time::Duration;
 
@@ -64,11 +65,6 @@ impl World<'_> {
     fn about(&self, node: NodeId, command: NodeCommand) -> Command {
         Command::Node(node, self.state.incarnation_of(node).unwrap_or_default(), command)
     }
-}
-
-/// In a large fleet some machine is always struggling. So many nodes say nothing of the rest.
-fn always_unwell(state: &State) -> usize {
-    state.nodes.len() / 50
 }
 
 /// A request whose answer must not be stale.
@@ -216,6 +212,11 @@ impl Leader {
                         self.liveness.suspect(world, node, trouble == Trouble::Disconnected);
                     }
                 }
+                Trouble::Over(lasted) => {
+                    if self.cuts.hear_retraction(world, from, node) {
+                        self.liveness.hear_false_alarm(world, from, node, lasted);
+                    }
+                }
             }
         }
     }
@@ -295,11 +296,12 @@ impl Leader {
             self.progress.decide(world, !commands.is_empty(), &mut commands);
         }
         if has_ticked {
-            self.cuts.decide(world, self.liveness.patience(world.state), &mut commands);
+            self.cuts.decide(world, &self.liveness, &mut commands);
             self.rebuild.decide(world, &mut commands);
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
         }
-        self.health.decide(self.cuts.uproar(world.now).is_some(), &mut commands);
+        let is_uproar = self.cuts.uproar(world.now).is_some();
+        self.health.decide(is_uproar || self.liveness.strain().is_widespread(), &mut commands);
         self.groups.decide(has_ticked, &mut commands);
         self.gateways.decide(world, &mut commands);
         self.serve_operator(world, &mut commands);

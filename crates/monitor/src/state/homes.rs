@@ -12,16 +12,20 @@ use crate::admin::EventKind;
 pub const FULLEST: u64 = 90;
 
 impl State {
+    /// The name of the node's failure domain.
+    pub fn domain_of<'a>(&self, node: &'a Node) -> &'a str {
+        match self.policy.failure_domain {
+            FailureDomain::Host => &node.host,
+            FailureDomain::Rack => &node.rack,
+        }
+    }
+
     /// Each node, with a number for its failure domain.
     pub(super) fn domains(&self) -> impl Iterator<Item = (NodeId, &Node, u32)> {
         let mut numbers = BTreeMap::new();
         self.nodes.iter().map(move |(&id, node)| {
-            let label = match self.policy.failure_domain {
-                FailureDomain::Host => &node.host,
-                FailureDomain::Rack => &node.rack,
-            };
             let next = numbers.len() as u32;
-            (id, node, *numbers.entry(label).or_insert(next))
+            (id, node, *numbers.entry(self.domain_of(node)).or_insert(next))
         })
     }
 

@@ -8,11 +8,14 @@ use std::time::Duration;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-/// A link whose bytes go unacknowledged for this long is closed, and dialled afresh.
-///
-/// TCP doubles its wait with each try, and by now the next would be over a second away. Giving up
-/// here means that service resumes within a second of the end of a cut, however long it lasted.
-const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(1700);
+/// TCP doubles its wait with each try. It stops here, so that service resumes within a second of the
+/// end of a cut, however long that lasted.
+const LONGEST_RETRANSMISSION: Duration = Duration::from_secs(1);
+/// A link whose bytes go unacknowledged for this long is closed, and dialled afresh. On an overloaded
+/// path that adds a handshake and a copy of everything in flight, so it is not done lightly.
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(20);
+/// The same where the kernel will not stop doubling: by now the next try would be over a second away.
+const LIMIT_IF_DOUBLING: Duration = Duration::from_millis(1700);
 /// Only to free the idle links of machines that have vanished.
 const KEEPALIVE: Duration = Duration::from_secs(300);
 const LEAST_RETRANSMISSION: Duration = Duration::from_millis(40);
@@ -47,23 +50,26 @@ pub fn tune(stream: &impl AsFd) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-    hasten_retransmission(&socket);
-    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))
+    let limit =
+        if hasten_retransmission(&socket) { UNACKNOWLEDGED_LIMIT } else { LIMIT_IF_DOUBLING };
+    socket.set_tcp_user_timeout(Some(limit))
 }
 
 /// A lone packet that is lost is not sent again for 200 ms, and then 400, which on a lossy link is
-/// most of a tenant's latency. Linux lets a socket choose since 6.15; before that, this does nothing.
-fn hasten_retransmission(stream: &Socket) {
+/// most of a tenant's latency. Linux lets a socket choose since 6.15. Returns whether it did.
+fn hasten_retransmission(stream: &Socket) -> bool {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
     const TCP_RTO_MIN_US: libc::c_int = 45;
     const TCP_DELACK_MAX_US: libc::c_int = 46;
-    for (option, time) in
-        [(TCP_DELACK_MAX_US, LEAST_RETRANSMISSION / 2), (TCP_RTO_MIN_US, LEAST_RETRANSMISSION)]
-    {
-        let micros = time.as_micros() as libc::c_int;
-        let (value, len) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    let set = |option, amount: u128| {
+        let amount = amount as libc::c_int;
+        let (value, len) = ((&raw const amount).cast(), size_of_val(&amount) as libc::socklen_t);
         // SAFETY: the descriptor is open, and `value` points to `len` bytes that outlive the call.
-        unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, value, len) };
-    }
+        unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, value, len) == 0 }
+    };
+    set(TCP_DELACK_MAX_US, LEAST_RETRANSMISSION.as_micros() / 2);
+    set(TCP_RTO_MIN_US, LEAST_RETRANSMISSION.as_micros());
+    set(TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION.as_millis())
 }
 
 pub fn open(address: SocketAddr) -> io::Result<Socket> {

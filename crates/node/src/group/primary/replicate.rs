@@ -17,8 +17,10 @@ use super::Primary;
 use crate::context::{Context, Receipt};
 use crate::group::Replica;
 
-/// How long an acknowledgement may be overdue before we ask whether the entry arrived.
+/// How long an acknowledgement may be overdue before we ask whether the entry arrived. That
+/// doubles a few times, since the usual cause is overload, to which asking adds.
 const PROBE_AFTER: Duration = Duration::from_millis(50);
+const MOST_DOUBLINGS: u8 = 3;
 /// Backups are told at once when this much of their tails could be let go.
 const EAGER_COMMIT_BYTES: usize = 64 << 10;
 /// They may be left holding this much for a while: two blocks.
@@ -35,6 +37,7 @@ pub(super) struct Stream {
     wants_commit: u64,
     /// When it last made progress or was probed, while it owes an acknowledgement.
     owed_since: Option<Time>,
+    doublings: u8,
 }
 
 pub(super) struct Backup {
@@ -68,6 +71,7 @@ impl Stream {
             untold_bytes: 0,
             wants_commit: 0,
             owed_since: None,
+            doublings: 0,
         }
     }
 
@@ -87,7 +91,7 @@ impl Stream {
     pub fn acknowledge(&mut self, cx: &mut Context, replica: &Replica, ack: Ack) {
         let last = replica.last(cx).sequence;
         if ack.durable > self.durable && ack.durable <= last {
-            self.durable = ack.durable;
+            (self.durable, self.doublings) = (ack.durable, 0);
             self.owed_since = (self.durable < last).then_some(cx.now);
         }
         if let Some(sequence) = ack.resend_after {
@@ -122,8 +126,10 @@ impl Stream {
         } else if let Some(commit) = self.take_commit(cx, replica) {
             replica.lead_later(cx, self.node, commit);
         }
-        if self.owed_since.is_some_and(|since| cx.now - since >= PROBE_AFTER) {
+        let patience = PROBE_AFTER * (1 << self.doublings);
+        if self.owed_since.is_some_and(|since| cx.now - since >= patience) {
             self.owed_since = Some(cx.now);
+            self.doublings = (self.doublings + 1).min(MOST_DOUBLINGS);
             self.probe(cx, replica);
         }
         self.owed_since.is_some()
