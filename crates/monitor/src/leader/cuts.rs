@@ -15,7 +15,7 @@ use ballast_map::{NodeId, Peer, Time};
 use super::World;
 use super::liveness::Liveness;
 use super::strain::Place;
-use crate::state::Command;
+use crate::state::{Command, State};
 
 /// A complaint that is not repeated within this long is over.
 const REPEAT: Duration = Duration::from_millis(400);
@@ -24,6 +24,10 @@ const REPEAT: Duration = Duration::from_millis(400);
 const UPROAR: (usize, Duration) = (3, Duration::from_secs(2));
 const NODES_TO_A_QUARREL: usize = 50;
 const LONGEST_PROOF: Duration = Duration::from_secs(12);
+/// A cut is looked for on every link, so it must outlast the unluckiest: this many times the strain.
+const UNLUCKIEST: u32 = 4;
+/// How long a [hotspot](Cuts::hotspots) is given to show whether its silences end by themselves.
+const PROOF_IN_HOTSPOT: Duration = Duration::from_millis(1500);
 const FIRST_HOLD: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 6;
 /// How long a pair's past cuts count against it.
@@ -100,6 +104,24 @@ impl Cuts {
         })
     }
 
+    /// The domains in which several nodes are at odds with several other places. That is how
+    /// overload begins, before any complaint has been withdrawn.
+    fn hotspots(&self, state: &State) -> BTreeSet<Place> {
+        let mut at_odds = BTreeMap::<Place, (BTreeSet<NodeId>, BTreeSet<Place>)>::new();
+        for (&to, quarrels) in &self.quarrels {
+            for (&from, _) in quarrels.iter().filter(|(_, quarrel)| quarrel.answered.is_some()) {
+                for (end, other) in [(from, Peer::Node(to)), (Peer::Node(to), from)] {
+                    let Peer::Node(node) = end else { continue };
+                    let (nodes, others) = at_odds.entry(Place::of(state, end)).or_default();
+                    nodes.insert(node);
+                    others.insert(Place::of(state, other));
+                }
+            }
+        }
+        at_odds.retain(|_, (nodes, others)| nodes.len() > 1 && others.len() > 1);
+        at_odds.into_keys().collect()
+    }
+
     pub fn decide(&mut self, world: &World, liveness: &Liveness, commands: &mut Vec<Command>) {
         let now = world.now;
         let strain = |peer| liveness.strain().at(Place::of(world.state, peer));
@@ -117,10 +139,16 @@ impl Cuts {
             }
         }
         self.past.retain(|_, past| now - past.last_complaint < MEMORY);
+        let is_due = self.quarrels.values().flat_map(BTreeMap::values).any(|it| it.lasted >= proof);
+        let hotspots = if is_due { self.hotspots(world.state) } else { BTreeSet::new() };
+        let excused = |peer| {
+            let is_hot = hotspots.contains(&Place::of(world.state, peer));
+            (strain(peer) * UNLUCKIEST).clamp(PROOF_IN_HOTSPOT * is_hot.into(), LONGEST_PROOF)
+        };
         self.quarrels.retain(|&to, quarrels| {
             quarrels.retain(|&from, quarrel| {
-                let excused = || strain(from).max(strain(Peer::Node(to))).min(LONGEST_PROOF);
-                let is_proven = quarrel.lasted >= proof && quarrel.lasted >= excused();
+                let is_proven = quarrel.lasted >= proof
+                    && quarrel.lasted >= excused(from).max(excused(Peer::Node(to)));
                 if is_proven {
                     self.past.entry((from, to)).or_default().last_complaint = now;
                     commands.push(Command::Cut { from, to, healed: false });

@@ -19,8 +19,9 @@ use crate::{Mailbox, ReactorConfig, Sender, Waker};
 const WAKER: Token = Token(usize::MAX - 1);
 const LISTENER: Token = Token(usize::MAX - 2);
 
-/// An unanswered connect starts afresh this often, instead of backing off as TCP would.
-const CONNECT_AGAIN: Duration = Duration::from_millis(500);
+/// An unanswered connect starts afresh this often, instead of backing off as TCP would. Any sooner,
+/// and none would get through a full queue.
+const CONNECT_AGAIN: Duration = Duration::from_millis(900);
 /// Counted from the last sign of life. If every handshake of a busy cold start had a fixed time, they
 /// would all run out of it together, and begin again.
 const GIVE_UP: Duration = Duration::from_secs(10);
