@@ -5,15 +5,17 @@
 //! node's failure to answer that which convicts it. So an accuser that is itself sick harms nobody.
 //! A wrong verdict costs time, never data. How long the node is given depends on the [`Strain`].
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{NodeId, Peer, Time};
 use ballast_wire::control::{Heartbeat, ToNode};
+use rustc_hash::FxHashSet;
 
 use super::strain::{Place, Strain};
 use super::{World, roll_call};
-use crate::state::{Command, Node, NodeCommand, Presence};
+use crate::state::{Command, Node, NodeCommand, Presence, State};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -25,6 +27,8 @@ const PATIENCE: (Duration, Duration) = (ms(170), ms(1500));
 const UPROAR: (Duration, Duration) = (ms(200), ms(10_000));
 /// How long a node that is not on the map is remembered.
 const MEMORY: Duration = ms(10_000);
+/// A longer gap between heartbeats is a break.
+const SILENCE: Duration = ms(400);
 const INQUIRE_EVERY: Duration = ms(40);
 /// A process whose links have all closed is dead. This only lets nodes that die together be dropped
 /// together, so that no group is left with just the last of them.
@@ -34,6 +38,9 @@ const CRASH_WAIT: Duration = ms(30);
 const UNACCUSED: (Duration, Duration, Duration) = (ms(1000), ms(2000), ms(5000));
 /// A new leader judges those that it has not heard from only once they have stopped arriving.
 const GRACE: (Duration, Duration) = (ms(1500), ms(45_000));
+/// When a cut ends, each link comes back at its own next retransmission. A node that was readmitted
+/// with the first would keep tenants waiting for the last, so it waits, unless a group needs it.
+const SETTLE: Duration = ms(1200);
 
 /// Nodes, and why each is thought dead.
 type Verdicts = BTreeMap<NodeId, &'static str>;
@@ -51,6 +58,8 @@ struct Watch {
     inquired: Option<Time>,
     /// It has answered an inquiry since it was found down.
     has_returned: bool,
+    /// Since when it has been heard from without a break.
+    steady_since: Time,
     is_faulty: bool,
     is_leaving: bool,
 }
@@ -113,7 +122,9 @@ impl Liveness {
     pub fn hear(&mut self, world: &mut World, node: NodeId, heartbeat: &Heartbeat) -> bool {
         let (now, is_alive) = (world.now, world.state.map.is_alive(node));
         let watch = self.watches.entry(node).or_default();
-        watch.heartbeat = Some(now);
+        if watch.heartbeat.replace(now).is_none_or(|last| now - last > SILENCE) {
+            watch.steady_since = now;
+        }
         if watch.heard.replace(now).is_none() {
             self.last_arrival = now;
         }
@@ -209,9 +220,10 @@ impl Liveness {
             self.is_deaf = climate.hears_nobody && climate.has_doubts && is_quiet;
         }
         let mut doomed = BTreeMap::new();
+        let acting = LazyCell::new(|| acting_nodes(world.state));
         for (&node, watch) in &mut self.watches {
             let Some(record) = nodes.get(&node) else { continue };
-            let news = watch.news(record);
+            let news = watch.news(now, record, || acting.contains(&node));
             commands.extend(news.map(|command| world.about(node, command)));
             if record.state().is_alive() {
                 let strain = || self.strain.at(Place::of(world.state, Peer::Node(node)));
@@ -280,6 +292,10 @@ impl Liveness {
     }
 }
 
+fn acting_nodes(state: &State) -> FxHashSet<NodeId> {
+    state.map.groups.iter().flat_map(|group| group.acting.iter().copied()).collect()
+}
+
 /// How things stand with the fleet as a whole.
 struct Climate {
     patience: Duration,
@@ -301,12 +317,18 @@ impl Watch {
     }
 
     /// What the state should be told of the node, other than that it is down.
-    fn news(&mut self, record: &Node) -> Option<NodeCommand> {
+    fn news(
+        &mut self,
+        now: Time,
+        record: &Node,
+        is_needed: impl Fn() -> bool,
+    ) -> Option<NodeCommand> {
         match record.presence {
             _ if self.is_faulty && !record.faulty => Some(NodeCommand::Faulty),
             Presence::Here if self.is_leaving => Some(NodeCommand::Leaving),
             Presence::Here | Presence::Leaving => None,
-            _ => std::mem::take(&mut self.has_returned).then_some(NodeCommand::Up),
+            _ if !std::mem::take(&mut self.has_returned) => None,
+            _ => (now - self.steady_since >= SETTLE || is_needed()).then_some(NodeCommand::Up),
         }
     }
 
