@@ -338,7 +338,9 @@ impl Watch {
         let accused = self.inquiry.as_ref().and_then(|inquiry| inquiry.accused);
         let (missed_since, longest) = match accused {
             Some((_, true)) if self.link_closed.is_some() => (None, PATIENCE.0),
-            _ => (accused.map(|(since, _)| since).or(self.heard), PATIENCE.1),
+            Some((since, _)) => (Some(since), PATIENCE.1),
+            // Nobody is waiting for it.
+            None => (self.heard, UPROAR.1),
         };
         missed_since.max(self.vouched).is_some_and(|at| now - at < strain.min(longest))
     }
