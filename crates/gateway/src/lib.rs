@@ -7,6 +7,7 @@
 
 mod attach;
 mod catalogue;
+mod ceiling;
 mod command;
 mod cut;
 mod drain;

@@ -231,7 +231,13 @@ impl Gateway {
     fn handle_refusal(&mut self, now: Time, number: u64, from: NodeId, refusal: Refusal) {
         let error = match refusal {
             Refusal::Stale(epoch) => return self.feed.want(now, epoch, Peer::Node(from)),
-            Refusal::Busy | Refusal::Garbled => return self.retry_soon(now, number, from),
+            Refusal::Busy => {
+                let piece = &self.pieces[&number];
+                let window = &mut self.volumes[piece.volume.0].backlog.window;
+                window.ceiling.handle_refusal(now, piece.latest().1);
+                return self.retry_soon(now, number, from);
+            }
+            Refusal::Garbled => return self.retry_soon(now, number, from),
             Refusal::Denied | Refusal::Ended => CommandError::Denied,
             Refusal::NoSpace => CommandError::NoSpace,
             Refusal::Unreadable => CommandError::Unreadable,

@@ -11,7 +11,9 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_wire::MOST_BLOCKS;
 
-const FULL_WINDOW: u32 = 1024;
+use crate::ceiling::Ceiling;
+
+pub const FULL_WINDOW: u32 = 1024;
 /// A flood is this many blocks with no gap of `BREAK`.
 const FLOOD_BLOCKS: u64 = 2048;
 const BREAK: Duration = Duration::from_millis(3);
@@ -37,6 +39,7 @@ pub struct Window {
     last_answer: Time,
     crowded_until: Time,
     yielding: Option<Yielding>,
+    pub ceiling: Ceiling,
 }
 
 struct Yielding {
@@ -49,7 +52,8 @@ struct Yielding {
 impl Window {
     pub fn has_room(&self) -> bool {
         let blocks = |yielding: &Yielding| yielding.pieces as u32 * u32::from(YIELDING_PIECE);
-        self.in_flight < self.yielding.as_ref().map_or(FULL_WINDOW, blocks)
+        self.in_flight
+            < self.yielding.as_ref().map_or(FULL_WINDOW, blocks).min(self.ceiling.blocks())
     }
 
     pub fn is_flooding(&self, now: Time) -> bool {
@@ -67,7 +71,7 @@ impl Window {
         }
         if !self.is_flooding(now) || now >= self.crowded_until {
             self.yielding = None;
-            return MOST_BLOCKS;
+            return MOST_BLOCKS.min(self.ceiling.blocks() as u16);
         }
         if self.yielding.as_ref().is_none_or(|yielding| now - yielding.since >= RELEARN) {
             self.yielding = Some(Yielding { since: now, pieces: 1.0, unloaded: None });
@@ -87,6 +91,7 @@ impl Window {
     pub fn handle_answer(&mut self, now: Time, blocks: u16, latency: Duration) {
         self.in_flight -= u32::from(blocks);
         self.last_answer = now;
+        self.ceiling.handle_answer(now, latency);
         // The first piece went in behind whatever the larger window had queued.
         let is_telling = |it: &&mut Yielding| blocks == YIELDING_PIECE && latency < now - it.since;
         if let Some(yielding) = self.yielding.as_mut().filter(is_telling) {

@@ -26,8 +26,8 @@ use crate::space::Space;
 const PURGE_STEP: usize = 64;
 /// The store paces its checkpoints by its journal, so it needs telling when writes have ceased.
 const CHECKPOINT_AFTER: Duration = Duration::from_millis(500);
-/// What the requests that wait for their groups may hold, all together.
-const MOST_WAITING_BYTES: usize = 64 << 20;
+/// The requests that wait for their groups may hold twice what the tails should, within these bounds.
+const WAITING_BYTES: (usize, usize) = (8 << 20, 64 << 20);
 
 pub(crate) struct Context {
     pub now: Time,
@@ -152,7 +152,8 @@ impl Context {
     ///
     /// The first in its queue always fits, so that stalled groups cannot shut out the others.
     pub fn begin_waiting(&mut self, bytes: usize, is_first: bool) -> bool {
-        let fits = is_first || self.waiting_bytes + bytes <= MOST_WAITING_BYTES;
+        let most = (2 * self.store.tail_budget()).clamp(WAITING_BYTES.0, WAITING_BYTES.1);
+        let fits = is_first || self.waiting_bytes + bytes <= most;
         self.waiting_bytes += if fits { bytes } else { 0 };
         fits
     }

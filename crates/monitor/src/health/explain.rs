@@ -43,7 +43,7 @@ impl Health {
             history: state.events.iter().filter(|it| it.subject == node.name).cloned().collect(),
             node,
             peers: self.typical_figures(state, id),
-            busy: record.excuse.is_busy(),
+            busy: record.excuse.is_busy() || self.crowding.excuses(now, state, id),
             suspect: self.trials.is_suspect(id),
             accusers: accusers(now, state, record),
             offences,

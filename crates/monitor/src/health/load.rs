@@ -11,9 +11,8 @@ use ballast_wire::vitals::{Effort, Work};
 
 use super::series::Fading;
 
-/// Over how long present rates, a steadier demand and the usual demand are taken.
+/// Over how long present rates, and the usual demand, are taken.
 const PRESENT: Duration = Duration::from_millis(100);
-const LATELY: Duration = Duration::from_secs(2);
 const USUAL: Duration = Duration::from_secs(3);
 /// What a peak keeps with each report of a lower one. Reports come fast during a trial, so by its
 /// end the peaks are those of the disks as they are now.
@@ -34,9 +33,7 @@ pub struct Load {
     operations: Fading,
     bytes: Fading,
     demand: Fading,
-    /// The time and the demand, over `LATELY`.
-    lately: (Fading, Fading),
-    /// Sums over the recent time in which the node was neither suspect nor late.
+    /// Sums over the recent time in which the node was not suspect.
     calm_elapsed: f64,
     calm_demand: f64,
     peak_operations: f64,
@@ -65,9 +62,6 @@ pub struct Excuse {
     /// disk shows only once it is reached, so the peers' peaks say nothing of it.
     has_surged: bool,
     is_hot: bool,
-    /// It has more to do than when it was last prompt, and it is not the only late node of its
-    /// failure domain. What they share is full, however little each of them carries.
-    is_crowded: bool,
 }
 
 impl Excuse {
@@ -83,12 +77,9 @@ impl Excuse {
         queueing.max(self.is_computing.then_some(BUSY_TURN)).unwrap_or_default()
     }
 
-    pub fn for_links(self) -> Duration {
-        if self.is_busy() { Duration::MAX } else { Duration::ZERO }
-    }
-
+    /// Then load explains any wait for its links.
     pub fn is_busy(self) -> bool {
-        self.is_computing || self.has_surged || self.is_crowded
+        self.is_computing || self.has_surged
     }
 }
 
@@ -102,8 +93,6 @@ impl Load {
         self.operations.add(now, PRESENT, effort.done.operations as f64);
         self.bytes.add(now, PRESENT, effort.done.bytes as f64);
         self.demand.add(now, PRESENT, demand);
-        self.lately.0.add(now, LATELY, window.as_secs_f64());
-        self.lately.1.add(now, LATELY, demand);
         if effort.peak.operations > 0 {
             self.peak_operations =
                 (self.peak_operations * PEAK_KEEPS).max(effort.peak.operations as f64);
@@ -131,16 +120,13 @@ impl Load {
         self.operations.get(then, PRESENT) / self.elapsed.get(then, PRESENT).max(1e-6)
     }
 
-    pub fn excuse(&self, now: Time, typical: Rates, has_company: bool) -> Excuse {
+    pub fn excuse(&self, now: Time, typical: Rates) -> Excuse {
         let own = self.rates(now);
         let busy = self.busy.get(now, PRESENT);
         let keeps_pace =
             |done: Fading, peak: f64| peak > 0.0 && done.get(now, PRESENT) > busy * peak / 2.0;
         let has_jumped = own.demand * self.calm_elapsed > self.calm_demand * 1.5;
-        let lately = self.lately.1.get(now, LATELY) / self.lately.0.get(now, LATELY).max(1e-6);
-        let has_risen = lately * self.calm_elapsed > self.calm_demand * 1.25;
         Excuse {
-            is_crowded: has_company && (has_jumped || has_risen),
             is_flat_out: keeps_pace(self.operations, typical.peak_operations)
                 || keeps_pace(self.bytes, typical.peak_bytes),
             is_computing: own.cpu > 0.7 || own.cpu > (typical.cpu * 1.1).max(0.3),
@@ -173,7 +159,7 @@ mod tests {
                 is_suspect,
             );
         }
-        load.excuse(now, TYPICAL, false).for_disk(Work { operations: 100, bytes: 409_600 }, TYPICAL)
+        load.excuse(now, TYPICAL).for_disk(Work { operations: 100, bytes: 409_600 }, TYPICAL)
     }
 
     #[test]

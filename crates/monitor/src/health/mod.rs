@@ -5,6 +5,7 @@
 //! `verdict` applies the rules of `detect` to that, within the `policy`. Only verdicts go through
 //! Raft: a new leader starts with no evidence, and needs a few reports to have enough.
 
+mod crowding;
 mod detect;
 mod explain;
 mod load;
@@ -22,6 +23,7 @@ use ballast_wire::control::ToNode;
 use ballast_wire::vitals::{self, Lateness, Timing, Vitals, Watch};
 use ballast_wire::{Message, Outbox};
 
+use self::crowding::Crowding;
 use self::record::{KINDS, Norms, Record};
 use self::series::{Reading, SPANS};
 use self::trial::Trials;
@@ -46,6 +48,7 @@ const UNHEARD: Duration = Duration::from_secs(1);
 pub struct Health {
     records: BTreeMap<NodeId, Record>,
     norms: Norms,
+    crowding: Crowding,
     trials: Trials,
     /// What each node was last asked to measure, and when.
     watches: BTreeMap<NodeId, (Watch, Time)>,
@@ -64,7 +67,7 @@ impl Health {
         let is_suspect = self.trials.is_suspect(node);
         self.records.entry(node).or_default().record_disk(now, vitals, &self.norms, is_suspect);
         self.handle_accusations(now, state, Peer::Node(node), &vitals.late, vitals.window);
-        self.record_links(now, node, vitals);
+        self.record_links(now, state, node, vitals);
         if !self.is_isolating {
             return;
         }
@@ -112,13 +115,12 @@ impl Health {
         commands.extend(self.verdicts.drain(..).filter(|_| !is_uproar));
     }
 
-    fn record_links(&mut self, now: Time, witness: NodeId, vitals: &Vitals) {
+    fn record_links(&mut self, now: Time, state: &State, witness: NodeId, vitals: &Vitals) {
         let Some(controls) = self.trials.witnesses.get(&witness) else { return };
         for (node, waits) in &vitals.links {
-            let Some(excused) = self.records.get(node).map(|record| record.excuse.for_links())
-            else {
-                continue;
-            };
+            let Some(record) = self.records.get(node) else { continue };
+            let is_busy = record.excuse.is_busy() || self.crowding.excuses(now, state, *node);
+            let excused = if is_busy { Duration::MAX } else { Duration::ZERO };
             let links = &mut self.records.get_mut(&witness).expect("it has just reported").links;
             let usual = controls.iter().filter_map(|it| links.get(it)).map(|link| link.median);
             let usual = usual.filter(|median| !median.is_zero()).min();
@@ -197,24 +199,14 @@ impl Health {
         let mut late: Vec<_> = up().map(|(node, record)| (record.lateness(now), *node)).collect();
         late.retain(|(harm, _)| *harm >= LATENESS + 3.0 * self.norms.lateness);
         late.sort_by(|(a, _), (b, _)| b.total_cmp(a));
-        self.count_company(state, late.iter().map(|(_, node)| *node));
-        for (_, node) in late.into_iter().filter(|_| self.is_isolating) {
+        let late: Vec<_> = late.into_iter().map(|(_, node)| node).collect();
+        let working = up().filter(|(_, record)| now - record.heard < UNHEARD);
+        let demand = working.map(|(_, record)| record.load.rates(record.heard).demand).sum();
+        self.crowding.review(now, state, demand, &late);
+        for node in late.into_iter().filter(|_| self.is_isolating) {
             self.trials.links.open(now, node, MOST_LINK_TRIALS.min(state.nodes.len() / 3));
         }
         self.review_probations(now, state);
-    }
-
-    fn count_company(&mut self, state: &State, late: impl Iterator<Item = NodeId>) {
-        let mut by_domain = BTreeMap::<_, Vec<_>>::new();
-        for node in late {
-            by_domain.entry(state.domain_of(&state.nodes[&node])).or_default().push(node);
-        }
-        self.records.values_mut().for_each(|record| record.late_together = 0);
-        for nodes in by_domain.values() {
-            for node in nodes {
-                self.records.entry(*node).or_default().late_together = nodes.len();
-            }
-        }
     }
 
     fn review_probations(&mut self, now: Time, state: &State) {

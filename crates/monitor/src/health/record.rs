@@ -34,8 +34,6 @@ pub struct Record {
     pub links: BTreeMap<NodeId, Series>,
     /// The harm that each primary or gateway has put down to its late answers.
     pub accusers: BTreeMap<Peer, Fading>,
-    /// How many nodes of its failure domain are late to answer, if it is one of them.
-    pub late_together: usize,
     pub was_out: bool,
     /// Since when it has been faultless, while it is on probation.
     pub clean_since: Option<Time>,
@@ -60,8 +58,8 @@ impl Record {
 
     pub fn record_disk(&mut self, now: Time, vitals: &Vitals, norms: &Norms, is_suspect: bool) {
         self.heard = now;
-        self.load.record(now, vitals.window, &vitals.effort, is_suspect || self.late_together > 1);
-        self.excuse = self.load.excuse(now, norms.rates, self.late_together > 1);
+        self.load.record(now, vitals.window, &vitals.effort, is_suspect);
+        self.excuse = self.load.excuse(now, norms.rates);
         if now - self.shown_since >= SHOWN {
             self.shown = [Default::default(), std::mem::take(&mut self.shown[0])];
             self.shown_since = now;
