@@ -232,9 +232,7 @@ impl Gateway {
         let error = match refusal {
             Refusal::Stale(epoch) => return self.feed.want(now, epoch, Peer::Node(from)),
             Refusal::Busy => {
-                let piece = &self.pieces[&number];
-                let window = &mut self.volumes[piece.volume.0].backlog.window;
-                window.ceiling.handle_refusal(now, piece.latest().1);
+                self.send_less(now, number);
                 return self.retry_soon(now, number, from);
             }
             Refusal::Garbled => return self.retry_soon(now, number, from),

@@ -71,6 +71,15 @@ impl Gateway {
         }
     }
 
+    /// A node has had no room for the piece.
+    pub(crate) fn send_less(&mut self, now: Time, number: u64) {
+        let piece = &self.pieces[&number];
+        if piece.window_blocks > 0 && !piece.is_read() {
+            let window = &mut self.volumes[piece.volume.0].backlog.window;
+            window.ceiling.handle_refusal(now, piece.latest().1);
+        }
+    }
+
     pub(crate) fn send_ready(&mut self, now: Time) {
         self.ready.retain(|slot| self.volumes.contains(slot.0));
         for turn in 0..self.ready.len() {

@@ -4,7 +4,7 @@
 //! so none looks busy. What shows it is that they turned late together, as the cluster's load rose.
 //! A link that turns bad under a load that it had been carrying has no such excuse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ballast_map::{NodeId, Time};
@@ -14,7 +14,9 @@ use crate::state::State;
 
 /// Over how long the cluster's demand is taken: as it is now, and as it usually is.
 const PRESENT: Duration = Duration::from_millis(300);
-const USUAL: Duration = Duration::from_secs(5);
+const USUAL: Duration = Duration::from_secs(2);
+/// Lateness is known only once the answers come, so the usual demand is taken from this long before.
+const LAG: Duration = Duration::from_secs(3);
 const RISE: f64 = 1.25;
 /// How long the first late node of a domain is given for another to join it.
 const ALONE: Duration = Duration::from_secs(3);
@@ -26,6 +28,8 @@ pub struct Crowding {
     reviewed: Time,
     present: f64,
     usual: f64,
+    /// What that was at each review of the last `LAG`.
+    earlier: VecDeque<(Time, f64)>,
     troubles: BTreeMap<String, Trouble>,
 }
 
@@ -45,7 +49,7 @@ impl Crowding {
             let domain = state.domain_of(&state.nodes[&node]);
             let trouble = self.troubles.entry(domain.into()).or_insert_with(|| Trouble {
                 since: now,
-                carried: self.usual,
+                carried: self.earlier.front().map_or(0.0, |(_, usual)| *usual),
                 has_neighbours: state
                     .nodes
                     .values()
@@ -64,6 +68,8 @@ impl Crowding {
         for (mean, span) in [(&mut self.present, PRESENT), (&mut self.usual, USUAL)] {
             *mean = demand + (*mean - demand) * fade(elapsed, span);
         }
+        self.earlier.retain(|(at, _)| now - *at < LAG);
+        self.earlier.push_back((now, self.usual));
     }
 
     /// Whether load explains the node's slow links.

@@ -90,11 +90,11 @@ impl Cuts {
     }
 
     /// Only those whose accused has shown itself alive count: many nodes may really die at once.
-    fn has_unrelated_quarrels(&self, count: usize, is_calm: impl Fn(Peer) -> bool) -> bool {
+    fn has_unrelated_quarrels(&self, count: usize, counts: impl Fn(Peer) -> bool) -> bool {
         let mut parties = BTreeSet::new();
-        self.quarrels.iter().filter(|(to, _)| is_calm(Peer::Node(**to))).any(|(&to, quarrels)| {
+        self.quarrels.iter().filter(|(to, _)| counts(Peer::Node(**to))).any(|(&to, quarrels)| {
             let mut accusers =
-                quarrels.iter().filter(|(from, it)| it.answered.is_some() && is_calm(**from));
+                quarrels.iter().filter(|(from, it)| it.answered.is_some() && counts(**from));
             if !parties.contains(&Peer::Node(to))
                 && let Some((&from, _)) = accusers.find(|(from, _)| !parties.contains(*from))
             {
@@ -126,7 +126,9 @@ impl Cuts {
         let now = world.now;
         let strain = |peer| liveness.strain().at(Place::of(world.state, peer));
         let count = UPROAR.0 + world.state.nodes.len() / NODES_TO_A_QUARREL;
-        if self.has_unrelated_quarrels(count, |peer| strain(peer).is_zero()) {
+        // A few strained machines explain their own quarrels.
+        let counts = |peer| liveness.strain().is_widespread() || strain(peer).is_zero();
+        if self.has_unrelated_quarrels(count, counts) {
             self.uproar_size = self.uproar(now).unwrap_or(0).max(self.quarrels.len() as u32);
             self.uproar_until = now + UPROAR.1;
         }
