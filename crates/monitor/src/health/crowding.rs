@@ -13,11 +13,11 @@ use super::series::fade;
 use crate::state::State;
 
 /// Over how long the cluster's demand is taken: as it is now, and as it usually is.
-const PRESENT: Duration = Duration::from_millis(300);
+const PRESENT: Duration = Duration::from_secs(1);
 const USUAL: Duration = Duration::from_secs(2);
 /// Lateness is known only once the answers come, so the usual demand is taken from this long before.
 const LAG: Duration = Duration::from_secs(3);
-const RISE: f64 = 1.25;
+const RISE: f64 = 1.4;
 /// How long the first late node of a domain is given for another to join it.
 const ALONE: Duration = Duration::from_secs(3);
 /// A domain's trouble is over when none of its nodes has been late for this long.
@@ -28,8 +28,8 @@ pub struct Crowding {
     reviewed: Time,
     present: f64,
     usual: f64,
-    /// What that was at each review of the last `LAG`.
-    earlier: VecDeque<(Time, f64)>,
+    /// What those were at each review of the last `LAG`.
+    earlier: VecDeque<(Time, f64, f64)>,
     troubles: BTreeMap<String, Trouble>,
 }
 
@@ -37,6 +37,8 @@ struct Trouble {
     since: Time,
     /// The cluster's usual demand until then.
     carried: f64,
+    /// The highest since, fading. While tenants are held up here they ask little of the other nodes.
+    highest: f64,
     has_neighbours: bool,
     /// When each node was last late.
     late: BTreeMap<NodeId, Time>,
@@ -49,7 +51,8 @@ impl Crowding {
             let domain = state.domain_of(&state.nodes[&node]);
             let trouble = self.troubles.entry(domain.into()).or_insert_with(|| Trouble {
                 since: now,
-                carried: self.earlier.front().map_or(0.0, |(_, usual)| *usual),
+                carried: self.earlier.front().map_or(0.0, |(.., usual)| *usual),
+                highest: self.earlier.iter().map(|(_, present, _)| *present).fold(0.0, f64::max),
                 has_neighbours: state
                     .nodes
                     .values()
@@ -60,16 +63,17 @@ impl Crowding {
             });
             trouble.late.insert(node, now);
         }
+        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
         self.troubles.retain(|_, trouble| {
+            trouble.highest = (trouble.highest * fade(elapsed, OVER)).max(self.present);
             trouble.late.retain(|_, at| now - *at < OVER);
             !trouble.late.is_empty()
         });
-        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
         for (mean, span) in [(&mut self.present, PRESENT), (&mut self.usual, USUAL)] {
             *mean = demand + (*mean - demand) * fade(elapsed, span);
         }
-        self.earlier.retain(|(at, _)| now - *at < LAG);
-        self.earlier.push_back((now, self.usual));
+        self.earlier.retain(|(at, ..)| now - *at < LAG);
+        self.earlier.push_back((now, self.present, self.usual));
     }
 
     /// Whether load explains the node's slow links.
@@ -77,7 +81,7 @@ impl Crowding {
         let trouble = state.nodes.get(&node).and_then(|it| self.troubles.get(state.domain_of(it)));
         trouble.is_some_and(|it| {
             let is_shared = it.late.len() > 1 || it.has_neighbours && now - it.since < ALONE;
-            is_shared && self.present > it.carried * RISE
+            is_shared && it.highest > it.carried * RISE
         })
     }
 }

@@ -1,0 +1,116 @@
+//! A machine that is swamped is neither dead nor sick, and does not hide one that is.
+//!
+//! Each rack stands for a machine. `bench/overload` does the same with real TCP behind a narrow link.
+
+use std::time::Duration;
+
+use ballast_map::NodeId;
+use ballast_monitor::admin::{EventKind, Order, Query, Reply, Request, Setting};
+use ballast_sim::load::{Load, Profile};
+use ballast_sim::world::{Cluster, Spec, millis, seconds};
+
+const MACHINES: u32 = 6;
+
+struct Fleet {
+    cluster: Cluster,
+    load: Load,
+}
+
+impl Fleet {
+    fn under_load() -> Self {
+        let mut cluster = Cluster::serving(Spec { nodes: 36, racks: MACHINES, ..Spec::default() });
+        let profile = Profile { requests_per_second: 1000.0, ..Profile::default() };
+        let mut load = Load::attach(&mut cluster, profile);
+        load.run(&mut cluster, seconds(12));
+        Self { cluster, load }
+    }
+
+    fn run(&mut self, length: Duration) {
+        self.load.run(&mut self.cluster, length);
+    }
+
+    fn machine(&self, number: u32) -> Vec<NodeId> {
+        self.cluster.nodes().filter(|node| node.0 % MACHINES == number).collect()
+    }
+
+    fn drop_packets_of(&mut self, machine: u32) {
+        for node in self.machine(machine) {
+            self.cluster.network.port(node).packet_loss = 0.2;
+        }
+    }
+
+    /// The load rises, and the first machine's link overflows.
+    fn swamped() -> Self {
+        let mut fleet = Self::under_load();
+        fleet.load.profile.requests_per_second *= 4.0;
+        fleet.drop_packets_of(0);
+        fleet.run(seconds(15));
+        fleet
+    }
+
+    fn verdicts(&mut self) -> Vec<(EventKind, String)> {
+        let answer = self.cluster.ask(Request::Query(Query::Events { after: 0 }));
+        let Ok(Reply::Events(events)) = answer else { panic!("the monitors answered {answer:?}") };
+        let kinds = [EventKind::Down, EventKind::Cut, EventKind::Sidelined];
+        let verdicts = events.into_iter().filter(|event| kinds.contains(&event.kind));
+        verdicts.map(|it| (it.kind, format!("{}: {}", it.subject, it.detail))).collect()
+    }
+
+    fn is_down_after(&mut self, node: NodeId, wait: Duration) -> bool {
+        self.run(wait);
+        !self.cluster.map().is_alive(node)
+    }
+}
+
+#[test]
+fn a_swamped_machine_gets_no_verdict() {
+    assert_eq!(Fleet::swamped().verdicts(), []);
+}
+
+#[test]
+fn a_swamped_machine_hides_no_real_failure() {
+    let mut fleet = Fleet::swamped();
+    let (there, elsewhere) = (fleet.machine(0), fleet.machine(1));
+    fleet.cluster.pause(elsewhere[0]);
+    assert!(fleet.is_down_after(elsewhere[0], millis(500)));
+    fleet.cluster.kill(there[0]);
+    assert!(fleet.is_down_after(there[0], millis(750)));
+    fleet.cluster.pause(there[1]);
+    assert!(fleet.is_down_after(there[1], millis(2500)));
+}
+
+#[test]
+fn a_link_that_turns_bad_under_the_same_load_is_sick() {
+    let mut fleet = Fleet::under_load();
+    fleet.drop_packets_of(0);
+    fleet.run(seconds(5));
+    assert!(fleet.verdicts().iter().any(|(kind, _)| *kind == EventKind::Sidelined));
+}
+
+#[test]
+fn a_node_is_not_slow_for_waiting_behind_its_own_repairs() {
+    let mut cluster = Cluster::serving(Spec { nodes: 60, ..Spec::default() });
+    let profile = Profile {
+        volumes: 16,
+        chunks_per_volume: 8,
+        blocks_per_chunk: 512,
+        requests_per_second: 20.0,
+        ..Profile::default()
+    };
+    let mut load = Load::attach(&mut cluster, profile);
+    load.prefill(&mut cluster);
+    load.run(&mut cluster, seconds(3));
+    let nodes: Vec<_> = cluster.nodes().collect();
+    for node in &nodes {
+        cluster.disk_mut(*node).model.bytes_per_second = Some(1 << 20);
+    }
+    cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+    let mut fleet = Fleet { cluster, load };
+    for node in &nodes[..4] {
+        fleet.cluster.kill(*node);
+        fleet.run(seconds(15));
+    }
+    let mut verdicts = fleet.verdicts();
+    verdicts.retain(|(kind, _)| *kind != EventKind::Down);
+    assert_eq!(verdicts, []);
+}
