@@ -194,7 +194,9 @@ impl Health {
         self.records.values_mut().for_each(|record| record.forget_old(now));
         let is_up = |node: &NodeId| state.map.state_of(*node) == NodeState::Up;
         let up = || self.records.iter().filter(|(node, _)| is_up(node));
-        self.norms = Norms::of(now, &up().map(|(_, record)| record).collect::<Vec<_>>());
+        let panel = self.trials.panel.iter().filter_map(|node| self.records.get(node));
+        let all: Vec<_> = up().map(|(_, record)| record).collect();
+        self.norms = Norms::of(now, &all, &panel.collect::<Vec<_>>());
 
         let mut late: Vec<_> = up().map(|(node, record)| (record.lateness(now), *node)).collect();
         late.retain(|(harm, _)| *harm >= LATENESS + 3.0 * self.norms.lateness);

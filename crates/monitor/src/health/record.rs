@@ -104,8 +104,10 @@ impl Record {
 }
 
 impl Norms {
-    pub fn of(now: Time, records: &[&Record]) -> Self {
-        let median = |value: &dyn Fn(&Record) -> f64| {
+    /// What a disk can do at its peak is taken from the `panel`, whose disks are tried in each trial.
+    /// Those of the rest may have been idle since the day that they did better.
+    pub fn of(now: Time, records: &[&Record], panel: &[&Record]) -> Self {
+        let median_of = |records: &[&Record], value: &dyn Fn(&Record) -> f64| {
             let mut values: Vec<f64> = records.iter().map(|record| value(record)).collect();
             let middle = values.len() / 2;
             if values.is_empty() {
@@ -114,17 +116,19 @@ impl Norms {
                 *values.select_nth_unstable_by(middle, f64::total_cmp).1
             }
         };
-        let rate =
-            |value: fn(Rates) -> f64| median(&|record| value(record.load.rates(record.heard)));
+        let median = |value: &dyn Fn(&Record) -> f64| median_of(records, value);
+        let rate = |records, value: fn(Rates) -> f64| {
+            median_of(records, &|record| value(record.load.rates(record.heard)))
+        };
         Self {
             medians: KINDS.map(|kind| {
                 Duration::from_secs_f64(median(&|record| record.series(kind).median.as_secs_f64()))
             }),
             rates: Rates {
-                peak_operations: rate(|rates| rates.peak_operations),
-                peak_bytes: rate(|rates| rates.peak_bytes),
-                demand: rate(|rates| rates.demand),
-                cpu: rate(|rates| rates.cpu),
+                peak_operations: rate(panel, |rates| rates.peak_operations),
+                peak_bytes: rate(panel, |rates| rates.peak_bytes),
+                demand: rate(records, |rates| rates.demand),
+                cpu: rate(records, |rates| rates.cpu),
             },
             lateness: median(&|record| record.lateness(now)),
         }
