@@ -38,7 +38,7 @@ now back off with the age of the debt. The complaint still comes after 150 ms of
   is at odds with more places, and patience is kept by failure domain (`leader/strain.rs`). A domain needs two such nodes, so
   that a lone node that pauses now and then buys no patience for itself.
 
-Two things went wrong with it. A cut is looked for on every link, so it finds the unluckiest, and at the onset there is no history yet: 8 false cuts
+Two things went wrong with it. A cut is looked for on every link, so it finds the unluckiest, and at the onset there is no history yet: 8 false cuts (with the first kind of shaping)
 remained until a cut had to last twelve times the false alarms, and 1.5 s where quarrels are piling up. And we let strained domains
 explain away the *uproar*. In a cold start every domain is strained, so the long patience of an uproar was lost, and the next 1,500-node run had 269 false deaths.
 

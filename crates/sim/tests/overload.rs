@@ -80,6 +80,17 @@ fn a_swamped_machine_hides_no_real_failure() {
 }
 
 #[test]
+fn a_machine_that_loses_power_is_out_as_soon_as_one_node_would_be() {
+    for mut fleet in [Fleet::under_load(), Fleet::swamped()] {
+        let machine = fleet.machine(1);
+        machine.iter().for_each(|node| fleet.cluster.power_off(*node));
+        fleet.run(millis(500));
+        assert!(machine.iter().all(|node| !fleet.cluster.map().is_alive(*node)));
+        assert_eq!(fleet.verdicts().len(), machine.len());
+    }
+}
+
+#[test]
 fn a_link_that_turns_bad_under_the_same_load_is_sick() {
     let mut fleet = Fleet::under_load();
     fleet.drop_packets_of(0);
