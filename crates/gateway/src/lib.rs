@@ -342,7 +342,10 @@ impl Machine for Gateway {
     fn handle_disconnect(&mut self, now: Time, peer: Peer) {
         self.feed.handle_disconnect(peer);
         if let Peer::Node(node) = peer {
-            self.liveness.handle_disconnect(now, node);
+            // Each failed dial would otherwise lead to a ping, and that to the next dial.
+            if self.feed.map().is_alive(node) {
+                self.liveness.handle_disconnect(now, node);
+            }
             self.steering.handle_disconnect(now, node);
             self.retry_all_at(now, node);
             self.sweep_due = self.sweep_due.min(now);

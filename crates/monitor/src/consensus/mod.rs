@@ -75,6 +75,8 @@ pub struct Consensus {
     marker: Marker,
     /// The mark of the write in flight.
     writing: Mark,
+    /// The term, if any, in which this monitor was elected before it was sound.
+    elected_unproved: u64,
     /// Those that an operator has given up on. Forgotten once there is a leader.
     lost: BTreeSet<MonitorId>,
     founders: BTreeMap<MonitorId, SocketAddr>,
@@ -139,6 +141,7 @@ impl Consensus {
             disk: disk::Disk::default(),
             marker: Marker { lineage: lineage.unwrap_or(Lineage(seed)), mark },
             writing: mark,
+            elected_unproved: 0,
             lost: BTreeSet::new(),
             addresses: founders.clone(),
             founders,

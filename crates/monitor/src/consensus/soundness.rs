@@ -27,11 +27,19 @@ impl Consensus {
         }
         self.lost.clear();
         if self.is_caught_up() {
+            if !self.is_sound() && self.leader() == Some(self.id) {
+                self.elected_unproved = self.raft.raft.term;
+            }
             let (sound_in, log) = (Some(self.marker.lineage), self.raft.mut_store());
             if (log.promises.sound_in, log.promises.trust_disks) != (sound_in, trust_disks) {
                 log.promise(|it| (it.sound_in, it.trust_disks) = (sound_in, trust_disks));
             }
         }
+    }
+
+    /// Whether this monitor leads on the word of disks that may all be old.
+    pub fn leads_unproved(&self) -> bool {
+        self.elected_unproved == self.raft.raft.term
     }
 
     /// The others hear of it in this monitor's reports.

@@ -12,6 +12,8 @@ use crate::state::{ANSWERS_KEPT, Command};
 
 /// A new leader waits this long for the primaries' reports, rather than call their groups stalled.
 const REPORTS_WAIT: Duration = Duration::from_millis(1200);
+/// And so long before it answers anything, if they might show its state to be [`outdated`].
+const EVIDENCE_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Operator {
@@ -31,8 +33,10 @@ impl Operator {
 impl Leader {
     pub(super) fn serve_operator(&mut self, world: &mut World, commands: &mut Vec<Command>) {
         let mut waiting = std::mem::take(&mut self.operator.waiting);
+        let may_be_outdated = self.may_be_outdated(world);
         waiting.retain(|&(key, from), (since, request)| {
             let answer = match request {
+                _ if may_be_outdated => None,
                 Request::Query(Query::Status | Query::OkToStop { .. }) if self.is_new(world) => {
                     None
                 }
@@ -56,6 +60,12 @@ impl Leader {
             };
             world.errands.push((from, Errand::Answer(key, answer)));
         }
+    }
+
+    fn may_be_outdated(&self, world: &World) -> bool {
+        world.consensus.leads_unproved()
+            && world.now - Time(0) < EVIDENCE_WAIT
+            && !self.groups.unreported(world.state).is_empty()
     }
 
     fn is_new(&self, world: &World) -> bool {

@@ -48,6 +48,7 @@ pub enum Outcome {
 
 enum Order {
     Dial(Dial),
+    Hurry(Peer),
     Stop,
 }
 
@@ -96,6 +97,11 @@ impl Greeter {
     pub fn dial(&self, dial: Dial) {
         let sent = self.thread.orders.send(Order::Dial(dial));
         assert!(sent.is_ok(), "the greeter outlives its handles");
+    }
+
+    /// Has a connect to `peer` that is going unanswered start afresh now.
+    pub fn hurry(&self, peer: Peer) {
+        _ = self.thread.orders.send(Order::Hurry(peer));
     }
 
     pub fn poll_outcome(&self) -> Option<Outcome> {
@@ -165,19 +171,34 @@ impl Worker {
                 }
             }
             while let Some(order) = self.inbox.take() {
-                let Order::Dial(Dial { peer, address, after }) = order else { return };
-                let (stage, give_up_at) = (Stage::Connecting(now + after, None), now + GIVE_UP);
-                self.attempts.insert(Attempt {
-                    wanted: Some(peer),
-                    address,
-                    stage,
-                    began: now,
-                    give_up_at,
-                });
+                match order {
+                    Order::Dial(dial) => self.begin(now, dial),
+                    Order::Hurry(peer) => self.hurry(now, peer),
+                    Order::Stop => return,
+                }
             }
             let due = self.attempts.iter().filter(|(_, attempt)| attempt.due() <= now);
             for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
                 self.step(key, Self::handle_timeout);
+            }
+        }
+    }
+
+    fn begin(&mut self, now: Instant, Dial { peer, address, after }: Dial) {
+        let (stage, give_up_at) = (Stage::Connecting(now + after, None), now + GIVE_UP);
+        self.attempts.insert(Attempt {
+            wanted: Some(peer),
+            address,
+            stage,
+            began: now,
+            give_up_at,
+        });
+    }
+
+    fn hurry(&mut self, now: Instant, peer: Peer) {
+        for (_, attempt) in self.attempts.iter_mut().filter(|(_, it)| it.wanted == Some(peer)) {
+            if let Stage::Connecting(at, Some(_)) = &mut attempt.stage {
+                *at = now;
             }
         }
     }

@@ -79,7 +79,7 @@ fn a_slow_fetch_does_not_undo_a_live_write() {
     let answers = s.hold(Route::default().only("Answer"));
     s.run_for(millis(5));
     s.write(block(0, 0));
-    s.run_for(millis(50));
+    s.run_for(millis(300));
     s.mend(answers);
     s.until_active(&[a, b, c]);
     s.read_from(c, block(0, 0));

@@ -180,6 +180,11 @@ fn monitors_that_have_all_forgotten_a_volume_do_not_give_its_number_to_another()
         s.replace_disk(*id, Some(image.clone()));
     }
     images.iter().for_each(|(id, _)| s.start(*id));
-    s.run_for(seconds(2));
-    assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
+    s.cut(Route::default().only("Heartbeat"), Cut::Holds);
+    s.cut(Route::default().only("Groups"), Cut::Holds);
+    let key = s.send_admin(images[0].0, Request::Query(Query::Volumes));
+    s.run_for(seconds(1));
+    s.mend(Route::default().only("Heartbeat"));
+    s.run_for(seconds(1));
+    assert!(matches!(s.answer(key), Some(Err(Error::Refused(_)))));
 }

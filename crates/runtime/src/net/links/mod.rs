@@ -27,6 +27,9 @@ const MOST_QUEUED: usize = 32 << 20;
 /// Two dials that finish this close together have crossed. Any later, and the peer dialled because
 /// it had lost the older link.
 const CROSSING: Duration = Duration::from_secs(1);
+/// A message after this long a silence means news of the peer, such as that a cut has healed. It
+/// does not wait for the next try of a dial that began before.
+const FRESH_INTEREST: Duration = Duration::from_millis(500);
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 const BACKOFF_WHEN_REJECTED: Duration = Duration::from_secs(1);
@@ -53,6 +56,8 @@ struct Route {
     /// This turn's frames; or, without a link, all that wait for one.
     unsent: Vec<u8>,
     is_dialling: bool,
+    /// While dialling: when there was last something to send.
+    wanted: Time,
     backoff: Duration,
     /// Counted from the last failure, so that a peer that has since come back is dialled at once.
     next_dial: Time,
@@ -187,6 +192,9 @@ impl Links {
 
     fn queue(&mut self, peer: Peer, message: Message) {
         let route = self.routes.entry(peer).or_default();
+        if route.is_dialling && now() - mem::replace(&mut route.wanted, now()) >= FRESH_INTEREST {
+            self.greeter.hurry(peer);
+        }
         let backlog = route.sending.map_or(0, |key| self.open[key].link.backlog());
         if backlog + route.unsent.len() >= MOST_QUEUED {
             return;
@@ -228,7 +236,7 @@ impl Links {
         }
         match machine.address_of(peer) {
             Some(address) => {
-                route.is_dialling = true;
+                (route.is_dialling, route.wanted) = (true, now());
                 self.greeter.dial(Dial { peer, address, after: route.next_dial - now() });
             }
             None => _ = self.routes.remove(&peer),
