@@ -2,9 +2,11 @@
 
 import errno
 import itertools
+import re
 import signal
 import threading
 import time
+from pathlib import Path
 
 from stage import require, wait_for
 
@@ -143,6 +145,22 @@ def storm_of_three(stage):
     operator.finish()
 
 
+def storm_with_relays(stage):
+    """Each node and gateway gets a relay, and the relays are struck like any other process."""
+    operator = set_up(stage)
+    for name in stage.names("node") + stage.names("gateway"):
+        host, relay = stage.processes[name]["host"], f"relay-of-{name}"
+        own, relays = Path(stage.processes[name]["argv"][-1]), stage.root / f"{relay}.toml"
+        relays.write_text(f'listen = "{host}:7390"\n')
+        own.write_text(f'relay = "{host}:7390"\n' + own.read_text())
+        stage.processes[relay] = {"host": host, "argv": [stage.program, "daemon", "relay", relays]}
+        stage.kill(name)
+        stage.start(relay, name)
+    rage(stage, after(70), at_once=3)
+    operator.finish()
+    require(re.search("passed=[1-9]", (stage.root / "output.log").read_text()), "no relay passed anything")
+
+
 def amnesia(stage):
     """One node and one monitor keep coming back old or empty."""
     saved = {"node-0": [], "monitor-0": []}
@@ -229,5 +247,5 @@ def blackouts(stage):
     operator.finish()
 
 
-PLAYS = [storm, storm_of_three, storm_with_amnesia, storm_when_full, no_verdicts]
-PLAYS += [repair_at_peak, blackouts]
+PLAYS = [storm, storm_of_three, storm_with_relays, storm_with_amnesia, storm_when_full]
+PLAYS += [no_verdicts, repair_at_peak, blackouts]
