@@ -196,6 +196,20 @@ def storm_when_full(stage):
     require(any(tenant.order("audit")["refused"] for tenant in tenants), "the cluster never filled")
 
 
+def gateways_cut_off(stage):
+    """Gateways that hear no monitor follow one failover after another."""
+    stage.up()
+    stage.admit_usual()
+    stage.cut(stage.names("monitor"), stage.names("gateway"))
+    stage.cut(stage.names("gateway"), stage.names("monitor"))
+    for name in stage.names("node") * 2:
+        stage.kill(name)
+        stage.tell_tenants("audit")
+        stage.start(name)
+        stage.heals()
+    stage.mend_links()
+
+
 def no_verdicts(stage):
     """Crashes, pauses and cuts are not held against a node's disk."""
     operator = set_up(stage)
@@ -248,4 +262,4 @@ def blackouts(stage):
 
 
 PLAYS = [storm, storm_of_three, storm_with_relays, storm_with_amnesia, storm_when_full]
-PLAYS += [no_verdicts, repair_at_peak, blackouts]
+PLAYS += [gateways_cut_off, no_verdicts, repair_at_peak, blackouts]

@@ -115,4 +115,25 @@ def restore_after_resize(stage):
     stage.run("volume", "resize", "grown", "--size", "64M")
 
 
-PLAYS = [grow_in_storm, old_across_splits, restore, restore_with_old_disk, restore_after_resize]
+def salvage(stage):
+    """The only copy left is an old one, though nothing has been written since."""
+    stage.up(nodes=3)
+    stage.admit_usual()
+    stage.tell_tenants("hold")
+    stage.kill("node-1")
+    saved = stage.back_up("node-1")
+    stage.start("node-1")
+    stage.heals()
+    time.sleep(2)
+    stage.kill(*stage.names("node"))
+    stage.wipe("node-0")
+    stage.roll_back("node-1", saved)
+    stage.wipe("node-2")
+    stage.start(*stage.names("node"))
+    wait_for("advice", lambda: "node-1" in stage.ask("status")["salvageable"], 60)
+    stage.run("node", "salvage", "node-1", "--yes")
+    stage.heals()
+    stage.tell_tenants("go")
+
+
+PLAYS = [grow_in_storm, old_across_splits, restore, restore_with_old_disk, restore_after_resize, salvage]
