@@ -1,6 +1,6 @@
 //! Whether one series is slow against its peers over the same time: a pure function.
 //!
-//! There are three ways to be slow, and each rule sees one that the others miss. Every threshold
+//! There are four ways to be slow, and each rule sees one that the others miss. Every threshold
 //! is either a share of time, or a multiple of what the peers show, so none depends on the hardware.
 
 use std::fmt;
@@ -9,10 +9,13 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_wire::vitals::{self, MOST_HARM};
 
+use super::bands::{self, FLOORS};
 use super::series::{SPANS, STEADY, Series};
 
 /// The harm, in seconds, that convicts within each span where the peers show none.
 const ENOUGH_HARM: [f64; 3] = [0.08, 0.2, 0.35];
+/// Likewise, in waits of a length that the peers do not show. It takes more than three.
+const ENOUGH_IN_BAND: f64 = 0.18;
 /// A node may do this many times the harm of its peers, wait for wait.
 const MARGIN: f64 = 4.0;
 /// Hiccups of a kind that peers have had over the next longer span are no evidence. This share of
@@ -43,6 +46,8 @@ pub struct Finding {
 pub enum Symptom {
     /// Some waits are long.
     Late { span: Duration, harm: Duration, peers: Duration },
+    /// Some waits are far longer than any that the peers have.
+    Apart { floor: Duration, waits: f64, peers: f64 },
     /// Most waits are somewhat long.
     Steady { median: Duration, peers: Duration },
     /// One wait does not end.
@@ -53,6 +58,9 @@ pub enum Symptom {
 pub fn judge(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding {
     let spans = usize::from(case.is_link)..SPANS.len() - usize::from(case.is_probation);
     let findings = spans.map(|span| late(now, own, peers, span));
+    // A link has only two controls, which are too few to say what is rare.
+    let bands = (1..FLOORS.len()).filter(|_| !case.is_link);
+    let findings = findings.chain(bands.map(|band| apart(own, peers, band)));
     findings.chain([steady(own, peers)]).fold(stalled(now, own, peers), Finding::stronger)
 }
 
@@ -71,6 +79,20 @@ fn late(now: Time, own: &Series, peers: &[&Series], span: usize) -> Finding {
     let strength = (totals.blame - allowance) / (ENOUGH_HARM[span] + hiccups + allowance);
     let [harm, peers] = [totals.blame, expected].map(Duration::from_secs_f64);
     Finding { strength, symptom: Symptom::Late { span: SPANS[span], harm, peers } }
+}
+
+fn apart(own: &Series, peers: &[&Series], band: usize) -> Finding {
+    let totals = own.bands.totals[band];
+    let scale =
+        |peer: &Series| (own.bands.waits / peer.bands.waits.max(1.0)).clamp(1.0, MOST_SCALING);
+    let expected = on_average(peers, |peer| peer.bands.totals[band - 1].harm * scale(peer));
+    let allowance = expected * MARGIN / 2.0;
+    let strength = (totals.blame - allowance) / (ENOUGH_IN_BAND + allowance);
+    let peers = on_average(peers, |peer| peer.bands.totals[band].waits);
+    Finding {
+        strength,
+        symptom: Symptom::Apart { floor: FLOORS[band], waits: totals.waits, peers },
+    }
 }
 
 fn steady(own: &Series, peers: &[&Series]) -> Finding {
@@ -92,6 +114,15 @@ fn stalled(now: Time, own: &Series, peers: &[&Series]) -> Finding {
 /// slow together nobody stands out.
 fn among<T: PartialOrd + Default + Copy>(peers: &[&Series], value: impl Fn(&Series) -> T) -> T {
     at_rank(third(peers), peers, value)
+}
+
+/// For what is so rare that most peers may show none of it by chance. The worst peer is left out,
+/// where there are enough, as it may be sick too.
+fn on_average(peers: &[&Series], value: impl Fn(&Series) -> f64) -> f64 {
+    let left_out = third(peers).min(1);
+    let worst = at_rank(0, peers, &value) * left_out as f64;
+    let sum: f64 = peers.iter().map(|peer| value(peer)).sum();
+    (sum - worst).max(0.0) / (peers.len() - left_out).max(1) as f64
 }
 
 fn third(peers: &[&Series]) -> usize {
@@ -123,6 +154,11 @@ impl fmt::Display for Symptom {
                 "lost {} ms to delays within about {span:?}, against its peers' {} ms",
                 harm.as_millis(),
                 peers.as_millis()
+            ),
+            Self::Apart { floor, waits, peers } => write!(
+                f,
+                "took over {floor:?} {waits:.0} times in about {:?}, and its peers' {peers:.1} times",
+                bands::SPAN
             ),
             Self::Steady { median, peers } => {
                 write!(f, "took {median:.1?} at the median, against its peers' {peers:.1?}")
@@ -175,8 +211,16 @@ mod tests {
         assert!(!convicts(400, |_| 1000, |_| FAST, DISK));
         assert!(convicts(620, |_| 1000, |_| FAST, DISK));
         let rarely = |n| if n % 1000 == 0 { 50_000 } else { FAST };
-        assert!(!convicts(4000, rarely, |_| FAST, DISK));
-        assert!(convicts(12_000, rarely, |_| FAST, DISK));
+        assert!(!convicts(3000, rarely, |_| FAST, DISK));
+        assert!(convicts(5000, rarely, |_| FAST, DISK));
+    }
+
+    #[test]
+    fn short_hiccups_everywhere_do_not_hide_long_stalls() {
+        let noisy = |n| if n % 50 == 0 { 6000 } else { FAST };
+        let stalling = |n| if n % 1000 == 1 { 100_000 } else { noisy(n) };
+        assert!(convicts(4000, stalling, noisy, DISK));
+        assert!(!convicts(60_000, stalling, stalling, DISK));
     }
 
     #[test]

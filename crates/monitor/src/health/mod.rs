@@ -5,6 +5,7 @@
 //! `verdict` applies the rules of `detect` to that, within the `policy`. Only verdicts go through
 //! Raft: a new leader starts with no evidence, and needs a few reports to have enough.
 
+mod bands;
 mod crowding;
 mod detect;
 mod explain;
@@ -158,9 +159,8 @@ impl Health {
 
     /// Starts a probation over if the evidence calls for it. Returns whether it calls for a trial.
     fn weigh(&mut self, now: Time, state: &State, node: NodeId, strength: f64) -> bool {
-        let clean_since = self.records.get_mut(&node).and_then(|it| it.clean_since.as_mut());
-        if let Some(since) = clean_since.filter(|_| strength >= RELAPSE) {
-            *since = now;
+        if let Some(record) = self.records.get_mut(&node).filter(|_| strength >= RELAPSE) {
+            record.relapse(now);
         }
         strength >= SUSPECT && state.map.state_of(node) == NodeState::Up
     }

@@ -7,6 +7,7 @@ use ballast_map::{NodeId, Peer, Time};
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{self, Vitals};
 
+use super::bands::Bands;
 use super::load::{Excuse, Load, Rates};
 use super::series::{Fading, Reading, SPANS, Series};
 
@@ -86,6 +87,14 @@ impl Record {
         let mut waits = self.shown[0][kind as usize].clone();
         waits.add(&self.shown[1][kind as usize]);
         waits
+    }
+
+    /// Starts its probation over, if it is on one. What did so must not do so again.
+    pub fn relapse(&mut self, now: Time) {
+        if let Some(since) = &mut self.clean_since {
+            *since = now;
+            self.disk.iter_mut().for_each(|series| series.bands = Bands::default());
+        }
     }
 
     /// Wipes the slate.

@@ -6,6 +6,8 @@ use ballast_map::Time;
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{self, Timing};
 
+use super::bands::Bands;
+
 /// Evidence is summed over three spans at once. Much harm convicts within the first, and a little
 /// only if it goes on through the last.
 pub const SPANS: [Duration; 3] =
@@ -65,6 +67,8 @@ pub struct Reading {
 pub struct Series {
     pub updated: Time,
     totals: [Totals; 3],
+    /// As of `updated`.
+    pub bands: Bands,
     /// What the wait that is still going on would add.
     pending: Totals,
     /// How long that wait has lasted, unless load explains it.
@@ -78,9 +82,12 @@ impl Series {
     pub fn record(&mut self, now: Time, timing: &Timing, reading: Reading) {
         let Timing { waits, pending, .. } = timing;
         let mut new = Totals::default();
+        self.bands.age(now - self.updated);
         for (wait, count) in waits.buckets().filter(|(_, count)| *count > 0) {
             // A bucket's bound is an eighth above what it holds, on average.
-            new.add(reading.weigh(wait * 8 / 9), count as f64);
+            let (wait, count) = (wait * 8 / 9, count as f64);
+            new.add(reading.weigh(wait), count);
+            self.bands.add(wait, reading.weigh(wait), count);
         }
         self.add(now, new);
         self.pending = Totals { waits: 0.0, ..reading.weigh(*pending) };
@@ -132,7 +139,7 @@ impl Series {
 }
 
 impl Totals {
-    fn add(&mut self, other: Self, times: f64) {
+    pub fn add(&mut self, other: Self, times: f64) {
         self.waits += other.waits * times;
         self.harm += other.harm * times;
         self.blame += other.blame * times;

@@ -24,6 +24,8 @@ pub enum Hardware {
     SlowNetwork,
     /// Fast, but every disk and process now and then loses some milliseconds.
     Noisy,
+    /// A crowded host, on which that happens several times a second.
+    Crowded,
 }
 
 /// A cluster under load, with a node picked to suffer.
@@ -53,7 +55,8 @@ pub struct Outcome {
 }
 
 impl Hardware {
-    pub const ALL: [Self; 4] = [Self::Fast, Self::SlowDisks, Self::SlowNetwork, Self::Noisy];
+    pub const ALL: [Self; 5] =
+        [Self::Fast, Self::SlowDisks, Self::SlowNetwork, Self::Noisy, Self::Crowded];
 
     fn spec(self, seed: u64, nodes: u32) -> Spec {
         let mut spec = Spec { seed, nodes, ..Spec::default() };
@@ -67,6 +70,11 @@ impl Hardware {
                 spec.disk.read = spec.disk.read.with_spikes(0.0002, millis(20));
                 spec.disk.write = spec.disk.write.with_spikes(0.0002, millis(20));
                 spec.cpu.wake = spec.cpu.wake.with_spikes(0.002, millis(4));
+            }
+            Self::Crowded => {
+                spec.disk.read = spec.disk.read.with_spikes(0.003, millis(6));
+                spec.disk.write = spec.disk.write.with_spikes(0.003, millis(6));
+                spec.cpu.wake = spec.cpu.wake.with_spikes(0.002, millis(3));
             }
         }
         spec

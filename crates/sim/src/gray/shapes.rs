@@ -43,6 +43,10 @@ pub const SHAPES: &[Shape] = &[
     shape!("only writes", |ward| ward.sicken(Ailment::SlowWrites(SLOW))),
     shape!("stop and go", |ward| ward
         .sicken(Ailment::StopAndGo { stop: millis(100), go: millis(900) })),
+    shape!("stop now and then", |ward| ward
+        .sicken(Ailment::StopAndGo { stop: millis(200), go: millis(2300) })),
+    shape!("short stalls", |ward| ward
+        .sicken(Ailment::Sometimes { share: 0.005, delay: millis(20) })),
     shape!("bandwidth collapse", |ward| ward
         .sicken(Ailment::Throttled { bytes_per_second: 2 << 20 })),
     shape!("hang", |ward| ward.sicken(Ailment::Hang)),
@@ -83,6 +87,8 @@ pub const SHAPES: &[Shape] = &[
     shape!("all a little slow", |ward| ward.afflict_all(Ailment::Slow(millis(2)))),
     shape!("all sometimes slow", |ward| ward
         .afflict_all(Ailment::Sometimes { share: 0.003, delay: SLOW })),
+    shape!("all rarely slow", |ward| ward
+        .afflict_all(Ailment::Sometimes { share: 0.0001, delay: SLOW * 2 })),
     shape!("slow gateway", |ward| ward.cluster.network.port(gateway(0)).delay = millis(100)),
     Shape { name: "one hiccup", inject: one_hiccup },
     Shape { name: "pause", inject: pause },
