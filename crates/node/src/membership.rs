@@ -26,7 +26,7 @@ impl Node {
             }
         }
         self.groups.follow_scrub_round(&mut self.cx);
-        self.cx.repairs.wake();
+        self.cx.repairs.reorder();
         for (from, message) in self.held.take() {
             self.route(from, message);
         }

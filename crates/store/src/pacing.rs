@@ -6,7 +6,7 @@
 //! channels keeps up, while on a first-come-first-served one clients wait behind very little.
 
 /// The longest writes to slots, in blocks.
-pub const MOST_DRAIN_BLOCKS: usize = 32;
+const MOST_DRAIN_BLOCKS: usize = 32;
 pub const MOST_DIRECT_BLOCKS: usize = 16;
 
 /// The cost of a frame of slots, which is mostly the time that the thread takes to encode it.
@@ -52,6 +52,11 @@ pub fn depth(progress: Progress, urgency: Urgency) -> usize {
 /// Four blocks take about as long to transfer as one operation takes to start.
 pub fn cost(blocks: usize) -> usize {
     blocks.div_ceil(4)
+}
+
+/// The longest write that a checkpoint of this depth makes. A client may wait for the whole of it.
+pub fn drain_blocks(depth: usize) -> usize {
+    (depth * 4).min(MOST_DRAIN_BLOCKS)
 }
 
 /// How many direct writes may be in flight. The caller paces those: a long queue means hurry.

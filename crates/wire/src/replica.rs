@@ -126,7 +126,12 @@ pub struct Ask {
     pub since: Position,
     pub urgency: Urgency,
     pub question: Question,
+    pub pace: Pace,
 }
+
+/// The MiB a second that the sender's tenants allow for repair, if it has any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace(pub Option<u16>);
 
 /// The order in which background work is done, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -134,6 +139,8 @@ pub enum Urgency {
     /// A tenant may be waiting for it.
     Now,
     OneCopy,
+    /// Its writes wait for a sidelined member, which it cannot do without.
+    SickMember,
     TwoCopies,
     Rebalance,
     Scrub,
@@ -160,6 +167,7 @@ pub struct Answer {
     /// The source's commit point when it answered.
     pub commit: Position,
     pub finding: Finding,
+    pub pace: Pace,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

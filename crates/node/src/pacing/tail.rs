@@ -6,15 +6,26 @@
 
 use std::time::Duration;
 
-const WINDOWS: usize = 5;
+/// A second's percentile is rough, and the limit keeps every fall, so it takes many.
+const WINDOWS: usize = 15;
+/// If this many running are under half of the rest, those were of a busy spell that is over.
+const NEW_TIMES: usize = 3;
+
+/// What one percentile is held to.
+#[derive(Clone, Copy)]
+pub(super) struct Aim {
+    /// The share of requests beyond the percentile.
+    pub share: f64,
+    /// How much longer than at rest the percentile may be.
+    pub allowance: f64,
+    /// What one late request takes off the rate.
+    pub step: f64,
+    /// The rate at which a repair begins.
+    pub start: f64,
+}
 
 pub(super) struct Tail {
-    /// The share of requests beyond the percentile.
-    share: f64,
-    /// How much longer than at rest the percentile may be.
-    allowance: f64,
-    /// What one late request takes off the rate.
-    step: f64,
+    pub aim: Aim,
     /// The percentile in each of the last windows, oldest first.
     recent: Vec<Duration>,
     limit: Option<Duration>,
@@ -22,24 +33,32 @@ pub(super) struct Tail {
 }
 
 impl Tail {
-    pub fn new(share: f64, allowance: f64, step: f64, rate: f64) -> Self {
-        Self { share, allowance, step, recent: Vec::new(), limit: None, rate }
+    pub fn new(aim: Aim) -> Self {
+        Self { aim, recent: Vec::new(), limit: None, rate: aim.start }
     }
 
     pub fn learn(&mut self, window: &mut [Duration], during_repair: bool) {
-        self.recent.push(quantile(window, 1.0 - self.share));
-        self.recent.drain(..self.recent.len().saturating_sub(WINDOWS));
-        // The median forgets the failover that comes just before most repairs.
-        let limit = quantile(&mut self.recent.clone(), 0.5).mul_f64(self.allowance);
+        self.recent.push(quantile(window, 1.0 - self.aim.share));
+        let usual = self.usual();
+        let is_over = self.recent.iter().rev().take(NEW_TIMES).all(|it| *it < usual / 2);
+        let kept = if is_over { NEW_TIMES } else { WINDOWS };
+        self.recent.drain(..self.recent.len().saturating_sub(kept));
+        let limit = self.usual().mul_f64(self.aim.allowance);
         self.limit = Some(self.limit.filter(|_| during_repair).map_or(limit, |old| old.min(limit)));
     }
 
     /// Until a window has been learned, the rate stays as it is.
     pub fn observe(&mut self, latency: Duration) {
+        let Aim { share, step, .. } = self.aim;
         if let Some(limit) = self.limit {
-            let weight = if latency > limit { -1.0 } else { self.share / (1.0 - self.share) };
-            self.rate *= (self.step * weight).exp();
+            let weight = if latency > limit { -1.0 } else { share / (1.0 - share) };
+            self.rate *= (step * weight).exp();
         }
+    }
+
+    /// The median forgets the failover that comes just before most repairs.
+    fn usual(&self) -> Duration {
+        quantile(&mut self.recent.clone(), 0.5)
     }
 }
 

@@ -26,7 +26,7 @@ impl Replica {
             let mut chunk = ChunkRepair::new(key, Purpose::Mend, self.log(cx).commit);
             chunk.need_damaged(blocks);
             self.work.chunks.push(chunk);
-            cx.repairs.wake();
+            cx.repairs.reorder();
         }
     }
 
@@ -34,9 +34,12 @@ impl Replica {
         if self.work.survey.as_ref().is_none_or(|survey| survey.purpose == Purpose::Scrub) {
             return Urgency::Scrub;
         }
-        let copies = self.other_members(cx).iter().filter(|node| cx.map().is_alive(**node)).count();
+        let members = self.other_members(cx);
+        let copies = members.iter().filter(|node| cx.map().is_alive(**node)).count();
+        let is_sick = |node: &NodeId| cx.map().state_of(*node) == NodeState::Sidelined;
         match cx.layout(self.id).emergency {
             true => Urgency::OneCopy,
+            false if members.iter().any(is_sick) && !is_sick(&cx.id) => Urgency::SickMember,
             false if copies < COPIES => Urgency::TwoCopies,
             false => Urgency::Rebalance,
         }
@@ -161,7 +164,7 @@ impl Replica {
             }
         };
         self.work.chunks[index].started(cx.now, token, step);
-        cx.pacer.charge(cx.now, blocks);
+        cx.pacer.charge(cx.now, blocks, urgency);
         load.add(source);
         true
     }
@@ -174,9 +177,9 @@ impl Replica {
         urgency: Urgency,
         question: Question,
     ) -> u64 {
-        let token = cx.token();
+        let (token, pace) = (cx.token(), cx.pacer.pace(cx.now));
         cx.peers.expect(cx.now, node);
-        self.send(cx, node, Body::Ask(Ask { token, since, urgency, question }));
+        self.send(cx, node, Body::Ask(Ask { token, since, urgency, question, pace }));
         token
     }
 }
@@ -189,7 +192,8 @@ pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, b
 }
 
 pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Answer) {
-    let Answer { token, commit, finding } = answer;
+    let Answer { token, commit, finding, pace } = answer;
+    cx.pacer.handle_pace(pace);
     replica.learn_commit(cx, commit);
     // A member that serves reads must not take blocks from beyond what it has applied.
     if replica.is_complete(cx) && replica.log(cx).commit < commit {

@@ -21,6 +21,7 @@ use ballast_map::{CHUNK_SIZE, ChunkKey, Time};
 
 pub(crate) use self::drive::{handle_answer, handle_read};
 use self::patience::Patience;
+use self::schedule::Queue;
 pub(crate) use self::schedule::schedule;
 use self::scrub::Scrub;
 use self::source::Errands;
@@ -33,6 +34,8 @@ use crate::group::Groups;
 pub(crate) struct Repairs {
     /// When the scheduler should next run.
     pub due: Time,
+    /// Nothing if it has to be drawn up again.
+    queue: Option<Queue>,
     pub errands: Errands,
     pub scrub: Scrub,
     /// Blocks that no member could supply.
@@ -45,6 +48,12 @@ pub(crate) struct Repairs {
 impl Repairs {
     pub fn wake(&mut self) {
         self.due = Time(0);
+    }
+
+    /// Which groups have work, or how urgent it is, may have changed.
+    pub fn reorder(&mut self) {
+        self.queue = None;
+        self.wake();
     }
 
     /// Supposes that the chunks to come will differ as much as those so far.

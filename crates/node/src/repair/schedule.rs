@@ -1,6 +1,6 @@
 //! Which background work a node does next: the most urgent, as far as the pacer allows.
 
-use ballast_map::{NodeId, Time};
+use ballast_map::{BLOCK_SIZE, GroupId, NodeId, Time};
 use ballast_wire::replica::Urgency;
 use smallvec::SmallVec;
 
@@ -14,6 +14,11 @@ const MOST_CHUNKS: usize = 16;
 const MOST_PIECES: usize = 16;
 /// Fetching stops while the disk has this much to write.
 const MOST_BACKLOG: usize = 4 << 20;
+/// Or this many pieces of repair. A checkpoint waits for those, and tenants for the room it makes.
+const MOST_UNWRITTEN: usize = 4;
+
+/// The groups that have work, most urgent first.
+pub(super) type Queue = Vec<(Urgency, GroupId)>;
 
 /// What this node's repairs are waiting for.
 #[derive(Default)]
@@ -43,12 +48,8 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
     if cx.now < cx.repairs.due {
         return false;
     }
-    let mut queue: Vec<_> = groups
-        .iter()
-        .filter(|group| !group.replica.work.is_idle())
-        .map(|group| (group.replica.urgency(cx), group.replica.id))
-        .collect();
-    queue.sort_unstable();
+    let mut queue = cx.repairs.queue.take().unwrap_or_else(|| line_up(groups, cx));
+    queue.retain(|(_, id)| groups.get(*id).is_some_and(|group| !group.replica.work.is_idle()));
 
     let mut load = Load::default();
     for (_, id) in &queue {
@@ -57,17 +58,30 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
         }
     }
     // Less urgent work stops where it stands, and leaves its room to the rest.
-    if cx.map().settings.emergency {
-        queue.retain(|(urgency, _)| *urgency == Urgency::OneCopy);
-    }
+    let least = if cx.map().settings.emergency { Urgency::OneCopy } else { Urgency::Scrub };
+    start_pieces(groups, cx, &queue[..queue.partition_point(|(urgency, _)| *urgency <= least)]);
+    cx.repairs.queue = Some(queue);
+    true
+}
+
+fn line_up(groups: &Groups, cx: &Context) -> Queue {
+    let working = groups.iter().map(|group| &group.replica).filter(|it| !it.work.is_idle());
+    let mut queue: Queue = working.map(|replica| (replica.urgency(cx), replica.id)).collect();
+    queue.sort_unstable();
+    queue
+}
+
+fn start_pieces(groups: &mut Groups, cx: &mut Context, queue: &[(Urgency, GroupId)]) {
     let mut load = Load::default();
     queue.iter().for_each(|(_, id)| groups.replica(*id).work.count(&mut load));
 
     loop {
         let served = source::serve_one(groups, cx);
+        let piece = usize::from(cx.pacer.piece(cx.now)) * BLOCK_SIZE;
         let may_start = cx.pacer.is_ready(cx.now)
             && load.pieces < MOST_PIECES
-            && cx.store.backlog() < MOST_BACKLOG;
+            && cx.store.backlog() < MOST_BACKLOG
+            && cx.store.unwritten_patches() < MOST_UNWRITTEN * piece;
         let stepped = may_start
             && queue
                 .iter()
@@ -79,5 +93,4 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
     let has_work = !queue.is_empty() || !cx.repairs.errands.is_empty();
     let ready = cx.pacer.ready_at();
     cx.repairs.due = if has_work && ready > cx.now { ready } else { Time::NEVER };
-    true
 }

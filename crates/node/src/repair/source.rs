@@ -53,6 +53,7 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         Question::Data { .. } => return,
     };
     if cx.map().group_of(key) == replica.id && cx.repairs.errands.queued.len() < MOST_QUEUED {
+        cx.pacer.handle_pace(ask.pace);
         let (group, interval, token) = (replica.id, replica.interval, ask.token);
         let place = (ask.urgency, cx.token());
         let errand = Errand { group, interval, from, token, key, span, want };
@@ -83,13 +84,13 @@ pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> bool {
     else {
         return false;
     };
-    let errand = next.remove();
+    let ((urgency, _), errand) = next.remove_entry();
     let current =
         groups.get(errand.group).is_some_and(|group| group.replica.interval == errand.interval);
     if current {
         let Errand { group, key, span, want, .. } = errand;
         errands.reading += 1;
-        cx.pacer.charge(cx.now, if want == Want::Data { span.count } else { 1 });
+        cx.pacer.charge(cx.now, if want == Want::Data { span.count } else { 1 }, urgency);
         cx.read(group, Reader::Peer(errand), key, span, want);
     }
     true
@@ -132,6 +133,6 @@ fn can_answer(cx: &Context, replica: &Replica) -> bool {
 }
 
 fn answer(cx: &mut Context, replica: &Replica, to: NodeId, token: u64, finding: Finding) {
-    let commit = replica.log(cx).commit;
-    replica.send(cx, to, Body::Answer(Answer { token, commit, finding }));
+    let (commit, pace) = (replica.log(cx).commit, cx.pacer.pace(cx.now));
+    replica.send(cx, to, Body::Answer(Answer { token, commit, finding, pace }));
 }

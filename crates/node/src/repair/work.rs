@@ -54,7 +54,7 @@ impl Work {
     pub fn begin_catch_up(&mut self, repairs: &mut Repairs) {
         self.interrupt(false);
         self.survey = Some(Survey::new(Purpose::CatchUp));
-        repairs.wake();
+        repairs.reorder();
     }
 
     /// Returns true, once, when every chunk is as the log's commit point says.
@@ -133,7 +133,7 @@ impl Work {
         if let Some(survey) = &mut self.survey {
             survey.asked.take_if(|(_, sent)| cx.now - *sent >= LIST_AGAIN);
         }
-        cx.repairs.wake();
+        cx.repairs.reorder();
         true
     }
 

@@ -32,7 +32,7 @@ impl Drain {
     }
 
     /// Does or starts a little, and says how many slots or blocks: none if all is under way.
-    pub fn step(&mut self, core: &mut Core) -> usize {
+    pub fn step(&mut self, depth: usize, core: &mut Core) -> usize {
         let generation = core.state.dirty.oldest();
         if let Some(slot) = generation.emptied.pop_first() {
             core.sums.empty(slot);
@@ -40,7 +40,7 @@ impl Drain {
         }
         let mut blocks = generation.blocks.range(self.cursor..).peekable();
         let Some(&(&first, _)) = blocks.peek() else { return 0 };
-        let run = blocks.take(pacing::MOST_DRAIN_BLOCKS.min(first.left_in_segment())).enumerate();
+        let run = blocks.take(pacing::drain_blocks(depth).min(first.left_in_segment())).enumerate();
         let parts: Vec<_> = run
             .map_while(|(at, (&place, block))| {
                 block.bytes.as_ref().filter(|_| place == first.plus(at))

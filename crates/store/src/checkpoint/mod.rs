@@ -245,7 +245,7 @@ impl Checkpoints {
     /// Says whether the step is over.
     fn drain(&mut self, core: &mut Core) -> bool {
         while self.drain.load() < self.depth(core) {
-            match self.drain.step(core) {
+            match self.drain.step(self.depth(core), core) {
                 0 => break,
                 work => self.progress.done += work as u64,
             }

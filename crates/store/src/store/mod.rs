@@ -100,6 +100,11 @@ impl Store {
         self.core.state.index.available()
     }
 
+    /// The part of the backlog that is patches on their way to their slots.
+    pub fn unwritten_patches(&self) -> usize {
+        self.direct.backlog()
+    }
+
     /// Bytes held in memory for changes that are not yet durable. The store accepts whatever it is
     /// given; the caller stops giving when this is large.
     pub fn backlog(&self) -> usize {
