@@ -16,7 +16,7 @@ mod series;
 mod trial;
 mod verdict;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{NodeId, NodeState, Peer, Time};
@@ -212,6 +212,8 @@ impl Health {
     }
 
     fn review_probations(&mut self, now: Time, state: &State) {
+        let needed =
+            if self.trials.probationers.is_empty() { BTreeSet::new() } else { needed(state) };
         self.trials.probationers.clear();
         for (&id, node) in &state.nodes {
             self.forgive_if_readmitted(state, id);
@@ -224,7 +226,9 @@ impl Health {
             self.trials.probationers.push(id);
             let since = record.clean_since.filter(|_| now - record.heard < UNHEARD).unwrap_or(now);
             record.clean_since = Some(since);
-            if now - since >= policy::probation(node.offences) {
+            if now - since >= policy::probation(node.offences)
+                || now - since >= policy::probation_if_needed(node.offences) && needed.contains(&id)
+            {
                 self.readmit(now, state, id);
             }
         }
@@ -269,6 +273,14 @@ impl Health {
             self.watches.insert(node, standing);
         }
     }
+}
+
+/// The homes of the groups that have had to keep a sidelined member.
+fn needed(state: &State) -> BTreeSet<NodeId> {
+    let is_sick = |node: &NodeId| state.map.state_of(*node) == NodeState::Sidelined;
+    let short = state.map.groups.iter().filter(|group| !group.acting.is_full());
+    let hobbled = short.filter(|group| group.acting.iter().any(is_sick));
+    hobbled.flat_map(|group| group.home.iter().copied()).collect()
 }
 
 /// A node may lie, but must not be able to overflow the arithmetic or fill the memory.

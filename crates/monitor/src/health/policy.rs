@@ -5,6 +5,7 @@ use std::time::Duration;
 /// Short enough that a disk that has recovered is back within a minute, and long enough that one
 /// that comes and goes, at whatever period, is not sidelined a seventh time within an hour.
 const FIRST_PROBATION: Duration = Duration::from_secs(20);
+const SHORT_PROBATION: Duration = Duration::from_secs(2);
 const MOST_DOUBLINGS: u32 = 8;
 /// One offence is forgotten for each such time without another.
 const FORGET_AFTER: Duration = Duration::from_secs(6 * 3600);
@@ -18,6 +19,12 @@ pub fn budget(nodes: usize) -> usize {
 /// How long a node must be faultless before it is readmitted.
 pub fn probation(offences: u32) -> Duration {
     FIRST_PROBATION * (1 << offences.saturating_sub(1).min(MOST_DOUBLINGS))
+}
+
+/// The same for one whose return would relieve a group that is down to a sick member, and spare it
+/// the making of a new copy. Only a first offender is trusted so, or two could take turns for ever.
+pub fn probation_if_needed(offences: u32) -> Duration {
+    if offences <= 1 { SHORT_PROBATION } else { probation(offences) }
 }
 
 /// What counts against a node that offends again after `good_for`.

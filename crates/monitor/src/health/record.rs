@@ -7,7 +7,6 @@ use ballast_map::{NodeId, Peer, Time};
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{self, Vitals};
 
-use super::bands::Bands;
 use super::load::{Excuse, Load, Rates};
 use super::series::{Fading, Reading, SPANS, Series};
 
@@ -92,8 +91,7 @@ impl Record {
     /// Starts its probation over, if it is on one. What did so must not do so again.
     pub fn relapse(&mut self, now: Time) {
         if let Some(since) = &mut self.clean_since {
-            *since = now;
-            self.disk.iter_mut().for_each(|series| series.bands = Bands::default());
+            (*since, self.disk) = (now, Default::default());
         }
     }
 

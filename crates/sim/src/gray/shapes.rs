@@ -80,6 +80,7 @@ pub const SHAPES: &[Shape] = &[
         ward.patient = ward.another();
         ward.sicken(Ailment::Slow(SLOW));
     }),
+    Shape { name: "one after another", inject: one_after_another },
     Shape { name: "bursts", inject: bursts },
     Shape { name: "overload", inject: overload },
     Shape { name: "hot node", inject: hot_node },
@@ -121,6 +122,17 @@ impl Ward {
             model.operations_per_second = Some(operations_per_second);
             model.bytes_per_second = Some(operations_per_second * 10_000);
         }
+    }
+}
+
+/// The sickness moves on to another disk every five seconds, but stays with the third.
+fn one_after_another(ward: &mut Ward, age: Duration) {
+    if ward.sick.len() < 3 && age >= seconds(5) * ward.sick.len() as u32 {
+        ward.cluster.afflict(ward.patient, None);
+        let mut nodes = ward.cluster.nodes();
+        ward.patient = nodes.find(|node| !ward.sick.contains(node)).expect("there are three");
+        drop(nodes);
+        ward.sicken(Ailment::Slow(SLOW));
     }
 }
 
