@@ -47,6 +47,8 @@ pub struct Outcome {
     pub false_verdicts: Vec<String>,
     /// From the onset until every sick node was sidelined.
     pub detection: Option<Duration>,
+    /// For how long some group had to keep a sidelined member.
+    pub kept_sick: Duration,
     /// Against the healthy cluster: the worst volume's p99, and the fleet's p99.9.
     pub p99_ratio: f64,
     pub p999_ratio: f64,
@@ -60,6 +62,10 @@ impl Hardware {
 
     fn spec(self, seed: u64, nodes: u32) -> Spec {
         let mut spec = Spec { seed, nodes, ..Spec::default() };
+        if nodes < 9 {
+            spec.disk_bytes *= 4;
+            spec.store = ballast_store::Config::for_disk(spec.disk_bytes);
+        }
         match self {
             Self::Fast => {}
             Self::SlowDisks => spec.disk = DiskModel::around(millis(5)),
@@ -95,6 +101,11 @@ impl Ward {
         self.cluster.map().state_of(node) == NodeState::Sidelined
     }
 
+    fn keeps_sick_member(&self) -> bool {
+        let mut members = self.cluster.map().groups.iter().flat_map(|group| &group.acting);
+        members.any(|node| self.is_sidelined(*node))
+    }
+
     /// Runs the load, calls `each_step` with the time since the start, and returns the samples.
     pub fn run(
         &mut self,
@@ -119,9 +130,11 @@ impl Ward {
     pub fn suffer(&mut self, shape: &Shape, length: Duration) -> Outcome {
         let healthy = self.run(length.min(seconds(10)), |_, _| {});
         let (onset, mut detected) = (self.cluster.now(), None::<Time>);
+        let mut kept_sick = Duration::ZERO;
         let counters = self.cluster.gateway(crate::world::gateway(0)).expect("it is up").counters();
         let mut incident = self.run(length, |ward, age| {
             (shape.inject)(ward, age);
+            kept_sick += STEP * u32::from(ward.keeps_sick_member());
             if !ward.sick.is_empty() && ward.sick.iter().all(|node| ward.is_sidelined(*node)) {
                 detected.get_or_insert(ward.cluster.now());
             }
@@ -134,6 +147,7 @@ impl Ward {
         let mut outcome = Outcome {
             sick: self.sick.len() as u32,
             detection: detected.map(|time| time - onset),
+            kept_sick,
             p99_ratio: ratio(&|samples| samples.worst_volume(0.99, 300)),
             p999_ratio: ratio(&|samples| samples.quantile(0.999)),
             longest_stall: incident.quantile(1.0),
