@@ -99,7 +99,7 @@ impl Record {
     pub fn forgive(&mut self) {
         (self.disk, self.errors) = Default::default();
         self.accusers.clear();
-        self.clean_since = None;
+        (self.clean_since, self.judged) = (None, None);
     }
 
     pub fn forget_old(&mut self, now: Time) {
@@ -116,7 +116,8 @@ impl Norms {
     pub fn of(now: Time, records: &[&Record], panel: &[&Record]) -> Self {
         let median_of = |records: &[&Record], value: &dyn Fn(&Record) -> f64| {
             let mut values: Vec<f64> = records.iter().map(|record| value(record)).collect();
-            let middle = values.len() / 2;
+            // Of the last two nodes, the slower must not be its own norm.
+            let middle = values.len().saturating_sub(1) / 2;
             if values.is_empty() {
                 0.0
             } else {
