@@ -2,7 +2,7 @@
 //!
 //! In one sum, the many short hiccups of a noisy cluster hide a disk that alone stops for a tenth of
 //! a second again and again. So long waits are also summed apart, and held only against those of
-//! the peers' waits that were at least half as long.
+//! the peers' waits that were of the same kind.
 
 use std::time::Duration;
 
@@ -15,6 +15,11 @@ pub const FLOORS: [Duration; 7] = [ms(2), ms(4), ms(8), ms(16), ms(32), ms(64), 
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
+}
+
+/// The narrowest band that holds a wait of this length, or else the widest of all.
+pub fn band_of(length: Duration) -> usize {
+    FLOORS.partition_point(|floor| *floor <= length).saturating_sub(1)
 }
 
 #[derive(Clone, Debug, Default)]
@@ -32,8 +37,8 @@ impl Bands {
         self.totals[..reached].iter_mut().for_each(|totals| totals.add(each, count));
     }
 
-    pub fn age(&mut self, by: Duration) {
-        let kept = fade(by, SPAN);
+    pub fn age(&mut self, by: Duration, span: Duration) {
+        let kept = fade(by, span);
         self.waits *= kept;
         for totals in &mut self.totals {
             let old = std::mem::take(totals);

@@ -9,16 +9,17 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_wire::vitals::{self, MOST_HARM};
 
-use super::bands::{self, FLOORS};
+use super::bands::{self, FLOORS, band_of};
 use super::series::{SPANS, STEADY, Series};
 
 /// The harm, in seconds, that convicts within each span where the peers show none.
 const ENOUGH_HARM: [f64; 3] = [0.08, 0.2, 0.35];
-/// Likewise, in waits of a length that the peers do not show. It takes more than three.
-const ENOUGH_IN_BAND: f64 = 0.18;
+/// Likewise, in waits of a length that the peers do not show. That is four of them at least, or three
+/// of the very longest.
+const ENOUGH_APART: [f64; FLOORS.len() - 1] = [0.18, 0.18, 0.18, 0.18, 0.18, 0.13];
 /// A node may do this many times the harm of its peers, wait for wait.
 const MARGIN: f64 = 4.0;
-/// Hiccups of a kind that peers have had over the next longer span are no evidence. This share of
+/// Hiccups of a kind that peers have had over a longer span are no evidence. This share of
 /// them is allowed for.
 const HICCUPS: f64 = 0.25;
 /// An idle peer's few waits are not multiplied by more than this.
@@ -56,43 +57,63 @@ pub enum Symptom {
 
 /// The strongest finding against `own`.
 pub fn judge(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding {
-    let spans = usize::from(case.is_link)..SPANS.len() - usize::from(case.is_probation);
+    let spans = 1..SPANS.len() - usize::from(case.is_probation);
     let findings = spans.map(|span| late(now, own, peers, span));
     // A link has only two controls, which are too few to say what is rare.
     let bands = (1..FLOORS.len()).filter(|_| !case.is_link);
     let findings = findings.chain(bands.map(|band| apart(own, peers, band)));
+    let findings = findings.chain((!case.is_link).then(|| in_a_row(now, own, peers)));
     findings.chain([steady(own, peers)]).fold(stalled(now, own, peers), Finding::stronger)
+}
+
+/// The quickest verdict has the least to go on, so two peers that share the trouble stop it. But
+/// waits that are far shorter are another trouble, and every millisecond here is felt by tenants.
+fn in_a_row(now: Time, own: &Series, peers: &[&Series]) -> Finding {
+    let (totals, wait) = (own.totals(now, 0), own.present_wait());
+    let expected = at_rank(third(peers).min(1), peers, |peer| {
+        peer.quick_harm(now, band_of(wait / 4)) * scale(totals.waits, peer.totals(now, 0).waits)
+    });
+    let alike = on_average(peers, |peer| peer.bands.totals[band_of(wait * 3 / 4)].blame);
+    late_by(0, totals.blame, expected, (alike * HICCUPS).min(MOST_HARM.as_secs_f64()))
 }
 
 fn late(now: Time, own: &Series, peers: &[&Series], span: usize) -> Finding {
     let totals = own.totals(now, span);
-    // The quickest verdict has the least to go on, so two peers that share the trouble stop it.
-    let rank = if span == 0 { third(peers).min(1) } else { third(peers) };
-    let expected = at_rank(rank, peers, |peer| {
+    let expected = among(peers, |peer| {
         let theirs = peer.totals(now, span);
-        theirs.harm * (totals.waits / theirs.waits.max(1.0)).clamp(1.0, MOST_SCALING)
+        theirs.harm * scale(totals.waits, theirs.waits)
     });
-    let longer = (span + 1).min(SPANS.len() - 1);
-    let hiccups = among(peers, |peer| peer.totals(now, longer).blame) * HICCUPS;
-    // Half of the margin comes off the evidence, so that a node like its peers is not even suspect.
-    let allowance = expected * MARGIN / 2.0;
-    let strength = (totals.blame - allowance) / (ENOUGH_HARM[span] + hiccups + allowance);
-    let [harm, peers] = [totals.blame, expected].map(Duration::from_secs_f64);
+    let hiccups = among(peers, |peer| peer.totals(now, SPANS.len() - 1).blame) * HICCUPS;
+    late_by(span, totals.blame, expected, hiccups)
+}
+
+fn late_by(span: usize, blame: f64, expected: f64, hiccups: f64) -> Finding {
+    let strength = strength(blame, expected, ENOUGH_HARM[span] + hiccups);
+    let [harm, peers] = [blame, expected].map(Duration::from_secs_f64);
     Finding { strength, symptom: Symptom::Late { span: SPANS[span], harm, peers } }
 }
 
+/// Against the peers' waits that are at least half as long.
 fn apart(own: &Series, peers: &[&Series], band: usize) -> Finding {
     let totals = own.bands.totals[band];
-    let scale =
-        |peer: &Series| (own.bands.waits / peer.bands.waits.max(1.0)).clamp(1.0, MOST_SCALING);
-    let expected = on_average(peers, |peer| peer.bands.totals[band - 1].harm * scale(peer));
-    let allowance = expected * MARGIN / 2.0;
-    let strength = (totals.blame - allowance) / (ENOUGH_IN_BAND + allowance);
+    let expected = on_average(peers, |peer| {
+        peer.bands.totals[band - 1].harm * scale(own.bands.waits, peer.bands.waits)
+    });
+    let strength = strength(totals.blame, expected, ENOUGH_APART[band - 1]);
+    let (floor, waits) = (FLOORS[band], totals.waits);
     let peers = on_average(peers, |peer| peer.bands.totals[band].waits);
-    Finding {
-        strength,
-        symptom: Symptom::Apart { floor: FLOORS[band], waits: totals.waits, peers },
-    }
+    Finding { strength, symptom: Symptom::Apart { floor, waits, peers } }
+}
+
+/// Half of the margin comes off the evidence, so that a node like its peers is not even suspect.
+fn strength(blame: f64, expected: f64, enough: f64) -> f64 {
+    let allowance = expected * MARGIN / 2.0;
+    (blame - allowance) / (enough + allowance)
+}
+
+/// A node that waits more often than a peer has more chances to be late.
+fn scale(own_waits: f64, their_waits: f64) -> f64 {
+    (own_waits / their_waits.max(1.0)).clamp(1.0, MOST_SCALING)
 }
 
 fn steady(own: &Series, peers: &[&Series]) -> Finding {

@@ -6,7 +6,7 @@ use ballast_map::Time;
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{self, Timing};
 
-use super::bands::Bands;
+use super::bands::{self, Bands};
 
 /// Evidence is summed over three spans at once. Much harm convicts within the first, and a little
 /// only if it goes on through the last.
@@ -67,8 +67,11 @@ pub struct Reading {
 pub struct Series {
     pub updated: Time,
     totals: [Totals; 3],
-    /// As of `updated`.
+    /// Over the first span, and over their own. Both are as of `updated`.
+    quick_bands: Bands,
     pub bands: Bands,
+    /// The median of the last report that had any waits.
+    latest: Duration,
     /// What the wait that is still going on would add.
     pending: Totals,
     /// How long that wait has lasted, unless load explains it.
@@ -82,11 +85,13 @@ impl Series {
     pub fn record(&mut self, now: Time, timing: &Timing, reading: Reading) {
         let Timing { waits, pending, .. } = timing;
         let mut new = Totals::default();
-        self.bands.age(now - self.updated);
+        self.quick_bands.age(now - self.updated, SPANS[0]);
+        self.bands.age(now - self.updated, bands::SPAN);
         for (wait, count) in waits.buckets().filter(|(_, count)| *count > 0) {
             // A bucket's bound is an eighth above what it holds, on average.
             let (wait, count) = (wait * 8 / 9, count as f64);
             new.add(reading.weigh(wait), count);
+            self.quick_bands.add(wait, reading.weigh(wait), count);
             self.bands.add(wait, reading.weigh(wait), count);
         }
         self.add(now, new);
@@ -115,6 +120,16 @@ impl Series {
         totals
     }
 
+    /// How long its waits are just now.
+    pub fn present_wait(&self) -> Duration {
+        self.latest.max(self.stalled)
+    }
+
+    /// The harm over the first span, leaving out waits that have ended short of `band`.
+    pub fn quick_harm(&self, now: Time, band: usize) -> f64 {
+        self.pending.harm + self.quick_bands.totals[band].harm * fade(now - self.updated, SPANS[0])
+    }
+
     fn add(&mut self, now: Time, new: Totals) {
         for (totals, span) in self.totals.iter_mut().zip(SPANS) {
             let old = std::mem::replace(totals, new);
@@ -125,6 +140,7 @@ impl Series {
 
     fn follow_median(&mut self, waits: &Histogram, reading: Reading) {
         let median = waits.quantile(0.5);
+        self.latest = median;
         if median < PLAINLY_SLOW.max(reading.bar) {
             self.totals[0].blame = 0.0;
         }
