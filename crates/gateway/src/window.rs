@@ -19,9 +19,9 @@ const FLOOD_BLOCKS: u64 = 2048;
 const BREAK: Duration = Duration::from_millis(3);
 /// How long one node's word that it is crowded holds.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
-const YIELDING_PIECE: u16 = 8;
-/// However slow the cluster, the window allows about this many pieces a second: 32 MiB.
-const LEAST_RATE: f64 = 1024.0;
+const YIELDING_PIECE: u16 = 4;
+/// However slow the cluster, the window allows about this many pieces a second: 24 MiB.
+const LEAST_RATE: f64 = 1536.0;
 /// The window starts again this often, in case the cluster has become faster.
 const RELEARN: Duration = Duration::from_secs(5);
 /// The window rests where this share of pieces is late.

@@ -89,11 +89,7 @@ impl Node {
         self.cx.now = now;
         let was_probe = self.cx.health.io_finished(now, id, result.is_ok());
         if !was_probe && let Some(result) = self.gate.finished(now, id, result) {
-            let unwritten = self.cx.store.unwritten_patches();
             self.cx.store.handle_io(id, result);
-            if self.cx.store.unwritten_patches() < unwritten {
-                self.cx.repairs.wake();
-            }
         }
     }
 

@@ -24,7 +24,8 @@ use crate::context::Context;
 /// How often to report, and to probe a disk that has nothing to do.
 const CALM: Pace = Pace { report: Duration::from_millis(250), probe: Duration::from_secs(2) };
 const WATCHED: Pace = Pace { report: Duration::from_millis(20), probe: Duration::from_millis(5) };
-/// This much harm in one window is reported at once, but not more often than `ALARM_GAP`.
+/// This much harm in one window is reported at once, but not more often than `ALARM_GAP` unless
+/// it has doubled: the onset of a sickness must not wait for the sake of a hiccup just before.
 const ALARM: Duration = Duration::from_millis(15);
 const ALARM_GAP: Duration = Duration::from_millis(100);
 
@@ -41,7 +42,8 @@ pub(crate) struct Health {
     watch: Watch,
     watch_ends: Time,
     window_opened: Time,
-    next_alarm: Time,
+    /// When the last alarm was, and for how much harm.
+    alarm: (Time, Duration),
     /// The thread's processor time: now, and when the window opened.
     cpu: (Duration, Duration),
 }
@@ -103,10 +105,9 @@ impl Health {
     }
 
     fn poll_report(&mut self, now: Time, awake: Duration) -> Option<Vitals> {
-        let is_alarmed =
-            now >= self.next_alarm && self.disk.harm(awake).max(self.peers.late.worst()) >= ALARM;
-        if is_alarmed {
-            self.next_alarm = now + ALARM_GAP;
+        let harm = self.disk.harm(awake).max(self.peers.late.worst());
+        if harm >= ALARM && (now - self.alarm.0 >= ALARM_GAP || harm >= self.alarm.1 * 2) {
+            self.alarm = (now, harm);
         } else if now < self.report_due() {
             return None;
         }

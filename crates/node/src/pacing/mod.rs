@@ -45,6 +45,8 @@ const PULL: f64 = 0.0007;
 const SAMPLES_IN_TICK: u32 = 16;
 /// Percentiles are taken over at least this long, and this many requests.
 const WINDOW: (Duration, usize) = (Duration::from_secs(1), 200);
+/// With fewer requests than that, harm is slow to show, so a repair begins more slowly.
+const LEAST_BOLDNESS: f64 = 1.0 / 3.0;
 /// What is fetched at once, and what the disk is given at once, in seconds' worth of the rate.
 const PIECE_TIME: f64 = 2e-3;
 const SLICE_TIME: f64 = 500e-6;
@@ -60,6 +62,8 @@ pub(crate) struct Pacer {
     tails: [Tail; 2],
     window: Vec<Duration>,
     window_opened: Time,
+    /// The share of its starting rate at which a repair begins.
+    boldness: f64,
     samples_left: u32,
     is_emergency: bool,
     /// When it last worked for a group with a sick member.
@@ -77,6 +81,7 @@ impl Default for Pacer {
             tails: AIMS.map(Tail::new),
             window: Vec::new(),
             window_opened: Time(0),
+            boldness: LEAST_BOLDNESS,
             samples_left: SAMPLES_IN_TICK,
             is_emergency: false,
             last_hurried: None,
@@ -103,6 +108,8 @@ impl Pacer {
         self.window.push(latency);
         if now - self.window_opened >= WINDOW.0 && self.window.len() >= WINDOW.1 {
             self.tails.iter_mut().for_each(|tail| tail.learn(&mut self.window, is_working));
+            let per_second = self.window.len() as f64 / (now - self.window_opened).as_secs_f64();
+            self.boldness = (per_second / WINDOW.1 as f64).clamp(LEAST_BOLDNESS, 1.0);
             self.window.clear();
             self.window_opened = now;
         }
@@ -114,7 +121,11 @@ impl Pacer {
                 tail.rate *= pull;
             }
             tail.observe(latency);
-            tail.rate = if is_working { tail.rate.clamp(FLOOR, most) } else { tail.aim.start };
+            tail.rate = if is_working {
+                tail.rate.clamp(FLOOR, most)
+            } else {
+                tail.aim.start * self.boldness
+            };
         }
     }
 

@@ -293,7 +293,9 @@ impl ChunkRepair {
         }
         if cx.store.version(self.key) != Position::ZERO {
             for run in wanted.runs(MOST_BLOCKS) {
-                cx.store.patch(self.key, blocks(run));
+                let patch = blocks(run);
+                let bytes = patch.data.len();
+                cx.repairs.unwritten.add(cx.store.patch(self.key, patch), bytes);
                 run.blocks().for_each(|block| _ = cx.repairs.lost.remove(&(self.key, block)));
             }
         }

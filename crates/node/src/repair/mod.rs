@@ -13,6 +13,7 @@ mod schedule;
 mod scrub;
 mod source;
 mod survey;
+mod unwritten;
 mod work;
 
 use std::collections::BTreeSet;
@@ -26,6 +27,7 @@ pub(crate) use self::schedule::schedule;
 use self::scrub::Scrub;
 use self::source::Errands;
 pub(crate) use self::source::{Errand, handle_ask};
+use self::unwritten::Unwritten;
 pub(crate) use self::work::Work;
 use crate::group::Groups;
 
@@ -43,6 +45,7 @@ pub(crate) struct Repairs {
     pub bytes_copied: u64,
     chunks_caught_up: u64,
     patience: Patience,
+    unwritten: Unwritten,
 }
 
 impl Repairs {

@@ -12,10 +12,6 @@ use crate::group::Groups;
 const CHUNKS_OF_A_GROUP: usize = 2;
 const MOST_CHUNKS: usize = 16;
 const MOST_PIECES: usize = 16;
-/// Fetching stops while the disk has this much to write.
-const MOST_BACKLOG: usize = 4 << 20;
-/// Or this many pieces of repair. A checkpoint waits for those, and tenants for the room it makes.
-const MOST_UNWRITTEN: usize = 4;
 
 /// The groups that have work, most urgent first.
 pub(super) type Queue = Vec<(Urgency, GroupId)>;
@@ -45,7 +41,7 @@ impl Load {
 
 /// Returns whether it ran.
 pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
-    if cx.now < cx.repairs.due {
+    if !cx.repairs.unwritten.settle(&cx.store) && cx.now < cx.repairs.due {
         return false;
     }
     let mut queue = cx.repairs.queue.take().unwrap_or_else(|| line_up(groups, cx));
@@ -80,8 +76,7 @@ fn start_pieces(groups: &mut Groups, cx: &mut Context, queue: &[(Urgency, GroupI
         let piece = usize::from(cx.pacer.piece(cx.now)) * BLOCK_SIZE;
         let may_start = cx.pacer.is_ready(cx.now)
             && load.pieces < MOST_PIECES
-            && cx.store.backlog() < MOST_BACKLOG
-            && cx.store.unwritten_patches() < MOST_UNWRITTEN * piece;
+            && cx.repairs.unwritten.has_room(&cx.store, piece);
         let stepped = may_start
             && queue
                 .iter()
