@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Span};
 use ballast_store::Want;
-use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
+use ballast_wire::replica::{Answer, Ask, Body, Finding, Pace, Question, Urgency};
 use ballast_wire::{Blocks, Checksum, MOST_BLOCKS, Position};
 
 use crate::context::Context;
@@ -72,7 +72,8 @@ fn decline(cx: &mut Context, replica: &Replica, to: NodeId, ask: Ask) {
     };
     let (version, blocks) = (Position::UNSYNCED, Blocks::filled(span, Checksum::DAMAGED));
     let finding = Finding::Blocks { version, blocks };
-    replica.send(cx, to, Body::Answer(Answer { token: ask.token, commit: ask.since, finding }));
+    let (token, commit, pace) = (ask.token, ask.since, Pace(None));
+    replica.send(cx, to, Body::Answer(Answer { token, commit, finding, pace }));
 }
 
 /// Starts the next read if it is time to, and returns whether it did.
