@@ -1,4 +1,4 @@
-//! What repair costs tenants, beside what the loss of a node costs them with no repair at all.
+//! What repair costs tenants, beside what it costs them afterwards to have one node fewer.
 //!
 //! `cargo run --profile sim -p ballast-sim --example repair -- [--rates 4000,34000]`
 
@@ -19,21 +19,17 @@ struct Options {
     /// Of 4 MiB, in each of 16 volumes
     #[arg(long, default_value_t = 12)]
     chunks: u64,
-    /// The most that are measured
-    #[arg(long, default_value_t = 5)]
-    seconds: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Case {
-    Death,
     Rebuild,
     Drain,
 }
 
 fn main() {
     let options = Options::parse();
-    let cases = [Case::Death, Case::Rebuild, Case::Drain];
+    let cases = [Case::Rebuild, Case::Drain];
     let rows: Vec<_> = options.rates.iter().flat_map(|rate| cases.map(|it| (*rate, it))).collect();
     let lines: Vec<_> =
         rows.par_iter().map(|&(rate, case)| measure(&options, rate, case)).collect();
@@ -54,7 +50,6 @@ fn measure(options: &Options, requests_per_second: f64, case: Case) -> String {
     let healthy = load.run(&mut cluster, seconds(3)).quantile(0.99);
 
     match case {
-        Case::Death => cluster.kill(VICTIM),
         Case::Rebuild => {
             cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
             cluster.kill(VICTIM);
@@ -64,15 +59,17 @@ fn measure(options: &Options, requests_per_second: f64, case: Case) -> String {
     // The failover is another matter.
     load.run(&mut cluster, millis(200));
     let (start, mut samples) = (cluster.now(), Samples::default());
-    while cluster.now() - start < seconds(options.seconds) && !cluster.is_clean() {
+    while !cluster.is_clean() {
         samples.0.extend(load.run(&mut cluster, millis(100)).0);
     }
     let (elapsed, during) = (cluster.now() - start, samples.quantile(0.99));
+    let after = load.run(&mut cluster, seconds(2)).quantile(0.99);
     load.drain(&mut cluster);
     cluster.history.check();
     let copied = cluster.status().map_or(0, |status| status.bytes_copied) >> 20;
     format!(
-        "{case:?} at {requests_per_second}: {copied} MiB in {elapsed:.1?}; p99 {healthy:.2?} to {during:.2?}, {:.2}x",
-        during.div_duration_f64(healthy)
+        "{case:?} at {requests_per_second}: {copied} MiB in {elapsed:.1?}; p99 {healthy:.2?} at first, {:.2}x during, {:.2}x after",
+        during.div_duration_f64(healthy),
+        after.div_duration_f64(healthy)
     )
 }
