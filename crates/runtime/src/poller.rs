@@ -12,7 +12,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 
 use crate::Waker;
-use crate::clock::{Alarm, now};
+use crate::clock::{Alarm, cpu_time, now};
 
 /// Tokens below this are links.
 const FIRST_HOST_TOKEN: usize = 1 << 62;
@@ -39,6 +39,8 @@ pub struct Poller {
     alarm: Alarm,
     /// When the last wait ended.
     woke: Time,
+    /// The processor time spent on polling, which is no sign of work.
+    pub polled: Duration,
     pub waker: Waker,
     pub ready: VecDeque<Ready>,
 }
@@ -50,7 +52,15 @@ impl Poller {
         registry.register(&mut SourceFd(&alarm.as_fd().as_raw_fd()), ALARM, Interest::READABLE)?;
         let waker = Waker::new(registry, WAKER)?;
         let events = Events::with_capacity(EVENTS_AT_ONCE);
-        Ok(Self { poll, events, alarm, woke: Time(0), waker, ready: VecDeque::new() })
+        Ok(Self {
+            poll,
+            events,
+            alarm,
+            woke: Time(0),
+            polled: Duration::ZERO,
+            waker,
+            ready: VecDeque::new(),
+        })
     }
 
     pub fn registry(&self) -> &Registry {
@@ -66,13 +76,16 @@ impl Poller {
     ) -> io::Result<Time> {
         let mut has_events = false;
         match tempo {
-            Tempo::Prompt => {}
-            Tempo::Poll { until } => has_events = self.spin(until.min(deadline), &mut on_link)?,
+            Tempo::Poll { until } if until.min(deadline) > now() => {
+                let before = cpu_time();
+                has_events = self.spin(until.min(deadline), &mut on_link)?;
+                self.polled += cpu_time() - before;
+            }
             // Those who send to us meanwhile are spared waking us, too.
             Tempo::Batch { period } if deadline > self.woke => {
                 thread::sleep(self.woke + period - now())
             }
-            Tempo::Batch { .. } => {}
+            _ => {}
         }
         self.woke = if has_events { now() } else { self.sleep(deadline, &mut on_link)? };
         Ok(self.woke)

@@ -3,13 +3,15 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
 
 use ballast_map::Time;
-use ballast_wire::Machine;
+use ballast_wire::{Machine, Tempo};
 use mio::Interest;
 use mio::unix::SourceFd;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::clock::cpu_time;
 use crate::courier::{self, Courier};
 use crate::net::{Greeter, Links, socket};
 use crate::poller::{DISK, Poller, Ready, host_token};
@@ -39,6 +41,7 @@ pub struct Reactor {
     poller: Poller,
     network: Network,
     address: Option<SocketAddr>,
+    awake_until: Option<Time>,
 }
 
 enum Network {
@@ -60,7 +63,7 @@ impl Reactor {
         let (poller, address) = (Poller::new()?, linked[0].address);
         let couriers = linked.into_iter().map(|it| Courier::spawn(it, poller.waker.clone()));
         let network = Network::Couriers(couriers.collect::<io::Result<_>>()?);
-        Ok(Self { poller, network, address })
+        Ok(Self { poller, network, address, awake_until: None })
     }
 
     /// Reactors behind one address, each with the links to a share of the peers.
@@ -76,7 +79,12 @@ impl Reactor {
             Greeter::spawn(config.clone(), listener, pollers.iter().map(|it| &it.waker))?;
         let join = |(poller, greeter): (Poller, _)| {
             let links = Links::new(&config, greeter, poller.registry().try_clone()?);
-            Ok(Self { poller, network: Network::Links(Box::new(links)), address })
+            Ok(Self {
+                poller,
+                network: Network::Links(Box::new(links)),
+                address,
+                awake_until: None,
+            })
         };
         pollers.into_iter().zip(greeters).map(join).collect()
     }
@@ -120,7 +128,12 @@ impl Reactor {
     /// Sleeps until there is an input, or until `deadline` or the machine's own timeout. Hands the
     /// machine what its links have brought, and returns the time at which to advance it.
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
-        let (deadline, tempo) = (deadline.min(machine.poll_timeout()), machine.tempo());
+        let deadline = deadline.min(machine.poll_timeout());
+        let tempo = match (machine.tempo(), self.awake_until) {
+            (Tempo::Prompt, Some(until)) => Tempo::Poll { until },
+            (Tempo::Poll { until }, Some(ours)) => Tempo::Poll { until: until.max(ours) },
+            (tempo, _) => tempo,
+        };
         let now;
         match &mut self.network {
             Network::Links(links) => {
@@ -136,6 +149,16 @@ impl Reactor {
             }
         }
         Ok(now)
+    }
+
+    /// Has waits poll until then, whether or not the machine asks for it.
+    pub fn stay_awake(&mut self, until: Option<Time>) {
+        self.awake_until = until;
+    }
+
+    /// The processor time that this thread has used, other than for polling.
+    pub fn working_time(&self) -> Duration {
+        cpu_time().saturating_sub(self.poller.polled)
     }
 
     /// What the last wait learned of the host's descriptors.

@@ -12,15 +12,12 @@ use std::path::Path;
 use rustix::fs::{major, minor};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// With fewer, a whole processor is too much to give up.
-const LEAST_PROCESSORS: u32 = 8;
+use super::AMPLE_PROCESSORS;
 
-/// Binds the calling thread, and those that it starts. It does nothing if Linux will not say.
-pub fn keep_away(disk: &File) {
-    let (Some(processor), Ok(mut allowed)) = (interrupted_by(disk), sched_getaffinity(None)) else {
-        return;
-    };
-    if processor < CpuSet::MAX_CPU && allowed.count() >= LEAST_PROCESSORS {
+/// Binds the calling thread, and those that it starts.
+pub fn keep_off(processor: usize) {
+    let Ok(mut allowed) = sched_getaffinity(None) else { return };
+    if processor < CpuSet::MAX_CPU && allowed.count() as usize >= AMPLE_PROCESSORS {
         allowed.unset(processor);
         if sched_setaffinity(None, &allowed).is_ok() {
             tracing::info!(processor, "leaving a processor to the disk's interrupts");
@@ -28,7 +25,8 @@ pub fn keep_away(disk: &File) {
     }
 }
 
-fn interrupted_by(disk: &File) -> Option<usize> {
+/// The one that takes all of the interrupts, if there is one and Linux says which.
+pub fn processor(disk: &File) -> Option<usize> {
     let about = disk.metadata().ok()?;
     let device = if about.file_type().is_block_device() { about.rdev() } else { about.dev() };
     let name = format!("/sys/dev/block/{}:{}", major(device), minor(device));

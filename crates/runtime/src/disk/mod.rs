@@ -11,12 +11,16 @@ mod operation;
 mod pool;
 mod queue;
 mod ring;
+mod vigil;
 
 pub use file::{Disk, DiskError};
 pub use queue::DiskQueue;
 
 use ballast_map::Time;
 use ballast_store::device::{Io, IoId, IoResult};
+
+/// With fewer, a machine has no processor to spare for a disk.
+const AMPLE_PROCESSORS: usize = 8;
 
 /// One way of running operations.
 trait Engine: Send {
@@ -32,5 +36,10 @@ trait Engine: Send {
     /// When another kick is due although nothing will announce it.
     fn poll_timeout(&self) -> Time {
         Time::NEVER
+    }
+
+    /// Until when a completion is better polled for than slept for.
+    fn awake_until(&self) -> Option<Time> {
+        None
     }
 }

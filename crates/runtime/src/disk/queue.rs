@@ -22,7 +22,7 @@ pub struct DiskQueue {
 impl DiskQueue {
     /// Call it on the thread that will drive it, which may be kept off one processor from then on.
     pub fn new(disk: Disk, reactor: &Reactor, injector: Option<Injector>) -> Self {
-        interrupts::keep_away(&disk.file);
+        let interrupted = interrupts::processor(&disk.file);
         let engine: Box<dyn Engine> = if disk.medium == Medium::Memory {
             Box::new(Memory::new(disk.file))
         } else {
@@ -34,6 +34,9 @@ impl DiskQueue {
                 }
             }
         };
+        if let Some(processor) = interrupted {
+            interrupts::keep_off(processor);
+        }
         Self { engine, injector, in_flight: 0 }
     }
 
@@ -79,6 +82,11 @@ impl DiskQueue {
     pub fn poll_timeout(&self) -> Time {
         let injected = self.injector.as_ref().map_or(Time::NEVER, Injector::poll_timeout);
         self.engine.poll_timeout().min(injected)
+    }
+
+    /// For [`Reactor::stay_awake`].
+    pub fn awake_until(&self) -> Option<Time> {
+        self.engine.awake_until()
     }
 
     fn release(&mut self, now: Time) {

@@ -4,9 +4,8 @@
 //! worker. [`Admission`] says which, and when.
 
 use std::fs::File;
-use std::io;
-use std::mem;
 use std::os::fd::AsRawFd;
+use std::{io, mem, thread};
 
 use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoResult};
@@ -15,10 +14,11 @@ use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{IoUring, Probe, opcode};
 use slab::Slab;
 
-use super::Engine;
 use super::admission::{Admission, DEPTH, Load, Thread};
 use super::file::{Disk, Medium};
 use super::operation::Operation;
+use super::vigil::Vigil;
+use super::{AMPLE_PROCESSORS, Engine};
 use crate::Reactor;
 
 pub struct Ring {
@@ -29,6 +29,7 @@ pub struct Ring {
     in_flight: Slab<InFlight>,
     admission: Admission,
     next_kick: Time,
+    vigil: Option<Vigil>,
     is_unsubmitted: bool,
 }
 
@@ -56,12 +57,16 @@ impl Ring {
         }
         ring.submit()?;
         reactor.wake_on(&ring)?;
+        let medium = if disk.is_direct { disk.medium } else { Medium::Other };
+        let may_poll = medium != Medium::Other
+            && thread::available_parallelism().is_ok_and(|count| count.get() >= AMPLE_PROCESSORS);
         Ok(Self {
             ring,
             file: disk.file.try_clone()?,
             is_direct: disk.is_direct,
             in_flight: Slab::new(),
-            admission: Admission::new(if disk.is_direct { disk.medium } else { Medium::Other }),
+            admission: Admission::new(medium),
+            vigil: may_poll.then(Vigil::default),
             next_kick: Time::NEVER,
             is_unsubmitted: false,
         })
@@ -77,6 +82,9 @@ impl Ring {
     }
 
     fn start(&mut self, now: Time, Io { id, class, op }: Io, flags: Flags) {
+        if let (Some(vigil), IoClass::Journal) = (&mut self.vigil, class) {
+            vigil.handle_start(now);
+        }
         let operation = Operation::new(op, self.is_direct);
         let mut flight = InFlight { id, class, started: now, operation, vectors: Vec::new() };
         let entry = flight.entry(Fd(self.file.as_raw_fd())).flags(flags);
@@ -129,7 +137,11 @@ impl Engine for Ring {
 
     fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
         let completion = self.ring.completion().next()?;
-        let InFlight { id, operation, .. } = self.in_flight.remove(completion.user_data() as usize);
+        let InFlight { id, class, started, operation, .. } =
+            self.in_flight.remove(completion.user_data() as usize);
+        if let (Some(vigil), IoClass::Journal) = (&mut self.vigil, class) {
+            vigil.handle_end(crate::now(), started);
+        }
         if !self.admission.is_empty() {
             self.next_kick = Time(0);
         }
@@ -143,6 +155,10 @@ impl Engine for Ring {
 
     fn poll_timeout(&self) -> Time {
         if self.is_unsubmitted { Time(0) } else { self.next_kick }
+    }
+
+    fn awake_until(&self) -> Option<Time> {
+        self.vigil.as_ref()?.awake_until()
     }
 }
 

@@ -172,9 +172,10 @@ impl NodeDaemon {
         }
         self.reactor.transmit(&mut self.node);
         self.disk.kick(now);
+        self.reactor.stay_awake(self.disk.awake_until());
         if now >= self.next_cpu_reading {
             self.next_cpu_reading = now + CPU_READING;
-            self.node.handle_cpu_time(ballast_runtime::cpu_time());
+            self.node.handle_cpu_time(self.reactor.working_time());
         }
         if self.node.map().epoch != epoch {
             self.keyring.set_revoked(self.node.map().settings.revoked.iter().copied());
