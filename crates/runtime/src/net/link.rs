@@ -95,10 +95,10 @@ impl Link {
         unpack(&mut Assembler::default(), &self.identity, frames, deliver)
     }
 
-    /// Takes all of `frames`, and writes as much as the socket will have.
-    pub fn send(&mut self, frames: &[u8], scratch: &mut [u8]) -> Result<(), LinkError> {
+    /// Takes all of `parts`, which make whole frames, and writes as much as the socket will have.
+    pub fn send(&mut self, parts: &[&[u8]], scratch: &mut [u8]) -> Result<(), LinkError> {
         let mut filled = 0;
-        for content in frames.chunks(MOST_CONTENT) {
+        for content in parts.iter().flat_map(|part| part.chunks(MOST_CONTENT)) {
             if scratch.len() - filled < MOST_RECORD {
                 self.write(&scratch[..filled])?;
                 filled = 0;

@@ -63,7 +63,7 @@ impl Shortcut {
     /// Takes a turn's frames, unless they had better go over the link.
     pub fn send(&mut self, now: Time, postbox: &mut Postbox, frames: &mut Vec<u8>) -> bool {
         if frames.len() > MOST_FRAMES {
-            self.direct_until = self.direct_until.max(now + AFTER_BULK);
+            self.handle_bulk(now);
         }
         let way = self.sending.as_mut().filter(|_| now >= self.direct_until);
         let Some((Way { offer, seal, sent }, pipe)) = way.zip(postbox.open_pipe(now)) else {
@@ -77,6 +77,11 @@ impl Shortcut {
             frames,
         );
         true
+    }
+
+    /// More than a parcel holds has gone over the link, and none is to overtake it.
+    pub fn handle_bulk(&mut self, now: Time) {
+        self.direct_until = self.direct_until.max(now + AFTER_BULK);
     }
 
     /// The frames in a parcel from the peer, or in one of ours that has come back.

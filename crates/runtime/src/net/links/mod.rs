@@ -36,6 +36,8 @@ const BACKOFF_WHEN_REJECTED: Duration = Duration::from_secs(1);
 /// Buffers for a turn's frames are used again, if they are no more and no larger than this.
 const SPARE_BUFFERS: usize = 32;
 const SPARE_BUFFER_BYTES: usize = 1 << 20;
+/// Copying a payload this long costs more than a write of its own.
+const BULK: usize = 128 << 10;
 
 /// A link's place in the slab, and its token.
 type Key = usize;
@@ -204,7 +206,23 @@ impl Links {
             self.addressed.push(peer);
         }
         let payload = frame::encode(message, &mut route.unsent);
-        route.unsent.extend_from_slice(&payload);
+        match route.sending {
+            Some(key) if payload.len() >= BULK => self.send_bulk(key, peer, &payload),
+            _ => route.unsent.extend_from_slice(&payload),
+        }
+    }
+
+    /// Sends what waits for `peer` at once, and seals the last payload from where it lies.
+    fn send_bulk(&mut self, key: Key, peer: Peer, payload: &[u8]) {
+        let frames = mem::take(&mut self.routes.entry(peer).or_default().unsent);
+        let Open { link, shortcut, .. } = &mut self.open[key];
+        if let Some(shortcut) = shortcut {
+            shortcut.handle_bulk(now());
+        }
+        if let Err(error) = link.send(&[&frames, payload], &mut self.scratch) {
+            self.fail(key, &error);
+        }
+        self.keep_spare(frames);
     }
 
     /// Sends what waits for `peer`, if there is a link to it.
@@ -218,15 +236,20 @@ impl Links {
         let relay = shortcut.as_mut().zip(self.postbox.as_mut()).filter(|_| link.backlog() == 0);
         if !frames.is_empty()
             && !relay.is_some_and(|(shortcut, postbox)| shortcut.send(now, postbox, &mut frames))
-            && let Err(error) = link.send(&frames, &mut self.scratch)
+            && let Err(error) = link.send(&[&frames], &mut self.scratch)
         {
             self.fail(key, &error);
         }
-        if self.spare_buffers.len() < SPARE_BUFFERS && frames.capacity() <= SPARE_BUFFER_BYTES {
+        self.keep_spare(frames);
+        true
+    }
+
+    fn keep_spare(&mut self, mut frames: Vec<u8>) {
+        let is_useful = (1..=SPARE_BUFFER_BYTES).contains(&frames.capacity());
+        if is_useful && self.spare_buffers.len() < SPARE_BUFFERS {
             frames.clear();
             self.spare_buffers.push(frames);
         }
-        true
     }
 
     fn dial(&mut self, peer: Peer, machine: &impl Machine) {

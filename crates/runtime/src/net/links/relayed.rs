@@ -18,7 +18,7 @@ impl Links {
         let ((shortcut, offer), mut frames) = (Shortcut::new(postbox, key), Vec::new());
         open.shortcut = Some(Box::new(shortcut));
         frame::encode(Message::Offer(Box::new(offer)), &mut frames);
-        open.link.send(&frames, &mut self.scratch)
+        open.link.send(&[&frames], &mut self.scratch)
     }
 
     pub(super) fn read_parcels(&mut self, now: Time, machine: &mut impl Machine) {
@@ -48,7 +48,7 @@ impl Links {
     ) -> Result<(), LinkError> {
         let (kind, Open { link, shortcut, .. }) = (parcel.label.kind(), &mut self.open[key]);
         match shortcut.as_mut().and_then(|shortcut| shortcut.open(now, parcel)) {
-            Some(frames) if kind == Kind::Returned => link.send(frames, &mut self.scratch),
+            Some(frames) if kind == Kind::Returned => link.send(&[frames], &mut self.scratch),
             Some(frames) => link.receive_relayed(frames, |message| {
                 self.delivered += 1;
                 machine.handle_message(now, link.peer, message);
