@@ -44,7 +44,8 @@ operation wakes its own worker and rings the device by itself. Nodes' CPU for ea
 
 Now the file is opened without access times, and operations start on our thread only while fewer than 64
 are in flight and none is 10 ms old. In the same stall the longest submission was 5 to 7 ms, on a
-machine with a load of 50. What remains is a disk that hangs while other programs keep its queue full.
+machine with a load of 50. What remains is a disk that hangs while other programs keep its queue full. That rule
+turned out to hold a busy disk to a third of its speed: see [real-disk.md](real-disk.md).
 
 On tmpfs io_uring always uses a worker. A plain call took 1.3 µs to read a block and 2.7 µs to write
 two (busy), a tenth of a wake-up, and memory cannot hang. So those run on the spot.

@@ -54,8 +54,8 @@ core from 12,100 to 9,600, and did nothing for the open-loop tail. 1 MiB reads r
 **That the real disk's gain would survive its safeguard.** The prototype started operations on the node's
 thread whenever fewer than 64 were in flight. What landed also demands that none be 10 ms old
 ([io-runtime.md](io-runtime.md)), and the final run is back at 5,700 reads for each core. The likely cause
-is that a saturated disk's queue is itself that long. A better sign of a hung disk would be that nothing
-completes; we have not tried it.
+is that a saturated disk's queue is itself that long. So it was: [real-disk.md](real-disk.md) has the proof
+and the cure.
 
 **Fewer journal writes in flight**, to spare a real disk its flushes. Peak writes were 27,400 a second
 with four, 26,300 with two and 17,800 with one, and the open-loop p99 was no better.
@@ -77,6 +77,20 @@ TCP and TLS off the node's thread, which keeps all the state.
 
 A node gains a third from a second core, and every request pays two hand-offs. So couriers are for a node
 that fills its core, and are off by default.
+
+## Large reads
+
+We had blamed the gateway's lanes, but twice as many gained little, so we looked at the nodes. Nearly a fifth of
+their time (on a busy Xeon) was copying, and each payload was copied into its link's buffer. A large one is now sealed from where it lies (`f9f7d1a`).
+1 MiB reads in MiB/s, in a prototype:
+
+| | copied | sealed in place | and glibc told to keep its memory |
+| --- | --- | --- | --- |
+| four lanes | 2,550 | 2,710 | |
+| eight lanes | 3,210 | 4,130 | 4,560 |
+
+Four lanes stay the default, for the sake of writes for each core. The last column (`MALLOC_TOP_PAD_` of 16 MB, and
+`MALLOC_MMAP_THRESHOLD_` of 4 MB) was left: a node has only 48 MiB at scale.
 
 ## What would come next
 
