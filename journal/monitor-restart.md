@@ -38,5 +38,8 @@ before having it in its own log, which no Raft does. Without merging states that
 finish in three minutes; now the whole search takes about five seconds. And the model knows nothing of liveness: the simulator
 found that when the monitor with the best log was itself emptied, the others waited for that log for ever. They now ask again.
 
-**Not covered.** With five monitors, two old disks at once can still lose an entry, if the only other monitor that had it
-is down. With three they wait for it.
+**Two old disks of five.** This was left open at first: two old monitors reported for each other, and with two that had missed an
+entry they outvoted the dead one that had it. Given a second lost disk, the model finds both failures under "reports and lives". Now
+a report says whether its sender is *sound*, and only sound monitors make up the overlap, unless everyone has reported. The model
+finds nothing against that. Its second monitor only reports, and never finishes rejoining; the simulator's stories do the rest.
+[markers.md](markers.md) says how a monitor stays sound across a restart.

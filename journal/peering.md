@@ -34,9 +34,8 @@ would close the gap, at the price of an operator after every power cut that kill
 A fourth found a new monitor dropping the third member in favour of a "witness" that had in fact
 restarted and not yet said so. A verdict now waits for a heartbeat from a witness in each group.
 
-So this still gets by: two disks of one group rolled back by less than about 0.75 s, *and* the third
-away for over 20 s. The lost writes then stay lost. Members refuse a gateway that saw them, but only
-until those members restart, and a gateway that has itself restarted cannot tell.
+That still left a gap: two disks rolled back by less than about 0.75 s, *and* the third away for over
+20 s. The wait is now gone, and the two-report rule with it: see [markers.md](markers.md).
 
 **A blank disk counts only when nobody else could come.** The design never counts it. But failover
 takes milliseconds, so killing a cluster's processes one after another leaves many acting sets of

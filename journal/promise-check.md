@@ -55,7 +55,8 @@ got an error. The bytes that changed are estimated from the count of writes.
 | stopped with SIGTERM | 4 ms (50) | 4 ms | 1.05 |
 
 **The 189 ms is a miss.** The other two runs gave 1 and 4 ms, and six runs on earlier commits gave 6 ms at most. Its cause is
-not known, as the benchmark kept no logs. It is close to TCP's least retransmission time, but that is only a guess.
+not known, as the benchmark kept no logs. It is close to TCP's least retransmission time, but that is only a guess. It was later reproduced and cured:
+see [endless-waits.md](endless-waits.md).
 
 ## What it found
 
@@ -77,7 +78,9 @@ with a stamp that the shared search had since come to use itself, and now refuse
 The first 55 scenarios, which covered what the design lists, found stalls but no wrong answer. Every wrong answer came from
 making one fault as small as it can be: a disk that goes back by one write, not by a second.
 
-## The gap that remains
+## The gap that remained
+
+It has since been closed: see [markers.md](markers.md).
 
 If two of a group's disks both lose their last 0.75 s or less, and the third member stays away for more than 20 s, the group
 goes on without those writes. This is three faults at once, beyond promise 3's "no single" one, but the interface says that

@@ -72,6 +72,18 @@ fn hasten_retransmission(stream: &Socket) -> bool {
     set(TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION.as_millis())
 }
 
+/// Whether the oldest packet has been lost so often that its next try may be long in coming.
+pub fn is_backing_off(stream: &TcpStream) -> bool {
+    // The third byte of `tcp_info` counts its retransmissions.
+    let mut info = [0u8; 3];
+    let (value, mut len) = (info.as_mut_ptr().cast(), info.len() as libc::socklen_t);
+    // SAFETY: the descriptor is open, and `value` points to `len` bytes that outlive the call.
+    unsafe {
+        libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut len)
+    };
+    info[2] >= 3
+}
+
 pub fn open(address: SocketAddr) -> io::Result<Socket> {
     Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
 }

@@ -19,6 +19,7 @@ use slab::Slab;
 
 use super::greeter::{Dial, Greeter, Outcome};
 use super::link::{Direction, Link, LinkError, READ_AT_ONCE, SCRATCH_LEN};
+use super::socket;
 use crate::relay::{Postbox, Shortcut};
 use crate::{Keyring, ReactorConfig, now};
 
@@ -28,8 +29,10 @@ const MOST_QUEUED: usize = 32 << 20;
 /// it had lost the older link.
 const CROSSING: Duration = Duration::from_secs(1);
 /// A message after this long a silence means news of the peer, such as that a cut has healed. It
-/// does not wait for the next try of a dial that began before.
+/// does not wait for the next try of a dial or a retransmission that began before.
 const FRESH_INTEREST: Duration = Duration::from_millis(500);
+/// Only after so many sends with no answer is the kernel asked whether a link has stalled.
+const SUSPECT_AFTER: u8 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 const BACKOFF_WHEN_REJECTED: Duration = Duration::from_secs(1);
@@ -49,6 +52,22 @@ struct Open {
     is_unread: bool,
     /// The end of the stream follows its bytes, and will cause no further event.
     is_ending: bool,
+    /// How many sends there have been since the last read, and when the last was.
+    unanswered: (u8, Time),
+}
+
+impl Open {
+    fn send(&mut self, now: Time, parts: &[&[u8]], scratch: &mut [u8]) -> Result<(), LinkError> {
+        self.unanswered = (self.unanswered.0.saturating_add(1), now);
+        self.link.send(parts, scratch)
+    }
+
+    fn has_long_stalled(&self, now: Time) -> bool {
+        let (sends, last) = self.unanswered;
+        sends >= SUSPECT_AFTER
+            && now - last >= FRESH_INTEREST
+            && socket::is_backing_off(&self.link.stream)
+    }
 }
 
 #[derive(Default)]
@@ -170,6 +189,7 @@ impl Links {
     fn read(&mut self, now: Time, key: Key, machine: &mut impl Machine) {
         let open = &mut self.open[key];
         let peer = open.link.peer;
+        open.unanswered.0 = 0;
         let deliver = |message| match (message, open.shortcut.as_mut().zip(self.postbox.as_ref())) {
             (Message::Offer(offer), Some((shortcut, postbox))) => shortcut.accept(postbox, *offer),
             (Message::Offer(_), None) => {}
@@ -207,7 +227,9 @@ impl Links {
         }
         let payload = frame::encode(message, &mut route.unsent);
         match route.sending {
-            Some(key) if payload.len() >= BULK => self.send_bulk(key, peer, &payload),
+            Some(key) if payload.len() >= BULK && !self.open[key].has_long_stalled(now()) => {
+                self.send_bulk(key, peer, &payload)
+            }
             _ => route.unsent.extend_from_slice(&payload),
         }
     }
@@ -215,11 +237,11 @@ impl Links {
     /// Sends what waits for `peer` at once, and seals the last payload from where it lies.
     fn send_bulk(&mut self, key: Key, peer: Peer, payload: &[u8]) {
         let frames = mem::take(&mut self.routes.entry(peer).or_default().unsent);
-        let Open { link, shortcut, .. } = &mut self.open[key];
-        if let Some(shortcut) = shortcut {
-            shortcut.handle_bulk(now());
+        let (now, open) = (now(), &mut self.open[key]);
+        if let Some(shortcut) = &mut open.shortcut {
+            shortcut.handle_bulk(now);
         }
-        if let Err(error) = link.send(&[&frames, payload], &mut self.scratch) {
+        if let Err(error) = open.send(now, &[&frames, payload], &mut self.scratch) {
             self.fail(key, &error);
         }
         self.keep_spare(frames);
@@ -230,13 +252,18 @@ impl Links {
         let Some(Route { sending: Some(key), unsent, .. }) = self.routes.get_mut(&peer) else {
             return false;
         };
-        let (key, mut frames) = (*key, mem::take(unsent));
-        let Open { link, shortcut, .. } = &mut self.open[key];
+        let key = *key;
+        if self.open[key].has_long_stalled(now) {
+            self.close(key);
+            return self.send(now, peer);
+        }
+        let (mut frames, open) = (mem::take(unsent), &mut self.open[key]);
         // A parcel must not overtake what is queued on the link.
-        let relay = shortcut.as_mut().zip(self.postbox.as_mut()).filter(|_| link.backlog() == 0);
+        let relay =
+            open.shortcut.as_mut().zip(self.postbox.as_mut()).filter(|_| open.link.backlog() == 0);
         if !frames.is_empty()
             && !relay.is_some_and(|(shortcut, postbox)| shortcut.send(now, postbox, &mut frames))
-            && let Err(error) = link.send(&[&frames], &mut self.scratch)
+            && let Err(error) = open.send(now, &[&frames], &mut self.scratch)
         {
             self.fail(key, &error);
         }
@@ -300,6 +327,7 @@ impl Links {
             since: now,
             is_unread: true,
             is_ending: false,
+            unanswered: (0, now),
         });
         self.unread.push_back(key);
         let route = self.routes.entry(peer).or_default();

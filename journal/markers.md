@@ -1,0 +1,48 @@
+# Proving that a disk has not gone back
+
+**The problem.** A group with no witness waited 20 s for a missing member, and then went on with two. If both had lost their last
+moment, less than a heartbeat, acknowledged writes were lost. Five monitors had the same hole. Nine scenarios written to enter these
+gaps all failed on commit 95379ec. But "kill every process, start all but one" must end in service with no operator, and from the
+disks alone the two cases look the same.
+
+| option | closes the gap | after a kill, with one node down | cost |
+| --- | --- | --- | --- |
+| wait 20 s, then go on | no | 20 s | |
+| always wait for every member | yes | an operator | |
+| tell the monitors before each acknowledgement | yes | at once | Raft on the write path |
+| note the mark in a second file on disk | no: it goes back with the machine's image | | a second flush |
+| a clean stop, recorded at the monitors | yes | an operator | helps only an orderly shutdown. Not built |
+| **a marker in the host's memory** | yes | at once | three stores to a mapped page for each turn |
+
+A witness was always just a process whose memory vouched for its disk. The marker lets that memory outlive the process. In
+`one-stays-down` the longest wait fell from the fixed 20 s to 0.13 s (one run, on a busy machine). The price is an operator after a
+real power cut that kills a node or monitor, unless `trust-disks` is on.
+
+**Why a lineage.** Roll back, boot, kill, boot again: the second boot finds a marker that matches. Our first sketch kept the
+epoch of the last break in the marker, and had a window at each step of booting, and another if the disk had run on a second host
+meanwhile. A random number that changes at each break has neither. The monitors compare it with the last one, and keep the epoch.
+
+**Opening a disk moves it on.** Recovery writes a record, so an old copy that is opened often enough overtakes any marker. The disk
+is judged as it was found, and the marker is erased before the disk is opened.
+
+**It only acquits.** A marker that is ahead proves that the disk is old, and using that would catch a group whose every member went
+back. But a whole cluster restored from a copy looks just the same, and must come up. So that case stays uncaught.
+
+**Witnesses that are already dead.** The rule was right and twice not enough, because the monitor drops members in favour of
+witnesses that it merely believes alive. By reading: two members are down, the third dies unnoticed, and one of the two boots. By seed
+11965, once the search rolled two disks back: an order to sideline a node arrived in a cold start, before the others' boots were
+judged. Each dropped the only good copy. Now the primary must say that it has heard a witness, and a live node goes only while
+a witness's link is open. A host that loses power leaves its link open for a moment, so one coincidence remains: two hosts lose power
+and return with old disks, just as the third is sidelined.
+
+**All the monitors at once.** A check from outside rolled every monitor back to before a drain. They elected a leader, the old
+acting sets had no logs, and acknowledged blocks read as zeroes. Going back by one `volume create` gave that volume's bytes to the
+next. Nodes know better, so a leader that hears of a later epoch, incarnation or volume now stops. This is detection and not
+proof: it misses a change that no node has seen, and a node that comes late may find its evidence overtaken.
+
+**Another timer.** A catch-up that needed a block which only a dead member might have gave up after five minutes, and exchanged
+the good copy for a bad one. It now waits for that member or an operator, and `status` says so.
+
+**A suspicion that no longer applies.** A blank disk that had begun to learn was no longer blank to peering, and so by the code
+counted as one of the two reports. With that rule gone,
+no report counts for more than its sender's presence.
