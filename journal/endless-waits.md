@@ -22,7 +22,7 @@ within its interval, and the next interval inherits it.
 ## The 189 ms as a cut healed
 
 One run of `bench/failover` had it, and we guessed at TCP's retransmission timer. Twelve cuts of 3 s in one run brought it out. The
-figures are the longest wait in the 2.5 s after each healing, with nine nodes, unoptimised, on a very busy machine.
+figures are the longest wait in the 2.5 s after each healing, with nine nodes of a debug build, on a very busy machine.
 
 | | healings | the worst three, ms | the node was kept out until the next cut |
 | --- | --- | --- | --- |
