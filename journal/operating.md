@@ -42,6 +42,10 @@ and `credential revoke NAME` covers them all. Credentials last five years to mak
 A token carries the authority's whole certificate, which makes it about 700 characters long. A fingerprint would be shorter,
 and would need a certificate verifier of our own.
 
+Revocation had a hole that we found by reading, and then showed with a test. Each monitor checked a caller against its own
+list, and passed the request to the leader once there was one. So a revoked admin only had to knock on a monitor as it
+restarted. A change now costs one more round through the quorum, to ask the leader about the caller.
+
 ## Metrics cost nothing until they are scraped
 
 The data path keeps plain integers that only its own thread touches. A scrape asks that thread for a copy, and one other

@@ -83,7 +83,7 @@ async fn join(
 /// Sign a key. A member that is known by this name keeps its number, so this also renews
 #[utoipa::path(post, path = "/v1/credentials", responses((status = OK, body = Certified)))]
 async fn issue(session: Session, Json(application): Json<Application>) -> Answer {
-    certify(session.as_admin()?, None, application).await
+    certify(session.as_admin().await?, None, application).await
 }
 
 async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -> Answer {

@@ -25,6 +25,8 @@ pub type Answer = Result<Response, ApiError>;
 pub struct Session {
     api: Arc<Api>,
     role: Role,
+    /// Absent on the plain port.
+    serial: Option<u64>,
     key: Key,
 }
 
@@ -32,19 +34,20 @@ impl FromRequestParts<Arc<Api>> for Session {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        Ok(Self { api: api.clone(), role: role_of(parts, api)?, key: key_of(parts)? })
+        let (role, serial) = identify(parts, api)?;
+        Ok(Self { api: api.clone(), role, serial, key: key_of(parts)? })
     }
 }
 
 /// Asked anew for each request, so that a revocation reaches open connections. The plain port is
 /// open only on loopback.
-fn role_of(parts: &Parts, api: &Api) -> Result<Role, ApiError> {
+fn identify(parts: &Parts, api: &Api) -> Result<(Role, Option<u64>), ApiError> {
     match parts.extensions.get().expect("every connection has a caller") {
         Caller::Tls(chain) => match api.keyring.identify(chain.as_deref()) {
-            Ok(identity) => Ok(identity.role),
+            Ok(identity) => Ok((identity.role, Some(identity.serial))),
             Err(error) => Err(ApiError::Unidentified(error.to_string())),
         },
-        Caller::Plain if names_loopback(parts) => Ok(Role::ReadOnly),
+        Caller::Plain if names_loopback(parts) => Ok((Role::ReadOnly, None)),
         Caller::Plain => Err(ApiError::Unidentified("use a loopback address".into())),
     }
 }
@@ -64,26 +67,29 @@ fn key_of(parts: &Parts) -> Result<Key, ApiError> {
     Ok(Key(key.ok_or(admin::Error::Invalid(format!("{KEY_HEADER} must be a 64-bit number")))?))
 }
 
-fn may(role: Role, request: &Request) -> bool {
-    match (role, request) {
-        (Role::Admin, _) => true,
-        (Role::ReadOnly, Request::Query(query)) => *query != Query::Backup,
-        _ => false,
-    }
-}
-
 impl Session {
-    pub fn as_admin(&self) -> Result<&Api, ApiError> {
-        (self.role == Role::Admin)
-            .then_some(&*self.api)
-            .ok_or(ApiError::Forbidden(self.role.as_str()))
+    /// This monitor may have been away during a revocation, so the leader is asked too.
+    pub async fn as_admin(&self) -> Result<&Api, ApiError> {
+        let serial = self.serial.filter(|_| self.role == Role::Admin);
+        let serial = serial.ok_or(ApiError::Forbidden(self.role.as_str()))?;
+        match (self.api.ask)(Key(rand::random()), Request::Query(Query::IsRevoked { serial }))
+            .await?
+        {
+            Reply::IsRevoked(false) => Ok(&self.api),
+            _ => Err(ApiError::Unidentified("this credential has been revoked".into())),
+        }
     }
 
     async fn ask(&self, key: Key, request: Request) -> Result<Reply, ApiError> {
-        if !may(self.role, &request) {
-            return Err(ApiError::Forbidden(self.role.as_str()));
-        }
-        Ok((self.api.ask)(key, request).await?)
+        let api = match (self.role, &request) {
+            (Role::Admin | Role::ReadOnly, Request::Query(query)) if *query != Query::Backup => {
+                &self.api
+            }
+            // It is for when there is no leader to ask.
+            (Role::Admin, Request::DeclareMonitorLost(_)) => &self.api,
+            _ => self.as_admin().await?,
+        };
+        Ok((api.ask)(key, request).await?)
     }
 
     /// Under a key of its own: a caller who could name another's key could share in its answer.
@@ -115,6 +121,7 @@ fn respond(reply: Reply) -> Response {
         }
         Reply::Activity(activity) => Json(activity).into_response(),
         Reply::Certificates(certificates) => Json(certificates).into_response(),
+        Reply::IsRevoked(is_revoked) => Json(is_revoked).into_response(),
         Reply::Volumes(volumes) => Json(volumes).into_response(),
         Reply::Volume(volume) => Json(volume).into_response(),
         Reply::Locate(location) => Json(location).into_response(),

@@ -215,6 +215,24 @@ fn a_revoked_member_is_cut_off_and_stays_out() {
 }
 
 #[test]
+fn a_revoked_admin_gains_nothing_from_a_monitor_that_has_yet_to_hear_of_it() {
+    let cluster = start();
+    issue(&cluster, "admin", "leaver");
+    cluster.kill("monitor-0").unwrap();
+    cluster.run("credential revoke leaver").unwrap();
+    let others = ["monitor-1", "monitor-2"];
+    others.iter().for_each(|name| cluster.pause(name).unwrap());
+    cluster.restart("monitor-0").unwrap();
+    let create = r#"--retry 50 --retry-delay 1 --retry-connrefused --json '[{"name": "mole", "size": 4096, "shared": false}]'"#;
+    thread::scope(|scope| {
+        let attempt = scope.spawn(|| curl(&cluster, Some("leaver"), create, "/v1/volumes").0);
+        thread::sleep(Duration::from_secs(2));
+        others.iter().for_each(|name| cluster.resume(name).unwrap());
+        assert_eq!(attempt.join().unwrap(), 401);
+    });
+}
+
+#[test]
 fn a_new_or_trimmed_block_never_shows_old_bytes() {
     let cluster = Options { nodes: 3, disk_size: 256 * MIB, ..options() }.start().unwrap();
     let status = || cluster.json::<Value>("status").unwrap();

@@ -58,6 +58,9 @@ pub enum Query {
     },
     Activity,
     Certificates,
+    IsRevoked {
+        serial: u64,
+    },
     /// Holds secrets, so it is not for read-only credentials.
     Backup,
 }
@@ -185,6 +188,7 @@ pub enum Reply {
     Events(Vec<Event>),
     Activity(Activity),
     Certificates(Vec<Certificate>),
+    IsRevoked(bool),
     /// For [`Stored::restore`](crate::Stored::restore).
     Backup(Bytes),
     ScrubRound(u64),

@@ -55,7 +55,9 @@ impl Leader {
     pub(super) fn turn_operator_away(&mut self, world: &mut World, witness: NodeId) {
         for ((key, from), (_, request)) in std::mem::take(&mut self.operator.waiting) {
             let answer = match request {
-                Request::Query(Query::Backup) => self.answer(world, &Query::Backup),
+                Request::Query(query @ (Query::Backup | Query::IsRevoked { .. })) => {
+                    self.answer(world, &query)
+                }
                 _ => Err(outdated::complaint(&world.state.name_of(witness.into()))),
             };
             world.errands.push((from, Errand::Answer(key, answer)));

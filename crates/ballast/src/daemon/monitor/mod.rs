@@ -46,6 +46,7 @@ pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
     let (monitor, file) = recover(config, machine)
         .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
     marker_file.keep(monitor.marker());
+    keyring.set_revoked(monitor.map().settings.revoked.iter().copied());
     let (done, saved) = reactor.mailbox();
     let (asker, questions) = reactor.mailbox();
     let saves = file.spawn(done)?;
