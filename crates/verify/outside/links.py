@@ -11,6 +11,7 @@ import select
 import socket
 import struct
 import time
+import urllib.parse
 
 import nbd
 
@@ -23,15 +24,17 @@ class Nbd:
     def __init__(self, uri):
         self.handle, self.waiting = nbd.NBD(), {}
         self.handle.add_meta_context("base:allocation")
+        place = urllib.parse.urlsplit(uri)
+        self.handle.set_export_name(place.path[1:])
         try:
-            self.handle.connect_uri(uri)
-            self.socket = socket.socket(fileno=os.dup(self.handle.aio_get_fd()))
-        except nbd.Error as error:
-            raise Broken(error.string) from None
-        # A machine that has lost power closes nothing.
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
-            self.socket.setsockopt(socket.IPPROTO_TCP, option, 2)
+            self.socket = socket.create_connection((place.hostname, place.port))
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # A machine that has lost power closes nothing.
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
+            self.handle.connect_socket(os.dup(self.socket.fileno()))
+        except (OSError, nbd.Error) as error:
+            raise Broken(error) from None
 
     def has_room(self):
         return len(self.waiting) < 24

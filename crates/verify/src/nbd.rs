@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
-use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use rustix::net::sockopt::{Timeout, set_socket_keepalive, set_socket_timeout, set_tcp_keepidle};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use slab::Slab;
 
@@ -203,7 +203,15 @@ fn dial(uri: &str) -> Result<(OwnedFd, &str), Error> {
     let has_port = host.contains(':') && !host.ends_with(']');
     let stream = TcpStream::connect(if has_port { host.into() } else { format!("{host}:10809") })?;
     stream.set_nodelay(true)?;
+    keep_alive(&stream).map_err(io::Error::from)?;
     Ok((stream.into(), export_name(uri)))
+}
+
+/// The server speaks first, so a connection that it lost as its listener closed would never be found
+/// dead. A live kernel answers these probes, and so they excuse no server that hangs.
+fn keep_alive(stream: &TcpStream) -> Result<(), Errno> {
+    set_socket_keepalive(stream, true)?;
+    set_tcp_keepidle(stream, Duration::from_secs(2))
 }
 
 /// Returns the export's size.
