@@ -23,6 +23,7 @@ pub use disk::{Disk, DiskError, DiskQueue};
 pub use mailbox::{Mailbox, Sender, Waker};
 pub use marker::MarkerFile;
 pub use mio::Interest;
+pub use net::{Way, Ways};
 pub use poller::Ready;
 pub use reactor::{Reactor, ReactorConfig, ReactorError};
 pub use relay::{Relay, RelayCounts, RelayError};

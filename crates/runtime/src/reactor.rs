@@ -15,7 +15,7 @@ use crate::clock::cpu_time;
 use crate::courier::{self, Courier};
 use crate::net::{Greeter, Links, socket};
 use crate::poller::{DISK, Poller, Ready, host_token};
-use crate::{Keyring, Mailbox, Sender, Waker};
+use crate::{Keyring, Mailbox, Sender, Waker, Ways};
 
 #[derive(Clone)]
 pub struct ReactorConfig {
@@ -42,6 +42,7 @@ pub struct Reactor {
     network: Network,
     address: Option<SocketAddr>,
     awake_until: Option<Time>,
+    ways: Ways,
 }
 
 enum Network {
@@ -60,10 +61,10 @@ impl Reactor {
         if couriers == 0 {
             return Ok(linked.remove(0));
         }
-        let (poller, address) = (Poller::new()?, linked[0].address);
+        let (poller, address, ways) = (Poller::new()?, linked[0].address, linked[0].ways.clone());
         let couriers = linked.into_iter().map(|it| Courier::spawn(it, poller.waker.clone()));
         let network = Network::Couriers(couriers.collect::<io::Result<_>>()?);
-        Ok(Self { poller, network, address, awake_until: None })
+        Ok(Self { poller, network, address, awake_until: None, ways })
     }
 
     /// Reactors behind one address, each with the links to a share of the peers.
@@ -77,13 +78,15 @@ impl Reactor {
         let pollers = (0..count).map(|_| Poller::new()).collect::<io::Result<Vec<_>>>()?;
         let greeters =
             Greeter::spawn(config.clone(), listener, pollers.iter().map(|it| &it.waker))?;
+        let ways = Ways::default();
         let join = |(poller, greeter): (Poller, _)| {
-            let links = Links::new(&config, greeter, poller.registry().try_clone()?);
+            let links = Links::new(&config, greeter, ways.clone(), poller.registry().try_clone()?);
             Ok(Self {
                 poller,
                 network: Network::Links(Box::new(links)),
                 address,
                 awake_until: None,
+                ways: ways.clone(),
             })
         };
         pollers.into_iter().zip(greeters).map(join).collect()
@@ -92,6 +95,10 @@ impl Reactor {
     /// Where it listens.
     pub fn address(&self) -> Option<SocketAddr> {
         self.address
+    }
+
+    pub fn ways(&self) -> Ways {
+        self.ways.clone()
     }
 
     pub fn waker(&self) -> Waker {

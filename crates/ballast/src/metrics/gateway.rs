@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 
 use ballast_gateway::{Counters, Gateway, Latencies, VolumeStats};
+use ballast_runtime::Ways;
 
-use super::Page;
+use super::{Page, describe_ways};
 
 /// Only so many volumes get series of their own: those that have done the most.
 const MOST_VOLUMES: usize = 500;
@@ -12,14 +13,16 @@ const MOST_VOLUMES: usize = 500;
 pub struct LaneSnapshot {
     latencies: Latencies,
     counters: Counters,
+    ways: Ways,
     volumes: Vec<(String, VolumeStats)>,
 }
 
 impl LaneSnapshot {
-    pub fn of(gateway: &Gateway) -> Self {
+    pub fn of(gateway: &Gateway, ways: Ways) -> Self {
         Self {
             latencies: gateway.latencies().clone(),
             counters: gateway.counters(),
+            ways,
             volumes: gateway.volumes().map(|(name, stats)| (name.to_owned(), *stats)).collect(),
         }
     }
@@ -55,6 +58,7 @@ pub fn describe(lanes: Vec<LaneSnapshot>) -> Page {
     for (name, help, count) in COUNTERS {
         page.single(name, help, lanes.iter().map(|lane| count(&lane.counters)).sum::<u64>());
     }
+    describe_ways(&mut page, lanes.iter().map(|lane| &lane.ways));
 
     let mut volumes: Vec<_> = lanes.into_iter().flat_map(|lane| lane.volumes).collect();
     page.single("gateway_open_volumes", "Volumes attached here.", volumes.len());

@@ -18,6 +18,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Extension, Router};
 use ballast_runtime::trust::{Credential, Role};
+use ballast_runtime::{Way, Ways};
 use ballast_wire::Histogram;
 
 use crate::http::{Caller, Server};
@@ -50,6 +51,15 @@ pub fn serve<F: Future<Output = Page> + Send + 'static>(
         Some(address) if address.ip().is_loopback() => server.serve_plain(address, router),
         Some(address) => server.serve_tls(address, router),
         None => Ok(()),
+    }
+}
+
+fn describe_ways<'a>(page: &mut Page, threads: impl Iterator<Item = &'a Ways> + Clone) {
+    page.family("sends_total", "Batches of messages for one peer, by the way that they went.");
+    for (name, way) in
+        [("direct", Way::Direct), ("relayed", Way::Relayed), ("returned", Way::Returned)]
+    {
+        page.sample(&[("way", name)], threads.clone().map(|ways| ways.count(way)).sum::<u64>());
     }
 }
 

@@ -2,10 +2,11 @@
 
 use ballast_map::{CHUNK_SIZE, Epoch};
 use ballast_node::Node;
+use ballast_runtime::Ways;
 use ballast_store::Stats;
 use ballast_wire::Histogram;
 
-use super::Page;
+use super::{Page, describe_ways};
 
 pub struct Snapshot {
     epoch: Epoch,
@@ -14,10 +15,11 @@ pub struct Snapshot {
     free_chunks: u32,
     stats: Stats,
     waits: [Histogram; 2],
+    ways: Ways,
 }
 
 impl Snapshot {
-    pub fn of(node: &Node) -> Self {
+    pub fn of(node: &Node, ways: Ways) -> Self {
         let store = node.store();
         Self {
             epoch: node.map().epoch,
@@ -26,6 +28,7 @@ impl Snapshot {
             free_chunks: store.free_chunks(),
             stats: *store.stats(),
             waits: node.disk_waits(),
+            ways,
         }
     }
 
@@ -50,6 +53,7 @@ impl Snapshot {
             .sample(&[("kind", "read")], stats.bytes_read)
             .sample(&[("kind", "write")], stats.bytes_written);
         page.single("disk_read_errors_total", "Reads that the disk failed.", stats.read_errors);
+        describe_ways(&mut page, [&self.ways].into_iter());
         page
     }
 }

@@ -11,6 +11,8 @@ mod links;
 mod negotiation;
 mod records;
 pub mod socket;
+mod ways;
 
 pub use greeter::{Greeter, share_of};
 pub use links::Links;
+pub use ways::{Way, Ways};

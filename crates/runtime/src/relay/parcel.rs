@@ -1,11 +1,13 @@
 //! What travels through a relay: a label that anyone may read, and a body that only its ends can.
 
+use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
 
 use ballast_wire::Slot;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+const VERSION: u8 = 1;
 pub const LABEL_LEN: usize = size_of::<Label>();
 /// Label included. More than this fills packets by itself, and would hold up what is behind it.
 pub const MOST_PARCEL: usize = 48 << 10;
@@ -24,6 +26,8 @@ pub enum Kind {
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct Label {
+    /// First in every version, so that any two can tell that they differ.
+    version: u8,
     body_len: U16,
     kind: u8,
     /// The relay at the other end of the trunk: the one that it is for, and then the one that it is from.
@@ -54,12 +58,12 @@ impl From<Slot> for End {
 
 impl Label {
     pub fn beat() -> Self {
-        Self::new_zeroed()
+        Self { version: VERSION, ..Self::new_zeroed() }
     }
 
     pub fn claim(postbox: u64) -> Self {
         let from = Slot { postbox, link: 0, generation: 0 }.into();
-        Self { kind: Kind::Claim as u8, from, ..Self::new_zeroed() }
+        Self { kind: Kind::Claim as u8, from, ..Self::beat() }
     }
 
     pub fn outward(relay: SocketAddr, to: Slot, from: Slot, sequence: u64, len: usize) -> Self {
@@ -69,13 +73,13 @@ impl Label {
             to: to.into(),
             from: from.into(),
             sequence: sequence.into(),
-            ..Self::new_zeroed()
+            ..Self::beat()
         };
         label.set_relay(relay);
         label
     }
 
-    /// A kind from a later version is taken for a beat.
+    /// A kind that does not exist is taken for a beat.
     pub fn kind(&self) -> Kind {
         let kinds = [Kind::Outward, Kind::Returned, Kind::Claim];
         kinds.into_iter().find(|kind| *kind as u8 == self.kind).unwrap_or(Kind::Beat)
@@ -112,14 +116,20 @@ impl Parcel<'_> {
 }
 
 /// How many of `bytes` are whole parcels.
-pub fn whole_len(bytes: &[u8]) -> usize {
+pub fn whole_len(bytes: &[u8]) -> io::Result<usize> {
     let mut rest = bytes;
     while let Ok((label, after)) = Label::ref_from_prefix(rest)
+        && label.version == VERSION
         && let Some(next) = after.get(label.body_len.get().into()..)
     {
         rest = next;
     }
-    bytes.len() - rest.len()
+    match rest.first() {
+        None | Some(&VERSION) => Ok(bytes.len() - rest.len()),
+        Some(other) => Err(io::Error::other(format!(
+            "its parcels are of version {other}, and ours of {VERSION}"
+        ))),
+    }
 }
 
 /// The whole parcels at the start of `bytes`.
@@ -137,6 +147,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn another_version_is_refused_by_number() {
+        let stream = [Label::beat().as_bytes(), &[9]].concat();
+        assert!(whole_len(&stream).unwrap_err().to_string().contains("version 9"));
+    }
+
+    #[test]
     fn a_stream_that_is_cut_anywhere_gives_only_whole_parcels() {
         let (to, from) = (
             Slot { postbox: 1, link: 2, generation: 3 },
@@ -146,7 +162,7 @@ mod tests {
             let one = [Label::outward(relay, to, from, 7, 4).as_bytes(), b"body"].concat();
             for cut in 0..=2 * one.len() {
                 let mut stream = one.repeat(2)[..cut].to_vec();
-                assert_eq!(whole_len(&stream), cut - cut % one.len());
+                assert_eq!(whole_len(&stream).unwrap(), cut - cut % one.len());
                 assert_eq!(parcels(&mut stream).count(), cut / one.len());
                 for mut parcel in parcels(&mut stream) {
                     assert_eq!((parcel.label.relay(), parcel.label.destination()), (relay, to));

@@ -103,7 +103,7 @@ impl Pipe {
         }
         scratch[..kept].copy_from_slice(&self.partial);
         let filled = &mut scratch[..kept + len];
-        let (whole, partial) = filled.split_at_mut(whole_len(filled));
+        let (whole, partial) = filled.split_at_mut(whole_len(filled)?);
         self.partial = partial.to_vec();
         Ok(whole)
     }

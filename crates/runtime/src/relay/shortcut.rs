@@ -26,11 +26,11 @@ const AFTER_RETURN: Duration = Duration::from_millis(500);
 pub struct Shortcut {
     pub slot: Slot,
     receiving: Seal,
-    sending: Option<Way>,
+    sending: Option<Outbound>,
     direct_until: Time,
 }
 
-struct Way {
+struct Outbound {
     offer: Offer,
     seal: Seal,
     sent: u64,
@@ -56,7 +56,7 @@ impl Shortcut {
     /// Daemons that share a relay share a host, and have no packets to save.
     pub fn accept(&mut self, postbox: &Postbox, offer: Offer) {
         if self.sending.is_none() && offer.relay != postbox.relay {
-            self.sending = Some(Way { seal: Seal::new(offer.secret), offer, sent: 0 });
+            self.sending = Some(Outbound { seal: Seal::new(offer.secret), offer, sent: 0 });
         }
     }
 
@@ -65,8 +65,9 @@ impl Shortcut {
         if frames.len() > MOST_FRAMES {
             self.handle_bulk(now);
         }
-        let way = self.sending.as_mut().filter(|_| now >= self.direct_until);
-        let Some((Way { offer, seal, sent }, pipe)) = way.zip(postbox.open_pipe(now)) else {
+        let outbound = self.sending.as_mut().filter(|_| now >= self.direct_until);
+        let Some((Outbound { offer, seal, sent }, pipe)) = outbound.zip(postbox.open_pipe(now))
+        else {
             return false;
         };
         *sent += 1;

@@ -142,9 +142,10 @@ fn a_strangers_noise_reaches_nobody() {
     let mut pair = Pair::start();
     let mut stranger = TcpStream::connect(pair.addresses[1]).unwrap();
     for round in 0..2000_usize {
-        // Small bytes, so that it often reads as short parcels of every kind.
-        let noise: Vec<_> =
-            (0..64).map(|at| ((round * 64 + at).pow(2) % 251 % 7 / 2) as u8).collect();
+        // A label of the right version and length, of any kind, and noise for the rest.
+        let mut noise: Vec<_> =
+            (0..62 + round % 200).map(|at| (round * 31 + at * at) as u8).collect();
+        noise[..4].copy_from_slice(&[1, (round % 200) as u8, 0, (round % 5) as u8]);
         stranger.write_all(&noise).unwrap();
         pair.relays[1].as_mut().unwrap().turn(Time(0)).unwrap();
     }

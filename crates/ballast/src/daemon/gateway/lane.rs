@@ -42,7 +42,7 @@ struct Seat {
 
 pub struct Lane {
     pub gateway: Gateway,
-    reactor: Reactor,
+    pub reactor: Reactor,
     reservations: FxHashMap<ClientId, Reservation>,
     seats: FxHashMap<ClientId, Seat>,
     lists: FxHashMap<Ticket, Reply<Vec<Listing>>>,

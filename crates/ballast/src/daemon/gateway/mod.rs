@@ -56,7 +56,11 @@ async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
     let scraped = lanes.clone();
     metrics::serve(&Server::start(&keyring, &config.credential)?, config.metrics, move || {
         let lanes = scraped.clone();
-        async move { describe(lanes.ask_all(|lane, _| LaneSnapshot::of(&lane.gateway)).await) }
+        async move {
+            describe(
+                lanes.ask_all(|lane, _| LaneSnapshot::of(&lane.gateway, lane.reactor.ways())).await,
+            )
+        }
     })?;
     tokio::select! {
         () = lobby.serve(&lanes) => {}

@@ -119,7 +119,7 @@ impl NodeDaemon {
         while !stop.is_raised() {
             self.turn(self.revival.poll_timeout())?;
             while let Some(reply) = self.scrapes.take() {
-                _ = reply.send(Snapshot::of(&self.node));
+                _ = reply.send(Snapshot::of(&self.node, self.reactor.ways()));
             }
             if self.node.store().is_faulty() {
                 self.revive();

@@ -21,7 +21,7 @@ use super::greeter::{Dial, Greeter, Outcome};
 use super::link::{Direction, Link, LinkError, READ_AT_ONCE, SCRATCH_LEN};
 use super::socket;
 use crate::relay::{Postbox, Shortcut};
-use crate::{Keyring, ReactorConfig, now};
+use crate::{Keyring, ReactorConfig, Way, Ways, now};
 
 /// Messages for a peer that is this far behind are dropped. Their senders try again.
 const MOST_QUEUED: usize = 32 << 20;
@@ -89,6 +89,7 @@ pub struct Links {
     greeter: Greeter,
     keyring: Keyring,
     postbox: Option<Postbox>,
+    ways: Ways,
     revocations_seen: u64,
     open: Slab<Open>,
     routes: FxHashMap<Peer, Route>,
@@ -103,12 +104,13 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(config: &ReactorConfig, greeter: Greeter, registry: Registry) -> Self {
+    pub fn new(config: &ReactorConfig, greeter: Greeter, ways: Ways, registry: Registry) -> Self {
         Self {
             registry,
             greeter,
             keyring: config.keyring.clone(),
             postbox: config.relay.map(Postbox::new),
+            ways,
             revocations_seen: 0,
             open: Slab::new(),
             routes: FxHashMap::default(),
@@ -241,6 +243,7 @@ impl Links {
         if let Some(shortcut) = &mut open.shortcut {
             shortcut.handle_bulk(now);
         }
+        self.ways.record(Way::Direct);
         if let Err(error) = open.send(now, &[&frames, payload], &mut self.scratch) {
             self.fail(key, &error);
         }
@@ -257,14 +260,8 @@ impl Links {
             self.close(key);
             return self.send(now, peer);
         }
-        let (mut frames, open) = (mem::take(unsent), &mut self.open[key]);
-        // A parcel must not overtake what is queued on the link.
-        let relay =
-            open.shortcut.as_mut().zip(self.postbox.as_mut()).filter(|_| open.link.backlog() == 0);
-        if !frames.is_empty()
-            && !relay.is_some_and(|(shortcut, postbox)| shortcut.send(now, postbox, &mut frames))
-            && let Err(error) = open.send(now, &[&frames], &mut self.scratch)
-        {
+        let mut frames = mem::take(unsent);
+        if let Err(error) = self.send_on(now, key, &mut frames) {
             self.fail(key, &error);
         }
         self.keep_spare(frames);

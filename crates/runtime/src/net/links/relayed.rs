@@ -6,6 +6,7 @@ use ballast_map::{Peer, Time};
 use ballast_wire::{Machine, Message, frame};
 
 use super::{Key, Links, Open};
+use crate::Way;
 use crate::net::link::LinkError;
 use crate::relay::{Kind, Parcel, Shortcut, parcels};
 
@@ -19,6 +20,28 @@ impl Links {
         open.shortcut = Some(Box::new(shortcut));
         frame::encode(Message::Offer(Box::new(offer)), &mut frames);
         open.link.send(&[&frames], &mut self.scratch)
+    }
+
+    /// Through the relay if that will have them, and otherwise over the link.
+    pub(super) fn send_on(
+        &mut self,
+        now: Time,
+        key: Key,
+        frames: &mut Vec<u8>,
+    ) -> Result<(), LinkError> {
+        if frames.is_empty() {
+            return Ok(());
+        }
+        let open = &mut self.open[key];
+        // A parcel must not overtake what is queued on the link.
+        let relay =
+            open.shortcut.as_mut().zip(self.postbox.as_mut()).filter(|_| open.link.backlog() == 0);
+        if relay.is_some_and(|(shortcut, postbox)| shortcut.send(now, postbox, frames)) {
+            self.ways.record(Way::Relayed);
+            return Ok(());
+        }
+        self.ways.record(Way::Direct);
+        open.send(now, &[frames], &mut self.scratch)
     }
 
     pub(super) fn read_parcels(&mut self, now: Time, machine: &mut impl Machine) {
@@ -48,7 +71,10 @@ impl Links {
     ) -> Result<(), LinkError> {
         let (kind, Open { link, shortcut, .. }) = (parcel.label.kind(), &mut self.open[key]);
         match shortcut.as_mut().and_then(|shortcut| shortcut.open(now, parcel)) {
-            Some(frames) if kind == Kind::Returned => link.send(&[frames], &mut self.scratch),
+            Some(frames) if kind == Kind::Returned => {
+                self.ways.record(Way::Returned);
+                link.send(&[frames], &mut self.scratch)
+            }
             Some(frames) => link.receive_relayed(frames, |message| {
                 self.delivered += 1;
                 machine.handle_message(now, link.peer, message);
