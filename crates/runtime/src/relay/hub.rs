@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
-use std::{io, mem, thread};
+use std::{io, mem};
 
 use ballast_map::Time;
 use ballast_wire::Tempo;
@@ -48,9 +48,7 @@ pub struct Relay {
     by_name: FxHashMap<Name, usize>,
     dialled: FxHashMap<SocketAddr, Time>,
     scratch: Vec<u8>,
-    /// Before the next turn.
-    rest: Duration,
-    is_inward: bool,
+    tempo: Tempo,
     next_turn: Time,
     counts: RelayCounts,
 }
@@ -98,8 +96,7 @@ impl Relay {
             by_name: FxHashMap::default(),
             dialled: FxHashMap::default(),
             scratch: vec![0; SCRATCH_LEN],
-            rest: Duration::ZERO,
-            is_inward: false,
+            tempo: Tempo::Prompt,
             next_turn: Time::NEVER,
             counts: RelayCounts::default(),
         })
@@ -114,22 +111,25 @@ impl Relay {
         mem::take(&mut self.counts)
     }
 
-    /// Waits for something to do, or until `deadline`. Then it reads pipes once each, and writes them
-    /// once each.
+    /// Waits for something to do, or until `deadline`. Then it reads each pipe once, and writes each
+    /// once.
     pub fn turn(&mut self, deadline: Time) -> io::Result<()> {
-        thread::sleep(self.rest);
-        let began =
-            self.poller.wait(deadline.min(self.next_turn), Tempo::Prompt, |key, event| {
-                if let Some(end) = self.ends.get_mut(key) {
-                    end.pipe.handle_event(event);
-                }
-            })?;
+        let began = self.poller.wait(deadline.min(self.next_turn), self.tempo, |key, event| {
+            if let Some(end) = self.ends.get_mut(key) {
+                end.pipe.handle_event(event);
+            }
+        })?;
         while let Some(ready) = self.poller.ready.pop_front() {
             self.accept_all(began, ready.token as usize);
         }
         let mut scratch = mem::take(&mut self.scratch);
-        for key in self.choose_reads() {
-            self.read(began, key, &mut scratch);
+        // Trunks first, so that none is thought silent whose answer is waiting to be read.
+        for trunks in [true, false] {
+            let is_due =
+                |end: &End| end.pipe.is_unread && matches!(end.name, Name::Trunk(_)) == trunks;
+            for key in self.keys_where(is_due) {
+                self.read(began, key, &mut scratch);
+            }
         }
         self.scratch = scratch;
         for key in self.keys_where(|end| end.pipe.has_output() || end.beat_due <= began) {
@@ -137,21 +137,8 @@ impl Relay {
         }
         let due = |end: &End| if end.pipe.is_unread { Time(0) } else { end.beat_due };
         self.next_turn = self.ends.iter().map(|(_, end)| due(end)).min().unwrap_or(Time::NEVER);
-        self.rest = rest_after(now() - began, self.longest_rest);
+        self.tempo = tempo_after(now() - began, self.longest_rest);
         Ok(())
-    }
-
-    /// A busy relay reads the trunks in one turn and the daemons in the next. What a daemon says at
-    /// once in answer then leaves after one rest, and not after a whole round of both.
-    fn choose_reads(&mut self) -> Vec<usize> {
-        self.is_inward = !self.is_inward;
-        let is_due = |end: &End| matches!(end.name, Name::Trunk(_)) == self.is_inward;
-        let due = self.keys_where(|end| end.pipe.is_unread && is_due(end));
-        if self.rest.is_zero() || due.is_empty() {
-            self.keys_where(|end| end.pipe.is_unread)
-        } else {
-            due
-        }
     }
 
     fn keys_where(&self, wanted: impl Fn(&End) -> bool) -> Vec<usize> {
@@ -278,8 +265,11 @@ impl Relay {
 
 /// A busy relay rests for as long as it has worked. Each pipe costs the same system call and packet
 /// however much it carries, so longer turns are cheaper, here and in every daemon that it wakes.
-fn rest_after(work: Duration, longest: Duration) -> Duration {
-    if work < LIGHT_TURN { Duration::ZERO } else { work.min(longest) }
+fn tempo_after(work: Duration, longest_rest: Duration) -> Tempo {
+    if work < LIGHT_TURN || longest_rest.is_zero() {
+        return Tempo::Prompt;
+    }
+    Tempo::Batch { period: work + work.min(longest_rest) }
 }
 
 /// The local name first: it can be bound only once, and so keeps a second relay off the port.
@@ -305,7 +295,9 @@ mod tests {
     #[test]
     fn only_a_busy_relay_rests_and_never_for_long() {
         let micros = Duration::from_micros;
-        let after = |work| rest_after(micros(work), micros(1000)).as_micros();
-        assert_eq!([30, 300, 50_000].map(after), [0, 300, 1000]);
+        let after = |work| tempo_after(micros(work), micros(1000));
+        assert_eq!(after(30), Tempo::Prompt);
+        assert_eq!(after(300), Tempo::Batch { period: micros(600) });
+        assert_eq!(after(50_000), Tempo::Batch { period: micros(51_000) });
     }
 }

@@ -65,7 +65,7 @@ impl Pipe {
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
-        !self.is_unread && now - self.unanswered_since >= STALLED_AFTER
+        now - self.unanswered_since >= STALLED_AFTER
     }
 
     pub fn has_room(&self) -> bool {
