@@ -11,6 +11,7 @@
 //! a rebuild lasts as long as its slowest node. So nodes that work together tell each other their
 //! rates, and each is drawn towards the others'.
 
+mod courtesy;
 mod gate;
 mod room;
 mod tail;
@@ -21,6 +22,7 @@ use ballast_map::{BLOCK_SIZE, Time};
 use ballast_wire::MOST_BLOCKS;
 use ballast_wire::replica::{Pace, Urgency};
 
+use self::courtesy::Courtesy;
 pub(crate) use self::gate::Gate;
 use self::tail::{Aim, Tail};
 
@@ -64,6 +66,7 @@ pub(crate) struct Pacer {
     window_opened: Time,
     /// The share of its starting rate at which a repair begins.
     boldness: f64,
+    courtesy: Courtesy,
     samples_left: u32,
     is_emergency: bool,
     /// When it last worked for a group with a sick member.
@@ -82,6 +85,7 @@ impl Default for Pacer {
             window: Vec::new(),
             window_opened: Time(0),
             boldness: LEAST_BOLDNESS,
+            courtesy: Courtesy::default(),
             samples_left: SAMPLES_IN_TICK,
             is_emergency: false,
             last_hurried: None,
@@ -149,13 +153,24 @@ impl Pacer {
         now >= self.next_piece
     }
 
-    pub fn ready_at(&self) -> Time {
+    /// When to try again, if it is the pace that holds the work up.
+    pub fn set_alarm(&mut self, now: Time) -> Time {
+        if self.is_ready(now) {
+            return Time::NEVER;
+        }
+        self.courtesy.set_alarm(self.next_piece);
         self.next_piece
+    }
+
+    pub fn handle_wake(&mut self, now: Time) {
+        self.courtesy.handle_wake(now);
     }
 
     /// The most blocks in one piece.
     pub fn piece(&self, now: Time) -> u16 {
-        ((self.rate(now) * PIECE_TIME / BLOCK_SIZE as f64) as u16).min(MOST_BLOCKS)
+        // Each piece costs several wake-ups, which is what a courteous node saves on.
+        let time = if self.is_courteous(now) { PIECE_TIME / LEAST_BOLDNESS } else { PIECE_TIME };
+        ((self.rate(now) * time / BLOCK_SIZE as f64) as u16).min(MOST_BLOCKS)
     }
 
     /// The most bytes of background work on the disk at once, if it has been taking `latency`.
@@ -171,8 +186,14 @@ impl Pacer {
         }
         let cost = Duration::from_secs_f64(f64::from(blocks) * BLOCK_SIZE as f64 / self.rate(now));
         let earliest = Time(now.0.saturating_sub(CREDIT.as_nanos() as u64));
-        self.next_piece = self.next_piece.max(earliest) + cost;
+        let rests = self.is_courteous(now) && urgency != Urgency::SickMember && blocks > 1;
+        let rest = self.courtesy.rest() * rests.into();
+        self.next_piece = self.next_piece.max(earliest) + cost + rest;
         self.last_piece = Some(now);
+    }
+
+    fn is_courteous(&self, now: Time) -> bool {
+        self.boldness <= LEAST_BOLDNESS && is_recent(now, self.last_request) && !self.is_emergency
     }
 
     fn allowed(&self) -> f64 {

@@ -44,6 +44,7 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
     if !cx.repairs.unwritten.settle(&cx.store) && cx.now < cx.repairs.due {
         return false;
     }
+    cx.pacer.handle_wake(cx.now);
     let mut queue = cx.repairs.queue.take().unwrap_or_else(|| line_up(groups, cx));
     queue.retain(|(_, id)| groups.get(*id).is_some_and(|group| !group.replica.work.is_idle()));
 
@@ -86,6 +87,5 @@ fn start_pieces(groups: &mut Groups, cx: &mut Context, queue: &[(Urgency, GroupI
         }
     }
     let has_work = !queue.is_empty() || !cx.repairs.errands.is_empty();
-    let ready = cx.pacer.ready_at();
-    cx.repairs.due = if has_work && ready > cx.now { ready } else { Time::NEVER };
+    cx.repairs.due = if has_work { cx.pacer.set_alarm(cx.now) } else { Time::NEVER };
 }
