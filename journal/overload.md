@@ -67,3 +67,11 @@ We suspected the allocator and the buffers of idle links. But idle links hold no
 behind the narrow link, holding what was in flight. A volume's window now shrinks when its pieces wait over 400 ms or are turned away, and the room for waiting
 requests follows the disk's size instead of being 64 MiB. With 64 floods and one narrow machine among 48 nodes, the largest went from 48 and 54 MiB to 38 to 41.
 Each group may still hold one entry of 256 KiB, so 130 stalled groups can take 33 MiB: that reserve is what keeps tails from deadlock.
+
+## A rebuild that swamped the machine
+
+The first real rebuild among 1,500 nodes moved 1.5 GiB in 2 s, and raised p99 tenfold; in a rebalance, the same overload made the monitor take 1.4 s over a pause. Each node
+saw about five requests a second, which is no evidence at all, so 131 copies ran at their starting rate on 32 shared cores. Starting at a third of that changed nothing (9.2x, then 9.9x): even
+the floor is too much when it is multiplied by 131. We did not cap the cluster's copies, because on real hardware that is the parallelism that makes a rebuild short.
+A node with few tenants has one dense signal, though: it sleeps before each piece, and wakes late if the processors are taken. It now rests for a hundred times its lateness (`pacing/courtesy.rs`).
+With 150 nodes on 8 busy cores, one run each, p99 while copying was 0.94x, against 4.8x with the pacer of 9126abb, and the copy took 2.3 s instead of 0.9.
