@@ -20,14 +20,17 @@ const BREAK: Duration = Duration::from_millis(3);
 /// How long one node's word that it is crowded holds.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
 const YIELDING_PIECE: u16 = 4;
-/// However slow the cluster, the window allows about this many pieces a second: 24 MiB.
-const LEAST_RATE: f64 = 1536.0;
+/// However slow the cluster, the window allows this many pieces a second at their quickest. Most take
+/// twice as long, which makes it about 24 MiB.
+const LEAST_RATE: f64 = 3072.0;
 /// The window starts again this often, in case the cluster has become faster.
 const RELEARN: Duration = Duration::from_secs(5);
 /// The window rests where this share of pieces is late.
 const LATE_SHARE: f64 = 0.04;
 /// A piece is late if it takes this many times as long as all but that share do in the least window.
 const LATE: f64 = 1.05;
+/// But never more than this many times as long as the quickest, whatever hiccup that has seen.
+const LATEST: f64 = 3.0;
 /// What one late piece takes off the window.
 const STEP: f64 = 0.1;
 
@@ -45,6 +48,8 @@ pub struct Window {
 struct Yielding {
     since: Time,
     pieces: f64,
+    /// The least that a piece has taken, in seconds.
+    quickest: f64,
     /// Where the tail of the pieces' latencies begins when the window is at its least, in seconds.
     unloaded: Option<f64>,
 }
@@ -74,7 +79,8 @@ impl Window {
             return MOST_BLOCKS.min(self.ceiling.blocks() as u16);
         }
         if self.yielding.as_ref().is_none_or(|yielding| now - yielding.since >= RELEARN) {
-            self.yielding = Some(Yielding { since: now, pieces: 1.0, unloaded: None });
+            self.yielding =
+                Some(Yielding { since: now, pieces: 1.0, quickest: f64::MAX, unloaded: None });
         }
         YIELDING_PIECE
     }
@@ -102,15 +108,18 @@ impl Window {
 
 impl Yielding {
     /// The norm is learned only in the least window, or the flood's own queue would become the norm
-    /// and make room for a longer one.
+    /// and make room for a longer one. For the same reason that window is reckoned from the quickest
+    /// piece, which no queue can lengthen.
     fn adjust(&mut self, latency: f64) {
         let step = |is_late| if is_late { STEP } else { -STEP * LATE_SHARE };
         let unloaded = self.unloaded.get_or_insert(latency);
         let most = f64::from(FULL_WINDOW / u32::from(YIELDING_PIECE));
-        let least = (*unloaded * LEAST_RATE).clamp(1.0, most);
-        if self.pieces < least + 1.0 {
+        self.quickest = self.quickest.min(latency);
+        let least = (self.quickest * LEAST_RATE).clamp(1.0, most);
+        if self.pieces < least.floor() + 1.0 {
             *unloaded *= 1.0 + step(latency > *unloaded);
         }
+        *unloaded = unloaded.min(self.quickest * LATEST);
         self.pieces = (self.pieces * (1.0 - step(latency > *unloaded * LATE))).clamp(least, most);
     }
 }
@@ -124,9 +133,19 @@ mod tests {
     /// Floods a cluster that serves `channels` pieces at once and queues the rest. Returns how many
     /// blocks end up in flight.
     fn flood(channels: u32, micros: u64, is_crowded: bool) -> u32 {
+        flood_with_hiccups(channels, micros, is_crowded, |_| 0)
+    }
+
+    /// Piece `n` takes `hiccup(n)` µs longer.
+    fn flood_with_hiccups(
+        channels: u32,
+        micros: u64,
+        is_crowded: bool,
+        hiccup: fn(u64) -> u64,
+    ) -> u32 {
         let (mut window, mut now) = (Window::default(), Time(0));
         let (mut sent, mut free) = (VecDeque::new(), VecDeque::from(vec![now; channels as usize]));
-        for _ in 0..5000 {
+        for n in 0..5000 {
             while window.has_room() {
                 let blocks = window.next_piece(now);
                 window.handle_sent(blocks);
@@ -134,7 +153,7 @@ mod tests {
             }
             let (blocks, began) = sent.pop_front().unwrap();
             let start = free.pop_front().unwrap().max(began);
-            now = start + Duration::from_micros(micros);
+            now = start + Duration::from_micros(micros + hiccup(n));
             free.push_back(now);
             if is_crowded {
                 window.handle_crowded(now);
@@ -152,6 +171,12 @@ mod tests {
     #[test]
     fn a_slow_cluster_does_not_starve_it() {
         assert!(flood(1000, 30_000, true) >= 30 * u32::from(YIELDING_PIECE));
+    }
+
+    #[test]
+    fn its_own_queue_never_becomes_the_norm() {
+        let blocks = flood_with_hiccups(1, 400, true, |n| if n % 16 == 0 { 5000 } else { 0 });
+        assert!(blocks <= 3 * u32::from(YIELDING_PIECE), "{blocks} blocks");
     }
 
     #[test]
