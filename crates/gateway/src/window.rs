@@ -28,11 +28,11 @@ const RELEARN: Duration = Duration::from_secs(5);
 /// The window rests where this share of pieces is late.
 const LATE_SHARE: f64 = 0.04;
 /// A piece is late if it takes this many times as long as all but that share do in the least window.
-const LATE: f64 = 1.05;
+const LATE: f64 = 1.2;
 /// But never more than this many times as long as the quickest, whatever hiccup that has seen.
 const LATEST: f64 = 3.0;
-/// What one late piece takes off the window.
-const STEP: f64 = 0.1;
+/// What one late piece takes off the window. A whole window of them may be late at once.
+const STEP: f64 = 0.03;
 
 #[derive(Default)]
 pub struct Window {

@@ -162,6 +162,15 @@ fn at_rank<T: PartialOrd + Default + Copy>(
 }
 
 impl Finding {
+    /// Whether every operation is being held up for long, as against some of them, or a little.
+    pub fn is_grave(self) -> bool {
+        match self.symptom {
+            Symptom::Stalled(_) => true,
+            Symptom::Late { span, .. } => span == SPANS[0],
+            Symptom::Apart { .. } | Symptom::Steady { .. } => false,
+        }
+    }
+
     fn stronger(self, other: Self) -> Self {
         if other.strength > self.strength { other } else { self }
     }

@@ -136,7 +136,11 @@ impl Health {
         if KINDS.iter().all(|kind| self.records[&node].series(*kind).is_spotless(now)) {
             return;
         }
-        let strength = self.charge_disk(now, node, false).map_or(0.0, |it| it.finding.strength);
+        let Some(Charge { finding, .. }) = self.charge_disk(now, node, false) else { return };
+        let strength = finding.strength;
+        if strength >= RELAPSE && finding.is_grave() {
+            self.records.entry(node).or_default().was_grave = Some(now);
+        }
         if self.weigh(now, state, node, strength) {
             let most = if strength < RELAPSE { MOST_DISK_TRIALS / 2 } else { MOST_DISK_TRIALS };
             self.has_new_trial |= self.trials.disks.open(now, node, most);
@@ -176,11 +180,21 @@ impl Health {
             let reason = charge.describe(now, &self.records[&node], state);
             return self.propose(now, state, node, NodeCommand::Sideline { reason });
         }
-        // A node that is sick now needs the place more than one that only was.
-        let clean = self.records.iter().filter_map(|(id, it)| Some((it.clean_since?, *id)));
-        if let Some((_, other)) = clean.min().filter(|(since, _)| now - *since >= SPANS[1]) {
+        if let Some(other) = self.least_sick(now, node) {
             self.readmit(now, state, other);
         }
+    }
+
+    /// The sidelined node that should give up its place: one that only was sick, or is less so.
+    fn least_sick(&self, now: Time, newcomer: NodeId) -> Option<NodeId> {
+        let is_recent = |then: Time| now - then < SPANS[1];
+        let is_grave = |record: &Record| record.was_grave.is_some_and(is_recent);
+        let is_urgent = self.records.get(&newcomer).is_some_and(is_grave);
+        let candidates = self.records.iter().filter_map(|(id, record)| {
+            let since = record.clean_since?;
+            (!is_recent(since) || is_urgent && !is_grave(record)).then_some((since, *id))
+        });
+        candidates.min().map(|(_, node)| node)
     }
 
     fn review(&mut self, now: Time, state: &State) {

@@ -37,6 +37,8 @@ pub struct Record {
     pub was_out: bool,
     /// Since when it has been faultless, while it is on probation.
     pub clean_since: Option<Time>,
+    /// When its disk was last seen to be gravely ill.
+    pub was_grave: Option<Time>,
     /// When a verdict on it was last proposed.
     pub judged: Option<Time>,
     shown: [[Histogram; 2]; 2],

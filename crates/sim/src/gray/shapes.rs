@@ -81,6 +81,7 @@ pub const SHAPES: &[Shape] = &[
         ward.sicken(Ailment::Slow(SLOW));
     }),
     Shape { name: "one after another", inject: one_after_another },
+    Shape { name: "a hang after two mild", inject: hang_after_two_mild },
     Shape { name: "bursts", inject: bursts },
     Shape { name: "overload", inject: overload },
     Shape { name: "hot node", inject: hot_node },
@@ -110,6 +111,10 @@ impl Ward {
         self.cluster.nodes().find(|node| *node != self.patient).expect("there are several")
     }
 
+    fn next_patient(&self) -> NodeId {
+        self.cluster.nodes().find(|node| !self.sick.contains(node)).expect("one is still well")
+    }
+
     fn afflict_all(&mut self, ailment: Ailment) {
         for node in self.cluster.nodes().collect::<Vec<_>>() {
             self.cluster.afflict(node, Some(ailment));
@@ -129,10 +134,18 @@ impl Ward {
 fn one_after_another(ward: &mut Ward, age: Duration) {
     if ward.sick.len() < 3 && age >= seconds(5) * ward.sick.len() as u32 {
         ward.cluster.afflict(ward.patient, None);
-        let mut nodes = ward.cluster.nodes();
-        ward.patient = nodes.find(|node| !ward.sick.contains(node)).expect("there are three");
-        drop(nodes);
+        ward.patient = ward.next_patient();
         ward.sicken(Ailment::Slow(SLOW));
+    }
+}
+
+/// The first two fill the places for sidelined nodes.
+fn hang_after_two_mild(ward: &mut Ward, age: Duration) {
+    let mild = Ailment::Slow(ward.cluster.spec.disk.write.floor * 3 + millis(1));
+    let course = [(seconds(0), mild), (seconds(0), mild), (seconds(3), Ailment::Hang)];
+    if let Some((_, ailment)) = course.get(ward.sick.len()).filter(|(onset, _)| age >= *onset) {
+        ward.patient = ward.next_patient();
+        ward.sicken(*ailment);
     }
 }
 
