@@ -124,6 +124,7 @@ impl Gateway {
                 backlog.large.push_back(slot);
                 continue;
             }
+            backlog.window.handle_small();
             while let Some(piece) = self.cut_piece(slot, MOST_BLOCKS) {
                 self.launch(now, piece);
             }

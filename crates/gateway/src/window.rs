@@ -5,6 +5,10 @@
 //! the flood *yields*: its pieces become small, so that nothing waits long behind one, and its window
 //! follows their latency, so that queues stay empty. They meet the same queues as the other tenants,
 //! so this works from any gateway, and whether disks, links or processors are the limit.
+//!
+//! A volume with a steady load also goes without a break for a while, after a stall or by chance. Held
+//! below that load, it would never have another. So a flood must be long beside the volume's usual
+//! traffic, and a volume whose commands are mostly small is never flooding.
 
 use std::time::Duration;
 
@@ -16,6 +20,10 @@ use crate::ceiling::Ceiling;
 pub const FULL_WINDOW: u32 = 1024;
 /// A flood is this many blocks with no gap of `BREAK`.
 const FLOOD_BLOCKS: u64 = 2048;
+/// And at least this long at the volume's usual rate, which is taken over about as long.
+const USUAL: Duration = Duration::from_secs(2);
+/// What each small command takes off a run.
+const SMALL_EXCUSES: u64 = 64;
 const BREAK: Duration = Duration::from_millis(3);
 /// How long one node's word that it is crowded holds.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
@@ -39,6 +47,9 @@ pub struct Window {
     in_flight: u32,
     /// Blocks sent since the last break.
     run: u64,
+    /// What it sends in `USUAL`, in runs that end in a break, as of the last.
+    usual: u64,
+    last_break: Time,
     last_answer: Time,
     crowded_until: Time,
     yielding: Option<Yielding>,
@@ -62,7 +73,18 @@ impl Window {
     }
 
     pub fn is_flooding(&self, now: Time) -> bool {
-        self.run >= FLOOD_BLOCKS && !self.is_on_break(now)
+        self.run >= self.flood_blocks() && !self.is_on_break(now)
+    }
+
+    fn flood_blocks(&self) -> u64 {
+        FLOOD_BLOCKS.max(self.usual)
+    }
+
+    fn end_run(&mut self, now: Time) {
+        let blocks = std::mem::take(&mut self.run).min(FLOOD_BLOCKS / 2);
+        let elapsed = now - std::mem::replace(&mut self.last_break, now);
+        self.usual =
+            ((self.usual + blocks) as f64 * USUAL.div_duration_f64(USUAL + elapsed)) as u64;
     }
 
     fn is_on_break(&self, now: Time) -> bool {
@@ -72,7 +94,7 @@ impl Window {
     /// The most blocks in the piece that is about to be cut.
     pub fn next_piece(&mut self, now: Time) -> u16 {
         if self.is_on_break(now) {
-            self.run = 0;
+            self.end_run(now);
         }
         if !self.is_flooding(now) || now >= self.crowded_until {
             self.yielding = None;
@@ -87,7 +109,11 @@ impl Window {
 
     pub fn handle_sent(&mut self, blocks: u16) {
         self.in_flight += u32::from(blocks);
-        self.run += u64::from(blocks);
+        self.run = (self.run + u64::from(blocks)).min(2 * self.flood_blocks());
+    }
+
+    pub fn handle_small(&mut self) {
+        self.run = self.run.saturating_sub(SMALL_EXCUSES);
     }
 
     pub fn handle_crowded(&mut self, now: Time) {
@@ -177,6 +203,29 @@ mod tests {
     fn its_own_queue_never_becomes_the_norm() {
         let blocks = flood_with_hiccups(1, 400, true, |n| if n % 16 == 0 { 5000 } else { 0 });
         assert!(blocks <= 3 * u32::from(YIELDING_PIECE), "{blocks} blocks");
+    }
+
+    /// Whether commands of 1 MiB with these gaps, and so many small ones each, end as a flood.
+    fn ends_as_flood(gaps: impl Iterator<Item = u64>, small: u32) -> bool {
+        let (mut window, mut now) = (Window::default(), Time(0));
+        for gap in gaps {
+            now = now + Duration::from_millis(gap);
+            window.next_piece(now);
+            window.handle_sent(256);
+            (0..small).for_each(|_| window.handle_small());
+            window.handle_answer(now, 256, Duration::ZERO);
+        }
+        window.is_flooding(now)
+    }
+
+    #[test]
+    fn a_steady_or_mixed_load_is_not_taken_for_a_flood() {
+        let unbroken = |commands| std::iter::repeat_n(1, commands);
+        let steady = || std::iter::repeat_n(10, 1000);
+        assert!(ends_as_flood(unbroken(10), 0));
+        assert!(!ends_as_flood(unbroken(1000), 9));
+        assert!(!ends_as_flood(steady().chain(unbroken(100)), 0), "it is working off a stall");
+        assert!(ends_as_flood(steady().chain(unbroken(300)), 0));
     }
 
     #[test]
