@@ -285,8 +285,7 @@ impl Leader {
             return commands;
         }
         if let Some(node) = self.outdated_by {
-            self.turn_operator_away(world, node);
-            return commands;
+            return self.turn_operator_away(world, node);
         }
         self.log_events(world.state);
         self.boots.welcome(world, &mut self.liveness);

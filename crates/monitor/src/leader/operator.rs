@@ -51,17 +51,33 @@ impl Leader {
         self.operator.waiting = waiting;
     }
 
-    /// An outdated state is good only as a backup to restore from.
-    pub(super) fn turn_operator_away(&mut self, world: &mut World, witness: NodeId) {
-        for ((key, from), (_, request)) in std::mem::take(&mut self.operator.waiting) {
+    /// An outdated state is good only as a backup to restore from. But the witness may be lying, so
+    /// a credential can still be revoked. The leader then starts afresh, and honest nodes stop it again.
+    pub(super) fn turn_operator_away(
+        &mut self,
+        world: &mut World,
+        witness: NodeId,
+    ) -> Vec<Command> {
+        let (mut commands, mut has_revoked) = (Vec::new(), false);
+        let mut waiting = std::mem::take(&mut self.operator.waiting);
+        waiting.retain(|&(key, from), (since, request)| {
             let answer = match request {
-                Request::Query(query @ (Query::Backup | Query::IsRevoked { .. })) => {
-                    self.answer(world, &query)
-                }
-                _ => Err(outdated::complaint(&world.state.name_of(witness.into()))),
+                Request::Query(
+                    query @ (Query::Backup | Query::Certificates | Query::IsRevoked { .. }),
+                ) => Some(self.answer(world, query)),
+                Request::Order(order @ Order::Revoke { .. }) => self
+                    .pursue(world, key, order, *since, &mut commands)
+                    .inspect(|_| has_revoked = true),
+                _ => Some(Err(outdated::complaint(&world.state.name_of(witness.into())))),
             };
-            world.errands.push((from, Errand::Answer(key, answer)));
+            answer.map(|answer| world.errands.push((from, Errand::Answer(key, answer)))).is_none()
+        });
+        self.operator.waiting = waiting;
+        if has_revoked {
+            let old = std::mem::replace(self, Self::new(world.real_now, self.term, world.state));
+            self.barrier = old.barrier;
         }
+        commands
     }
 
     fn may_be_outdated(&self, world: &World) -> bool {

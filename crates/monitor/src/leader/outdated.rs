@@ -32,6 +32,7 @@ pub fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
 pub fn complaint(witness: &str) -> Error {
     Error::Refused(format!(
         "the monitors' state is older than what {witness} has seen, so they act on nothing. Start \
-         them on their latest state, or if that is lost, rebuild it with `ballast monitor restore`"
+         them on their latest state, or if that is lost, rebuild it with `ballast monitor restore`. \
+         If it is the node that is wrong, `ballast credential revoke {witness}`"
     ))
 }

@@ -188,3 +188,26 @@ fn monitors_that_have_all_forgotten_a_volume_do_not_give_its_number_to_another()
     s.run_for(seconds(1));
     assert!(matches!(s.answer(key), Some(Err(Error::Refused(_)))));
 }
+
+#[test]
+fn a_leader_that_one_node_has_stopped_goes_on_once_that_node_is_revoked() {
+    let mut s = Script::exclusive();
+    let [a, b, c, _, spare] = s.cast;
+    let mut elsewhere = Script::exclusive();
+    elsewhere.restart(spare);
+    elsewhere.run_for(seconds(1));
+    s.replace_disk(spare, Some(elsewhere.image(spare)));
+    s.start(spare);
+    s.run_for(seconds(60));
+    assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
+
+    // The simulator has no credentials, so this stands for the closing of its links.
+    s.kill(spare);
+    let interval = s.group().interval;
+    s.order(Order::Revoke { serial: 1 });
+    s.create_volume("new", 1 << 30, false);
+    s.run_for(seconds(10));
+    s.until_active(&[a, b, c]);
+    assert_eq!(s.group().interval, interval, "the long silence was held against a node");
+    s.write(block(0, 0));
+}
