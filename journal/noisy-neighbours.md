@@ -27,5 +27,30 @@ tail is the wait behind one 128 KiB checkpoint write. Those are the two things t
 window is now a rate, about 32 MiB/s. And sixteen floods with nobody else present yielded to one another, since each
 counts as a tenant until it has been going for 8 MiB. Commands of 256 KiB or more now never count.
 
-**Not done.** A flood of small requests does not yield, because it looks like any busy tenant. A limit on the volume is
-the remedy.
+## The window ran away
+
+The guess about checkpoints was at most a small part. Writes that drain a checkpoint are now no longer than its depth
+allows, 32 KiB while it is on time, and on a quiet machine the quiet tenant still saw 2.0x. Pieces of 16 KiB gave 1.24x (one
+run each). But on a busy machine it saw 13x, before and after, while the flood got 140 MiB/s.
+
+A trace of the window showed why. The least window was a rate times the unloaded tail, and that tail was learned in the least
+window. Noise lengthened the tail, which widened the window, whose own queue lengthened the tail: within a second it stood at
+4 MiB, with "unloaded" at 100 ms. That was probably the 2x to 9x of the earlier runs too. The least window is now reckoned from
+the *quickest* piece, and the tail may be at most three times that. On the same busy machine:
+
+| | quiet volume's p99 | the flood |
+| --- | --- | --- |
+| before | 13x | 140 MiB/s |
+| from the quickest piece; late beyond 1.05 times the tail | 1.1x | 19 MiB/s |
+| **the same, late beyond 1.2 times, in steps of 3% and not 10%** | 0.9x | 35 MiB/s |
+
+**The runaway had been hiding a worse fault.** An ordinary tenant with 15% of its requests large goes 8 MiB without a break
+now and then, and always after a stall. It was then taken for a flood, held below its own load, and so never had a break
+again: its p99 went to 5.6 s. We first let it have several times its usual rate. That failed (11 s), since on a busy machine a
+piece takes many times the quickest. So it is no longer taken for a flood at all: each small command takes 256 KiB off the run,
+and a run must be as long as two seconds of the volume's usual traffic. The same test then gave 196 ms, as the old code did (182).
+
+A volume that offers only large requests, open loop, with never a 3 ms break, *is* a flood by this rule, and is held back.
+
+A flood of small requests still does not yield. From outside it cannot be told from a hot tenant near the cluster's peak, and the
+fault above shows what a wrong guess costs.

@@ -73,3 +73,43 @@ One slice at a time cannot go faster than the disk's latency allows, so slices n
 Twice Ceph's rate needs each disk a third busy with repair. The fixed rate shows that to be possible
 within 1.5x on a good day; the controller does not get there. A single node that joins takes all its
 data at its own paced rate, though it has few tenants to spare until it is nearly full.
+
+## Why it wandered
+
+Flatness was half of it. The other half: every node's controller sees nearly the same signal, since a write touches three
+disks, and each has a slightly different limit. The one with the strictest sinks to the floor, which changes nothing that it
+sees, and the others take up what it gave. A rebuild lasts as long as its slowest node. In a model of two nodes whose limits
+differ by 2%, one is at the floor within a minute (`nodes_that_share_the_harm_share_the_rate`).
+
+Generators on one grid have the same trouble, and cure it by letting the set point give a little. Here each question and
+answer carries the sender's rate, and a node is drawn towards its partners'. The pull is worth at most 3.5% of late requests,
+so a node whose tenants really suffer still goes to the floor.
+
+A trace showed two lesser causes. The 99th percentile has so few late requests that it took 6 s to climb from 32 to 90 MiB/s,
+so it now starts out of the way. And the limit, which keeps every fall, was the median of only five rough windows; it is now of
+fifteen. The allowances went from 1.3 and 1.55 to 1.35 and 1.6.
+
+On a quiet machine of 32 cores with FUSE disks, one run each, at 4,000 requests a second:
+
+| law | MiB/s | worst volume's p99 |
+| --- | --- | --- |
+| fixed at 80 MiB/s a node, slices of 32 KiB | 274 | 1.34x |
+| the same, each slice waiting for an idle disk | 216 | 1.17x |
+| the new law without the pull | 189 | 1.42x |
+| **with it** | 261 | 1.93x, with the median up by 12%; the host was short of processors then |
+| with it, and allowances 0.1 wider | 330 | 1.39x |
+
+The last two are the wrong way round, which says how much one run is worth. We kept the narrower allowances, for promise 5.
+
+**At 60% of the peak, most of the harm is not repair's.** In the simulator (`examples/repair.rs`), at 34,000 requests a second on
+these disks, p99 is 1.81x during a rebuild or a drain, with repair at its floor, and still 1.49x when it is over: eight disks do the
+work of nine. At 25,000 it is 1.40x and 1.02x. Two things that we expected to help there changed nothing, and were not kept: slices
+that wait for an idle disk (1.82x), and letting a checkpoint that had waited for repair run late (1.83x).
+
+**The floor was still not one.** A learner fetched nothing while its store had 4 MiB to write, and tenants alone can keep it there.
+It now counts only its own bytes, and may always have a fifth of the queue (`repair/unwritten.rs`). It also holds fewer of them:
+a checkpoint waits for those bytes, and with a slow fixed rate 4 MiB of them filled the journal and took p99 to 485 ms.
+We inferred that cause, and did not trace it.
+
+**Clusters side by side are no measurement.** Four with FUSE disks, each pinned to 8 of 32 cores, had a healthy p99 of 8 ms
+where one alone has 1.4.
