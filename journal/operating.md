@@ -91,3 +91,18 @@ Prometheus and browsers would each have to build the longer chain. Instead a cre
 there are three rounds: trust the new one, sign with it, drop the old. That took no change to the protocol or the monitors'
 state. The price is that the cluster cannot tell when a round is complete: the monitors know what they signed, not what was
 installed. Each daemon therefore shows the authorities that it trusts as a metric, and the operator looks.
+
+## A fresh machine, and a small one
+
+We followed the README as a normal user in a new Debian 12 from `debootstrap`, given only Rust 1.95, `cargo-nextest` and the
+downloaded crates. `scripts/start` failed for want of a C compiler, and now installs one. A normal user's cluster tests took
+turns on one loopback and skipped every cut, so `scripts/test` now runs them in a user namespace. That first failed on two
+things: `nft` is not on such a user's path, and the namespace has no `nobody` to drop to.
+
+Each run below was confined to two cores of a busy machine, at a raised priority. No limit was changed for them.
+
+| commit | where, and as whom | passed | took |
+| --- | --- | --- | --- |
+| 95379ec | the usual machine, root | 386 of 386 | 41 min |
+| between 4339046 and 6b15b36 | fresh, a normal user with no user namespace | 410 of 410; 15 were skipped, mostly those that cut links | 47 min |
+| 3b399a9 | fresh, a normal user; in three parts, each on its own two cores | 445 of 445 | 54 min in all |
