@@ -28,12 +28,17 @@ is judged as it was found, and the marker is erased before the disk is opened.
 **It only acquits.** A marker that is ahead proves that the disk is old, and using that would catch a group whose every member went
 back. But a whole cluster restored from a copy looks just the same, and must come up. So that case stays uncaught.
 
-**Witnesses that are already dead.** The rule was right and twice not enough, because the monitor drops members in favour of
+**Witnesses that are already dead.** The rule was right and three times not enough, because the monitor drops members in favour of
 witnesses that it merely believes alive. By reading: two members are down, the third dies unnoticed, and one of the two boots. By seed
 11965, once the search rolled two disks back: an order to sideline a node arrived in a cold start, before the others' boots were
 judged. Each dropped the only good copy. Now the primary must say that it has heard a witness, and a live node goes only while
 a witness's link is open. A host that loses power leaves its link open for a moment, so one coincidence remains: two hosts lose power
 and return with old disks, just as the third is sidelined.
+
+A third case took 1.3 million seeds to find (2811782), after 100,000 had passed. Nodes that missed the roll call for another's death
+were declared down with it, but nobody called the roll for *their* groups, and one was dropped in favour of two old disks. The call now
+spreads until nobody is missing. The same search showed that a scrub overlooked a lost write in a checkpoint that was in flight as it
+began. Recovery noticed the damage, so nothing was lost; such a scrub now writes a new image.
 
 **All the monitors at once.** A check from outside rolled every monitor back to before a drain. They elected a leader, the old
 acting sets had no logs, and acknowledged blocks read as zeroes. Going back by one `volume create` gave that volume's bytes to the

@@ -20,6 +20,8 @@ pub struct Scrub {
     root: Root,
     /// What is left to check, last first.
     targets: Vec<Target>,
+    /// Some frames were written too late to be among them, so the image is replaced unread.
+    has_missed_frames: bool,
     phase: Phase,
     found: Scrubbed,
 }
@@ -42,7 +44,16 @@ impl Scrub {
     pub fn new(checkpoints: &Checkpoints) -> Self {
         let frames = checkpoints.frames().iter().copied().map(Target::Frame);
         let targets = frames.chain(ROOTS.map(Target::Root)).collect();
-        Self { root: *checkpoints.root(), targets, phase: Phase::Ready, found: Scrubbed::default() }
+        let (root, has_missed_frames) = (*checkpoints.root(), checkpoints.is_imaging());
+        Self { root, targets, has_missed_frames, phase: Phase::Ready, found: Scrubbed::default() }
+    }
+
+    /// A scrub that is under way says nothing of what has been written since it began.
+    pub fn renew(&mut self, checkpoints: &Checkpoints) {
+        match self.phase {
+            Phase::Reading(_) => self.has_missed_frames = true,
+            Phase::Ready | Phase::Rewriting(_) => *self = Self::new(checkpoints),
+        }
     }
 
     /// On a faulty disk it is over at once, as nothing can be rewritten.
@@ -56,7 +67,7 @@ impl Scrub {
         let Phase::Ready = self.phase else { return };
         let Some(target) = self.targets.pop() else {
             match self.found.repaired {
-                0 => checkpoints.ask(core),
+                0 if !self.has_missed_frames => checkpoints.ask(core),
                 _ => checkpoints.ask_for_new_image(core),
             }
             self.phase = Phase::Rewriting(core.state.dirty.open_number());

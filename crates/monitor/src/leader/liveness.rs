@@ -264,9 +264,15 @@ impl Liveness {
             return doomed;
         }
         let is_heard = |node| self.watches.get(&node).is_some_and(|it| it.heartbeat > Some(since));
-        let absentees = roll_call::absentees(world.state, &doomed, is_heard);
-        if absentees.is_empty() || world.now - since >= patience {
+        let mut absentees = roll_call::absentees(world.state, &doomed, is_heard);
+        // Those who stay silent go too, and then the roll is called for their groups in turn.
+        let mut deadline = since + patience;
+        while !absentees.is_empty() && world.now >= deadline {
             doomed.extend(absentees.into_iter().map(|node| (node, "it went silent with others")));
+            absentees = roll_call::absentees(world.state, &doomed, is_heard);
+            deadline = deadline + patience;
+        }
+        if absentees.is_empty() {
             return doomed;
         }
         absentees.into_iter().for_each(|node| _ = self.open_inquiry(world, node));

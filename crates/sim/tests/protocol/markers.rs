@@ -3,7 +3,7 @@
 use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{NodeOrder, Order, Request, Setting};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Cluster, gateway, millis, name_of, seconds};
+use ballast_sim::world::{Cluster, Spec, gateway, millis, name_of, seconds};
 
 use crate::script::{Script, VOLUME, block, the_end};
 
@@ -146,4 +146,21 @@ fn or_has_said_beforehand_that_disks_can_be_trusted() {
     s.guest = s.open(gateway(0), VOLUME);
     s.read(block(0, 0));
     the_end!(s);
+}
+
+/// Several groups, so that the silence of one node can lead the monitor to another.
+#[test]
+fn a_node_that_misses_the_roll_call_has_the_roll_called_for_it_too() {
+    for first in (0..8).map(NodeId) {
+        let spec = Spec { nodes: 8, most_copies_per_node: 3, ..Spec::default() };
+        let mut cluster = Cluster::serving(spec);
+        let nodes: Vec<_> = cluster.nodes().collect();
+        let others = nodes.iter().filter(|node| **node != first);
+        others.for_each(|node| cluster.power_off(*node));
+        cluster.kill(first);
+        cluster.run_for(seconds(10));
+        assert!(!cluster.map().is_alive(first));
+        let is_whole = cluster.map().groups.iter().all(|group| group.acting.is_full());
+        assert!(is_whole, "a member was dropped in favour of the dead\n{}", cluster.describe());
+    }
 }

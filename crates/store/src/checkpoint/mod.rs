@@ -106,6 +106,11 @@ impl Checkpoints {
         &self.frames
     }
 
+    /// Whether there may be frames on the disk that are not yet among [`Checkpoints::frames`].
+    pub fn is_imaging(&self) -> bool {
+        !matches!(self.phase, Phase::Idle | Phase::Waiting(_) | Phase::Draining | Phase::Folding)
+    }
+
     pub fn closed(&self) -> usize {
         self.cuts.len()
     }

@@ -30,7 +30,10 @@ impl Store {
 
     /// Verifies the roots and the image on the disk, and rewrites whatever is damaged.
     pub fn scrub_metadata(&mut self) {
-        self.scrub.get_or_insert_with(|| Scrub::new(&self.checkpoints));
+        match &mut self.scrub {
+            Some(scrub) => scrub.renew(&self.checkpoints),
+            None => self.scrub = Some(Scrub::new(&self.checkpoints)),
+        }
     }
 
     /// What a finished [`Store::scrub_metadata`] found.
