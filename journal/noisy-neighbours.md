@@ -36,7 +36,7 @@ run each). But on a busy machine it saw 13x, before and after, while the flood g
 A trace of the window showed why. The least window was a rate times the unloaded tail, and that tail was learned in the least
 window. Noise lengthened the tail, which widened the window, whose own queue lengthened the tail: within a second it stood at
 4 MiB, with "unloaded" at 100 ms. That was probably the 2x to 9x of the earlier runs too. The least window is now reckoned from
-the *quickest* piece, and the tail may be at most three times that. On the same busy machine:
+the *quickest* piece, and the tail may be at most three times that. On a busy machine, one run each:
 
 | | quiet volume's p99 | the flood |
 | --- | --- | --- |

@@ -44,7 +44,7 @@ To rule it out would cost every real verdict 50 ms.
 ## More than one sick node
 
 - **Groups that hold two** must keep one until a new copy is made. That took 7 s for 145 MiB, and the worst volume saw 80x.
-  The pacer was the cause: it saw those very groups' slow writes, blamed repair, and sank to its floor. Such groups now go
+  That is the pacer's floor: it counts those very groups' slow writes against repair. Such groups now go
   ahead of other repair, at 96 MiB/s for each node whatever tenants see. We did not use the 256 of a group with one copy,
   which would fill a disk of 200 MiB/s and put every other group over its p99. We reasoned this, and did not measure it.
 - **A sickness that moves** from disk to disk made groups copy their data while a recovered disk, with a current copy, sat out its
