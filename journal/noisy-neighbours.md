@@ -44,6 +44,10 @@ the *quickest* piece, and the tail may be at most three times that. On a busy ma
 | from the quickest piece; late beyond 1.05 times the tail | 1.1x | 19 MiB/s |
 | **the same, late beyond 1.2 times, in steps of 3% and not 10%** | 0.9x | 35 MiB/s |
 
+That went too far on a swamped host, where the quickest piece takes 0.3 ms and most take 20: a fault test found a volume held to
+1.5 to 7 MiB/s. So the window also allows 16 MiB/s at the pieces' *mean*. Unlike the tail, the mean cannot feed itself unless
+the cluster delivers less than that.
+
 **The runaway had been hiding a worse fault.** An ordinary tenant with 15% of its requests large goes 8 MiB without a break
 now and then, and always after a stall. It was then taken for a flood, held below its own load, and so never had a break
 again: its p99 went to 5.6 s. We first let it have several times its usual rate. That failed (11 s), since on a busy machine a

@@ -31,6 +31,11 @@ const YIELDING_PIECE: u16 = 4;
 /// However slow the cluster, the window allows this many pieces a second at their quickest. Most take
 /// twice as long, which makes it about 24 MiB.
 const LEAST_RATE: f64 = 3072.0;
+/// On a swamped cluster most take far longer, so it also allows this many at their mean: 16 MiB.
+/// Its own queue can widen that window only while the cluster delivers less.
+const FLOOR_RATE: f64 = 1024.0;
+/// What one piece counts for in the mean.
+const MEAN_STEP: f64 = 1.0 / 32.0;
 /// The window starts again this often, in case the cluster has become faster.
 const RELEARN: Duration = Duration::from_secs(5);
 /// The window rests where this share of pieces is late.
@@ -61,6 +66,7 @@ struct Yielding {
     pieces: f64,
     /// The least that a piece has taken, in seconds.
     quickest: f64,
+    mean: f64,
     /// Where the tail of the pieces' latencies begins when the window is at its least, in seconds.
     unloaded: Option<f64>,
 }
@@ -101,8 +107,13 @@ impl Window {
             return MOST_BLOCKS.min(self.ceiling.blocks() as u16);
         }
         if self.yielding.as_ref().is_none_or(|yielding| now - yielding.since >= RELEARN) {
-            self.yielding =
-                Some(Yielding { since: now, pieces: 1.0, quickest: f64::MAX, unloaded: None });
+            self.yielding = Some(Yielding {
+                since: now,
+                pieces: 1.0,
+                quickest: f64::MAX,
+                mean: 0.0,
+                unloaded: None,
+            });
         }
         YIELDING_PIECE
     }
@@ -135,13 +146,14 @@ impl Window {
 impl Yielding {
     /// The norm is learned only in the least window, or the flood's own queue would become the norm
     /// and make room for a longer one. For the same reason that window is reckoned from the quickest
-    /// piece, which no queue can lengthen.
+    /// piece and the mean, and not from the tail.
     fn adjust(&mut self, latency: f64) {
         let step = |is_late| if is_late { STEP } else { -STEP * LATE_SHARE };
         let unloaded = self.unloaded.get_or_insert(latency);
         let most = f64::from(FULL_WINDOW / u32::from(YIELDING_PIECE));
         self.quickest = self.quickest.min(latency);
-        let least = (self.quickest * LEAST_RATE).clamp(1.0, most);
+        self.mean += (latency - self.mean) * MEAN_STEP;
+        let least = (self.quickest * LEAST_RATE).max(self.mean * FLOOR_RATE).clamp(1.0, most);
         if self.pieces < least.floor() + 1.0 {
             *unloaded *= 1.0 + step(latency > *unloaded);
         }
@@ -197,6 +209,26 @@ mod tests {
     #[test]
     fn a_slow_cluster_does_not_starve_it() {
         assert!(flood(1000, 30_000, true) >= 30 * u32::from(YIELDING_PIECE));
+    }
+
+    #[test]
+    fn one_quick_piece_among_slow_ones_does_not_starve_it() {
+        let (mut window, mut now) = (Window::default(), Time(0));
+        let (mut due, mut blocks_done) = (std::collections::BTreeMap::new(), 0);
+        for n in 0..40_000_u64 {
+            while window.has_room() {
+                let blocks = window.next_piece(now);
+                window.handle_sent(blocks);
+                let took = Duration::from_micros(if n % 16 == 0 { 300 } else { 20_000 });
+                due.insert((now + took, n, window.in_flight), (blocks, took));
+            }
+            let ((at, ..), (blocks, took)) = due.pop_first().unwrap();
+            (now, blocks_done) = (at, blocks_done + u64::from(blocks));
+            window.handle_crowded(now);
+            window.handle_answer(now, blocks, took);
+        }
+        let mib_per_second = blocks_done as f64 / 256.0 / (now - Time(0)).as_secs_f64();
+        assert!(mib_per_second > 12.0, "{mib_per_second} MiB/s");
     }
 
     #[test]
