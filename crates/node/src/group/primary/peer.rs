@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::group::Replica;
 
 const ASK_AGAIN: Duration = Duration::from_millis(50);
+const ASK_AT_LEAST_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Peering {
     stage: Stage,
@@ -58,6 +59,12 @@ impl Peering {
 
     pub fn has_any_report(&self) -> bool {
         !self.reports.is_empty()
+    }
+
+    /// Ever less often. In a cold start most groups have a member that is waiting for the map, and
+    /// their questions would crowd it out.
+    fn is_time_to_ask(&self, now: Time) -> bool {
+        now - self.asked >= ((self.asked - self.began) / 4).clamp(ASK_AGAIN, ASK_AT_LEAST_EVERY)
     }
 
     fn has_report(&self, node: NodeId) -> bool {
@@ -175,7 +182,7 @@ impl Primary {
 
     /// Returns whether anything is unfinished.
     pub(super) fn tick_peering(&mut self, cx: &mut Context, replica: &Replica) -> bool {
-        if self.peering.stage == Stage::Done || cx.now - self.peering.asked < ASK_AGAIN {
+        if self.peering.stage == Stage::Done || !self.peering.is_time_to_ask(cx.now) {
             return self.peering.stage != Stage::Done;
         }
         self.peering.asked = cx.now;
