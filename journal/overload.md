@@ -15,6 +15,9 @@ the sender of each drop, TCP behaves quite differently, and we got cuts but no d
 | a real pause on the swamped machine | not found in 5 s | 1,546 ms |
 | the longest wait | 22 s | 17 s |
 
+Three later runs on a quiet machine (cc54668) had no false verdict either, but found the pause on another machine after 0.3 s, 3.5 s and more than 5 s. So that row was lucky,
+and something still makes the monitor patient with all; we suspect the uproar at each onset, and have not shown it.
+
 The last row is TCP's: with more connections than the queue has places, a few starve. Fewer connections cure that, and patience does not.
 
 ## Four causes
@@ -75,3 +78,4 @@ saw about five requests a second, which is no evidence at all, so 131 copies ran
 the floor is too much when it is multiplied by 131. We did not cap the cluster's copies, because on real hardware that is the parallelism that makes a rebuild short.
 A node with few tenants has one dense signal, though: it sleeps before each piece, and wakes late if the processors are taken. It now rests for a hundred times its lateness (`pacing/courtesy.rs`).
 With 150 nodes on 8 busy cores, one run each, p99 while copying was 0.94x, against 4.8x with the pacer of 9126abb, and the copy took 2.3 s instead of 0.9.
+At 1,500 nodes (cc54668) the rebuild's p99 was then 1.28x, 1.33x and, on a noisy host, 2.13x, and the pause was found in 365 ms.
