@@ -80,3 +80,18 @@ as one of them was losing half its processor time to its host.
 
 **Preallocated disks in memory.** These virtual machines take 45 s to touch 16 GB for the first time, and the first run ended before it had measured
 anything at 1,500 nodes. Hence `join --sparse`.
+
+## What the last runs showed
+
+They were made when the machines' hosts were crowded: an operation cost the nodes 190 µs where it had cost 106, and some machine was always losing several cores. That was a
+harder test than we had meant, and it found three things that are not cured.
+
+**Falling back is the wrong answer to overload.** We made a relay give parcels back after 80 ms of silence, thinking of one that is paused or dead. A machine that is merely behind
+looks the same. In one such run its relay dropped to 18% of a core while its packets rose from 13,000 to 48,000 a second, and requests waited 26 s. The cure is probably to fall back only when the link is
+seen to do better, or for pings alone at first.
+
+**The leader is not behind a relay**, on purpose, so that it can judge a host whose relay is sick. But then everything that 1,500 nodes tell it is a packet each, and in a cold start that was 78,000 a second. Our
+first guess was the primaries' repeated questions to members that lacked the map. Those now back off (`0fe9107`), and the start took 130 s where it had taken 275; but the monitors were also moved to machines
+of their own in between, so we do not know what that change gave. We did not find out which messages the 78,000 are; complaints and their retractions are the likely ones.
+
+**A script that gives up must also stop what it started.** Ours timed out on a load that was still waiting for answers, and began the next on the same volumes. Each then took the other's data for wrong answers.

@@ -27,7 +27,7 @@ Having nodes pass the map on to each other would remove the square from this; at
 **Deltas in rounds.** A rebuild makes an epoch for each group that finishes, and each woke the whole fleet. Those whom a change concerns still hear
 at once; the rest hear at most every 0.3 s at 1,500 nodes. We did not measure this alone.
 
-**What we did not solve.** Throughput for each machine fell to 14% of a small cluster's. Ballast's speed comes from batching on each link, and a node
+**What we did not solve then** (for what came of it, see [relay.md](relay.md)). Throughput for each machine fell to 14% of a small cluster's. Ballast's speed comes from batching on each link, and a node
 with 260 peers and 230 requests a second has nothing to batch. The design that would help is one link between two machines, shared by all their
-nodes; or fewer peers for each node, which would slow rebuilds. Neither is built. Crossed dials also leave two links between most pairs of nodes
+nodes; or fewer peers for each node, which would slow rebuilds. Neither was built. Crossed dials also leave two links between most pairs of nodes
 after a cold start (107,000 for about 55,000 pairs), which doubles its handshakes.
