@@ -57,6 +57,8 @@ const LEAST_SLICE: usize = 4 * BLOCK_SIZE;
 const CREDIT: Duration = Duration::from_micros(500);
 /// With no request for this long the node is idle, and with no piece for this long it is at rest.
 const QUIET: Duration = Duration::from_secs(1);
+/// After this long with no request to time, what was learned before says nothing.
+const BASELINE_KEEPS: Duration = Duration::from_secs(5);
 /// How long one urgent piece keeps the rate up for the next.
 const HURRY: Duration = Duration::from_millis(20);
 
@@ -73,6 +75,8 @@ pub(crate) struct Pacer {
     last_hurried: Option<Time>,
     /// The rate of the node that it last worked with.
     partner: Option<f64>,
+    /// When it last timed a request, if it has done so all along since a time with no repair.
+    baseline_holds: Option<Time>,
     last_request: Option<Time>,
     last_piece: Option<Time>,
     next_piece: Time,
@@ -90,6 +94,7 @@ impl Default for Pacer {
             is_emergency: false,
             last_hurried: None,
             partner: None,
+            baseline_holds: None,
             last_request: None,
             last_piece: None,
             next_piece: Time(0),
@@ -110,10 +115,12 @@ impl Pacer {
         self.samples_left = left;
         let is_working = self.is_working(now);
         self.window.push(latency);
+        self.baseline_holds = self.has_baseline(now).then_some(now);
         if now - self.window_opened >= WINDOW.0 && self.window.len() >= WINDOW.1 {
             self.tails.iter_mut().for_each(|tail| tail.learn(&mut self.window, is_working));
             let per_second = self.window.len() as f64 / (now - self.window_opened).as_secs_f64();
             self.boldness = (per_second / WINDOW.1 as f64).clamp(LEAST_BOLDNESS, 1.0);
+            self.baseline_holds = self.baseline_holds.or((!is_working).then_some(now));
             self.window.clear();
             self.window_opened = now;
         }
@@ -212,8 +219,14 @@ impl Pacer {
             false => CEILING,
             true if self.is_emergency => self.allowed().max(IN_EMERGENCY),
             true if is_hurried => self.allowed().max(FOR_SICK_MEMBER),
-            true => self.allowed(),
+            true if self.has_baseline(now) => self.allowed(),
+            // A newcomer's first tenants come with its repair, so only its sources know better.
+            true => self.allowed().min(self.partner.unwrap_or(CEILING)).max(FLOOR),
         }
+    }
+
+    fn has_baseline(&self, now: Time) -> bool {
+        self.baseline_holds.is_some_and(|then| now - then < BASELINE_KEEPS)
     }
 }
 
@@ -311,6 +324,16 @@ mod tests {
         bench.pacer.charge(bench.now, 1, Urgency::SickMember);
         assert_eq!(bench.pacer.rate(bench.now), FOR_SICK_MEMBER);
         assert_eq!(bench.pacer.rate(bench.now + HURRY), FLOOR);
+    }
+
+    #[test]
+    fn a_node_that_has_seen_its_tenants_only_during_repair_goes_no_faster_than_its_source() {
+        let mut bench = Bench::rested();
+        bench.now = bench.now + BASELINE_KEEPS;
+        bench.pacer.handle_pace(Pace(Some(10)));
+        assert_eq!(bench.run(10, true, |_| 1.0), 10.0);
+        bench.run(3, false, |_| 1.0);
+        assert!(bench.run(1, true, |_| 1.0) > 10.0);
     }
 
     #[test]
