@@ -83,7 +83,7 @@ anything at 1,500 nodes. Hence `join --sparse`.
 
 ## What the last runs showed
 
-They were made when the machines' hosts were crowded: an operation cost the nodes 190 µs where it had cost 106, and some machine was always losing several cores. That was a
+On quiet hosts, 1,500 nodes did 85 to 97% of what 15 do for each machine. But the first set was made when the hosts were crowded: an operation cost the nodes 190 µs where it had cost 106, and some machine was always losing several cores. That was a
 harder test than we had meant, and it found three things that are not cured.
 
 **Falling back is the wrong answer to overload.** We made a relay give parcels back after 80 ms of silence, thinking of one that is paused or dead. A machine that is merely behind
@@ -94,4 +94,5 @@ seen to do better, or for pings alone at first.
 first guess was the primaries' repeated questions to members that lacked the map. Those now back off (`0fe9107`), and the start took 130 s where it had taken 275; but the monitors were also moved to machines
 of their own in between, so we do not know what that change gave. We did not find out which messages the 78,000 are; complaints and their retractions are the likely ones.
 
-**A script that gives up must also stop what it started.** Ours timed out on a load that was still waiting for answers, and began the next on the same volumes. Each then took the other's data for wrong answers.
+**A script that gives up must also stop what it started.** Ours timed out on a load that was still waiting for answers, and began the next on the same volumes. The first then reported 418 wrong answers, very likely the second's data. The test that replaced it, with one load and
+everything else the same, passed; but it ran on quiet hosts, so it does not show that the crowded ones' stalls lose nothing.
