@@ -98,6 +98,10 @@ not measure polling without it.
 
 ## What is left
 
+The final comparison, at `0fe9107`, kept the gain in reads (102,000 to 125,000 a second) and in p99 at 30,000 (3.5 ms, from 5.7).
+It did not bear out the prototype elsewhere: a lone write took 668 to 807 µs, and p99 at 8,000 was 1.6 to 2.2 ms. We had no
+time to see whether the limits put on polling are why.
+
 We did not reach 30,000 a second under 2 ms: the best run had 2.7 ms. That is half of this disk's peak for the mix, and
 fio, which neither batches nor polls, does worse with no network at all. The same cluster in memory has a p99 of 0.9 ms at that
 rate. Writing each block once would halve the disk's writes, but [costs more elsewhere](store-write-path.md). Nine disks with

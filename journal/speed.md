@@ -92,6 +92,21 @@ their time (on a busy Xeon) was copying, and each payload was copied into its li
 Four lanes stay the default, for the sake of writes for each core. The last column (`MALLOC_TOP_PAD_` of 16 MB, and
 `MALLOC_MMAP_THRESHOLD_` of 4 MB) was left: a node has only 48 MiB at scale.
 
+## The comparison at 14d3632
+
+Before the work in [real-disk.md](real-disk.md); the worst of three, against Ceph's median. The next comparison, at `0fe9107`,
+is in docs/performance.md. Its best runs at depth 1 in memory equal these, and its worst are half as slow again. We did not run
+the two commits side by side, so cannot say that all of that is noise.
+
+| | in memory | on the real disk |
+| --- | --- | --- |
+| for each core: writes, reads, 70% reads | 19.0, 7.3, 14.9 times | 8.6, 1.08, 4.9 times |
+| depth 1: write, read | 281, 151 µs (0.17, 0.41) | 750, 276 µs |
+| peak writes, reads | 141,000, 342,000 | 23,800, 45,100 |
+| peak reads with a tiny checksum cache | | 25,200 |
+| open-loop p99 | 3.2 ms at 300,000 | 5.7 ms at 30,000 |
+| 1 MiB reads | 2,800 MiB/s | |
+
 ## What would come next
 
 Backups that answer the gateway directly would save one wake-up of a write's six, and a third of the
