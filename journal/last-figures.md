@@ -63,3 +63,17 @@ So both meet their targets when there are cores to spare. The other rows in bold
 
 **Not repeated:** the comparison with Ceph (`14d3632`, two small changes earlier), everything in `docs/scale.md`,
 the transports, the store alone, and the runs on separate machines other than the promise check. Each page names its commit.
+
+## Later, at `0fe9107`
+
+One run each, on a machine of 32 cores. The failovers ran side by side, and beside a build. The rows of gray failure and repair are in `docs/`.
+
+| a node is | longest stall as it goes | as it returns after 40 s | copied against changed |
+| --- | --- | --- | --- |
+| killed (target 250 ms; 50 ms; 2x) | 58 ms | 23 ms | 1.06 |
+| paused (500 ms) | 329 ms | 14 ms | 1.08 |
+| cut off (500 ms) | 351 ms | 13 ms | 1.09 |
+| stopped | 24 ms | 16 ms | 1.05 |
+
+The longest request in a rolling restart was 7 ms. Six nodes served in 0.72 s, a command got past a paused leader in 0.60 s, and no
+quorum was said in 7.0 s. Creating 60,000 volumes took 0.35 s, and listing them 0.06 s.

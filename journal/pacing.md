@@ -113,3 +113,7 @@ We inferred that cause, and did not trace it.
 
 **Clusters side by side are no measurement.** Four with FUSE disks, each pinned to 8 of 32 cores, had a healthy p99 of 8 ms
 where one alone has 1.4.
+
+**A newcomer has no baseline.** The last figures found adding a node at 60% of the peak at 2.39x, and 2.91x in a window, while it took
+52 MiB/s: just what seven sources give at their floor. Its first tenants come with its first groups, so it had learned "at rest" under its
+own repair. It now goes no faster than its sources. Two runs then gave 1.56x and 1.67x, at 41 and 45 MiB/s.
