@@ -31,3 +31,20 @@ at once; the rest hear at most every 0.3 s at 1,500 nodes. We did not measure th
 with 260 peers and 230 requests a second has nothing to batch. The design that would help is one link between two machines, shared by all their
 nodes; or fewer peers for each node, which would slow rebuilds. Neither was built. Crossed dials also leave two links between most pairs of nodes
 after a cold start (107,000 for about 55,000 pairs), which doubles its handshakes.
+
+## Three runs before the last change
+
+These were at cc54668, on one machine, and [docs/scale.md](../docs/scale.md) has the three that followed at 402a195. One had a noisy host: its processors waited 400 s in all for the host's,
+against 49 and 4 s. It has rows of its own; the others show the worse of two. While data moved, the rebuild's p99 was 1.28x, 1.33x and 2.13x, and
+the cold starts took 31, 39 and 52 s. There was no false verdict. Peering and pacing were among the changes in between, and the hosts differed too, so we claim no cause for the difference.
+
+| nodes | incident | p99 | p99.9 | bursts' p99 | worst volume's p99 | longest |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,500 | a disk 50 ms slow, isolation off | 2.2, 2.3 | 3.3, **51** | 3.2, **51** | 1.01x | 52 |
+| | noisy | 8.5, 7.2 | 13, **51** | 12, **52** | 0.84x | 55 |
+| 1,500 | the same, isolation on | 2.2, 2.2 | 3.0, 3.1 | 3.2, 3.4 | 1.13x | 51 |
+| | noisy | 5.7, 10 | 12, 23 | 9.4, 16 | 1.67x | 80 |
+| 1,500 | a node dies; 244 peers rebuild 1.5 GiB in 3 s | 2.3, 2.5 | 3.0, 5.1 | 3.3, 3.7 | **1.65x** | 82 |
+| | noisy, in 8 s | 4.3, 9.3 | 7.5, 18 | 7.4, 17 | **2.55x** | 88 |
+| 1,500 | a node pauses for 40 s as four drains move 2.1 GiB | 2.3, 3.9 | 3.1, 7.8 | 3.3, 6.9 | **3.40x** | 321; 13 on its return |
+| | noisy | 3.9, 6.7 | 6.0, 17 | 6.0, 14 | **2.92x** | 347; 8 on its return |
