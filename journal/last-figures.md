@@ -1,4 +1,17 @@
-# The benchmarks again, on the last code
+# Rerunning the benchmarks
+
+We meant every figure in `docs/` to be of one last commit, and have not managed it: each rerun found something to fix.
+
+| commit | what it changed | measured on it |
+| --- | --- | --- |
+| `cc54668` | | the simulator's scale counts; 900 nodes, a full index and a swamped machine |
+| `0fe9107` | the roll call, scrub, the floor of a yielding flood, and how often peering asks again | Ceph, transports, the store, failover, most gray rows, 1,500 nodes on separate machines |
+| `402a195` | only the pace of repair at a node that joins | the other gray and repair rows, and [the promise check](promise-check.md) |
+
+Each page names its commits. Older still are the gray and repair rows from separate machines, the half hour without
+faults, and the curve of rebuild times.
+
+## The first rerun
 
 Commit `5adfc66`. Everything ran at once, each on an 8-core virtual machine of its own, beside 48 more that were
 running the simulator. They may have shared hosts: the healthy p99 of one workload ranged from 0.65 to 9 ms, where
