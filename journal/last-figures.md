@@ -6,7 +6,7 @@ We meant every figure in `docs/` to be of one last commit, and have not managed 
 | --- | --- | --- |
 | `cc54668` | | the simulator's scale counts; 900 nodes, a full index and a swamped machine |
 | `0fe9107` | the roll call, scrub, the floor of a yielding flood, and how often peering asks again | Ceph, transports, the store, failover, most gray rows, 1,500 nodes on separate machines |
-| `402a195` | only the pace of repair at a node that joins | the other gray and repair rows, and [the promise check](promise-check.md) |
+| `402a195` | only the pace of repair at a node that joins | 1,500 nodes on one machine, the other gray and repair rows, and [the promise check](promise-check.md) |
 
 Each page names its commits. Older still are the gray and repair rows from separate machines, the half hour without
 faults, and the curve of rebuild times.
@@ -90,3 +90,16 @@ One run each, on a machine of 32 cores. The failovers ran side by side, and besi
 
 The longest request in a rolling restart was 7 ms. Six nodes served in 0.72 s, a command got past a paused leader in 0.60 s, and no
 quorum was said in 7.0 s. Creating 60,000 volumes took 0.35 s, and listing them 0.06 s.
+
+## Did the work on scale slow a small cluster?
+
+The comparison with Ceph at `0fe9107` had worse worst runs in memory than the one before. So we ran the code from before that work
+and after it alternately, three times each, on one machine of 32 cores. Each figure is the worse of two runs of 3 s.
+
+| | `95379ec` | `402a195` |
+| --- | --- | --- |
+| write at depth 1, µs | 461, 289, 317 | 334, 322, 399 |
+| read at depth 1, µs | 241, 136, 125 | 138, 146, 237 |
+| writes for each core | 11,600, 14,900, 12,800 | 14,500, 13,900, 11,300 |
+
+The ranges overlap. The machine varies by more than any difference, so a loss of a tenth could still hide here.
