@@ -74,6 +74,9 @@ pub struct NodeConfig {
     /// Further threads, which take over TCP and TLS. They help only a node that fills a core.
     #[serde(default)]
     pub couriers: u8,
+    /// Gives up some latency at light load, so that waiting never keeps a core busy.
+    #[serde(default)]
+    pub never_poll: bool,
     /// The `listen` address of this host's relay, if it runs one.
     pub relay: Option<SocketAddr>,
     /// Memory for checksums. By default they all fit, up to 192 MiB, which covers 96 GiB of data.
@@ -135,6 +138,9 @@ pub struct GatewayConfig {
     pub vhost: Option<PathBuf>,
     /// How many threads serve volumes. By default this follows the number of cores.
     pub lanes: Option<u8>,
+    /// Gives up some latency at light load, so that waiting never keeps a core busy.
+    #[serde(default)]
+    pub never_poll: bool,
     /// The `listen` address of this host's relay, if it runs one.
     pub relay: Option<SocketAddr>,
     pub metrics: Option<SocketAddr>,

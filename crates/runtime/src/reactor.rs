@@ -41,8 +41,27 @@ pub struct Reactor {
     poller: Poller,
     network: Network,
     address: Option<SocketAddr>,
-    awake_until: Option<Time>,
+    vigilance: Vigilance,
     ways: Ways,
+}
+
+/// The daemon's say in whether a wait polls.
+#[derive(Clone, Copy, PartialEq)]
+enum Vigilance {
+    AsAsked,
+    Until(Time),
+    Never,
+}
+
+impl Vigilance {
+    fn amend(self, asked: Tempo) -> Tempo {
+        match (self, asked) {
+            (Self::Never, Tempo::Poll { .. }) => Tempo::Prompt,
+            (Self::Until(until), Tempo::Prompt) => Tempo::Poll { until },
+            (Self::Until(ours), Tempo::Poll { until }) => Tempo::Poll { until: until.max(ours) },
+            _ => asked,
+        }
+    }
 }
 
 enum Network {
@@ -64,7 +83,7 @@ impl Reactor {
         let (poller, address, ways) = (Poller::new()?, linked[0].address, linked[0].ways.clone());
         let couriers = linked.into_iter().map(|it| Courier::spawn(it, poller.waker.clone()));
         let network = Network::Couriers(couriers.collect::<io::Result<_>>()?);
-        Ok(Self { poller, network, address, awake_until: None, ways })
+        Ok(Self { poller, network, address, vigilance: Vigilance::AsAsked, ways })
     }
 
     /// Reactors behind one address, each with the links to a share of the peers.
@@ -85,7 +104,7 @@ impl Reactor {
                 poller,
                 network: Network::Links(Box::new(links)),
                 address,
-                awake_until: None,
+                vigilance: Vigilance::AsAsked,
                 ways: ways.clone(),
             })
         };
@@ -136,11 +155,7 @@ impl Reactor {
     /// machine what its links have brought, and returns the time at which to advance it.
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
         let deadline = deadline.min(machine.poll_timeout());
-        let tempo = match (machine.tempo(), self.awake_until) {
-            (Tempo::Prompt, Some(until)) => Tempo::Poll { until },
-            (Tempo::Poll { until }, Some(ours)) => Tempo::Poll { until: until.max(ours) },
-            (tempo, _) => tempo,
-        };
+        let tempo = self.vigilance.amend(machine.tempo());
         let now;
         match &mut self.network {
             Network::Links(links) => {
@@ -160,7 +175,14 @@ impl Reactor {
 
     /// Has waits poll until then, whether or not the machine asks for it.
     pub fn stay_awake(&mut self, until: Option<Time>) {
-        self.awake_until = until;
+        if self.vigilance != Vigilance::Never {
+            self.vigilance = until.map_or(Vigilance::AsAsked, Vigilance::Until);
+        }
+    }
+
+    /// Has every wait sleep, whoever asks otherwise.
+    pub fn never_poll(&mut self) {
+        self.vigilance = Vigilance::Never;
     }
 
     /// The processor time that this thread has used, other than for polling.
@@ -197,5 +219,20 @@ fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn polling_lasts_as_long_as_anyone_asks_unless_it_is_forbidden() {
+        let poll = |until| Tempo::Poll { until: Time(until) };
+        let batch = Tempo::Batch { period: Duration::from_micros(500) };
+        let amended =
+            |by: Vigilance| [Tempo::Prompt, poll(1), poll(9), batch].map(|it| by.amend(it));
+        assert_eq!(amended(Vigilance::Until(Time(5))), [poll(5), poll(5), poll(9), batch]);
+        assert_eq!(amended(Vigilance::Never), [Tempo::Prompt, Tempo::Prompt, Tempo::Prompt, batch]);
     }
 }

@@ -139,6 +139,7 @@ impl JoinArgs {
             disk: format!("{name}.disk").into(),
             sparse: self.sparse,
             couriers: 0,
+            never_poll: false,
             relay: self.relay,
             checksum_cache_bytes: None,
             host: self.host.clone().map_or_else(hostname, Ok)?,

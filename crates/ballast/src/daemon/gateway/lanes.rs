@@ -149,13 +149,16 @@ fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8) -> anyhow::Result<
         nonce: rand::random(),
     });
     let (keyring, source, relay) = (keyring.clone(), config.address, config.relay);
-    let reactor = Reactor::new(ReactorConfig {
+    let mut reactor = Reactor::new(ReactorConfig {
         keyring: keyring.clone(),
         source,
         listen: None,
         lane,
         relay,
     })?;
+    if config.never_poll {
+        reactor.never_poll();
+    }
     let (door, orders) = reactor.mailbox();
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
         if let Err(error) = Lane::new(gateway, reactor).run(&orders, &keyring) {

@@ -45,7 +45,10 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         lane: 0,
         relay: config.relay,
     };
-    let reactor = Reactor::with_couriers(links, config.couriers.into())?;
+    let mut reactor = Reactor::with_couriers(links, config.couriers.into())?;
+    if config.never_poll {
+        reactor.never_poll();
+    }
     let scrapes = serve_metrics(config, &keyring, &reactor)?;
     let mut sizes = ballast_store::Config::for_disk(disk.size());
     sizes.checksum_cache_bytes = config.checksum_cache_bytes.unwrap_or(sizes.checksum_cache_bytes);
