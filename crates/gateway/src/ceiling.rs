@@ -35,9 +35,9 @@ impl Ceiling {
 
     /// The longer it took, the further the ceiling falls.
     pub fn handle_answer(&mut self, now: Time, latency: Duration) {
-        let sent = Time(now.0.saturating_sub(latency.as_nanos() as u64));
         if latency >= TOO_LONG {
-            self.lower(now, sent, 2 << (latency.div_duration_f64(TOO_LONG) as u32 - 1).min(4));
+            let factor = 2 << (latency.div_duration_f64(TOO_LONG) as u32 - 1).min(4);
+            self.lower(now, now - latency, factor);
         } else if self.blocks < MOST && now - self.changed >= DOUBLES_AFTER {
             (self.blocks, self.changed) = ((self.blocks * 2).min(MOST), now);
         }

@@ -47,7 +47,7 @@ struct Watch {
 impl Liveness {
     /// `node` has yet to answer something that was `sent`.
     pub fn expect(&mut self, now: Time, node: NodeId, sent: Time) {
-        let since = sent.max(Time(now.0.saturating_sub(NOTICE.as_nanos() as u64)));
+        let since = sent.max(now - NOTICE);
         let watch = self.watch(now, node, since);
         watch.last_owed = now;
         if sent > watch.latest_debt {

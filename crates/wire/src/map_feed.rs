@@ -150,7 +150,7 @@ impl MapFeed {
         if from == self.monitor() {
             self.asked = None;
         }
-        let is_trusted = matches!(from, Peer::Monitor(_)) || self.relay() == Some(from);
+        let is_trusted = matches!(from, Peer::Monitor(_)) || self.stand_in() == Some(from);
         match (from, message) {
             (_, MapMessage::Subscribe { have, .. }) => self.pass_on(now, from, have, out),
             (_, MapMessage::Delta(delta)) if is_trusted => return self.apply(now, from, delta),
@@ -196,7 +196,7 @@ impl MapFeed {
         let have = self.map.epoch;
         let subscribe =
             Message::Map(MapMessage::Subscribe { have, lost: take(&mut self.sent) > have });
-        out.extend(self.relay().map(|node| (node, subscribe.clone())));
+        out.extend(self.stand_in().map(|node| (node, subscribe.clone())));
         out.push_back((self.monitor(), subscribe));
         self.asked.get_or_insert(now);
         self.last_poll = Some(now);
@@ -224,7 +224,7 @@ impl MapFeed {
     }
 
     /// A node is trusted to pass on the map only while no monitor answers.
-    fn relay(&self) -> Option<Peer> {
+    fn stand_in(&self) -> Option<Peer> {
         self.wanted.1.filter(|_| self.is_behind() && (self.term.is_none() || self.asked.is_some()))
     }
 

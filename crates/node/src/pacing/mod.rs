@@ -192,7 +192,7 @@ impl Pacer {
             self.last_hurried = Some(now);
         }
         let cost = Duration::from_secs_f64(f64::from(blocks) * BLOCK_SIZE as f64 / self.rate(now));
-        let earliest = Time(now.0.saturating_sub(CREDIT.as_nanos() as u64));
+        let earliest = now - CREDIT;
         let rests = self.is_courteous(now) && urgency != Urgency::SickMember && blocks > 1;
         let rest = self.courtesy.rest() * rests.into();
         self.next_piece = self.next_piece.max(earliest) + cost + rest;
