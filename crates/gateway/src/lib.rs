@@ -16,6 +16,7 @@ mod guest;
 mod hedge;
 mod limit;
 mod liveness;
+mod paths;
 mod piece;
 mod read;
 mod retry;
@@ -46,6 +47,7 @@ pub use guest::{
 };
 use hedge::Hedging;
 use liveness::Liveness;
+use paths::Paths;
 use piece::Piece;
 use session::Session;
 use stats::Meter;
@@ -89,6 +91,7 @@ pub struct Gateway {
     hedging: Hedging,
     metronome: Metronome,
     liveness: Liveness,
+    paths: Paths,
     slowest_write: retry::Slowest,
 
     timers: BinaryHeap<Reverse<(Time, Timer)>>,
@@ -127,6 +130,7 @@ impl Gateway {
             hedging: Hedging::default(),
             metronome: Metronome::default(),
             liveness: Liveness::default(),
+            paths: Paths::default(),
             slowest_write: retry::Slowest::default(),
             timers: BinaryHeap::new(),
             attachments_due: Time::NEVER,
@@ -221,6 +225,7 @@ impl Gateway {
             ToGateway::Described { token, result } => {
                 self.events.extend(self.catalogue.handle_described(token, result));
             }
+            ToGateway::Ping(nodes) => self.paths.handle_watch(now, &nodes),
             ToGateway::Renewed { incarnation, .. }
             | ToGateway::Ended { incarnation }
             | ToGateway::Attached { incarnation, .. }
@@ -307,6 +312,9 @@ impl Gateway {
         if let Some(message) = self.session.poll_transmit(now) {
             self.tell_monitor(message);
         }
+        if let Some(message) = self.paths.advance(now, &mut self.out) {
+            self.tell_monitor(message);
+        }
         self.catalogue.advance(now, &mut self.events, |message| {
             self.out.push_back((self.feed.monitor(), Message::FromGateway(message)));
         });
@@ -333,6 +341,10 @@ impl Machine for Gateway {
         }
         match (from, message) {
             (Peer::Node(node), Message::Reply(reply)) => self.handle_reply(now, node, reply),
+            (Peer::Node(node), Message::Pong { token, .. }) => {
+                self.paths.handle_pong(now, node, token)
+            }
+            (Peer::Node(node), Message::Losses(total)) => self.paths.handle_losses(node, total),
             (Peer::Monitor(_), Message::ToGateway(message)) => self.handle_monitor(now, message),
             (_, Message::Map(message)) => self.handle_map(now, from, message),
             _ => {}
@@ -370,7 +382,8 @@ impl Machine for Gateway {
         let timer = self.timers.peek().map_or(Time::NEVER, |Reverse((due, _))| *due);
         let monitor = self.feed.poll_timeout().min(self.session.poll_timeout());
         let volumes = self.catalogue.poll_timeout().min(self.attachments_due);
-        timer.min(self.sweep_due).min(monitor).min(volumes).min(self.meter.poll_timeout())
+        let nodes = self.sweep_due.min(self.paths.poll_timeout());
+        timer.min(nodes).min(monitor).min(volumes).min(self.meter.poll_timeout())
     }
 
     fn tempo(&self) -> Tempo {

@@ -201,6 +201,9 @@ impl Gateway {
             Outcome::Read(blocks) if is_read => self.handle_blocks(now, number, from, blocks),
             Outcome::Written(position) if !is_read => {
                 self.slowest_write.record(now, now - piece.latest().1);
+                if piece.window_blocks == 0 {
+                    self.paths.handle_written(from, now - piece.latest().1);
+                }
                 self.handle_written(now, number, from, position)
             }
             Outcome::Refused(refusal) if is_latest => {

@@ -160,6 +160,7 @@ impl Node {
                 self.cx.health.handle_pong(self.cx.now, node, token);
                 self.cx.space.heard(node, free_chunks)
             }
+            (Peer::Node(node), Message::Losses(total)) => self.cx.health.handle_losses(node, total),
             (_, message) => tracing::debug!(%from, ?message, "unexpected message"),
         }
     }

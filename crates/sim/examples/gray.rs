@@ -43,7 +43,7 @@ fn main() {
     let outcomes: Vec<_> = rows.par_iter().map(run).collect();
 
     println!(
-        "shape                hardware     caught false flaps  detection kept sick    p99  p99.9     stall hedged"
+        "shape                  hardware     caught false flaps detours  detection kept sick    p99  p99.9     stall hedged"
     );
     for ((shape, hardware), outcomes) in rows.iter().zip(&outcomes) {
         print_row(shape.name, &format!("{hardware:?}"), outcomes);
@@ -57,11 +57,12 @@ fn print_row(shape: &str, hardware: &str, outcomes: &[Outcome]) {
     let sum = |field: fn(&Outcome) -> u32| outcomes.iter().map(field).sum::<u32>();
     let worst = |field: fn(&Outcome) -> f64| outcomes.iter().map(field).fold(0.0, f64::max);
     println!(
-        "{shape:20} {hardware:11} {:3}/{:<3} {:5} {:5} {:8.0}ms {:7.0}ms {:5.2}x {:5.2}x {:7.0}ms {:5.1}%",
+        "{shape:22} {hardware:11} {:3}/{:<3} {:5} {:5} {:7} {:8.0}ms {:7.0}ms {:5.2}x {:5.2}x {:7.0}ms {:5.1}%",
         sum(|it| it.caught),
         sum(|it| it.sick),
         sum(|it| it.false_verdicts.len() as u32),
         sum(|it| it.flaps),
+        sum(|it| it.detours),
         worst(|it| it.detection.unwrap_or_default().as_secs_f64() * 1e3),
         worst(|it| it.kept_sick.as_secs_f64() * 1e3),
         worst(|it| it.p99_ratio),

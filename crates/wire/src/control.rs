@@ -215,6 +215,13 @@ pub enum FromGateway {
     Traffic(crate::Traffic),
     /// The nodes that were late to answer reads, with the [harm](crate::vitals::harm) done.
     Late(Vec<(NodeId, Duration)>),
+    /// Likewise, the primaries whose writes were far later than the others'.
+    LatePrimaries(Vec<(NodeId, Duration)>),
+    /// As [`ToGateway::Ping`] asked.
+    Pings {
+        window: Duration,
+        links: Vec<(NodeId, crate::vitals::Pings)>,
+    },
     Complaints(Vec<Complaint>),
 }
 
@@ -256,6 +263,8 @@ pub enum ToGateway {
         token: u64,
         result: Result<Listing, AttachError>,
     },
+    /// Asks it to time these nodes, as a [`Watch`] does.
+    Ping(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

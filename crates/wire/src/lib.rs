@@ -8,11 +8,13 @@ pub mod client;
 pub mod control;
 pub mod frame;
 mod histogram;
+mod instruments;
 mod log;
 mod machine;
 mod map_feed;
 mod marker;
 mod offer;
+mod pings;
 pub mod replica;
 mod traffic;
 pub mod vitals;
@@ -22,11 +24,13 @@ use serde::{Deserialize, Serialize};
 
 pub use block::{Blocks, Checksum, MOST_BLOCKS};
 pub use histogram::Histogram;
+pub use instruments::{AwakeClock, Usual};
 pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
 pub use machine::{Machine, Outbox, Tempo};
 pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews};
 pub use marker::Marker;
 pub use offer::{Offer, Slot};
+pub use pings::Pinger;
 pub use traffic::{Traffic, VolumeTraffic};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,6 +62,10 @@ pub enum Message {
     },
     /// Between the two ends of a link. No machine sees it.
     Offer(Box<Offer>),
+    /// From a link to its own machine, after each pong: a count that rises when TCP has had to recover
+    /// a packet, in either direction. A link through relays cannot tell, and says nothing.
+    #[serde(skip)]
+    Losses(u32),
 }
 
 impl Message {

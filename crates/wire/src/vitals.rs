@@ -32,8 +32,16 @@ pub struct Vitals {
     pub effort: Effort,
     /// The backups that were late to acknowledge, with the [`harm`] done.
     pub late: Vec<(NodeId, Duration)>,
-    /// Waits for the pings that [`Watch`] asked for.
-    pub links: Vec<(NodeId, Histogram)>,
+    /// As [`Watch`] asked.
+    pub links: Vec<(NodeId, Pings)>,
+}
+
+/// The waits for one node's answers to pings.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pings {
+    pub waits: Histogram,
+    /// Those of them during which the link lost a packet.
+    pub lossy: Histogram,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,6 +84,7 @@ pub struct Watch {
 
 impl Watch {
     pub const LASTS: Duration = Duration::from_millis(500);
+    pub const REPORT_EVERY: Duration = Duration::from_millis(20);
 }
 
 /// A wait is late if it is longer than this, where the `usual` one takes so long.

@@ -267,6 +267,8 @@ pub enum EventKind {
     Sidelined,
     Readmitted,
     Cut,
+    /// Primaries have moved, to avoid a path that is slow.
+    Detour,
     Healed,
     Rebuilding,
     Takeover,

@@ -1,6 +1,6 @@
 //! Whether one series is slow against its peers over the same time: a pure function.
 //!
-//! There are four ways to be slow, and each rule sees one that the others miss. Every threshold
+//! There are five ways to be slow, and each rule sees one that the others miss. Every threshold
 //! is either a share of time, or a multiple of what the peers show, so none depends on the hardware.
 
 use std::fmt;
@@ -17,6 +17,8 @@ const ENOUGH_HARM: [f64; 3] = [0.08, 0.2, 0.35];
 /// Likewise, in waits of a length that the peers do not show. That is four of them at least, or three
 /// of the very longest.
 const ENOUGH_APART: [f64; FLOORS.len() - 1] = [0.18, 0.18, 0.18, 0.18, 0.18, 0.13];
+/// The pings that lost packets must have made late, where the controls show none.
+const ENOUGH_LOSSES: f64 = 4.5;
 /// A node may do this many times the harm of its peers, wait for wait.
 const MARGIN: f64 = 4.0;
 /// Hiccups of a kind that peers have had over a longer span are no evidence. This share of
@@ -51,6 +53,8 @@ pub enum Symptom {
     Apart { floor: Duration, waits: f64, peers: f64 },
     /// Most waits are somewhat long.
     Steady { median: Duration, peers: Duration },
+    /// Some waits are long because packets are lost.
+    Lossy { waits: f64, peers: f64 },
     /// One wait does not end.
     Stalled(Duration),
 }
@@ -62,8 +66,8 @@ pub fn judge(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding 
     // A link has only two controls, which are too few to say what is rare.
     let bands = (1..FLOORS.len()).filter(|_| !case.is_link);
     let findings = findings.chain(bands.map(|band| apart(own, peers, band)));
-    let findings = findings.chain((!case.is_link).then(|| in_a_row(now, own, peers)));
-    findings.chain([steady(own, peers)]).fold(stalled(now, own, peers), Finding::stronger)
+    let quickest = if case.is_link { lossy(now, own, peers) } else { in_a_row(now, own, peers) };
+    findings.chain([quickest, steady(own, peers)]).fold(stalled(now, own, peers), Finding::stronger)
 }
 
 /// The quickest verdict has the least to go on, so two peers that share the trouble stop it. But
@@ -103,6 +107,16 @@ fn apart(own: &Series, peers: &[&Series], band: usize) -> Finding {
     let (floor, waits) = (FLOORS[band], totals.waits);
     let peers = on_average(peers, |peer| peer.bands.totals[band].waits);
     Finding { strength, symptom: Symptom::Apart { floor, waits, peers } }
+}
+
+/// No busy processor loses packets, so a few such waits say more than many of unknown cause.
+fn lossy(now: Time, own: &Series, peers: &[&Series]) -> Finding {
+    let waits = own.blamed_losses.get(now, bands::SPAN);
+    let peers = among(peers, |peer| {
+        peer.losses.get(now, bands::SPAN) * scale(own.bands.waits, peer.bands.waits)
+    });
+    let strength = strength(waits, peers, ENOUGH_LOSSES);
+    Finding { strength, symptom: Symptom::Lossy { waits, peers } }
 }
 
 /// Half of the margin comes off the evidence, so that a node like its peers is not even suspect.
@@ -167,7 +181,7 @@ impl Finding {
         match self.symptom {
             Symptom::Stalled(_) => true,
             Symptom::Late { span, .. } => span == SPANS[0],
-            Symptom::Apart { .. } | Symptom::Steady { .. } => false,
+            Symptom::Apart { .. } | Symptom::Steady { .. } | Symptom::Lossy { .. } => false,
         }
     }
 
@@ -192,6 +206,12 @@ impl fmt::Display for Symptom {
             ),
             Self::Steady { median, peers } => {
                 write!(f, "took {median:.1?} at the median, against its peers' {peers:.1?}")
+            }
+            Self::Lossy { waits, peers } => {
+                write!(
+                    f,
+                    "were late for lost packets {waits:.0} times, and its peers' {peers:.1} times"
+                )
             }
             Self::Stalled(wait) => write!(f, "went unanswered for {wait:.0?}"),
         }

@@ -77,6 +77,10 @@ impl Excuse {
         queueing.max(self.is_computing.then_some(BUSY_TURN)).unwrap_or_default()
     }
 
+    pub fn has_surged(self) -> bool {
+        self.has_surged
+    }
+
     /// Then load explains any wait for its links.
     pub fn is_busy(self) -> bool {
         self.is_computing || self.has_surged

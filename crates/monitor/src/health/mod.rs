@@ -2,14 +2,17 @@
 //!
 //! Each node's reports are added to its `record`, less what its `load` explains. A little evidence
 //! opens a `trial`, in which the suspect and a panel of its peers are measured side by side. The
-//! `verdict` applies the rules of `detect` to that, within the `policy`. Only verdicts go through
+//! `verdict` applies the rules of `detect` to that, within the `policy`. The same rules judge the
+//! `links` that witnesses ping, and single `paths` between two healthy ends. Only verdicts go through
 //! Raft: a new leader starts with no evidence, and needs a few reports to have enough.
 
 mod bands;
 mod crowding;
 mod detect;
 mod explain;
+mod links;
 mod load;
+mod paths;
 pub mod policy;
 mod record;
 mod series;
@@ -20,13 +23,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{NodeId, NodeState, Peer, Time};
-use ballast_wire::control::ToNode;
-use ballast_wire::vitals::{self, Lateness, Timing, Vitals, Watch};
+use ballast_wire::control::{ToGateway, ToNode};
+use ballast_wire::vitals::{Lateness, Vitals, Watch};
 use ballast_wire::{Message, Outbox};
 
 use self::crowding::Crowding;
+use self::links::Links;
+use self::paths::Paths;
 use self::record::{KINDS, Norms, Record};
-use self::series::{Reading, SPANS};
+use self::series::SPANS;
 use self::trial::Trials;
 use self::verdict::Charge;
 use crate::state::{Command, NodeCommand, State};
@@ -48,11 +53,13 @@ const UNHEARD: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Health {
     records: BTreeMap<NodeId, Record>,
+    links: Links,
+    paths: Paths,
     norms: Norms,
     crowding: Crowding,
     trials: Trials,
-    /// What each node was last asked to measure, and when.
-    watches: BTreeMap<NodeId, (Watch, Time)>,
+    /// What everyone was last asked to measure, and when.
+    watches: BTreeMap<Peer, (Watch, Time)>,
     next_review: Time,
     is_isolating: bool,
     has_new_trial: bool,
@@ -68,14 +75,10 @@ impl Health {
         let is_suspect = self.trials.is_suspect(node);
         self.records.entry(node).or_default().record_disk(now, vitals, &self.norms, is_suspect);
         self.handle_accusations(now, state, Peer::Node(node), &vitals.late, vitals.window);
-        self.record_links(now, state, node, vitals);
-        if !self.is_isolating {
-            return;
+        if self.is_isolating {
+            self.consider_disk(now, state, node);
         }
-        self.consider_disk(now, state, node);
-        for (pinged, _) in &vitals.links {
-            self.consider_links(now, state, *pinged);
-        }
+        self.handle_pings(now, state, Peer::Node(node), vitals.window, &vitals.links);
     }
 
     /// They can open a trial, and nothing more, so an accuser that is wrong harms nobody.
@@ -114,22 +117,6 @@ impl Health {
     /// While nodes all over the cluster are silent to each other, slowness singles nobody out.
     pub fn decide(&mut self, is_uproar: bool, commands: &mut Vec<Command>) {
         commands.extend(self.verdicts.drain(..).filter(|_| !is_uproar));
-    }
-
-    fn record_links(&mut self, now: Time, state: &State, witness: NodeId, vitals: &Vitals) {
-        let Some(controls) = self.trials.witnesses.get(&witness) else { return };
-        for (node, waits) in &vitals.links {
-            let Some(record) = self.records.get(node) else { continue };
-            let is_busy = record.excuse.is_busy() || self.crowding.excuses(now, state, *node);
-            let excused = if is_busy { Duration::MAX } else { Duration::ZERO };
-            let links = &mut self.records.get_mut(&witness).expect("it has just reported").links;
-            let usual = controls.iter().filter_map(|it| links.get(it)).map(|link| link.median);
-            let usual = usual.filter(|median| !median.is_zero()).min();
-            let bar = vitals::bar(usual.unwrap_or(waits.quantile(0.5)));
-            let timing = Timing { waits: waits.clone(), ..Timing::default() };
-            let reading = Reading { window: vitals.window, bar, excused };
-            links.entry(*node).or_default().record(now, &timing, reading);
-        }
     }
 
     fn consider_disk(&mut self, now: Time, state: &State, node: NodeId) {
@@ -173,16 +160,21 @@ impl Health {
         if charge.finding.strength < 1.0 || self.is_being_judged(now, node) {
             return;
         }
-        let is_out = |(id, node): &(&NodeId, &crate::state::Node)| {
-            node.state() == NodeState::Sidelined || self.is_being_judged(now, **id)
-        };
-        if state.nodes.iter().filter(is_out).count() < policy::budget(state.nodes.len()) {
+        if self.has_place(now, state) {
             let reason = charge.describe(now, &self.records[&node], state);
             return self.propose(now, state, node, NodeCommand::Sideline { reason });
         }
         if let Some(other) = self.least_sick(now, node) {
             self.readmit(now, state, other);
         }
+    }
+
+    /// Whether one more node may be sidelined.
+    fn has_place(&self, now: Time, state: &State) -> bool {
+        let is_out = |(id, node): &(&NodeId, &crate::state::Node)| {
+            node.state() == NodeState::Sidelined || self.is_being_judged(now, **id)
+        };
+        state.nodes.iter().filter(is_out).count() < policy::budget(state.nodes.len())
     }
 
     /// The sidelined node that should give up its place: one that only was sick, or is less so.
@@ -206,6 +198,7 @@ impl Health {
         }
         self.records.retain(|node, _| state.nodes.contains_key(node));
         self.records.values_mut().for_each(|record| record.forget_old(now));
+        self.links.forget_old(now);
         let is_up = |node: &NodeId| state.map.state_of(*node) == NodeState::Up;
         let up = || self.records.iter().filter(|(node, _)| is_up(node));
         let panel = self.trials.panel.iter().filter_map(|node| self.records.get(node));
@@ -219,9 +212,15 @@ impl Health {
         let working = up().filter(|(_, record)| now - record.heard < UNHEARD);
         let demand = working.map(|(_, record)| record.load.rates(record.heard).demand).sum();
         self.crowding.review(now, state, demand, &late);
-        for node in late.into_iter().filter(|_| self.is_isolating) {
-            self.trials.links.open(now, node, MOST_LINK_TRIALS.min(state.nodes.len() / 3));
+        // Only the latest are kept on trial, or they might never get a place.
+        let most = MOST_LINK_TRIALS.min(state.nodes.len() / 3) * usize::from(self.is_isolating);
+        for node in late.into_iter().take(most) {
+            self.trials.links.open(now, node, most);
+            if let Some(accuser) = self.records[&node].chief_accuser(now) {
+                self.paths.suspect(now, (accuser, node), LATENESS);
+            }
         }
+        self.review_paths(now, state);
         self.review_probations(now, state);
     }
 
@@ -260,7 +259,7 @@ impl Health {
         let Some(record) = self.records.get_mut(&node) else { return };
         if std::mem::replace(&mut record.was_out, is_out) && !is_out {
             record.forgive();
-            self.records.values_mut().for_each(|witness| _ = witness.links.remove(&node));
+            self.links.forget(|(_, to)| to == node);
         }
     }
 
@@ -277,14 +276,18 @@ impl Health {
 
     fn send_watches(&mut self, now: Time, state: &State, out: &mut Outbox) {
         let mut sent = std::mem::take(&mut self.watches);
-        for (node, watch) in self.trials.convene(now, state) {
+        for (peer, watch) in self.trials.convene(now, state) {
             let is_in_force =
                 |(old, at): &(Watch, Time)| *old == watch && now - *at < Watch::LASTS / 3;
-            let standing = sent.remove(&node).filter(is_in_force).unwrap_or_else(|| {
-                out.push_back((Peer::Node(node), Message::ToNode(ToNode::Watch(watch.clone()))));
+            let standing = sent.remove(&peer).filter(is_in_force).unwrap_or_else(|| {
+                let message = match peer {
+                    Peer::Gateway(_) => Message::ToGateway(ToGateway::Ping(watch.links.clone())),
+                    _ => Message::ToNode(ToNode::Watch(watch.clone())),
+                };
+                out.push_back((peer, message));
                 (watch, now)
             });
-            self.watches.insert(node, standing);
+            self.watches.insert(peer, standing);
         }
     }
 }
@@ -300,9 +303,6 @@ fn needed(state: &State) -> BTreeSet<NodeId> {
 /// A node may lie, but must not be able to overflow the arithmetic or fill the memory.
 fn is_plausible(vitals: &Vitals) -> bool {
     let times = [vitals.window, vitals.reads.pending, vitals.writes.pending];
-    let links = vitals.links.iter().map(|(_, waits)| waits);
-    let mut waits = [&vitals.reads.waits, &vitals.writes.waits].into_iter().chain(links);
-    times.iter().all(|time| time.as_secs() < 1 << 32)
-        && vitals.links.len() <= 256
-        && waits.all(|waits| waits.count() < 1 << 32)
+    let waits = [&vitals.reads.waits, &vitals.writes.waits];
+    times.iter().all(|time| time.as_secs() < 1 << 32) && waits.iter().all(|it| it.count() < 1 << 32)
 }

@@ -16,6 +16,11 @@ pub fn budget(nodes: usize) -> usize {
     (nodes / 3).min(2 + nodes / 50)
 }
 
+/// The most paths that primaries are moved for at once.
+pub fn most_detours(nodes: usize) -> usize {
+    3 + nodes / 50
+}
+
 /// How long a node must be faultless before it is readmitted.
 pub fn probation(offences: u32) -> Duration {
     FIRST_PROBATION * (1 << offences.saturating_sub(1).min(MOST_DOUBLINGS))

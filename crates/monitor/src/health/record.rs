@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{NodeId, Peer, Time};
+use ballast_map::{Peer, Time};
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{self, Vitals};
 
@@ -30,8 +30,6 @@ pub struct Record {
     pub load: Load,
     pub excuse: Excuse,
     pub errors: Fading,
-    /// Its pings of other nodes.
-    pub links: BTreeMap<NodeId, Series>,
     /// The harm that each primary or gateway has put down to its late answers.
     pub accusers: BTreeMap<Peer, Fading>,
     pub was_out: bool,
@@ -84,6 +82,13 @@ impl Record {
         self.accusers.values().map(|harm| harm.get(now, SPANS[1])).sum()
     }
 
+    /// The node that most of that comes from, if there is one.
+    pub fn chief_accuser(&self, now: Time) -> Option<Peer> {
+        let half = self.lateness(now) / 2.0;
+        let chief = self.accusers.iter().find(|(_, harm)| harm.get(now, SPANS[1]) > half);
+        chief.map(|(accuser, _)| *accuser).filter(|accuser| matches!(accuser, Peer::Node(_)))
+    }
+
     pub fn recent_waits(&self, kind: Kind) -> Histogram {
         let mut waits = self.shown[0][kind as usize].clone();
         waits.add(&self.shown[1][kind as usize]);
@@ -105,7 +110,6 @@ impl Record {
     }
 
     pub fn forget_old(&mut self, now: Time) {
-        self.links.retain(|_, link| now - link.updated < SPANS[2]);
         // An operator will want to know who accused a node that is out.
         self.accusers
             .retain(|_, harm| self.clean_since.is_some() || harm.get(now, SPANS[1]) > 1e-4);

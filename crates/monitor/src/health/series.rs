@@ -79,6 +79,9 @@ pub struct Series {
     pub median: Duration,
     /// The time for which the median has been late, less the time for which it has not.
     pub slow_for: Duration,
+    /// The waits that lost packets made late, over the bands' span, and those that load does not explain.
+    pub losses: Fading,
+    pub blamed_losses: Fading,
 }
 
 impl Series {
@@ -90,9 +93,10 @@ impl Series {
         for (wait, count) in waits.buckets().filter(|(_, count)| *count > 0) {
             // A bucket's bound is an eighth above what it holds, on average.
             let (wait, count) = (wait * 8 / 9, count as f64);
-            new.add(reading.weigh(wait), count);
-            self.quick_bands.add(wait, reading.weigh(wait), count);
-            self.bands.add(wait, reading.weigh(wait), count);
+            let each = reading.weigh(wait);
+            new.add(each, count);
+            self.quick_bands.add(wait, each, count);
+            self.bands.add(wait, each, count);
         }
         self.add(now, new);
         self.pending = Totals { waits: 0.0, ..reading.weigh(*pending) };
@@ -100,6 +104,14 @@ impl Series {
         if waits.count() > 0 {
             self.follow_median(waits, reading);
         }
+    }
+
+    /// A loss that kept nobody waiting does not count.
+    pub fn record_losses(&mut self, now: Time, waits: &Histogram, bar: Duration, is_excused: bool) {
+        let late = waits.buckets().filter(|(wait, _)| *wait > bar * 2);
+        let late = late.map(|(_, count)| count as f64).sum();
+        self.losses.add(now, bands::SPAN, late);
+        self.blamed_losses.add(now, bands::SPAN, if is_excused { 0.0 } else { late });
     }
 
     /// Counts as harm that no load explains.

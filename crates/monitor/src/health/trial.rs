@@ -8,9 +8,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{NodeId, NodeState, Time, mix};
+use ballast_map::{NodeId, NodeState, Peer, Time, mix};
 use ballast_wire::vitals::Watch;
 
+use super::links::Path;
 use crate::state::State;
 
 const PANEL: usize = 9;
@@ -27,13 +28,16 @@ pub struct Docket(BTreeMap<NodeId, Time>);
 pub struct Trials {
     pub disks: Docket,
     pub links: Docket,
+    /// Each is timed from its near end.
+    pub paths: Vec<Path>,
     /// Nodes on probation, which are watched in both ways all along.
     pub probationers: Vec<NodeId>,
     pub panel: Vec<NodeId>,
     /// Since when the panel has been probing its disks.
     pub sitting_since: Option<Time>,
-    /// Each with its controls.
-    pub witnesses: BTreeMap<NodeId, Vec<NodeId>>,
+    pub witnesses: Vec<NodeId>,
+    /// Of everyone who pings.
+    pub controls: BTreeMap<Peer, Vec<NodeId>>,
 }
 
 impl Docket {
@@ -56,8 +60,8 @@ impl Trials {
         self.links.has(node) || self.probationers.contains(&node)
     }
 
-    /// Closes the trials that are over, and returns what each node is to measure for the rest.
-    pub fn convene(&mut self, now: Time, state: &State) -> BTreeMap<NodeId, Watch> {
+    /// Closes the trials that are over, and returns what everyone is to measure for the rest.
+    pub fn convene(&mut self, now: Time, state: &State) -> BTreeMap<Peer, Watch> {
         for Docket(trials) in [&mut self.disks, &mut self.links] {
             trials.retain(|node, end| {
                 now < *end && state.map.state_of(*node) != NodeState::Sidelined
@@ -67,15 +71,26 @@ impl Trials {
         let panel = if self.disks.0.is_empty() { &[][..] } else { &self.panel };
         self.sitting_since = (!panel.is_empty()).then(|| self.sitting_since.unwrap_or(now));
         let probed = self.disks.0.keys().chain(panel).chain(&self.probationers);
-        let mut watches: BTreeMap<_, _> =
-            probed.map(|node| (*node, Watch { disk: true, links: Vec::new() })).collect();
+        let mut watches: BTreeMap<_, _> = probed
+            .map(|node| (Peer::Node(*node), Watch { disk: true, links: Vec::new() }))
+            .collect();
 
         let pinged: Vec<_> = self.links.0.keys().chain(&self.probationers).copied().collect();
-        self.witnesses =
-            if pinged.is_empty() { BTreeMap::new() } else { self.pick_witnesses(state) };
-        for (witness, controls) in &self.witnesses {
-            watches.entry(*witness).or_default().links = [&pinged[..], controls].concat();
+        self.witnesses = if pinged.is_empty() { Vec::new() } else { self.pick_witnesses(state) };
+        let witnessed = self
+            .witnesses
+            .iter()
+            .flat_map(|witness| pinged.iter().map(|node| (Peer::Node(*witness), *node)));
+        for (from, node) in witnessed.chain(self.paths.iter().copied()) {
+            watches.entry(from).or_default().links.push(node);
         }
+        let pingers = watches.iter_mut().filter(|(_, watch)| !watch.links.is_empty());
+        let controls = pingers.map(|(from, watch)| {
+            let controls = self.pick_controls(*from, &watch.links);
+            watch.links.extend(&controls);
+            (*from, controls)
+        });
+        self.controls = controls.collect();
         watches
     }
 
@@ -91,19 +106,25 @@ impl Trials {
         }
     }
 
-    fn pick_witnesses(&self, state: &State) -> BTreeMap<NodeId, Vec<NodeId>> {
+    fn pick_witnesses(&self, state: &State) -> Vec<NodeId> {
         let domain = |node: &NodeId| state.domain_of(&state.nodes[node]);
-        let fit: Vec<_> =
-            self.panel.iter().copied().filter(|node| !self.is_pinged(*node)).collect();
-        let mut witnesses = BTreeMap::new();
-        for (at, node) in fit.iter().enumerate() {
-            if witnesses.len() < WITNESSES
-                && witnesses.keys().all(|other| domain(other) != domain(node))
+        let mut witnesses = Vec::new();
+        for node in self.panel.iter().filter(|node| !self.is_pinged(**node)) {
+            if witnesses.len() < WITNESSES && witnesses.iter().all(|it| domain(it) != domain(node))
             {
-                let others = fit[at + 1..].iter().chain(&fit[..at]);
-                witnesses.insert(*node, others.copied().take(CONTROLS).collect());
+                witnesses.push(*node);
             }
         }
         witnesses
+    }
+
+    /// Those that follow it in the panel, so that witnesses have different ones.
+    fn pick_controls(&self, from: Peer, suspects: &[NodeId]) -> Vec<NodeId> {
+        let at = self.panel.iter().position(|node| Peer::Node(*node) == from).unwrap_or(0);
+        let others = self.panel[at..].iter().chain(&self.panel[..at]).copied();
+        let is_fit = |node: &NodeId| {
+            Peer::Node(*node) != from && !self.is_pinged(*node) && !suspects.contains(node)
+        };
+        others.filter(is_fit).take(CONTROLS).collect()
     }
 }

@@ -52,11 +52,9 @@ impl Health {
 
     /// The second strongest testimony, so that no one witness convicts.
     pub(super) fn charge_links(&self, now: Time, node: NodeId) -> Option<Charge> {
-        let testimony = self.trials.witnesses.iter().filter_map(|(witness, controls)| {
-            let links = &self.records.get(witness)?.links;
-            let controls: Vec<&Series> = controls.iter().filter_map(|it| links.get(it)).collect();
-            let own = links.get(&node).filter(|_| !controls.is_empty())?;
-            Some((*witness, judge(now, own, &controls, self.case(node, true))))
+        let testimony = self.trials.witnesses.iter().filter_map(|&witness| {
+            let (path, case) = ((witness.into(), node), self.case(node, true));
+            Some((witness, self.links.judge(now, path, &self.trials.controls[&path.0], case)?))
         });
         let mut testimony: Vec<_> = testimony.collect();
         testimony.sort_by(|(_, a), (_, b)| b.strength.total_cmp(&a.strength));

@@ -154,6 +154,12 @@ impl Leader {
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Late(late))) => {
                 self.health.handle_accusations(world.now, world.state, from, &late, Duration::MAX);
             }
+            (Peer::Gateway(_), Message::FromGateway(FromGateway::LatePrimaries(late))) => {
+                self.health.handle_late_primaries(world.now, from, &late);
+            }
+            (Peer::Gateway(_), Message::FromGateway(FromGateway::Pings { window, links })) => {
+                self.health.handle_pings(world.now, world.state, from, window, &links);
+            }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Traffic(traffic))) => {
                 self.tenants.hear(world.now, gateway, traffic);
             }

@@ -168,5 +168,9 @@ fn warnings(state: &State) -> impl Iterator<Item = String> {
     let cuts = state.cuts.iter().take(8).map(|&(from, to)| {
         format!("{} cannot reach {}", state.name_of(from), state.name_of(Peer::Node(to)))
     });
-    unfounded.into_iter().chain(cuts)
+    let detours = state.detours.iter().take(8).map(|&(from, to)| {
+        let (from, to) = (state.name_of(from), state.name_of(Peer::Node(to)));
+        format!("the path from {from} to {to} is slow, and writes go round it")
+    });
+    unfounded.into_iter().chain(cuts).chain(detours)
 }

@@ -30,6 +30,12 @@ pub enum Command {
         to: NodeId,
         healed: bool,
     },
+    /// Groups are to do without the slow path between two healthy ends; or, with no reason, need not.
+    Detour {
+        from: Peer,
+        to: NodeId,
+        reason: Option<String>,
+    },
     Found,
     Split {
         groups: usize,

@@ -205,6 +205,7 @@ impl State {
 
     fn fleet(&self) -> Fleet {
         let mut fleet = Fleet { trust_disks: self.policy.trust_disks, ..Fleet::default() };
+        fleet.detours.clone_from(&self.detours);
         let mut accused = BTreeMap::<Peer, Vec<NodeId>>::new();
         for &(from, to) in self.cuts.iter().filter(|cut| self.map.is_alive(cut.1)) {
             match from {

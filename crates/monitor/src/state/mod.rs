@@ -51,6 +51,8 @@ pub struct State {
     /// One for each group.
     pub doubts: Vec<Doubts>,
     pub cuts: BTreeSet<(Peer, NodeId)>,
+    /// Paths that work, but slowly.
+    pub detours: BTreeSet<(Peer, NodeId)>,
     pub gateways: BTreeMap<GatewayId, Gateway>,
     pub catalogue: Catalogue,
     pub members: members::Members,
@@ -140,6 +142,7 @@ impl State {
             }
             Command::Group(id, interval, command) => self.step.groups.push((id, interval, command)),
             Command::Cut { from, to, healed } => self.cut(from, to, healed),
+            Command::Detour { from, to, reason } => self.detour(from, to, reason),
             Command::Found => self.found(),
             Command::Split { groups } => self.split(groups),
             Command::BootGateway { gateway, nonce, name } => {

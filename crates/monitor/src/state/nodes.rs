@@ -262,6 +262,21 @@ impl State {
         }
     }
 
+    pub(super) fn detour(&mut self, from: Peer, to: NodeId, reason: Option<String>) {
+        let (path, name) = ((from, to), self.name_of(from));
+        let (kind, detail) = match reason {
+            Some(reason) if self.nodes.contains_key(&to) && self.detours.insert(path) => {
+                (EventKind::Detour, format!("it is slow from {name} alone: {reason}"))
+            }
+            None if self.detours.remove(&path) => {
+                (EventKind::Healed, format!("writes from {name} no longer go round it"))
+            }
+            _ => return,
+        };
+        self.record(kind, self.name_of(Peer::Node(to)), detail);
+        self.step.nodes.insert(to);
+    }
+
     pub(super) fn node_mut(&mut self, id: NodeId) -> &mut Node {
         self.nodes.get_mut(&id).expect("the node exists")
     }

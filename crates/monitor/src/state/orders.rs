@@ -173,7 +173,9 @@ impl State {
         let node = self.nodes.remove(&id).expect("the node exists");
         self.bytes_copied_before =
             self.bytes_copied_before.saturating_add(node.progress.bytes_copied);
-        self.cuts.retain(|&(from, to)| from != Peer::Node(id) && to != id);
+        for paths in [&mut self.cuts, &mut self.detours] {
+            paths.retain(|&(from, to)| from != Peer::Node(id) && to != id);
+        }
         self.forget_member(Role::Node, &node.name);
         self.change(Change::Node(id, None));
         self.record(EventKind::Ordered, node.name, "removed");

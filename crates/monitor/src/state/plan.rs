@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use arrayvec::ArrayVec;
-use ballast_map::{COPIES, Epoch, Group, GroupId, Learner, Members, NodeId, mix};
+use ballast_map::{COPIES, Epoch, Group, GroupId, Learner, Members, NodeId, Peer, mix};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,8 @@ pub struct Fleet {
     pub standings: FxHashMap<NodeId, Standing>,
     /// Pairs that cannot talk, each in both orders.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Paths that work, but slowly.
+    pub detours: BTreeSet<(Peer, NodeId)>,
     /// The nodes that may stand in for a member away from its home.
     pub substitutes: Vec<NodeId>,
     /// Two members are as good as a witness.
@@ -71,6 +73,16 @@ impl Fleet {
 
     fn reaches(&self, from: NodeId, to: NodeId) -> bool {
         self.is_alive(to) && !self.cuts.contains(&(from, to))
+    }
+
+    /// How many slow paths a write takes if `primary` leads these `members`.
+    fn slow_paths(&self, primary: NodeId, members: &[NodeId]) -> usize {
+        let is_taken = |&&(from, to): &&(Peer, NodeId)| match from {
+            Peer::Node(from) if from == primary => members.contains(&to),
+            Peer::Node(from) => to == primary && members.contains(&from),
+            _ => to == primary,
+        };
+        self.detours.iter().filter(is_taken).count()
     }
 
     fn share_domain(&self, one: NodeId, other: NodeId) -> bool {
@@ -139,14 +151,15 @@ impl Draft<'_> {
     }
 
     /// Only the primary must reach the others, so a cut between two members is cured by making the
-    /// third the primary, and all three copies stay.
+    /// third the primary, and all three copies stay. So is a slow path.
     fn choose_primary(&mut self) {
         let cost = |&(_, node): &(usize, NodeId)| {
             let cuts =
                 self.members().filter(|&to| self.is_sound(to) && !self.fleet.reaches(node, to));
             let Standing { fitness, shunned, .. } = self.fleet.standing(node);
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
-            (!self.is_sound(node), cuts.count(), shunned, fitness, rank)
+            let slow_paths = self.fleet.slow_paths(node, &self.group.acting);
+            (!self.is_sound(node), cuts.count(), shunned, fitness, slow_paths, rank)
         };
         let live = self.members().enumerate().filter(|&(_, node)| self.fleet.is_alive(node));
         if let Some((best, _)) = live.min_by_key(cost) {

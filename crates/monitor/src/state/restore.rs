@@ -60,6 +60,7 @@ impl State {
         self.leap(config, inventories);
         missing.into_iter().for_each(|(id, _)| self.change(Change::Node(id, None)));
         self.cuts.clear();
+        self.detours.clear();
         inventories.iter().for_each(|inventory| self.take_in(inventory));
         if self.nodes.len() != inventories.len() {
             return Err(RestoreError::Unfit);

@@ -5,12 +5,10 @@ use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, Time};
 use ballast_store::device::{Io, IoClass, IoId, IoOp};
-use ballast_wire::Histogram;
 use ballast_wire::vitals::{Effort, Timing, Vitals, Work};
+use ballast_wire::{Histogram, Usual};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-
-use super::clock::Usual;
 
 /// The store numbers its operations from zero, and there is one read probe at a time.
 const PROBE: IoId = IoId(u64::MAX);

@@ -3,27 +3,23 @@
 //! Nothing here waits for the disk: a report goes out on time, and says what is still outstanding.
 //! The node reports early when something is unlike its own past, which costs only a closer look.
 
-mod clock;
 mod disk;
-mod peers;
 
 use std::mem::replace;
 use std::time::Duration;
 
 use ballast_map::{NodeId, Time};
 use ballast_store::device::{Io, IoId};
-use ballast_wire::Message;
 use ballast_wire::control::FromNode;
-use ballast_wire::vitals::{Vitals, Watch};
+use ballast_wire::vitals::{Lateness, Vitals, Watch};
+use ballast_wire::{AwakeClock, Message, Pinger, Usual};
 
-use self::clock::AwakeClock;
 use self::disk::DiskTimes;
-use self::peers::PeerTimes;
 use crate::context::Context;
 
 /// How often to report, and to probe a disk that has nothing to do.
 const CALM: Pace = Pace { report: Duration::from_millis(250), probe: Duration::from_secs(2) };
-const WATCHED: Pace = Pace { report: Duration::from_millis(20), probe: Duration::from_millis(5) };
+const WATCHED: Pace = Pace { report: Watch::REPORT_EVERY, probe: Duration::from_millis(5) };
 /// This much harm in one window is reported at once, but not more often than `ALARM_GAP` unless
 /// it has doubled: the onset of a sickness must not wait for the sake of a hiccup just before.
 const ALARM: Duration = Duration::from_millis(15);
@@ -38,7 +34,11 @@ struct Pace {
 pub(crate) struct Health {
     clock: AwakeClock,
     disk: DiskTimes,
-    peers: PeerTimes,
+    /// A late acknowledgement may be due to the peer's disk, its processor, the link, or this node, so
+    /// it only raises suspicion.
+    usual_ack: Usual,
+    late: Lateness,
+    pinger: Pinger,
     watch: Watch,
     watch_ends: Time,
     window_opened: Time,
@@ -68,15 +68,20 @@ impl Health {
 
     /// `node` had an entry on its disk this long after we, as primary, sent it.
     pub fn acknowledged(&mut self, node: NodeId, latency: Duration) {
-        self.peers.acknowledged(node, latency);
+        self.usual_ack.record(latency);
+        self.late.add(node, self.usual_ack.harm(latency));
     }
 
     pub fn handle_pong(&mut self, now: Time, node: NodeId, token: u64) {
-        self.peers.handle_pong(self.clock.read(now), node, token);
+        self.pinger.handle_pong(self.clock.read(now), node, token);
+    }
+
+    pub fn handle_losses(&mut self, node: NodeId, total: u32) {
+        self.pinger.handle_losses(node, total);
     }
 
     pub fn handle_watch(&mut self, now: Time, watch: Watch) {
-        self.peers.watch(&watch.links);
+        self.pinger.watch(&watch.links);
         (self.watch, self.watch_ends) = (watch, now + Watch::LASTS);
     }
 
@@ -85,7 +90,7 @@ impl Health {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        let is_timing = self.disk.is_busy() || self.peers.is_pinging();
+        let is_timing = self.disk.is_busy() || self.pinger.is_pinging();
         let tick = if is_timing { self.clock.next_tick() } else { Time::NEVER };
         tick.min(self.report_due()).min(self.disk.probe_due(self.probe_gap()))
     }
@@ -105,7 +110,7 @@ impl Health {
     }
 
     fn poll_report(&mut self, now: Time, awake: Duration) -> Option<Vitals> {
-        let harm = self.disk.harm(awake).max(self.peers.late.worst());
+        let harm = self.disk.harm(awake).max(self.late.worst());
         if harm >= ALARM && (now - self.alarm.0 >= ALARM_GAP || harm >= self.alarm.1 * 2) {
             self.alarm = (now, harm);
         } else if now < self.report_due() {
@@ -114,7 +119,7 @@ impl Health {
         let window = now - replace(&mut self.window_opened, now);
         let mut vitals = Vitals { window, ..Vitals::default() };
         self.disk.report(awake, &mut vitals);
-        self.peers.report(&mut vitals);
+        (vitals.late, vitals.links) = (self.late.take(), self.pinger.report());
         vitals.effort.cpu = self.cpu.0.saturating_sub(replace(&mut self.cpu.1, self.cpu.0));
         Some(vitals)
     }
@@ -131,7 +136,7 @@ pub(crate) fn advance(cx: &mut Context) {
     if health.disk.start_probes(now, health.probe_gap()) {
         cx.store.sync();
     }
-    health.peers.ping(now, awake, &mut cx.out);
+    health.pinger.ping(now, awake, &mut cx.out);
     if let Some(vitals) = health.poll_report(now, awake) {
         let vitals = Box::new(Vitals { incarnation: cx.incarnation, ..vitals });
         cx.out.push_back((cx.feed.monitor(), Message::FromNode(FromNode::Vitals(vitals))));

@@ -74,14 +74,26 @@ fn hasten_retransmission(stream: &Socket) -> bool {
 
 /// Whether the oldest packet has been lost so often that its next try may be long in coming.
 pub fn is_backing_off(stream: &TcpStream) -> bool {
-    // The third byte of `tcp_info` counts its retransmissions.
-    let mut info = [0u8; 3];
-    let (value, mut len) = (info.as_mut_ptr().cast(), info.len() as libc::socklen_t);
+    info(stream).tcpi_retransmits >= 3
+}
+
+/// Rises when a packet is lost: ours are sent again, and theirs leave a gap. A peer that is slow to
+/// acknowledge also has packets sent again, but then says that it had them already.
+pub fn losses(stream: &TcpStream) -> u32 {
+    let info = info(stream);
+    info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).wrapping_add(info.tcpi_rcv_ooopack)
+}
+
+/// What an older kernel does not know is left at zero.
+fn info(stream: &TcpStream) -> libc::tcp_info {
+    // SAFETY: it consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (value, mut len) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
     // SAFETY: the descriptor is open, and `value` points to `len` bytes that outlive the call.
     unsafe {
         libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut len)
     };
-    info[2] >= 3
+    info
 }
 
 pub fn open(address: SocketAddr) -> io::Result<Socket> {

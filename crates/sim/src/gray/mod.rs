@@ -45,6 +45,7 @@ pub struct Outcome {
     pub flaps: u32,
     /// The monitor's reason for each verdict on a healthy node.
     pub false_verdicts: Vec<String>,
+    pub detours: u32,
     /// From the onset until every sick node was sidelined.
     pub detection: Option<Duration>,
     /// For how long some group had to keep a sidelined member.
@@ -121,9 +122,13 @@ impl Ward {
     }
 
     pub fn verdicts(&mut self) -> Vec<Event> {
+        self.events(EventKind::Sidelined)
+    }
+
+    pub fn events(&mut self, kind: EventKind) -> Vec<Event> {
         let answer = self.cluster.ask(Request::Query(Query::Events { after: 0 }));
         let Ok(Reply::Events(events)) = answer else { panic!("the monitors answered {answer:?}") };
-        events.into_iter().filter(|event| event.kind == EventKind::Sidelined).collect()
+        events.into_iter().filter(|event| event.kind == kind).collect()
     }
 
     /// Measures the healthy cluster, and then an incident of `length`.
@@ -148,6 +153,7 @@ impl Ward {
             sick: self.sick.len() as u32,
             detection: detected.map(|time| time - onset),
             kept_sick,
+            detours: self.events(EventKind::Detour).len() as u32,
             p99_ratio: ratio(&|samples| samples.worst_volume(0.99, 300)),
             p999_ratio: ratio(&|samples| samples.quantile(0.999)),
             longest_stall: incident.quantile(1.0),

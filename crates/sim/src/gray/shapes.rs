@@ -6,7 +6,7 @@ use ballast_map::NodeId;
 
 use super::Ward;
 use crate::load::{Load, Profile};
-use crate::world::{Ailment, gateway, micros, millis, seconds};
+use crate::world::{Ailment, Port, gateway, micros, millis, seconds};
 
 pub struct Shape {
     pub name: &'static str,
@@ -70,6 +70,32 @@ pub const SHAPES: &[Shape] = &[
         let patient = ward.blame();
         ward.cluster.network.port(patient).packet_loss = 0.02;
     }),
+    shape!("lossy link, quick TCP", |ward| {
+        let patient = ward.blame();
+        *ward.cluster.network.port(patient) = lossy(0.05);
+    }),
+    shape!("slightly lossy link", |ward| {
+        let patient = ward.blame();
+        *ward.cluster.network.port(patient) = lossy(0.01);
+    }),
+    shape!("slow path to gateway", |ward| {
+        ward.cluster.network.path(gateway(0), ward.patient).delay = millis(10)
+    }),
+    shape!("lossy path to gateway", |ward| {
+        *ward.cluster.network.path(gateway(0), ward.patient) = lossy(0.05)
+    }),
+    shape!("slow path to node", |ward| {
+        let other = ward.another();
+        ward.cluster.network.path(other, ward.patient).delay = millis(10);
+    }),
+    shape!("lossy path to node", |ward| {
+        let other = ward.another();
+        *ward.cluster.network.path(other, ward.patient) = lossy(0.05);
+    }),
+    shape!("lossy gateway", |ward| *ward.cluster.network.port(gateway(0)) = lossy(0.05)),
+    shape!("all lossy", |ward| for node in ward.cluster.nodes().collect::<Vec<_>>() {
+        *ward.cluster.network.port(node) = lossy(0.005);
+    }),
     shape!("starved processor", |ward| {
         let patient = ward.blame();
         let cpu = ward.cluster.cpu(patient);
@@ -95,6 +121,10 @@ pub const SHAPES: &[Shape] = &[
     Shape { name: "one hiccup", inject: one_hiccup },
     Shape { name: "pause", inject: pause },
 ];
+
+fn lossy(packet_loss: f64) -> Port {
+    Port { packet_loss, quick_recovery: Some(millis(6)), ..Port::default() }
+}
 
 impl Ward {
     fn blame(&mut self) -> NodeId {

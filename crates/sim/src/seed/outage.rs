@@ -228,6 +228,7 @@ fn storm(dice: &mut Dice) -> Weather {
 
 fn bad_port(dice: &mut Dice) -> Port {
     Port {
+        quick_recovery: None,
         delay: dice.any_scale(micros(500), millis(64)),
         packet_loss: dice.pick(&[0.0, 0.05]),
         bytes_per_second: dice.pick(&[None, Some(4 << 20)]),

@@ -35,6 +35,8 @@ pub struct Port {
     pub delay: Duration,
     /// This share of messages is sent again after a timeout, and holds up those behind it.
     pub packet_loss: f64,
+    /// What a loss costs where later packets show TCP the gap, and it needs no timeout.
+    pub quick_recovery: Option<Duration>,
     pub bytes_per_second: Option<u64>,
 }
 
@@ -93,16 +95,29 @@ pub struct Network {
     pub weather: Weather,
     pub(super) cuts: BTreeMap<Route, Cut>,
     sockets: FxHashMap<Peer, Socket>,
+    /// By [`pair`].
+    paths: FxHashMap<(Peer, Peer), Port>,
+    losses: FxHashMap<(Peer, Peer), u32>,
 }
 
 impl Network {
     pub(super) fn new(latency: Latency) -> Self {
-        let (weather, cuts, sockets) = Default::default();
-        Self { latency, weather, cuts, sockets }
+        let (weather, cuts, sockets, paths, losses) = Default::default();
+        Self { latency, weather, cuts, sockets, paths, losses }
     }
 
     pub fn port(&mut self, peer: impl Into<Peer>) -> &mut Port {
         &mut self.socket(peer.into()).port
+    }
+
+    /// What lies between these two alone. It has no limit on bytes.
+    pub fn path(&mut self, one: impl Into<Peer>, other: impl Into<Peer>) -> &mut Port {
+        self.paths.entry(pair(one.into(), other.into())).or_default()
+    }
+
+    /// The packets lost between the two, either way.
+    pub(super) fn losses(&self, one: Peer, other: Peer) -> u32 {
+        self.losses.get(&pair(one, other)).copied().unwrap_or(0)
     }
 
     pub(super) fn cut_on(&self, from: Peer, to: Peer, kind: &str) -> Option<Cut> {
@@ -138,13 +153,19 @@ impl Network {
         let latency = self.latency.draw(dice);
         let receiver = self.socket(to);
         let received = receiver.receiving.pass(now, bytes, receiver.port.bytes_per_second);
-        let far_delay = receiver.port.draw(dice);
+        let mut losses = 0;
+        let far_delay = receiver.port.draw(dice, &mut losses);
+        let path = self.paths.get(&pair(from, to));
+        let far_delay = far_delay + path.map_or(Duration::ZERO, |it| it.draw(dice, &mut losses));
         let sender = self.socket(from);
         let sent = sender.sending.pass(now, bytes, sender.port.bytes_per_second);
-        let due = sent.max(received) + latency + far_delay + sender.port.draw(dice);
+        let due = sent.max(received) + latency + far_delay + sender.port.draw(dice, &mut losses);
         let last = sender.links.entry(to).or_default();
         *last = due.max(*last);
         let due = *last;
+        if losses > 0 {
+            *self.losses.entry(pair(from, to)).or_default() += losses;
+        }
         self.weather.mistreat(due, dice)
     }
 
@@ -153,9 +174,15 @@ impl Network {
     }
 }
 
+fn pair(one: Peer, other: Peer) -> (Peer, Peer) {
+    (one.min(other), one.max(other))
+}
+
 impl Port {
-    fn draw(&self, dice: &mut Dice) -> Duration {
-        self.delay + if dice.chance(self.packet_loss) { RETRANSMISSION } else { Duration::ZERO }
+    fn draw(&self, dice: &mut Dice, losses: &mut u32) -> Duration {
+        let is_lost = u32::from(dice.chance(self.packet_loss));
+        *losses += is_lost;
+        self.delay + self.quick_recovery.unwrap_or(RETRANSMISSION) * is_lost
     }
 }
 

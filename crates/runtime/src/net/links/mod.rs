@@ -192,11 +192,13 @@ impl Links {
         let open = &mut self.open[key];
         let peer = open.link.peer;
         open.unanswered.0 = 0;
+        let mut has_pong = false;
         let deliver = |message| match (message, open.shortcut.as_mut().zip(self.postbox.as_ref())) {
             (Message::Offer(offer), Some((shortcut, postbox))) => shortcut.accept(postbox, *offer),
             (Message::Offer(_), None) => {}
             (message, _) => {
                 self.delivered += 1;
+                has_pong |= matches!(message, Message::Pong { .. });
                 machine.handle_message(now, peer, message);
             }
         };
@@ -204,8 +206,18 @@ impl Links {
             // A short read has emptied the socket, which saves the call that would say so.
             Ok(len) if len < READ_AT_ONCE && !(open.is_ending && len > 0) => open.is_unread = false,
             Ok(_) => self.unread.push_back(key),
-            Err(error) => self.fail(key, &error),
+            Err(error) => return self.fail(key, &error),
         }
+        if has_pong {
+            machine.handle_message(now, peer, Message::Losses(self.losses(peer)));
+        }
+    }
+
+    fn losses(&self, peer: Peer) -> u32 {
+        let keys =
+            self.routes.get(&peer).into_iter().flat_map(|route| [route.sending, route.other]);
+        let losses = keys.flatten().map(|key| socket::losses(&self.open[key].link.stream));
+        losses.fold(0, u32::wrapping_add)
     }
 
     fn report_disconnects(&mut self, now: Time, machine: &mut impl Machine) {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use ballast_map::Time;
-use ballast_wire::vitals;
+
+use crate::vitals;
 
 /// How often the clock is read while anything is being timed.
 const TICK: Duration = Duration::from_millis(4);
@@ -12,7 +13,7 @@ const LONGEST_STEP: Duration = Duration::from_millis(5);
 /// Counts only the time for which the process was running. A node that is paused, or kept from a
 /// processor, therefore blames neither its disk nor its peers.
 #[derive(Default)]
-pub(super) struct AwakeClock {
+pub struct AwakeClock {
     last_read: Time,
     awake: Duration,
 }
@@ -31,7 +32,7 @@ impl AwakeClock {
 
 /// Steps towards each sample by a fixed ratio, and so rests where half of them lie above it.
 #[derive(Default)]
-pub(super) struct Usual(Option<u64>);
+pub struct Usual(Option<u64>);
 
 impl Usual {
     pub fn record(&mut self, sample: Duration) {
