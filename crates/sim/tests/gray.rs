@@ -4,11 +4,11 @@
 
 use std::time::Duration;
 
-use ballast_map::Peer;
-use ballast_monitor::admin::NodeOrder;
+use ballast_map::{NodeId, Peer};
+use ballast_monitor::admin::{EventKind, NodeOrder};
 use ballast_sim::gray::{Hardware, SHAPES, Ward};
 use ballast_sim::load::Profile;
-use ballast_sim::world::{Ailment, millis, seconds};
+use ballast_sim::world::{Ailment, Port, gateway, millis, seconds};
 use rayon::prelude::*;
 
 const SLOW: Ailment = Ailment::Slow(millis(50));
@@ -95,6 +95,58 @@ fn a_node_to_which_everyone_seems_slow_is_the_suspect() {
     ward.run(seconds(5), |_, _| {});
     assert!(ward.is_sidelined(ward.patient));
     assert_eq!(ward.verdicts().len(), 1);
+}
+
+#[test]
+fn a_link_whose_losses_cost_only_milliseconds_is_convicted_within_a_second_or_two() {
+    for hardware in [Hardware::Fast, Hardware::Crowded] {
+        let mut ward = ward(hardware, 4000.0);
+        *ward.cluster.network.port(ward.patient) =
+            Port { packet_loss: 0.05, quick_recovery: Some(millis(4)), ..Port::default() };
+        time_until(&mut ward, true, seconds(2));
+    }
+}
+
+/// Whether any group that holds all of `members` is led by one of them.
+fn leads(ward: &Ward, members: &[NodeId]) -> bool {
+    let groups = ward.cluster.map().groups.iter();
+    let mut groups = groups.filter(|group| members.iter().all(|node| group.acting.contains(node)));
+    groups.any(|group| members.contains(&group.primary()))
+}
+
+#[test]
+fn writes_go_round_a_slow_path_for_as_long_as_it_is_slow_and_keep_three_copies() {
+    [true, false].par_iter().for_each(|&is_gateway| {
+        let mut ward = ward(Hardware::Fast, 1000.0);
+        let (near, members) = match is_gateway {
+            true => (gateway(0).into(), vec![ward.patient]),
+            false => (Peer::Node(ward.another()), vec![ward.patient, ward.another()]),
+        };
+        ward.cluster.network.path(near, ward.patient).delay = millis(10);
+        ward.run(seconds(2), |_, _| {});
+        let samples = ward.run(seconds(30), |ward, _| assert!(!leads(ward, &members)));
+        assert!(samples.quantile(0.99) < millis(2));
+        assert!(ward.cluster.map().groups.iter().all(|group| group.acting.is_full()));
+        ward.cluster.network.path(near, ward.patient).delay = Duration::ZERO;
+        ward.run(seconds(22), |_, _| {});
+        assert!(leads(&ward, &members));
+        assert_eq!((ward.events(EventKind::Detour).len(), ward.verdicts().len()), (1, 0));
+        ward.cluster.history.check();
+    });
+}
+
+#[test]
+fn one_gateway_cannot_reshuffle_the_cluster() {
+    [(4, 2), (9, 0)].par_iter().for_each(|&(slow_paths, most_detours)| {
+        let mut ward = ward(Hardware::Fast, 2000.0);
+        for node in ward.cluster.nodes().take(slow_paths).collect::<Vec<_>>() {
+            ward.cluster.network.path(gateway(0), node).delay = millis(10);
+            ward.run(seconds(2) * u32::from(most_detours > 0), |_, _| {});
+        }
+        ward.run(seconds(5), |_, _| {});
+        assert_eq!(ward.events(EventKind::Detour).len(), most_detours);
+        assert!(ward.verdicts().is_empty());
+    });
 }
 
 #[test]

@@ -261,7 +261,7 @@ mod tests {
         assert!(!convicts(400, |_| 1000, |_| FAST, DISK));
         assert!(convicts(620, |_| 1000, |_| FAST, DISK));
         let rarely = |n| if n % 1000 == 0 { 50_000 } else { FAST };
-        assert!(!convicts(3000, rarely, |_| FAST, DISK));
+        assert!(!convicts(4000, rarely, |_| FAST, DISK));
         assert!(convicts(5000, rarely, |_| FAST, DISK));
     }
 
@@ -271,6 +271,25 @@ mod tests {
         let stalling = |n| if n % 1000 == 1 { 100_000 } else { noisy(n) };
         assert!(convicts(4000, stalling, noisy, DISK));
         assert!(!convicts(60_000, stalling, stalling, DISK));
+    }
+
+    #[test]
+    fn a_stall_every_few_seconds_is_borne() {
+        let seldom = |n| if n % 4000 == 0 { 50_000 } else { FAST };
+        assert!((0..15).all(|nth| !convicts(nth * 4050 + 100, seldom, |_| FAST, DISK)));
+    }
+
+    #[test]
+    fn disks_that_stall_alike_by_chance_convict_nobody() {
+        for now in (1..=30).map(|second| Time(second * 1_000_000_000)) {
+            let stalls = |disk: u64, n| ballast_map::mix(disk << 32 | n).is_multiple_of(3000);
+            let disk = |disk| series(now, |n| if stalls(disk, n) { 50_000 } else { FAST });
+            let disks: Vec<_> = (0..9).map(disk).collect();
+            for at in 0..disks.len() {
+                let peers: Vec<_> = disks[..at].iter().chain(&disks[at + 1..]).collect();
+                assert!(judge(now, &disks[at], &peers, DISK).strength < 1.0, "{at} at {now:?}");
+            }
+        }
     }
 
     #[test]

@@ -213,7 +213,7 @@ impl Health {
         let demand = working.map(|(_, record)| record.load.rates(record.heard).demand).sum();
         self.crowding.review(now, state, demand, &late);
         // Only the latest are kept on trial, or they might never get a place.
-        let most = MOST_LINK_TRIALS.min(state.nodes.len() / 3) * usize::from(self.is_isolating);
+        let most = if self.is_isolating { most_link_trials(state) } else { 0 };
         for node in late.into_iter().take(most) {
             self.trials.links.open(now, node, most);
             if let Some(accuser) = self.records[&node].chief_accuser(now) {
@@ -290,6 +290,11 @@ impl Health {
             self.watches.insert(peer, standing);
         }
     }
+}
+
+/// The rest are needed as witnesses and controls.
+fn most_link_trials(state: &State) -> usize {
+    MOST_LINK_TRIALS.min(state.nodes.len() / 3)
 }
 
 /// The homes of the groups that have had to keep a sidelined member.

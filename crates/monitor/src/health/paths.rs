@@ -14,7 +14,7 @@ use ballast_map::{NodeId, NodeState, Peer, Time};
 use super::detect::Case;
 use super::links::Path;
 use super::series::{Fading, SPANS};
-use super::{Health, PROPOSE_AGAIN, RELAPSE, SUSPECT, policy};
+use super::{Health, PROPOSE_AGAIN, RELAPSE, SUSPECT, most_link_trials, policy};
 use crate::state::{Command, State};
 
 const MOST_TRIALS: usize = 4;
@@ -92,6 +92,10 @@ impl Health {
             self.links.forget(|it| it == path);
         } else if !case.is_probation && finding.strength >= SUSPECT {
             self.paths.suspect(now, path, HARM.0);
+        }
+        // If the node is slow from everywhere, a detour is no cure.
+        if !case.is_probation && finding.strength >= RELAPSE {
+            self.trials.links.open(now, path.1, most_link_trials(state));
         }
         let is_waiting = self.paths.proposed.is_some_and(|then| now - then < PROPOSE_AGAIN);
         if finding.strength >= 1.0

@@ -108,7 +108,7 @@ impl Series {
 
     /// A loss that kept nobody waiting does not count.
     pub fn record_losses(&mut self, now: Time, waits: &Histogram, bar: Duration, is_excused: bool) {
-        let late = waits.buckets().filter(|(wait, _)| *wait > bar * 2);
+        let late = waits.buckets().filter(|(wait, _)| *wait > bar);
         let late = late.map(|(_, count)| count as f64).sum();
         self.losses.add(now, bands::SPAN, late);
         self.blamed_losses.add(now, bands::SPAN, if is_excused { 0.0 } else { late });
