@@ -194,6 +194,14 @@ pub fn export_name(uri: &str) -> &str {
     path.split('?').next().unwrap_or_default()
 }
 
+/// The URI of a volume on a gateway. That of a Unix socket ends in a query, which the name goes before.
+pub fn export_uri(gateway: &str, volume: &str) -> String {
+    let (server, query) = gateway.split_at(gateway.find('?').unwrap_or(gateway.len()));
+    let server =
+        if server.ends_with("://") { server } else { server.strip_suffix('/').unwrap_or(server) };
+    format!("{server}/{volume}{query}")
+}
+
 fn dial(uri: &str) -> Result<(OwnedFd, &str), Error> {
     if uri.starts_with("nbd+unix://") {
         let (_, path) = uri.split_once("?socket=").ok_or(Error::Uri)?;
@@ -251,5 +259,20 @@ fn unless_busy(result: Result<usize, Errno>) -> io::Result<usize> {
     match result {
         Err(Errno::AGAIN | Errno::INTR) => Ok(0),
         result => Ok(result?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_volume_is_named_on_either_kind_of_gateway() {
+        for gateway in ["nbd://host:1", "nbd://host:1/"] {
+            assert_eq!(export_uri(gateway, "v"), "nbd://host:1/v");
+        }
+        for gateway in ["nbd+unix://?socket=/a/b", "nbd+unix:///?socket=/a/b"] {
+            assert_eq!(export_uri(gateway, "v"), "nbd+unix:///v?socket=/a/b");
+        }
     }
 }

@@ -62,7 +62,7 @@ impl Client {
     pub fn run(mut self) {
         while !self.shared.over.load(SeqCst) && !lock(&self.desk).retired {
             let gateway = lock(&self.desk).gateway.clone();
-            let opened = Connection::open(&format!("{gateway}/{}", self.volume.name));
+            let opened = Connection::open(&nbd::export_uri(&gateway, &self.volume.name));
             lock(&self.desk).refusal = opened.as_ref().err().map(ToString::to_string);
             match opened {
                 Ok(connection) => self.hold_session(gateway, connection),
