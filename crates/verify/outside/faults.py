@@ -6,7 +6,6 @@ import re
 import signal
 import threading
 import time
-from pathlib import Path
 
 from stage import require, wait_for
 
@@ -149,11 +148,7 @@ def storm_with_relays(stage):
     """Each node and gateway gets a relay, and the relays are struck like any other process."""
     operator = set_up(stage)
     for name in stage.names("node") + stage.names("gateway"):
-        host, relay = stage.processes[name]["host"], f"relay-of-{name}"
-        own, relays = Path(stage.processes[name]["argv"][-1]), stage.root / f"{relay}.toml"
-        relays.write_text(f'listen = "{host}:7390"\n')
-        own.write_text(f'relay = "{host}:7390"\n' + own.read_text())
-        stage.processes[relay] = {"host": host, "argv": [stage.program, "daemon", "relay", relays]}
+        relay = stage.add_relay(name)
         stage.kill(name)
         stage.start(relay, name)
     rage(stage, after(70), at_once=3)

@@ -4,6 +4,7 @@
 its connection raises `Broken`, and its requests are never answered.
 """
 
+import collections
 import contextlib
 import mmap
 import os
@@ -21,6 +22,9 @@ class Broken(Exception):
 
 
 class Nbd:
+    # By size. libnbd 1.14 never frees a buffer that it was given, so each is used again.
+    SPARE = collections.defaultdict(list)
+
     def __init__(self, uri):
         self.handle, self.waiting = nbd.NBD(), {}
         self.handle.add_meta_context("base:allocation")
@@ -40,18 +44,22 @@ class Nbd:
         return len(self.waiting) < 24
 
     def submit(self, kind, offset, length, data, done):
-        handle, result = self.handle, None
+        handle, buffer = self.handle, None
+        if kind in ("read", "write"):
+            size = 1 << (length - 1).bit_length()
+            buffer = memoryview(self.SPARE[size].pop() if self.SPARE[size] else bytearray(size))[:length]
+            # A read that brought nothing must not pass for an earlier answer.
+            buffer[:] = data or b"?" * length
         try:
             if kind == "read":
-                result = nbd.Buffer(length)
-                cookie = handle.aio_pread(result, offset)
+                cookie = handle.aio_pread(buffer, offset)
             elif kind == "write":
-                cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
+                cookie = handle.aio_pwrite(buffer, offset)
             else:
                 cookie = (handle.aio_trim if kind == "trim" else handle.aio_zero)(length, offset)
         except nbd.Error as error:
             raise Broken(error.string) from None
-        self.waiting[cookie] = done, result
+        self.waiting[cookie] = done, kind, buffer
 
     def watched(self):
         is_writing = self.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE
@@ -68,8 +76,10 @@ class Nbd:
         for cookie in list(self.waiting):
             try:
                 if self.handle.aio_command_completed(cookie):
-                    done, result = self.waiting.pop(cookie)
-                    done(0, result and bytes(result.to_bytearray()))
+                    done, kind, buffer = self.waiting.pop(cookie)
+                    done(0, bytes(buffer) if kind == "read" else None)
+                    if buffer:
+                        self.SPARE[len(buffer.obj)].append(buffer.obj)
             except nbd.Error as error:
                 self.waiting.pop(cookie)[0](error.errnum, None)
 

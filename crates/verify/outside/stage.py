@@ -61,9 +61,9 @@ class Stage:
             self.children.append(subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log))
         return self.children[-1]
 
-    def up(self, nodes=6, monitors=3):
+    def up(self, nodes=6, monitors=3, racks=None):
         disks = [word for number in range(nodes) for word in ("--disk", self.make_disk(number))]
-        counts = ["--monitors", str(monitors), "--gateways", "2"]
+        counts = ["--monitors", str(monitors), "--gateways", "2", *["--racks", str(racks)] * bool(racks)]
         self.spawn([self.program, "up", "--dir", self.dir, "--sparse", *counts, *disks])
         wait_for("`ballast up`", (self.dir / "cluster.json").exists, 60)
         self.find_processes()
@@ -85,6 +85,16 @@ class Stage:
             if process["name"] not in self.processes:
                 self.processes[process["name"]] = process
                 self.handles[process["name"]] = os.pidfd_open(process["pid"])
+
+    def add_relay(self, *daemons):
+        """Gives the daemons one relay, from their next start. It is not started either."""
+        host, relay = self.processes[daemons[0]]["host"], f"relay-of-{daemons[0]}"
+        for own in (Path(self.processes[name]["argv"][-1]) for name in daemons):
+            own.write_text(f'relay = "{host}:7390"\n' + own.read_text())
+        config = self.root / f"{relay}.toml"
+        config.write_text(f'listen = "{host}:7390"\n')
+        self.processes[relay] = {"host": host, "argv": [self.program, "daemon", "relay", config]}
+        return relay
 
     def names(self, role=""):
         return [name for name in self.processes if name.startswith(role)]
@@ -126,8 +136,9 @@ class Stage:
     def is_alive(self, name):
         return not select.select([self.handles[name]], [], [], 0)[0]
 
-    def send(self, name, number):
-        self.note(signal.Signals(number).name, name)
+    def send(self, name, number, quietly=False):
+        if not quietly:
+            self.note(signal.Signals(number).name, name)
         with contextlib.suppress(ProcessLookupError):
             signal.pidfd_send_signal(self.handles[name], number)
 
@@ -139,7 +150,8 @@ class Stage:
     def start(self, *names):
         for name in names:
             self.note("start", name)
-            self.handles[name] = os.pidfd_open(self.spawn(self.processes[name]["argv"]).pid)
+            pid = self.processes[name]["pid"] = self.spawn(self.processes[name]["argv"]).pid
+            self.handles[name] = os.pidfd_open(pid)
 
     def storage(self, name):
         return Path(self.processes[name].get("state") or self.root / f"{name}.disk")
