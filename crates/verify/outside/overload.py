@@ -137,7 +137,8 @@ def cut_power(stage, names):
 def linger(stage, seconds):
     """The audit reads everything back, so it ends only if every group is serving."""
     time.sleep(seconds)
-    stage.tell_tenants("audit")
+    stage.note("audit")
+    stage.note("longest waits so far, ms:", {name: it["longest ms"] for name, it in stage.tell_tenants("audit").items()})
 
 
 def starved_hosts(stage):
