@@ -1,9 +1,9 @@
 //! Every daemon's one thread for what is not its job: HTTP, and looking after its credential.
 //! Nothing here runs on a data path's thread, or can hold one up.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, future, thread};
 
@@ -18,11 +18,15 @@ use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 const MOST_CONNECTIONS: usize = 256;
+/// How long a connection keeps its place while others wait for one. It is longer than a monitor takes
+/// to say that it has no quorum, and shorter than a command waits for an answer.
+const TENURE: Duration = Duration::from_secs(5);
+const ROOM_POLL: Duration = Duration::from_millis(5);
 /// How long a client may take over its handshake, or sit idle before a request.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How soon a daemon notices that its credential's file has been replaced.
@@ -92,19 +96,35 @@ async fn follow_renewals(keyring: Keyring, path: PathBuf) {
 }
 
 async fn accept(listener: TcpListener, router: Router, tls: Option<Keyring>) {
-    let places = Arc::new(Semaphore::new(MOST_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
+    let mut open = VecDeque::new();
+    loop {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
+        make_room(&mut open).await;
         let connection = greet(stream, router.clone(), tls.clone());
-        tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             if let Err(error) = connection.await {
                 tracing::debug!("an HTTP connection failed: {error}");
             }
-            drop(place);
         });
+        open.push_back((Instant::now(), task));
+    }
+}
+
+/// The oldest connection gives way. No timeout covers a client that stops in the middle of a body,
+/// or never reads its answers, and it needs no credential to do either.
+async fn make_room(open: &mut VecDeque<(Instant, JoinHandle<()>)>) {
+    loop {
+        open.retain(|(_, task)| !task.is_finished());
+        if open.len() < MOST_CONNECTIONS {
+            return;
+        }
+        match open.pop_front_if(|(since, _)| since.elapsed() >= TENURE) {
+            Some((_, oldest)) => oldest.abort(),
+            None => sleep(ROOM_POLL).await,
+        }
     }
 }
 
@@ -126,4 +146,35 @@ async fn converse(
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE);
     Ok(http.serve_connection(TokioIo::new(stream), service).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::post;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    async fn promise_two_bytes(address: SocketAddr, body: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let request = format!("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{body}");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream
+    }
+
+    #[tokio::test]
+    async fn requests_that_never_end_keep_nobody_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let echo = Router::new().route("/", post(async |body: String| body));
+        tokio::spawn(accept(listener, echo, None));
+        let mut stuck = Vec::new();
+        for _ in 0..MOST_CONNECTIONS {
+            stuck.push(promise_two_bytes(address, "o").await);
+        }
+
+        let (mut honest, mut answer) = (promise_two_bytes(address, "ok").await, [0; 12]);
+        timeout(12 * TENURE, honest.read_exact(&mut answer)).await.unwrap().unwrap();
+        assert_eq!(&answer, b"HTTP/1.1 200");
+    }
 }
