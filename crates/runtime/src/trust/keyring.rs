@@ -55,11 +55,12 @@ impl Keyring {
         Ok(())
     }
 
-    /// Replaces the list. Each reactor closes the links that it concerns in its next turn.
-    pub fn set_revoked(&self, serials: impl IntoIterator<Item = u64>) {
-        let (new, mut old) = (BTreeSet::from_iter(serials), lock(&self.0.revoked));
-        if *old != new {
-            *old = new;
+    /// Each reactor closes the links that these concern in its next turn. Nothing is ever taken back:
+    /// a gateway's lanes share a keyring, and one of them may hold an older map than the others.
+    pub fn revoke(&self, serials: &BTreeSet<u64>) {
+        let mut revoked = lock(&self.0.revoked);
+        if !serials.is_subset(&revoked) {
+            revoked.extend(serials);
             self.0.revocations.fetch_add(1, Ordering::Release);
         }
     }

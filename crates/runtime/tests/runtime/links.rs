@@ -153,7 +153,7 @@ fn revocation_closes_a_link_and_renewal_opens_another() {
     let authority = Authority::from_pem(&authority().to_pem()).unwrap();
     let (mut a, mut b) = (Host::node(&authority, 1), Host::node(&authority, 2));
     deliver(&mut a, &mut b);
-    b.keyring.set_revoked([a.keyring.identity().serial]);
+    b.keyring.revoke(&[a.keyring.identity().serial].into());
     assert_refused(&mut a, &mut b);
     a.notes.disconnected.clear();
     a.send(&b, PING);
@@ -162,6 +162,14 @@ fn revocation_closes_a_link_and_renewal_opens_another() {
     assert!(a.keyring.renew(credential(&authority, Role::Node, 2)).is_err());
     a.keyring.renew(credential(&authority, Role::Node, 1)).unwrap();
     deliver(&mut a, &mut b);
+}
+
+#[test]
+fn an_older_list_takes_no_revocation_back() {
+    let keyring = Host::node(&authority(), 1).keyring;
+    keyring.revoke(&[1, 2].into());
+    keyring.revoke(&[1].into());
+    assert!(keyring.is_revoked(2));
 }
 
 #[test]

@@ -86,7 +86,7 @@ impl Lane {
             let epoch = self.gateway.map().epoch;
             let now = self.reactor.wait(&mut self.gateway, deadline)?;
             if self.gateway.map().epoch != epoch {
-                keyring.set_revoked(self.gateway.map().settings.revoked.iter().copied());
+                keyring.revoke(&self.gateway.map().settings.revoked);
             }
             self.take_readiness(now);
             while let Some(order) = orders.take() {

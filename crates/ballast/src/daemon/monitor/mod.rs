@@ -46,7 +46,7 @@ pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
     let (monitor, file) = recover(config, machine)
         .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
     marker_file.keep(monitor.marker());
-    keyring.set_revoked(monitor.map().settings.revoked.iter().copied());
+    keyring.revoke(&monitor.map().settings.revoked);
     let (done, saved) = reactor.mailbox();
     let (asker, questions) = reactor.mailbox();
     let saves = file.spawn(done)?;
@@ -176,7 +176,7 @@ impl MonitorDaemon {
             }
         }
         if self.monitor.map().epoch != epoch {
-            self.keyring.set_revoked(self.monitor.map().settings.revoked.iter().copied());
+            self.keyring.revoke(&self.monitor.map().settings.revoked);
         }
         Ok(())
     }

@@ -181,7 +181,7 @@ impl NodeDaemon {
             self.node.handle_cpu_time(self.reactor.working_time());
         }
         if self.node.map().epoch != epoch {
-            self.keyring.set_revoked(self.node.map().settings.revoked.iter().copied());
+            self.keyring.revoke(&self.node.map().settings.revoked);
         }
         Ok(())
     }
