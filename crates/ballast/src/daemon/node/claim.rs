@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use ballast_map::{ClusterId, DiskId, NodeId};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
-use ballast_store::{Config, Contents, Label, Store};
+use ballast_store::{Config, Contents, Label, OpenError, Store};
 
 /// Opens the store on the disk if it is this node's, and otherwise makes one if that harms nothing.
 pub fn claim(
@@ -40,17 +40,38 @@ pub fn open_vetted(
 
 /// Says whether the disk holds its owner's store. Fails if it holds anything else of value.
 fn vet(disk: &mut Disk, owner: Option<(ClusterId, NodeId)>, force: bool) -> anyhow::Result<bool> {
-    let data = match (Store::inspect(disk)?, owner) {
-        (Contents::Blank, _) => return Ok(false),
-        (Contents::Store(label), _) if Some((label.cluster, label.node)) == owner => {
+    let data = match (Store::inspect(disk), owner) {
+        (Ok(Contents::Blank), _) => return Ok(false),
+        (Ok(Contents::Store(label)), _) if Some((label.cluster, label.node)) == owner => {
             return Ok(true);
         }
-        (Contents::Store(label), Some((ours, _))) if label.cluster != ours => {
+        (Ok(Contents::Store(label)), Some((ours, _))) if label.cluster != ours => {
             "another cluster's data"
         }
-        (Contents::Store(_), _) => "another node's data",
-        (Contents::Foreign, _) => "foreign data",
+        (Ok(Contents::Store(_)), _) => "another node's data",
+        (Ok(Contents::Foreign), _) => "foreign data",
+        (Err(OpenError::RootDamaged), _) => "a store with every copy of its label damaged",
+        (Err(error), _) => return Err(error.into()),
     };
     ensure!(force, "it holds {data}; --force erases that and formats it");
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn a_disk_whose_label_is_beyond_reading_is_formatted_only_by_force() {
+        let (file, config) = (tempfile::NamedTempFile::new().unwrap(), Config::tiny());
+        file.as_file().set_len(config.disk_bytes_for(2)).unwrap();
+        file.as_file().write_all_at(b"BALLAST\0 and then rot", 0).unwrap();
+        let mut disk = Disk::open(file.path(), true).unwrap();
+        let mut claim = |force| claim(&mut disk, ClusterId(1), NodeId(1), &config, force).map(drop);
+        assert!(claim(false).unwrap_err().to_string().contains("--force"));
+        claim(true).unwrap();
+        claim(false).unwrap();
+    }
 }
