@@ -25,7 +25,7 @@ pub use marker::MarkerFile;
 pub use mio::Interest;
 pub use net::{Way, Ways};
 pub use poller::Ready;
-pub use reactor::{Reactor, ReactorConfig, ReactorError};
+pub use reactor::{Reactor, ReactorConfig, ReactorError, raise_descriptor_limit};
 pub use relay::{Relay, RelayCounts, RelayError};
 pub use signal::StopSignal;
 pub use trust::Keyring;

@@ -10,6 +10,9 @@ use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
+use anyhow::ensure;
+use ballast_runtime::trust::{Credential, Role};
+use ballast_runtime::{Keyring, raise_descriptor_limit};
 use serde::de::DeserializeOwned;
 
 use crate::config::{self, GatewayConfig, LogConfig, MonitorConfig, NodeConfig, RelayConfig};
@@ -36,7 +39,7 @@ pub enum Daemon {
 
 impl Daemon {
     pub fn run(self) -> anyhow::Result<()> {
-        raise_file_limit();
+        raise_descriptor_limit();
         match self {
             Self::Monitor { config } => {
                 let config: MonitorConfig = load(&config)?;
@@ -78,6 +81,13 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     Ok(config)
 }
 
+fn load_keyring(path: &Path, role: Role) -> anyhow::Result<Keyring> {
+    let credential = Credential::load(path)?;
+    let (holder, path) = (credential.identity(), path.display());
+    ensure!(holder.role == role, "{path} is the credential of {holder}, not of a {role}");
+    Ok(Keyring::new(credential)?)
+}
+
 fn logged(log: &LogConfig, run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
     logging::start(log)?;
     tracing::info!(version = env!("CARGO_PKG_VERSION"), pid = std::process::id(), "starting");
@@ -86,16 +96,4 @@ fn logged(log: &LogConfig, run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::
             tracing::error!("{error:#}");
         }
     })
-}
-
-/// A monitor has a link to every node, and the customary soft limit is 1,024 files.
-pub fn raise_file_limit() {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: both calls get a pointer to a live `rlimit`.
-    unsafe {
-        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
-            limit.rlim_cur = limit.rlim_max;
-            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
-        }
-    }
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::Context;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, wait};
 
 use super::member::Member;
 use super::plan::Plan;
@@ -50,10 +51,8 @@ pub fn start(member: Member, force: bool) -> anyhow::Result<u32> {
 }
 
 pub fn reap() -> Option<(u32, ExitStatus)> {
-    let mut status = 0;
-    // SAFETY: `status` outlives the call.
-    let pid = unsafe { libc::waitpid(-1, &mut status, libc::WNOHANG) };
-    (pid > 0).then(|| (pid as u32, ExitStatus::from_raw(status)))
+    let (pid, status) = wait(WaitOptions::NOHANG).ok()??;
+    Some((pid.as_raw_pid() as u32, ExitStatus::from_raw(status.as_raw())))
 }
 
 /// Why a member ended, in its own words if it had any.
@@ -79,12 +78,11 @@ pub fn running(plan: &Plan) -> Vec<(String, u32)> {
 
 /// SIGINT, unlike SIGTERM, has no member hand its work to others, who are stopping too.
 pub fn stop_all(plan: &Plan) {
-    for signals in [&[libc::SIGINT, libc::SIGCONT][..], &[libc::SIGKILL]] {
+    for signals in [&[Signal::INT, Signal::CONT][..], &[Signal::KILL]] {
         let mut left = running(plan);
         left.sort_by_key(|(name, _)| !name.starts_with("monitor"));
-        for (_, pid) in &left {
-            // SAFETY: `kill` touches no memory.
-            signals.iter().for_each(|signal| _ = unsafe { libc::kill(*pid as i32, *signal) });
+        for pid in left.iter().filter_map(|(_, pid)| Pid::from_raw(*pid as i32)) {
+            signals.iter().for_each(|signal| _ = kill_process(pid, *signal));
         }
         let deadline = Instant::now() + PATIENCE;
         while !left.is_empty() && Instant::now() < deadline {

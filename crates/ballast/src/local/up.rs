@@ -18,7 +18,7 @@ use super::preflight;
 use super::process::{self, Pids};
 use super::readiness::{self, Progress};
 use crate::api::Client;
-use crate::daemon::{patiently, raise_file_limit};
+use crate::daemon::patiently;
 
 const POLL: Duration = Duration::from_millis(50);
 
@@ -39,7 +39,7 @@ pub fn up(args: &UpArgs) -> anyhow::Result<()> {
 
     let mut plan = Plan::from_args(&dir, args)?;
     plan.layout.claim();
-    raise_file_limit();
+    ballast_runtime::raise_descriptor_limit();
     // What a killed `up` left behind.
     process::stop_all(&plan);
     plan.members().try_for_each(preflight::check_ports)?;

@@ -94,7 +94,7 @@ fn requests_ahead_of_a_disconnect_are_answered() {
 
 #[test]
 fn clients_that_hoard_or_dawdle_cost_bounded_memory_and_keep_nobody_out() {
-    ballast::daemon::raise_file_limit();
+    ballast_runtime::raise_descriptor_limit();
     let one_lane = vec!["--lanes".into(), "1".into()];
     let cluster = Options { up_args: one_lane, ..options() }.start().unwrap();
     let uri = cluster.create_volume("disk", SIZE).unwrap();

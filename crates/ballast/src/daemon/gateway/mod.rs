@@ -19,10 +19,10 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::{Context, ensure};
-use ballast_runtime::trust::{Credential, Keyring, Role};
+use ballast_runtime::trust::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::load_keyring;
 use crate::config::GatewayConfig;
 use crate::http::Server;
 use crate::metrics;
@@ -37,14 +37,7 @@ pub fn run(config: &GatewayConfig) -> anyhow::Result<()> {
 }
 
 async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
-    let credential = Credential::load(&config.credential).context("cannot load the credential")?;
-    let identity = credential.identity();
-    ensure!(
-        identity.role == Role::Gateway,
-        "{} is the credential of {identity}, not of a gateway",
-        config.credential.display()
-    );
-    let keyring = Keyring::new(credential)?;
+    let keyring = load_keyring(&config.credential, Role::Gateway)?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     // Listen first. Lanes that boot end their predecessors, which must not happen to a gateway that

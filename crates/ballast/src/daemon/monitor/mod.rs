@@ -8,10 +8,10 @@ use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
-use ballast_map::{Peer, Time};
+use ballast_map::{MonitorId, Time};
 use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
 use ballast_monitor::{Config, Founding, Inventory, Monitor, Save, Stored, StoredError};
-use ballast_runtime::trust::Credential;
+use ballast_runtime::trust::Role;
 use ballast_runtime::{
     Keyring, Mailbox, MarkerFile, Reactor, ReactorConfig, Sender, StopSignal, now,
 };
@@ -19,6 +19,7 @@ use ballast_wire::Machine;
 use tokio::sync::oneshot;
 
 use self::disk::StateFile;
+use super::load_keyring;
 use crate::api;
 use crate::config::{MonitorConfig, founder_name};
 
@@ -33,7 +34,7 @@ pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
     // On a machine that it shares with hundreds of nodes, a fair share of the processor is too
     // little to keep a quorum. Only a privileged process is granted this.
     rustix::process::setpriority_process(None, PRIORITY).ok();
-    let keyring = Keyring::new(Credential::load(&config.credential)?)?;
+    let keyring = load_keyring(&config.credential, Role::Monitor)?;
     let reactor = Reactor::new(ReactorConfig {
         keyring: keyring.clone(),
         source: Some(config.listen.ip()),
@@ -64,7 +65,7 @@ pub fn restore(
     inventories: &[Inventory],
     forget_missing: bool,
 ) -> anyhow::Result<()> {
-    let keyring = Keyring::new(Credential::load(&config.credential)?)?;
+    let keyring = load_keyring(&config.credential, Role::Monitor)?;
     if let Some(stray) = inventories.iter().find(|it| it.cluster != keyring.identity().cluster) {
         bail!("{} belongs to another cluster", stray.boot.name);
     }
@@ -79,13 +80,9 @@ pub fn restore(
 }
 
 fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<Config> {
-    let identity = keyring.identity();
-    let Some(Peer::Monitor(id)) = identity.peer(0) else {
-        bail!("{} is the credential of {identity}, not of a monitor", config.credential.display());
-    };
-    let founder = |(&id, &address): (&ballast_map::MonitorId, _)| {
-        (id, MonitorInfo { name: founder_name(id), address })
-    };
+    let id = MonitorId(keyring.identity().number);
+    let founder =
+        |(&id, &address): (&MonitorId, _)| (id, MonitorInfo { name: founder_name(id), address });
     let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Ok(Config {
         id,
@@ -121,8 +118,8 @@ fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, 
 
 async fn ask(asker: Sender<Question>, key: Key, request: Request) -> Answer {
     let (reply, answer) = oneshot::channel();
-    let busy = |_| admin::Error::Refused("the monitor has too many requests waiting".into());
-    asker.send((key, request, reply)).map_err(busy)?;
+    // A monitor that is stopping drops the question, and the client asks another.
+    _ = asker.send((key, request, reply));
     answer.await.unwrap_or(Err(admin::Error::NoQuorum))
 }
 

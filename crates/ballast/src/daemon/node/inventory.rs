@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use ballast_map::{Lineage, NodeId};
 use ballast_monitor::Inventory;
-use ballast_runtime::trust::Credential;
+use ballast_runtime::trust::Role;
 use ballast_store::device::Device;
 use ballast_store::{Contents, Store};
 use ballast_wire::CopyState;
@@ -11,9 +11,10 @@ use ballast_wire::control::Boot;
 
 use super::open_vetted;
 use crate::config::NodeConfig;
+use crate::daemon::load_keyring;
 
 pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
-    let identity = Credential::load(&config.credential)?.identity().clone();
+    let identity = load_keyring(&config.credential, Role::Node)?.identity();
     let (cluster, node) = (identity.cluster, NodeId(identity.number.try_into()?));
     let mut disk = open_vetted(&config.disk, false, Some((cluster, node)), false)?;
     ensure!(Store::inspect(&mut disk)? != Contents::Blank, "{} is blank", config.disk.display());

@@ -8,10 +8,10 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use ballast_map::{Peer, Time};
+use ballast_map::{NodeId, Time};
 use ballast_node::Node;
 use ballast_runtime::fault::Injector;
-use ballast_runtime::trust::Credential;
+use ballast_runtime::trust::Role;
 use ballast_runtime::{
     Disk, DiskQueue, Keyring, Mailbox, MarkerFile, Reactor, ReactorConfig, StopSignal, now,
 };
@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 pub use self::claim::{claim, open_vetted};
 pub use self::inventory::inventory;
 use self::revival::Revival;
+use super::load_keyring;
 use crate::config::NodeConfig;
 use crate::http::Server;
 use crate::metrics::{self, Page, node::Snapshot};
@@ -32,23 +33,11 @@ const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
 const CPU_READING: Duration = Duration::from_millis(5);
 
 pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
-    let keyring = Keyring::new(Credential::load(&config.credential)?)?;
+    let keyring = load_keyring(&config.credential, Role::Node)?;
     let identity = keyring.identity();
-    let Some(Peer::Node(id)) = identity.peer(0) else {
-        bail!("{} is the credential of {identity}, not of a node", config.credential.display());
-    };
+    let id = NodeId(identity.number.try_into()?);
     let mut disk = Disk::open(&config.disk, config.sparse)?;
-    let links = ReactorConfig {
-        keyring: keyring.clone(),
-        source: Some(config.listen.ip()),
-        listen: Some(config.listen),
-        lane: 0,
-        relay: config.relay,
-    };
-    let mut reactor = Reactor::with_couriers(links, config.couriers.into())?;
-    if config.never_poll {
-        reactor.never_poll();
-    }
+    let reactor = listen(config, &keyring)?;
     let scrapes = serve_metrics(config, &keyring, &reactor)?;
     let mut sizes = ballast_store::Config::for_disk(disk.size());
     sizes.checksum_cache_bytes = config.checksum_cache_bytes.unwrap_or(sizes.checksum_cache_bytes);
@@ -86,6 +75,21 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         scrapes,
     }
     .serve()
+}
+
+fn listen(config: &NodeConfig, keyring: &Keyring) -> anyhow::Result<Reactor> {
+    let links = ReactorConfig {
+        keyring: keyring.clone(),
+        source: Some(config.listen.ip()),
+        listen: Some(config.listen),
+        lane: 0,
+        relay: config.relay,
+    };
+    let mut reactor = Reactor::with_couriers(links, config.couriers.into())?;
+    if config.never_poll {
+        reactor.never_poll();
+    }
+    Ok(reactor)
 }
 
 type Scrapes = Mailbox<oneshot::Sender<Snapshot>>;
