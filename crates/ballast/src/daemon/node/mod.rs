@@ -7,7 +7,7 @@ mod revival;
 use std::io;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use ballast_map::{NodeId, Time};
 use ballast_node::Node;
 use ballast_runtime::fault::Injector;
@@ -78,6 +78,11 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
 }
 
 fn listen(config: &NodeConfig, keyring: &Keyring) -> anyhow::Result<Reactor> {
+    ensure!(
+        !config.listen.ip().is_unspecified(),
+        "`listen` is where the map sends others to find this node, so {} will not do",
+        config.listen
+    );
     let links = ReactorConfig {
         keyring: keyring.clone(),
         source: Some(config.listen.ip()),
