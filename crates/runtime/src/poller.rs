@@ -15,7 +15,7 @@ use crate::Waker;
 use crate::clock::{Alarm, cpu_time, now};
 
 /// Tokens below this are links.
-const FIRST_HOST_TOKEN: usize = 1 << 62;
+const FIRST_DAEMON_TOKEN: usize = 1 << 62;
 const WAKER: Token = Token(usize::MAX - 1);
 const ALARM: Token = Token(usize::MAX - 2);
 pub const DISK: Token = Token(usize::MAX - 3);
@@ -24,12 +24,11 @@ const EVENTS_AT_ONCE: usize = 1024;
 /// A thread that wakes this long after its deadline was paused or starved.
 const OVERSLEPT: Duration = Duration::from_millis(2);
 
-/// News of a descriptor that the host registered. An error or a hang-up sets every flag.
+/// News of a descriptor that the daemon registered, which is then worth reading and writing.
 #[derive(Clone, Copy, Debug)]
 pub struct Ready {
     pub token: u64,
-    pub readable: bool,
-    pub writable: bool,
+    /// An error counts too.
     pub hung_up: bool,
 }
 
@@ -142,17 +141,15 @@ impl Poller {
 
     fn sort_events(&mut self, on_link: &mut impl FnMut(usize, &Event)) -> usize {
         for event in &self.events {
-            let broken = event.is_error() || event.is_read_closed();
-            let (readable, writable) =
-                (event.is_readable() || broken, event.is_writable() || broken);
             match event.token() {
                 WAKER => self.waker.handle_wake(),
                 ALARM => self.alarm.handle_ring(),
                 DISK => {}
-                Token(link @ ..FIRST_HOST_TOKEN) => on_link(link, event),
-                Token(host) => {
-                    let token = (host - FIRST_HOST_TOKEN) as u64;
-                    self.ready.push_back(Ready { token, readable, writable, hung_up: broken });
+                Token(link @ ..FIRST_DAEMON_TOKEN) => on_link(link, event),
+                Token(token) => {
+                    let token = (token - FIRST_DAEMON_TOKEN) as u64;
+                    let hung_up = event.is_error() || event.is_read_closed();
+                    self.ready.push_back(Ready { token, hung_up });
                 }
             }
         }
@@ -160,7 +157,7 @@ impl Poller {
     }
 }
 
-pub fn host_token(token: u64) -> Token {
-    assert!(token < FIRST_HOST_TOKEN as u64);
-    Token(FIRST_HOST_TOKEN + token as usize)
+pub fn daemon_token(token: u64) -> Token {
+    assert!(token < FIRST_DAEMON_TOKEN as u64);
+    Token(FIRST_DAEMON_TOKEN + token as usize)
 }

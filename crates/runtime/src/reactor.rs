@@ -14,7 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::clock::cpu_time;
 use crate::courier::{self, Courier};
 use crate::net::{Greeter, Links, socket};
-use crate::poller::{DISK, Poller, Ready, host_token};
+use crate::poller::{DISK, Poller, Ready, daemon_token};
 use crate::{Keyring, Mailbox, Sender, Waker, Ways};
 
 #[derive(Clone)]
@@ -129,15 +129,19 @@ impl Reactor {
         self.poller.waker.mailbox()
     }
 
-    /// Watches one of the host's descriptors, edge-triggered. `token` is below 2^62.
+    /// Watches one of the daemon's descriptors, edge-triggered. `token` is below 2^62.
     pub fn register(&self, fd: BorrowedFd, token: u64, interest: Interest) -> io::Result<()> {
-        self.poller.registry().register(&mut SourceFd(&fd.as_raw_fd()), host_token(token), interest)
+        self.poller.registry().register(
+            &mut SourceFd(&fd.as_raw_fd()),
+            daemon_token(token),
+            interest,
+        )
     }
 
     pub fn reregister(&self, fd: BorrowedFd, token: u64, interest: Interest) -> io::Result<()> {
         self.poller.registry().reregister(
             &mut SourceFd(&fd.as_raw_fd()),
-            host_token(token),
+            daemon_token(token),
             interest,
         )
     }
@@ -190,7 +194,7 @@ impl Reactor {
         cpu_time().saturating_sub(self.poller.polled)
     }
 
-    /// What the last wait learned of the host's descriptors.
+    /// What the last wait learned of the daemon's descriptors.
     pub fn poll_ready(&mut self) -> Option<Ready> {
         self.poller.ready.pop_front()
     }

@@ -19,7 +19,7 @@ use socket2::{Domain, Socket, Type};
 use super::parcel::{Kind, Label, Parcel, parcels};
 use super::pipe::{self, BEAT_AFTER, Pipe, SCRATCH_LEN};
 use crate::net::socket;
-use crate::poller::{Poller, host_token};
+use crate::poller::{Poller, daemon_token};
 use crate::{Waker, now};
 
 /// Strangers can hold no more descriptors than this. Hosts beyond it are reached by direct links.
@@ -85,7 +85,7 @@ impl Relay {
         let poller = Poller::new()?;
         for (token, listener) in (0..).zip(&listeners) {
             let source = &mut SourceFd(&listener.as_raw_fd());
-            poller.registry().register(source, host_token(token), Interest::READABLE)?;
+            poller.registry().register(source, daemon_token(token), Interest::READABLE)?;
         }
         Ok(Self {
             address,

@@ -53,10 +53,6 @@ impl Authority {
         self.key.serialize_pem() + &self.certificate_pem
     }
 
-    pub fn certificate_pem(&self) -> &str {
-        &self.certificate_pem
-    }
-
     /// The same authority, whose credentials also trust `other`, or else nobody but itself.
     pub fn also_trusting(mut self, other: Option<&Self>) -> Self {
         self.certificate_pem = self.own_pem().to_owned() + other.map_or("", Self::own_pem);

@@ -145,7 +145,7 @@ impl Cluster {
 }
 
 /// Gives an order to the injector of a node that runs with faults enabled.
-pub fn send_order(socket: &Path, order: &str) -> io::Result<()> {
+fn send_order(socket: &Path, order: &str) -> io::Result<()> {
     let mut stream = UnixStream::connect(socket)?;
     stream.write_all(format!("{order}\n").as_bytes())?;
     let mut answer = String::new();

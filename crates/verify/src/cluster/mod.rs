@@ -24,7 +24,7 @@ use rustix::process::Signal;
 use serde::Deserialize;
 
 pub use commands::{Groups, Member, Scrub, Status, output_of};
-pub use disk::{Backup, Injector, send_order};
+pub use disk::{Backup, Injector};
 use network::Network;
 pub use network::has_namespaces;
 pub use process::Usage;
