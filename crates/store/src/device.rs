@@ -60,6 +60,17 @@ pub enum IoOp {
     Flush,
 }
 
+impl IoOp {
+    /// How many bytes it moves.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Read { len, .. } => *len,
+            Self::Write { parts, .. } => parts.iter().map(Bytes::len).sum(),
+            Self::Flush => 0,
+        }
+    }
+}
+
 /// The bytes of a read, aligned in memory; empty for a write or a flush.
 pub type IoResult = io::Result<Bytes>;
 

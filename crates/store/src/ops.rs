@@ -54,15 +54,11 @@ impl Default for Ops {
 
 impl Ops {
     pub fn read(&mut self, purpose: Purpose, class: IoClass, offset: u64, blocks: usize) {
-        let len = blocks * BLOCK_SIZE;
-        self.stats.reads += 1;
-        self.stats.bytes_read += len as u64;
-        self.issue(purpose, class, IoOp::Read { offset, len });
+        self.issue(purpose, class, IoOp::Read { offset, len: blocks * BLOCK_SIZE });
     }
 
     /// A write that a checkpoint's flush will make durable.
     pub fn write(&mut self, purpose: Purpose, offset: u64, parts: Vec<Bytes>) {
-        self.count_write(&parts);
         self.issue(purpose, IoClass::Apply, IoOp::Write { offset, parts, durable: false });
     }
 
@@ -73,12 +69,10 @@ impl Ops {
         offset: u64,
         parts: Vec<Bytes>,
     ) {
-        self.count_write(&parts);
         self.issue(purpose, class, IoOp::Write { offset, parts, durable: true });
     }
 
     pub fn flush(&mut self) {
-        self.stats.flushes += 1;
         self.issue(Purpose::Checkpoint(1), IoClass::Apply, IoOp::Flush);
     }
 
@@ -90,12 +84,23 @@ impl Ops {
         self.purposes.remove(&id).expect("each operation completes once")
     }
 
-    fn count_write(&mut self, parts: &[Bytes]) {
-        self.stats.writes += 1;
-        self.stats.bytes_written += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+    fn count(&mut self, op: &IoOp) {
+        let (stats, bytes) = (&mut self.stats, op.bytes() as u64);
+        match op {
+            IoOp::Read { .. } => {
+                stats.reads += 1;
+                stats.bytes_read += bytes;
+            }
+            IoOp::Write { .. } => {
+                stats.writes += 1;
+                stats.bytes_written += bytes;
+            }
+            IoOp::Flush => stats.flushes += 1,
+        }
     }
 
     fn issue(&mut self, purpose: Purpose, class: IoClass, op: IoOp) {
+        self.count(&op);
         self.issued += 1;
         let id = IoId(self.issued);
         self.purposes.insert(id, purpose);

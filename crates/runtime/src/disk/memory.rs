@@ -8,7 +8,7 @@ use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoResult};
 
 use super::Engine;
-use super::operation::{Operation, len_of};
+use super::operation::Operation;
 
 /// How much work that nobody waits for is done in one kick, beyond keeping up with the rest.
 const UNHURRIED_BYTES: usize = 256 << 10;
@@ -38,7 +38,7 @@ impl Engine for Memory {
 
     fn push(&mut self, io: Io) {
         if io.class == IoClass::Journal {
-            self.journalled += len_of(&io.op);
+            self.journalled += io.op.bytes();
         }
         match io.class {
             IoClass::Journal | IoClass::Read => self.run(io),
@@ -51,7 +51,7 @@ impl Engine for Memory {
         while bytes < most
             && let Some(io) = self.unhurried.pop_front()
         {
-            bytes += len_of(&io.op);
+            bytes += io.op.bytes();
             self.run(io);
         }
     }

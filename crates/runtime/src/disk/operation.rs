@@ -76,15 +76,6 @@ impl Operation {
     }
 }
 
-/// How many bytes an operation moves.
-pub fn len_of(op: &IoOp) -> usize {
-    match op {
-        IoOp::Read { len, .. } => *len,
-        IoOp::Write { parts, .. } => total_len(parts),
-        IoOp::Flush => 0,
-    }
-}
-
 fn total_len(parts: &[Bytes]) -> usize {
     parts.iter().map(Bytes::len).sum()
 }

@@ -5,7 +5,6 @@ use ballast_store::device::{Io, IoId, IoResult};
 
 use super::file::{Disk, Medium};
 use super::memory::Memory;
-use super::operation::len_of;
 use super::pool::Pool;
 use super::ring::Ring;
 use super::{Engine, interrupts};
@@ -49,7 +48,7 @@ impl DiskQueue {
         self.in_flight += 1;
         match &mut self.injector {
             Some(injector) => {
-                injector.hold(now, len_of(&io.op), io);
+                injector.hold(now, io);
                 self.release(now);
             }
             None => self.engine.push(io),

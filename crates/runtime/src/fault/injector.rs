@@ -17,7 +17,7 @@ use crate::Waker;
 /// An operation is first delayed, and then waits its turn at the limit.
 pub struct Injector {
     faults: Arc<Mutex<Faults>>,
-    delayed: BTreeMap<(Time, IoId), (usize, Io)>,
+    delayed: BTreeMap<(Time, IoId), Io>,
     queued: VecDeque<(Time, Io)>,
     busy_until: Time,
     failed: VecDeque<IoId>,
@@ -32,7 +32,7 @@ impl Injector {
         Ok(Self { faults, delayed, queued, busy_until: Time(0), failed })
     }
 
-    pub(crate) fn hold(&mut self, now: Time, bytes: usize, io: Io) {
+    pub(crate) fn hold(&mut self, now: Time, io: Io) {
         let faults = self.faults();
         let delay = match io.op {
             _ if !rand::random_bool(faults.slow_fraction) => Duration::ZERO,
@@ -40,7 +40,7 @@ impl Injector {
             IoOp::Write { .. } => faults.write_delay,
             IoOp::Flush => Duration::ZERO,
         };
-        self.delayed.insert((now + delay, io.id), (bytes, io));
+        self.delayed.insert((now + delay, io.id), io);
     }
 
     /// The next operation that may go to the disk.
@@ -52,8 +52,8 @@ impl Injector {
         while let Some(first) = self.delayed.first_entry()
             && (first.key().0 <= now || faults.slow_fraction == 0.0)
         {
-            let (bytes, io) = first.remove();
-            self.busy_until = self.busy_until.max(now) + faults.service_time(bytes);
+            let io = first.remove();
+            self.busy_until = self.busy_until.max(now) + faults.service_time(io.op.bytes());
             self.queued.push_back((self.busy_until, io));
         }
         while let Some((_, io)) = self.queued.pop_front_if(|(done, _)| *done <= now) {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_store::device::{Io, IoId, IoOp};
 use ballast_store::testing::SimDisk;
-use bytes::Bytes;
 
 use super::dice::{Dice, Latency, micros};
 use super::pipe::Pipe;
@@ -114,12 +113,7 @@ impl Disk {
 
     /// Nothing if it hangs.
     pub(super) fn submit(&mut self, now: Time, io: Io, dice: &mut Dice) -> Option<Fate> {
-        let (id, is_read) = (io.id, matches!(io.op, IoOp::Read { .. }));
-        let len = match &io.op {
-            IoOp::Read { len, .. } => *len,
-            IoOp::Write { parts, .. } => parts.iter().map(Bytes::len).sum(),
-            IoOp::Flush => 0,
-        };
+        let (id, len, is_read) = (io.id, io.op.bytes(), matches!(io.op, IoOp::Read { .. }));
         self.contents.submit(io);
         let (mut bytes_per_second, mut fails) = (self.model.bytes_per_second, false);
         match self.ailment.map(|(ailment, _)| ailment) {

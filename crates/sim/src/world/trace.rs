@@ -92,10 +92,7 @@ impl fmt::Display for Line<'_> {
                 write!(f, "{} disk {} {class:?} ", name_of(node), id.0)?;
                 match op {
                     IoOp::Read { offset, len } => write!(f, "read {len} at {offset}"),
-                    IoOp::Write { offset, parts, .. } => {
-                        let len: usize = parts.iter().map(|part| part.len()).sum();
-                        write!(f, "write {len} at {offset}")
-                    }
+                    IoOp::Write { offset, .. } => write!(f, "write {} at {offset}", op.bytes()),
                     IoOp::Flush => write!(f, "flush"),
                 }
             }
