@@ -95,9 +95,10 @@ impl Store {
 
         let layout = root.layout;
         let mut store = Self {
-            durable_marks: (state.incarnation, state.damaged),
             found: Mark { incarnation: state.incarnation, records: found.last.0 },
-            incarnations: VecDeque::new(),
+            incarnation: state.incarnation,
+            next_incarnations: VecDeque::new(),
+            was_damaged: state.damaged,
             core: Core {
                 layout,
                 state,
@@ -116,17 +117,27 @@ impl Store {
             changed: found.last,
             is_faulty: false,
         };
-        if !is_intact {
-            store.checkpoints.ask_for_new_image(&store.core);
-            store.run_until(device, |store| !store.checkpoints.is_asked(&store.core))?;
-        }
-        for record in findings {
-            store.record(record);
-        }
-        let ticket = store.sync();
-        store.run_until(device, |store| store.durable() >= ticket)?;
+        store.settle(device, is_intact, findings)?;
         store.core.ops.stats = Stats::default();
         Ok(store)
+    }
+
+    /// Replaces an image that was not intact, and makes what recovery found durable.
+    fn settle(
+        &mut self,
+        device: &mut dyn Device,
+        is_intact: bool,
+        findings: Vec<Record>,
+    ) -> Result<(), OpenError> {
+        if !is_intact {
+            self.checkpoints.ask_for_new_image(&self.core);
+            self.run_until(device, |store| !store.checkpoints.is_asked(&store.core))?;
+        }
+        for record in findings {
+            self.record(record);
+        }
+        let ticket = self.sync();
+        self.run_until(device, |store| store.durable() >= ticket)
     }
 
     fn run_until(

@@ -14,7 +14,7 @@ use crate::{NoSpace, Store, Ticket};
 impl Store {
     pub fn set_incarnation(&mut self, incarnation: Incarnation) -> Ticket {
         let ticket = self.record(Record::SetIncarnation(incarnation));
-        self.incarnations.push_back((ticket, incarnation));
+        self.next_incarnations.push_back((ticket, incarnation));
         ticket
     }
 

@@ -110,9 +110,10 @@ impl Store {
     fn handle_journalled(&mut self, position: u64) {
         self.core.journal.handle_written(position);
         let durable = self.durable();
-        while let Some((_, incarnation)) = self.incarnations.pop_front_if(|(at, _)| *at <= durable)
+        while let Some((_, incarnation)) =
+            self.next_incarnations.pop_front_if(|(at, _)| *at <= durable)
         {
-            self.durable_marks = (incarnation, false);
+            (self.incarnation, self.was_damaged) = (incarnation, false);
         }
     }
 

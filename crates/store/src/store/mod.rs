@@ -56,12 +56,13 @@ pub struct Store {
     pub(crate) arena: Arena,
     /// The last record that changed anything.
     pub(crate) changed: Ticket,
-    /// The durable incarnation, and whether damage has been met since.
-    pub(crate) durable_marks: (Incarnation, bool),
     /// How far the disk had come before this opening wrote to it.
     pub(crate) found: Mark,
-    /// Those that are not durable yet.
-    pub(crate) incarnations: VecDeque<(Ticket, Incarnation)>,
+    /// The last that is durable, and those that are not yet.
+    pub(crate) incarnation: Incarnation,
+    pub(crate) next_incarnations: VecDeque<(Ticket, Incarnation)>,
+    /// Since the durable incarnation began.
+    pub(crate) was_damaged: bool,
     pub(crate) is_faulty: bool,
 }
 
@@ -73,7 +74,7 @@ impl Store {
     /// Recovery met damage that may have cost durable changes. It goes on saying so, across
     /// restarts, until [`Store::set_incarnation`] is durable.
     pub fn was_damaged(&self) -> bool {
-        self.durable_marks.1
+        self.was_damaged
     }
 
     /// A write or flush has failed. No later ticket will become durable.
@@ -83,7 +84,7 @@ impl Store {
 
     /// The durable incarnation and ticket.
     pub fn mark(&self) -> Mark {
-        Mark { incarnation: self.durable_marks.0, records: self.durable().0 }
+        Mark { incarnation: self.incarnation, records: self.durable().0 }
     }
 
     /// [`Store::mark`] as it was found. Opening a disk adds records, even to an old copy.
