@@ -97,9 +97,13 @@ impl Client {
         self.send(Method::DELETE, path, Vec::new()).map(drop)
     }
 
+    pub fn status(&self) -> Result<Status, ClientError> {
+        self.get(&["status"])
+    }
+
     /// The monitors as they are now.
     pub fn monitors(&self) -> Result<Monitors, ClientError> {
-        let monitors = self.get::<Status>(&["status"])?.monitors;
+        let monitors = self.status()?.monitors;
         Ok(monitors.iter().map(|monitor| (MonitorId(monitor.id), monitor.address)).collect())
     }
 

@@ -13,12 +13,12 @@ use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::Options;
+use super::volume::CREATED_AT_ONCE;
 use crate::units::parse_size;
 
 const MIXED_SIZES: &str = "512:5,4K:60,8K:10,16K:12,64K:10,256K:3";
 /// What one thread can offer and still be punctual.
 const RATE_PER_THREAD: f64 = 40_000.0;
-const CREATED_AT_ONCE: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Bench {
@@ -171,11 +171,12 @@ impl Bench {
         let mut fleet =
             Fleet::open(&self.target.uris(cluster)?, self.load.layout(self.target.size))?;
         if self.target.prefill {
-            let bar = bar("filling", fleet.bytes(), "{binary_bytes_per_sec}");
+            let bar = progress_bar("filling", fleet.bytes(), "{binary_bytes_per_sec}");
             fleet.fill(|bytes| bar.set_position(bytes))?;
         }
         self.timing.prepare(cluster)?;
-        let bar = bar("running", (plan.onset() + plan.duration).as_millis() as u64, "{msg}");
+        let bar =
+            progress_bar("running", (plan.onset() + plan.duration).as_millis() as u64, "{msg}");
         let mut outcome = plan.run(&mut fleet, cluster, |time, recent| {
             let (rate, p99, longest) = (2 * recent.count, recent.p99_ms, recent.max_ms);
             bar.set_message(format!("{rate:>7}/s  p99 {p99:>7.2} ms  longest {longest:>7.2} ms"));
@@ -183,7 +184,7 @@ impl Bench {
         })?;
         drop(bar);
         if self.target.read_back {
-            let bar = self::bar("checking", fleet.bytes(), "{binary_bytes_per_sec}");
+            let bar = progress_bar("checking", fleet.bytes(), "{binary_bytes_per_sec}");
             outcome.report.add_failures(&fleet.read_back(|bytes| bar.set_position(bytes))?);
         }
         Ok(outcome)
@@ -314,7 +315,7 @@ impl Timing {
     }
 }
 
-fn bar(doing: &str, length: u64, detail: &str) -> ProgressBar {
+fn progress_bar(doing: &str, length: u64, detail: &str) -> ProgressBar {
     let style =
         ProgressStyle::with_template(&format!("{doing:<9}{{bar:24}} {{elapsed:>3}} {detail}"));
     ProgressBar::new(length).with_style(style.expect("a valid template"))

@@ -1,14 +1,14 @@
 //! `ballast monitor`.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use axum::http::Method;
-use ballast_monitor::admin::{MonitorStatus, Status};
+use ballast_monitor::admin::MonitorStatus;
 
 use super::Options;
-use super::output::{confirm, table, word};
+use super::output::{confirm_loss, table, word};
 use crate::cluster_dir::ClusterDir;
 use crate::deploy::{self, NewMonitor};
 use crate::units::show_size;
@@ -75,8 +75,7 @@ impl Monitor {
                 restore.run()?;
                 options.done("Restored. Start every monitor, the others with empty state.".into())
             }
-            Self::List => options
-                .show(&options.client()?.get::<Status>(&["status"])?.monitors, |all| list(all)),
+            Self::List => options.show(&options.client()?.status()?.monitors, |all| list(all)),
             Self::Add(new) => {
                 options.done(deploy::add_monitor(options.cluster()?, &options.client()?, &new)?)
             }
@@ -86,35 +85,31 @@ impl Monitor {
                 options.done(format!("{name} is removed. Stop it, and revoke its credential."))
             }
             Self::DeclareLost { names, yes } => {
-                confirm(yes, RISK_OF_LOSS, if let [name] = &names[..] { name } else { "lost" })?;
+                confirm_loss(yes, RISK_OF_LOSS, &names)?;
                 let client = options.client()?;
                 for name in &names {
                     client.order(&["monitors", name, "lost"], &())?;
                 }
                 options.done(format!("No longer awaited: {}.", names.join(", ")))
             }
-            Self::OkToStop { name } => {
-                let all = options.client()?.get::<Status>(&["status"])?.monitors;
-                ensure!(all.iter().any(|it| it.name == name), "no such monitor: {name}");
-                let left = all.iter().filter(|it| it.name != name && it.votes()).count();
-                ensure!(
-                    2 * left > all.len(),
-                    "only {left} of {} monitors would be voting",
-                    all.len()
-                );
-                options.done("Yes.".into())
-            }
-            Self::Backup { file } => {
-                let backup = options.client()?.send(Method::GET, &["backup"], Vec::new())?;
-                files::replace_secret(&file, &backup)?;
-                options.done(format!(
-                    "Saved {} to {}.",
-                    show_size(backup.len() as u64),
-                    file.display()
-                ))
-            }
+            Self::OkToStop { name } => ok_to_stop(options, &name),
+            Self::Backup { file } => back_up(options, &file),
         }
     }
+}
+
+fn ok_to_stop(options: &Options, name: &str) -> anyhow::Result<()> {
+    let all = options.client()?.status()?.monitors;
+    ensure!(all.iter().any(|it| it.name == name), "no such monitor: {name}");
+    let left = all.iter().filter(|it| it.name != name && it.votes()).count();
+    ensure!(2 * left > all.len(), "only {left} of {} monitors would be voting", all.len());
+    options.done("Yes.".into())
+}
+
+fn back_up(options: &Options, file: &Path) -> anyhow::Result<()> {
+    let backup = options.client()?.send(Method::GET, &["backup"], Vec::new())?;
+    files::replace_secret(file, &backup)?;
+    options.done(format!("Saved {} to {}.", show_size(backup.len() as u64), file.display()))
 }
 
 fn list(monitors: &[MonitorStatus]) -> String {

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use ballast_monitor::admin::{
-    DiskFigures, Explanation, NodeCondition, NodeOrder, NodeStatus, Status, StopAdvice,
+    DiskFigures, Explanation, NodeCondition, NodeOrder, NodeStatus, StopAdvice,
 };
 
-use super::output::{confirm, fields, table, word};
+use super::output::{confirm, confirm_loss, fields, table, word};
 use super::status::describe_event;
 use super::{Options, wait};
 use crate::daemon;
@@ -95,27 +95,18 @@ const CERTAIN_LOSS: &str = "Groups that have no current copy will go on from thi
 
 impl Node {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
-        let finish = |Wait { wait }, outcome: String| {
-            if wait {
-                wait::until_clean(&options.client()?)?;
-                return options.done(outcome + " Every group is clean.");
-            }
-            options.done(outcome)
-        };
         let order = |Target { name, wait }, order: NodeOrder, outcome: &str| {
             options.client()?.order(&["nodes", &name], &order)?;
-            finish(wait, format!("{name} {outcome}."))
+            wait.finish(options, format!("{name} {outcome}."))
         };
         match self {
-            Self::List => {
-                options.show(&options.client()?.get::<Status>(&["status"])?.nodes, |all| list(all))
-            }
+            Self::List => options.show(&options.client()?.status()?.nodes, |all| list(all)),
             Self::Explain { name } => {
                 options.show(&options.client()?.get(&["nodes", &name])?, explain)
             }
             Self::Add { disks, wait } => {
                 let names = local::add_node(options.cluster()?, &disks)?;
-                finish(wait, format!("Added {}.", names.join(", ")))
+                wait.finish(options, format!("Added {}.", names.join(", ")))
             }
             Self::Drain(target) => order(target, NodeOrder::Drain, "is to hold no data"),
             Self::Undrain(target) => order(target, NodeOrder::Undrain, "takes data again"),
@@ -130,12 +121,12 @@ impl Node {
             }
             Self::Readmit(target) => order(target, NodeOrder::Readmit, "is readmitted"),
             Self::DeclareLost { names, wait, yes } => {
-                confirm(yes, RISK_OF_LOSS, if let [name] = &names[..] { name } else { "lost" })?;
+                confirm_loss(yes, RISK_OF_LOSS, &names)?;
                 let client = options.client()?;
                 for name in &names {
                     client.order(&["nodes", name], &NodeOrder::DeclareLost)?;
                 }
-                finish(wait, format!("Declared lost: {}.", names.join(", ")))
+                wait.finish(options, format!("Declared lost: {}.", names.join(", ")))
             }
             Self::Salvage { target, yes } => {
                 confirm(yes, CERTAIN_LOSS, &target.name)?;
@@ -145,16 +136,27 @@ impl Node {
                 let inventory = daemon::inventory(&daemon::load(&config)?)?;
                 options.show(&inventory, |it| serde_json::json!(it).to_string())
             }
-            Self::OkToStop { names } => {
-                let advice: StopAdvice =
-                    options.client()?.get(&["ok-to-stop", &names.join(",")])?;
-                options.show(&advice, |advice| if advice.ok { "Yes." } else { "No." }.into())?;
-                let groups = count(advice.groups_at_risk as usize, "group");
-                ensure!(advice.ok, "{groups} would be left with fewer than two copies");
-                Ok(())
-            }
+            Self::OkToStop { names } => ok_to_stop(options, &names),
         }
     }
+}
+
+impl Wait {
+    fn finish(self, options: &Options, mut outcome: String) -> anyhow::Result<()> {
+        if self.wait {
+            wait::until_clean(&options.client()?)?;
+            outcome += " Every group is clean.";
+        }
+        options.done(outcome)
+    }
+}
+
+fn ok_to_stop(options: &Options, names: &[String]) -> anyhow::Result<()> {
+    let advice: StopAdvice = options.client()?.get(&["ok-to-stop", &names.join(",")])?;
+    options.show(&advice, |advice| if advice.ok { "Yes." } else { "No." }.into())?;
+    let groups = count(advice.groups_at_risk as usize, "group");
+    ensure!(advice.ok, "{groups} would be left with fewer than two copies");
+    Ok(())
 }
 
 fn state(node: &NodeStatus) -> String {

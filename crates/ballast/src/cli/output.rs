@@ -48,6 +48,11 @@ pub fn names_or(names: &[String], otherwise: &str) -> String {
     if names.is_empty() { otherwise.to_owned() } else { names.join(", ") }
 }
 
+/// As [`confirm`], for nodes or monitors that are to be declared lost.
+pub fn confirm_loss(yes: bool, risk: &str, names: &[String]) -> anyhow::Result<()> {
+    confirm(yes, risk, if let [name] = names { name } else { "lost" })
+}
+
 /// Goes on only with `--yes`, or if someone at a terminal reads the risk and types the name.
 pub fn confirm(yes: bool, risk: &str, name: &str) -> anyhow::Result<()> {
     if yes {

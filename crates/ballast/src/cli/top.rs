@@ -16,11 +16,17 @@ use crate::units::{show_micros, show_size};
 #[derive(clap::Args)]
 pub struct Top {
     /// Which volumes come first
-    #[arg(long, default_value = "busiest", value_parser = ["busiest", "slowest"])]
-    sort: String,
+    #[arg(long, default_value = "busiest")]
+    sort: Sort,
     /// Print once, as when the output is not a terminal
     #[arg(long)]
     once: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Sort {
+    Busiest,
+    Slowest,
 }
 
 impl Top {
@@ -49,7 +55,10 @@ impl Top {
     }
 
     fn volumes<'a>(&self, activity: &'a Activity) -> &'a [VolumeActivity] {
-        if self.sort == "slowest" { &activity.slowest } else { &activity.busiest }
+        match self.sort {
+            Sort::Busiest => &activity.busiest,
+            Sort::Slowest => &activity.slowest,
+        }
     }
 
     fn screen(&self, report: &Report, activity: &Activity, rows: usize) -> String {

@@ -3,9 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ballast_monitor::admin::{
-    Location, NewVolume, Status, VolumeDetail, VolumeOrder, VolumeSummary,
-};
+use ballast_monitor::admin::{Location, NewVolume, VolumeDetail, VolumeOrder, VolumeSummary};
 use ballast_wire::control::Limits;
 
 use super::Options;
@@ -14,7 +12,7 @@ use crate::api::{Client, ClientError};
 use crate::units::{count, parse_size, show_size};
 
 /// Each batch is one entry in the monitors' log.
-const CREATED_AT_ONCE: usize = 1000;
+pub const CREATED_AT_ONCE: usize = 1000;
 
 #[derive(clap::Subcommand)]
 pub enum Volume {
@@ -100,14 +98,7 @@ impl Volume {
             options.done(format!("{name} {outcome}."))
         };
         match self {
-            Self::Create(create) => {
-                let volumes = create.volumes();
-                for batch in volumes.chunks(CREATED_AT_ONCE) {
-                    client.order(&["volumes"], &batch)?;
-                }
-                let size = show_size(create.size);
-                options.done(format!("Created {} of {size}.", count(volumes.len(), "volume")))
-            }
+            Self::Create(create) => create.run(options, &client),
             Self::List => options.show::<Vec<_>>(&client.get(&["volumes"])?, |all| list(all)),
             Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),
             Self::Resize { name, size } => {
@@ -128,7 +119,7 @@ impl Volume {
                 order(&limit.name, VolumeOrder::Limit(limits), &format!("has {}", show(limits)))
             }
             Self::Grant { name, gateways, all, .. } => {
-                let known = client.get::<Status>(&["status"])?.gateways;
+                let known = client.status()?.gateways;
                 for name in gateways.iter().filter(|name| known.iter().all(|it| it.name != **name))
                 {
                     eprintln!("warning: no gateway named {name} has started so far");
@@ -155,6 +146,15 @@ fn order_patiently(client: &Client, name: &str, order: &VolumeOrder) -> Result<(
 }
 
 impl Create {
+    fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
+        let volumes = self.volumes();
+        for batch in volumes.chunks(CREATED_AT_ONCE) {
+            client.order(&["volumes"], &batch)?;
+        }
+        let size = show_size(self.size);
+        options.done(format!("Created {} of {size}.", count(volumes.len(), "volume")))
+    }
+
     fn volumes(&self) -> Vec<NewVolume> {
         let names = self.names.iter().flat_map(|name| match self.count {
             None => vec![name.clone()],

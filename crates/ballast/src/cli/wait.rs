@@ -25,7 +25,7 @@ pub fn follow(
     let style = ProgressStyle::with_template("{bar:30} {percent:>3}%  {wide_msg}")?;
     let bar = ProgressBar::new(1).with_style(style);
     loop {
-        let status: Status = client.get(&["status"])?;
+        let status = client.status()?;
         let Some(Progress { done, total, message }) = progress(&status) else {
             bar.finish_and_clear();
             return Ok(status);

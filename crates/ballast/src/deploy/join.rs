@@ -53,16 +53,7 @@ pub struct JoinArgs {
 
 /// Returns what to tell the operator.
 pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
-    let is_node = args.token.role == admin::Role::Node;
-    ensure!(is_node || args.disk.is_none(), "this is a gateway's token, and a gateway has no disk");
-    ensure!(!is_node || args.disk.is_some(), "this is a node's token: name its disk with --disk");
-    // A default would count as one more rack, and let two copies share a real one.
-    let needs_rack = is_node && args.token.failure_domain == FailureDomain::Rack;
-    ensure!(
-        !needs_rack || args.rack.is_some(),
-        "this cluster keeps copies apart by rack: pass --rack"
-    );
-    let role = if is_node { Role::Node } else { Role::Gateway };
+    let role = args.role()?;
     let name = args.name.clone().map_or_else(|| args.default_name(), Ok)?;
     let file = |extension: &str| args.config_dir.join(format!("{name}.{extension}"));
 
@@ -104,6 +95,21 @@ fn hostname() -> io::Result<String> {
 }
 
 impl JoinArgs {
+    /// The token's, if the other arguments suit it.
+    fn role(&self) -> anyhow::Result<Role> {
+        if self.token.role != admin::Role::Node {
+            ensure!(self.disk.is_none(), "this is a gateway's token, and a gateway has no disk");
+            return Ok(Role::Gateway);
+        }
+        ensure!(self.disk.is_some(), "this is a node's token: name its disk with --disk");
+        // A default would count as one more rack, and let two copies share a real one.
+        ensure!(
+            self.token.failure_domain != FailureDomain::Rack || self.rack.is_some(),
+            "this cluster keeps copies apart by rack: pass --rack"
+        );
+        Ok(Role::Node)
+    }
+
     fn default_name(&self) -> anyhow::Result<String> {
         let disk = self.disk.as_ref().and_then(|disk| disk.file_stem());
         let name = hostname()? + &disk.map(|it| format!("-{}", it.display())).unwrap_or_default();

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use ballast_map::MonitorId;
-use ballast_monitor::admin::{MonitorInfo, Status};
+use ballast_monitor::admin::MonitorInfo;
 use ballast_runtime::trust::{Credential, Role};
 
 use super::obtain;
@@ -82,7 +82,7 @@ pub fn init(args: &InitArgs) -> anyhow::Result<String> {
 pub fn add_monitor(dir: &Path, client: &Client, new: &NewMonitor) -> anyhow::Result<String> {
     let cluster = ClusterDir::new(dir);
     files::read(&cluster.authority_path())?;
-    for monitor in client.get::<Status>(&["status"])?.monitors {
+    for monitor in client.status()?.monitors {
         let is_other = monitor.name != new.name && monitor.address != new.address;
         ensure!(is_other, "{} is a monitor, at {}; remove it first", monitor.name, monitor.address);
     }

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, bail, ensure};
-use ballast_monitor::admin::Status;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -113,7 +112,7 @@ fn wait_for_groups(client: &Client, nodes: usize, founded: bool) {
         (Progress::default(), Instant::now(), Instant::now());
     while !last.is_enough(nodes, founded, changed.elapsed()) {
         thread::sleep(POLL * (1 + nodes as u32 / 100));
-        let status = client.get::<Status>(&["status"]);
+        let status = client.status();
         let now = status.as_ref().map(Progress::of).unwrap_or_default();
         if now != last {
             (last, changed) = (now, Instant::now());
@@ -186,7 +185,7 @@ pub fn add_node(dir: &Path, args: &DiskArgs) -> anyhow::Result<Vec<String>> {
     let mut plan =
         Plan::load(&dir)?.context("not a local cluster: elsewhere, use `ballast join`")?;
     let client = plan.client()?;
-    client.get::<Status>(&["status"])?;
+    client.status()?;
 
     let before = plan.disks.len();
     plan.add_nodes(args)?;
@@ -199,7 +198,7 @@ pub fn add_node(dir: &Path, args: &DiskArgs) -> anyhow::Result<Vec<String>> {
                 new.iter().find(|node| pids[&node.name()] == pid).context("a stray child")?;
             bail!("{}: {}", node.name(), process::last_words(*node, status));
         }
-        let status: Status = client.get(&["status"])?;
+        let status = client.status()?;
         if status.nodes.iter().filter(|node| pids.contains_key(&node.name)).count() == new.len() {
             break;
         }
