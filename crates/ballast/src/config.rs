@@ -79,7 +79,7 @@ pub struct NodeConfig {
     pub never_poll: bool,
     /// The `listen` address of this host's relay, if it runs one.
     pub relay: Option<SocketAddr>,
-    /// Memory for checksums. By default they all fit, up to 192 MiB, which covers 96 GiB of data.
+    /// Memory for checksums. By default they all fit, up to 128 MiB, which covers 64 GiB of data.
     pub checksum_cache_bytes: Option<usize>,
     pub host: String,
     pub rack: String,

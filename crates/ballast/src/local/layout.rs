@@ -61,7 +61,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn hosts_are_those_of_the_scripting_surface() {
+    fn each_role_has_a_network_and_each_member_a_host_in_it() {
         let host = |role, index| Layout::STANDARD.host(role, index).to_string();
         assert_eq!(host(Role::Monitor, 0), "127.1.0.1");
         assert_eq!(host(Role::Node, 0), "127.2.0.1");

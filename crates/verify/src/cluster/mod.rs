@@ -116,7 +116,7 @@ pub struct Process {
     pub state: Option<PathBuf>,
     pub disk: Option<PathBuf>,
     pub nbd: Option<String>,
-    /// The fields beyond those of the scripting interface.
+    /// The rest, which differ from one role and one build to the next.
     #[serde(flatten)]
     pub other: serde_json::Map<String, serde_json::Value>,
 }

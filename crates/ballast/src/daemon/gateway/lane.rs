@@ -1,6 +1,6 @@
 //! One lane's thread: its gateway machine, its links, and the guests whose volumes live on it.
 //!
-//! Each pass takes a turn's worth of requests from every guest that has some, advances the gateway
+//! Each turn takes a bounded share of requests from every guest that has some, advances the gateway
 //! once, and sends to each node and each guest once. The busier the lane, the larger its batches.
 
 use std::collections::BTreeSet;
@@ -177,7 +177,7 @@ impl Lane {
         }
     }
 
-    /// Gives a turn to each guest in a line. Those who join it meanwhile wait for the next pass.
+    /// Gives a turn to each guest in a line. Those who join it meanwhile wait for the next.
     fn each(
         &mut self,
         now: Time,
