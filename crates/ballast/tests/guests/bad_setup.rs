@@ -57,6 +57,11 @@ fn a_disk_with_foreign_data_or_another_clusters_is_formatted_only_by_force() {
 }
 
 #[test]
+fn a_node_must_listen_where_others_can_dial_it() {
+    refused(&mut twin(&start(), "node-0", "listen = '0.0.0.0:7001'"), "dial");
+}
+
+#[test]
 fn too_few_failure_domains_are_refused() {
     let dir = tempfile::tempdir().unwrap();
     for shape in ["--nodes 2", "--nodes 6 --racks 2"] {

@@ -33,6 +33,11 @@ const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
 const CPU_READING: Duration = Duration::from_millis(5);
 
 pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
+    ensure!(
+        !config.listen.ip().is_unspecified(),
+        "the map sends others to `listen`, so they must be able to dial it: {} will not do",
+        config.listen
+    );
     let keyring = load_keyring(&config.credential, Role::Node)?;
     let identity = keyring.identity();
     let id = NodeId(identity.number.try_into()?);
@@ -78,11 +83,6 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
 }
 
 fn listen(config: &NodeConfig, keyring: &Keyring) -> anyhow::Result<Reactor> {
-    ensure!(
-        !config.listen.ip().is_unspecified(),
-        "`listen` is where the map sends others to find this node, so {} will not do",
-        config.listen
-    );
     let links = ReactorConfig {
         keyring: keyring.clone(),
         source: Some(config.listen.ip()),
