@@ -108,7 +108,8 @@ impl<'a> Source<'a> {
         loop {
             let factor = if self.bursting { self.workload.burst_factor } else { 1.0 };
             self.clock += self.exponential() / (self.calm_rate * factor);
-            if self.clock < self.spell_ends || self.workload.burst_factor == 1.0 {
+            let is_steady = self.workload.burst_factor == 1.0 || self.calm_rate == 0.0;
+            if self.clock < self.spell_ends || is_steady {
                 return self.clock;
             }
             // Arrivals have no memory, so the next can be drawn afresh at the new rate.
@@ -177,6 +178,12 @@ mod tests {
         }
         assert!(((reads + writes) / 4e6 - 1.0).abs() < 0.05);
         assert!((writes / (reads + writes) - 0.7).abs() < 0.01);
+    }
+
+    #[test]
+    fn at_a_rate_of_zero_nothing_arrives_even_in_bursts() {
+        let workload = Workload { pace: Pace::Rate(0.0), burst_factor: 8.0, ..Workload::default() };
+        assert_eq!(Source::new(&workload, 0..1 << 30, 1.0, 0).next_arrival(), f64::INFINITY);
     }
 
     #[test]
