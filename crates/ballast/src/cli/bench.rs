@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use ballast_verify::bench::{Experiment, Fleet, Layout, Outcome, Pace, Workload};
 use ballast_verify::cluster::{self, Action, Cluster, Injector};
+use ballast_verify::nbd::export_uri;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -247,13 +248,13 @@ impl Target {
         }
         ensure!(
             !gateways.is_empty(),
-            "nothing to load: give --cluster, --nodes, --gateway or URIs"
+            "no gateway to load: give --gateway, URIs, --nodes, or a --cluster that `ballast up` runs"
         );
         if let Some(cluster) = cluster {
             self.create(cluster, &names)?;
         }
         let spread = names.iter().zip(gateways.iter().cycle());
-        Ok(spread.map(|(name, it)| format!("{}/{name}", it.trim_end_matches('/'))).collect())
+        Ok(spread.map(|(name, it)| export_uri(it, name)).collect())
     }
 
     fn create(&self, cluster: &Cluster, names: &[String]) -> cluster::Result<()> {

@@ -125,6 +125,7 @@ impl Verify {
             if self.gateway.is_empty() { cluster.gateways() } else { self.gateway.clone() };
         ensure!(!gateways.is_empty(), "which gateways? Pass --gateway");
         let prefix = format!("verify-{:08x}-", rand::random::<u32>());
+        eprintln!("Making the volumes {prefix}*. If anything fails, they are left for you to see.");
         let clients = Clients::start(&cluster, &gateways, &prefix, false, self.seed)?;
         clients.serves("at the start")?;
         eprintln!(
