@@ -6,7 +6,7 @@ has failover and catch-up, but no gray-failure detection and no speed work. Late
     git worktree add ../baseline 8c9fb36 && (cd ../baseline && cargo build --release)
     sudo bench/compare --ballast ../baseline/target/release/ballast      # add --dir DIR for a real disk
 
-`bench/compare` uses only the scripting interface, so the same command measures any commit.
+`bench/compare` uses only NBD, the command line and `cluster.json`, so the same command measures any commit.
 
 ## Beside Ceph 16.2, in one run
 

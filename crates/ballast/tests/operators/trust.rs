@@ -129,14 +129,14 @@ fn a_token_admits_only_its_role_under_a_new_name_and_only_for_a_while() {
 #[test]
 fn every_credential_is_renewed_and_the_old_revoked_while_tenants_work() {
     let cluster = start();
-    let names = [cluster.others(""), vec!["admin".into()]].concat();
+    let names = [cluster.everyone(), vec!["admin".into()]].concat();
     sh(&cluster, &format!("cp -r {}/credentials old", cluster.dir().display()));
     let serial =
         |name: &String| Credential::load(credential(&cluster, name)).unwrap().identity().serial;
     let renew =
         |name: &String| format!("0s ballast credential renew {}", credential(&cluster, name));
     let revoke = |name: &String| format!("0s ballast credential revoke --serial {}", serial(name));
-    let all_renewed = cluster.others("").into_iter().map(|name| {
+    let all_renewed = cluster.everyone().into_iter().map(|name| {
         format!(
             "0s sh until grep -q 'credential renewed' {}/logs/{name}.log; do sleep 0.1; done",
             cluster.dir().display()

@@ -27,7 +27,7 @@ fn prometheus_scrapes_every_daemon_and_finds_all_that_alerts_and_panels_ask_for(
     let cluster = start();
     let _load = load(&cluster);
     let urls: Vec<_> =
-        cluster.others("").iter().map(|name| path_of(&cluster, name, "metrics")).collect();
+        cluster.everyone().iter().map(|name| path_of(&cluster, name, "metrics")).collect();
     for url in &urls {
         sh(
             &cluster,

@@ -40,9 +40,13 @@ impl Cluster {
         self.network.drop_packets(&pairs, percent)
     }
 
+    pub fn everyone(&self) -> Vec<String> {
+        self.processes().into_iter().map(|process| process.name).collect()
+    }
+
     /// Every process but this one.
     pub fn others(&self, name: &str) -> Vec<String> {
-        self.processes().into_iter().map(|p| p.name).filter(|other| other != name).collect()
+        self.everyone().into_iter().filter(|other| other != name).collect()
     }
 
     /// Cuts a process off from all the others. NBD clients still reach an isolated gateway.

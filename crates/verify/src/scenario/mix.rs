@@ -103,7 +103,7 @@ fn mix(
     let mut in_force: Vec<(String, String)> = Vec::new();
     for _ in 0..FAULTS {
         let (fault, undoing) = menu.choose(&mut random).expect("a menu");
-        let mut spared = trial.cluster.others("");
+        let mut spared = trial.cluster.everyone();
         spared.retain(|name| in_force.iter().all(|(victim, _)| victim != name));
         let other = spared.swap_remove(random.random_range(0..spared.len()));
         spared.retain(|name| !fault.contains("NODE") || name.starts_with("node"));

@@ -240,6 +240,6 @@ fn all_empty(trial: &Trial) -> Result {
     sleep(8.0);
     trial.each(&monitors, Cluster::kill)?;
     backups.iter().try_for_each(Backup::restore)?;
-    trial.each(&trial.cluster.others(""), Cluster::restart)?;
+    trial.each(&trial.cluster.everyone(), Cluster::restart)?;
     remembers(trial, "probe")
 }

@@ -88,7 +88,7 @@ fn power_loss(trial: &Trial) -> Result {
         cut_power(one, one, trial.seed + round as u64)?;
         cluster.restart(&one[0])?;
         sleep(0.4 * round as f64);
-        cut_power(&cluster.names("node"), &cluster.others(""), trial.seed + round as u64)?;
+        cut_power(&cluster.names("node"), &cluster.everyone(), trial.seed + round as u64)?;
         cluster.kill_all()?;
         cluster.up()?;
     }
@@ -171,7 +171,7 @@ fn one_after_another(trial: &Trial) -> Result {
 }
 
 fn pause_everything(trial: &Trial) -> Result {
-    let all = trial.cluster.others("");
+    let all = trial.cluster.everyone();
     trial.each(&all, Cluster::pause)?;
     sleep(15.0);
     trial.each(&all, Cluster::resume).map(drop)

@@ -169,13 +169,13 @@ impl Trial {
     /// through a connection opened before `fault`, and idle until then, so none waits behind others.
     pub fn probe_refuses_writes(&self, when: &str, fault: impl FnOnce() -> Result) -> Result {
         let load = &self.clients.load;
-        let witness = load.add_client(PROBE, &self.cluster.gateways()[0], RATE);
+        let prober = load.add_client(PROBE, &self.cluster.gateways()[0], RATE);
         self.serves("before the fault")?;
-        load.hold(witness, true);
+        load.hold(prober, true);
         self.serves("before the fault")?;
         fault()?;
         let since = load.now();
-        load.hold(witness, false);
+        load.hold(prober, false);
         thread::sleep(VIGIL);
         let (sent, acknowledged) = load.writes_since(PROBE, since);
         require(acknowledged == 0, format!("{acknowledged} writes were acknowledged {when}"))?;
