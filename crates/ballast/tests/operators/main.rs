@@ -82,8 +82,7 @@ fn curl(cluster: &Cluster, credential: Option<&str>, arguments: &str, path: &str
 }
 
 fn is_root() -> bool {
-    // SAFETY: it takes no arguments and cannot fail.
-    unsafe { libc::geteuid() == 0 }
+    rustix::process::geteuid().is_root()
 }
 
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

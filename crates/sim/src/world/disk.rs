@@ -39,8 +39,6 @@ pub enum Ailment {
     Slow(Duration),
     SlowReads(Duration),
     SlowWrites(Duration),
-    /// Every operation takes this many times as long.
-    Slower(f64),
     /// The delay rises evenly from nothing.
     Decay {
         delay: Duration,
@@ -130,22 +128,21 @@ impl Disk {
         let admitted = self.operations.pass(now, 1, self.model.operations_per_second);
         let start = admitted.max(self.bytes.pass(now, len, bytes_per_second));
         let service = if is_read { self.model.read } else { self.model.write }.draw(dice);
-        let extra = self.ailment.map_or(Duration::ZERO, |(ailment, onset)| {
-            ailment.delay(start - onset, is_read, service, dice)
-        });
+        let extra = self
+            .ailment
+            .map_or(Duration::ZERO, |(ailment, onset)| ailment.delay(start - onset, is_read, dice));
         Some(Fate { at: start + service + extra, fails })
     }
 }
 
 impl Ailment {
-    fn delay(self, age: Duration, is_read: bool, service: Duration, dice: &mut Dice) -> Duration {
+    fn delay(self, age: Duration, is_read: bool, dice: &mut Dice) -> Duration {
         let phase =
             |period: Duration| Duration::from_nanos((age.as_nanos() % period.as_nanos()) as u64);
         match self {
             Self::Slow(delay) => delay,
             Self::SlowReads(delay) if is_read => delay,
             Self::SlowWrites(delay) if !is_read => delay,
-            Self::Slower(factor) => service.mul_f64(factor - 1.0),
             Self::Decay { delay, over } => delay.mul_f64(age.div_duration_f64(over).min(1.0)),
             Self::Sometimes { share, delay } if dice.chance(share) => delay,
             Self::Alternating { delay, bad, good } if phase(bad + good) < bad => delay,
