@@ -28,6 +28,8 @@ const GIVE_UP: Duration = Duration::from_secs(10);
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(60);
 /// Strangers can hold no more descriptors than this.
 const MOST_ATTEMPTS: usize = 4096;
+/// After a failure, such as a lack of descriptors. No event says when that is over.
+const ACCEPT_AGAIN: Duration = Duration::from_secs(1);
 const WARN_AT_MOST_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -87,8 +89,17 @@ impl Greeter {
         let (orders, inbox) = waker.mailbox();
         let (outboxes, outcomes): (_, Vec<_>) = reactors.map(Waker::mailbox).unzip();
         let attempts = Slab::new();
-        let worker =
-            Worker { config, poll, listener, waker, inbox, outboxes, attempts, warned: None };
+        let worker = Worker {
+            config,
+            poll,
+            listener,
+            waker,
+            inbox,
+            outboxes,
+            attempts,
+            accept_at: None,
+            warned: None,
+        };
         let handle = thread::Builder::new().name("greeter".into()).spawn(|| worker.run())?;
         let thread = Arc::new(Thread { orders, handle: Some(handle) });
         Ok(outcomes.into_iter().map(|outcomes| Self { thread: thread.clone(), outcomes }).collect())
@@ -149,6 +160,7 @@ struct Worker {
     inbox: Mailbox<Order>,
     outboxes: Vec<Sender<Outcome>>,
     attempts: Slab<Attempt>,
+    accept_at: Option<Instant>,
     warned: Option<Instant>,
 }
 
@@ -156,7 +168,8 @@ impl Worker {
     fn run(mut self) {
         let mut events = Events::with_capacity(256);
         loop {
-            let due = self.attempts.iter().map(|(_, attempt)| attempt.due()).min();
+            let due =
+                self.attempts.iter().map(|(_, attempt)| attempt.due()).chain(self.accept_at).min();
             let timeout = due.map(|due| due.saturating_duration_since(Instant::now()));
             if let Err(error) = self.poll.poll(&mut events, timeout) {
                 assert_eq!(error.kind(), ErrorKind::Interrupted, "epoll failed: {error}");
@@ -169,6 +182,9 @@ impl Worker {
                     LISTENER => self.accept_all(now),
                     Token(key) => self.step(key, Self::handle_event),
                 }
+            }
+            if self.accept_at.take_if(|at| *at <= now).is_some() {
+                self.accept_all(now);
             }
             while let Some(order) = self.inbox.take() {
                 match order {
@@ -210,7 +226,10 @@ impl Worker {
                 Ok((stream, address)) => self.admit(now, stream, address),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
-                Err(error) => return tracing::warn!(%error, "cannot accept connections"),
+                Err(error) => {
+                    self.accept_at = Some(now + ACCEPT_AGAIN);
+                    return tracing::warn!(%error, "cannot accept connections");
+                }
             };
             if let Err(error) = accepted {
                 tracing::debug!(%error, "dropped a new connection");
