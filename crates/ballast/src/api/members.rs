@@ -9,7 +9,7 @@ use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use ballast_map::MonitorId;
 use ballast_monitor::admin::{self, Certificate, Key, MonitorInfo, Order, Query, Reply, Request};
-use ballast_runtime::trust::{Identity, Role};
+use ballast_runtime::trust::{Authority, Identity, Role};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -90,6 +90,7 @@ async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -
     let authority = api.authority().map_err(ApiError::NoAuthority)?;
     let Application { role, name, public_key } = &application;
     let role = Role::parse(role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
+    Authority::vet(public_key, name)?;
     let number = match (member_role(role), token) {
         (Some(role), _) => enrol(api, token, role, &application).await?,
         (None, None) => 0,

@@ -4,7 +4,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use ballast_runtime::trust::{Authority, Credential, Role};
+use ballast_runtime::trust::{Authority, Credential, KeyRequest, Role};
 use ballast_verify::cluster::{Cluster, Options, output_of};
 use serde_json::Value;
 
@@ -120,10 +120,16 @@ fn a_token_admits_only_its_role_under_a_new_name_and_only_for_a_while() {
     let secret = "s".repeat(32);
     let body = format!(r#"{{"secret": "{secret}", "role": "gateway", "seconds": 600, "uses": 9}}"#);
     assert_eq!(curl(&cluster, Some("admin"), &format!("--json '{body}'"), "/v1/tokens").0, 200);
+    let apply = |role: &str, key: &str| {
+        let body = serde_json::json!({"role": role, "name": "mole", "public_key": key});
+        curl(&cluster, None, &format!("--json '{body}'"), &format!("/v1/join/{secret}")).0
+    };
+    let key = KeyRequest::generate().unwrap().public_key_pem();
     for role in ["admin", "read-only", "monitor", "node"] {
-        let body = format!(r#"--json '{{"role": "{role}", "name": "mole", "public_key": ""}}'"#);
-        assert_eq!(curl(&cluster, None, &body, &format!("/v1/join/{secret}")).0, 401, "{role}");
+        assert_eq!(apply(role, &key), 401, "{role}");
     }
+    assert_eq!(apply("gateway", "not a key"), 400);
+    assert_eq!(apply("gateway", &key), 200, "a bad key has not taken the name");
 }
 
 #[test]

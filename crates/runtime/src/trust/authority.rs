@@ -81,6 +81,16 @@ impl Authority {
         request.complete(&certificates)
     }
 
+    /// Finds what [`Self::certify`] would refuse, before anything is spent on the applicant.
+    pub fn vet(public_key_pem: &str, name: &str) -> Result<(), TrustError> {
+        if name.is_empty() || !name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
+        {
+            return Err(TrustError::BadName(name.to_owned()));
+        }
+        SubjectPublicKeyInfo::from_pem(public_key_pem)?;
+        Ok(())
+    }
+
     /// Certifies a key that stays with its holder, who passes the result to [`KeyRequest::complete`].
     pub fn certify(
         &self,
@@ -90,10 +100,7 @@ impl Authority {
         name: &str,
         lifetime: Duration,
     ) -> Result<String, TrustError> {
-        if name.is_empty() || !name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
-        {
-            return Err(TrustError::BadName(name.to_owned()));
-        }
+        Self::vet(public_key_pem, name)?;
         // 53 bits survive a trip through JSON in any language.
         let serial = (rand::random::<u64>() >> 11).max(1);
         let identity = Identity { cluster: self.cluster, role, number, name: name.into(), serial };
