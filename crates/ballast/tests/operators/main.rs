@@ -10,6 +10,7 @@ mod licences;
 mod openapi;
 mod package;
 mod relay;
+mod starved;
 mod trust;
 mod up;
 mod watch;

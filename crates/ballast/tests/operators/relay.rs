@@ -4,16 +4,15 @@ use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
 
-use ballast_verify::cluster::Options;
+use ballast_verify::cluster::{Cluster, Options};
 
 use crate::{Background, LIMIT, PROGRAM, options, under_load};
 
-#[test]
-fn relays_that_pause_and_die_cost_no_answer() {
-    let cluster = Options { nodes: 5, ..options() }.start().unwrap();
+/// Deals the nodes, and then the gateways, out among three relays.
+pub fn add_relays(cluster: &Cluster) -> [Background; 3] {
     let free = |ip| TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap();
     let addresses = ["127.9.1.1", "127.9.1.2", "127.9.1.3"].map(free);
-    let mut relays = [0, 1, 2].map(|host| {
+    let relays = [0, 1, 2].map(|host| {
         let config = cluster.scratch(&format!("relay-{host}.toml"));
         fs::write(
             &config,
@@ -22,8 +21,8 @@ fn relays_that_pause_and_die_cost_no_answer() {
         .unwrap();
         Background::start(Command::new(PROGRAM).args(["daemon", "relay"]).arg(config))
     });
-    let daemons = (0..5).map(|node| format!("node-{node}")).chain(["gateway-0".to_owned()]);
-    for (name, relay) in daemons.zip(addresses.iter().cycle()) {
+    let daemons = [cluster.names("node"), cluster.names("gateway")].concat();
+    for (name, relay) in daemons.into_iter().zip(addresses.iter().cycle()) {
         let config = cluster.dir().join(format!("config/{name}.toml"));
         fs::write(&config, format!("relay = '{relay}'\n{}", fs::read_to_string(&config).unwrap()))
             .unwrap();
@@ -31,7 +30,13 @@ fn relays_that_pause_and_die_cost_no_answer() {
         cluster.restart(&name).unwrap();
         cluster.wait_healthy(LIMIT).unwrap();
     }
+    relays
+}
 
+#[test]
+fn relays_that_pause_and_die_cost_no_answer() {
+    let cluster = Options { nodes: 5, ..options() }.start().unwrap();
+    let mut relays = add_relays(&cluster);
     let signal =
         |at: u32, name: &str, host: usize| format!("{at}s sh kill -{name} {}", relays[host].0.id());
     let nodes = ["2s kill node-0", "5s restart node-0"].map(str::to_owned);

@@ -35,6 +35,8 @@ pub(super) enum Outage {
     ResetLink,
     /// Loss, duplication and reordering on every link.
     Storm,
+    /// One process is many seconds behind with all its messages, and copies come later still.
+    Swamp,
     BadPort,
     Drift,
     StarvedCpu,
@@ -50,6 +52,8 @@ pub(super) enum Remedy {
     Mend(Vec<Route>),
     Calm,
     Port(Peer),
+    /// Both of those.
+    Drain(Peer),
     Cpu(Peer),
     Cure(NodeId),
     /// The node goes back to this image, and the others restart with it.
@@ -57,7 +61,7 @@ pub(super) enum Remedy {
 }
 
 impl Outage {
-    pub const ALL: [(Self, u64); 21] = [
+    pub const ALL: [(Self, u64); 22] = [
         (Self::Kill, 8),
         (Self::PowerOff, 6),
         (Self::Pause, 6),
@@ -74,6 +78,7 @@ impl Outage {
         (Self::CutKind, 4),
         (Self::ResetLink, 2),
         (Self::Storm, 5),
+        (Self::Swamp, 2),
         (Self::BadPort, 1),
         (Self::Drift, 1),
         (Self::StarvedCpu, 1),
@@ -141,6 +146,11 @@ impl Outage {
                 cluster.network.weather = storm(dice);
                 Some(Remedy::Calm)
             }
+            Self::Swamp => {
+                cluster.network.port(one).delay = dice.any_scale(millis(500), seconds(32));
+                cluster.network.weather = Weather { longest_delay: seconds(64), ..storm(dice) };
+                Some(Remedy::Drain(one))
+            }
             Self::BadPort => {
                 *cluster.network.port(one) = bad_port(dice);
                 Some(Remedy::Port(one))
@@ -184,6 +194,10 @@ impl Remedy {
             Self::Mend(routes) => routes.into_iter().for_each(|route| cluster.mend(route)),
             Self::Calm => cluster.network.weather = Weather::default(),
             Self::Port(peer) => *cluster.network.port(peer) = Port::default(),
+            Self::Drain(peer) => {
+                Self::Calm.apply(cluster);
+                Self::Port(peer).apply(cluster);
+            }
             Self::Cpu(peer) => *cluster.cpu(peer) = cluster.spec.cpu,
             Self::Cure(node) => {
                 cluster.afflict(node, None);

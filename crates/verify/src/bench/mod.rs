@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 pub use experiment::{Experiment, Outcome, Stage};
 pub use observe::Observed;
 use record::Sample;
-pub use record::{Figures, Kind, LATE, REQUESTS, Record, Tally, Trace};
+pub use record::{Figures, Holdings, Kind, LATE, REQUESTS, Record, Tally, Trace};
 pub use report::{Incident, Moment, Period, Report, Worst};
 use stream::Stream;
 use worker::{Job, Worker};
@@ -88,10 +88,10 @@ pub struct Control<'a> {
 impl Fleet {
     pub fn open(uris: &[String], layout: Layout) -> Result<Self, Error> {
         crate::allow_many_files();
-        let parts = layout.connections;
+        let (parts, run) = (layout.connections, ledger::Run::begin());
         let open = |number: &usize| {
             let (volume, part) = (number / parts, (number % parts) as u64);
-            Stream::open(&uris[volume], volume, (part, parts as u64), layout.span)
+            Stream::open(&uris[volume], volume, (part, parts as u64), layout.span, run)
         };
         let numbers: Vec<_> = (0..uris.len() * parts).collect();
         let opened = crate::in_parallel(&numbers, OPENERS, open);

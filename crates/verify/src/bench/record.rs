@@ -45,12 +45,45 @@ impl Sample {
     }
 }
 
+/// What a read returned in place of the latest write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Held {
+    OlderWrite,
+    /// A write was lost, unless that run was still going.
+    EarlierRun,
+    /// Another load has been started on the volume, which spoils the check.
+    LaterRun,
+    Zeroes,
+    Garbage,
+}
+
+/// The wrong reads, by what the first wrong sector of each [`Held`].
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Holdings {
+    pub older_write: u64,
+    pub earlier_run: u64,
+    pub later_run: u64,
+    pub zeroes: u64,
+    pub garbage: u64,
+}
+
+impl Holdings {
+    fn add(&mut self, other: &Self) {
+        self.older_write += other.older_write;
+        self.earlier_run += other.earlier_run;
+        self.later_run += other.later_run;
+        self.zeroes += other.zeroes;
+        self.garbage += other.garbage;
+    }
+}
+
 /// Counted over a whole run.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Tally {
     pub bytes: u64,
     /// Reads that returned stale or damaged data.
     pub wrong: u64,
+    pub held: Holdings,
     pub errors: u64,
     pub unanswered: u64,
     /// Reads of data that another program had written.
@@ -62,9 +95,21 @@ impl Tally {
         self.wrong + self.errors + self.unanswered
     }
 
+    pub(super) fn count_wrong(&mut self, held: Held) {
+        self.wrong += 1;
+        *match held {
+            Held::OlderWrite => &mut self.held.older_write,
+            Held::EarlierRun => &mut self.held.earlier_run,
+            Held::LaterRun => &mut self.held.later_run,
+            Held::Zeroes => &mut self.held.zeroes,
+            Held::Garbage => &mut self.held.garbage,
+        } += 1;
+    }
+
     pub(super) fn add(&mut self, other: &Self) {
         self.bytes += other.bytes;
         self.wrong += other.wrong;
+        self.held.add(&other.held);
         self.errors += other.errors;
         self.unanswered += other.unanswered;
         self.unchecked += other.unchecked;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use slab::Slab;
 
-use super::ledger::{Ledger, Verdict};
+use super::ledger::{Ledger, Run, Verdict};
 use super::record::{Kind, Sample, Trace};
 use super::workload::Source;
 use crate::nbd::{self, Command, Connection, Reply};
@@ -50,6 +50,7 @@ impl Stream {
         volume: usize,
         (part, parts): (u64, u64),
         span: u64,
+        run: Run,
     ) -> Result<Self, super::Error> {
         let connection = Connection::open(uri).map_err(|e| super::Error::Open(uri.into(), e))?;
         let length = connection.size().min(span) / parts / BLOCK as u64 * BLOCK as u64;
@@ -57,7 +58,7 @@ impl Stream {
             return Err(super::Error::TooSmall(uri.into()));
         }
         let range = part * length..(part + 1) * length;
-        let ledger = Ledger::new(nbd::export_name(uri), range.clone(), rand::random::<u32>() | 1);
+        let ledger = Ledger::new(nbd::export_name(uri), range.clone(), run);
         let books = Books { ledger, batches: Slab::new(), trace: Trace::default() };
         Ok(Self { volume, range, connection: Some(connection), backlog: VecDeque::new(), books })
     }
@@ -142,8 +143,8 @@ impl Books {
         match reply.map(|data| self.ledger.judge(offset, &request.floors, data)) {
             Ok(Verdict::Right) => {}
             Ok(Verdict::Unchecked) => self.trace.tally.unchecked += 1,
-            Ok(Verdict::Wrong(how)) => {
-                self.trace.tally.wrong += 1;
+            Ok(Verdict::Wrong(held, how)) => {
+                self.trace.tally.count_wrong(held);
                 self.trace.complain(|| how);
             }
             Err(number) => {

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::record::Figures;
+use super::record::{Figures, Holdings};
 use super::report::{Incident, Latencies, Period, Report, Worst};
 use super::{Observed, Outcome};
 
@@ -61,10 +61,24 @@ impl Display for Report {
         let tally = &self.tally;
         let (wrong, errors, unanswered) = (tally.wrong, tally.errors, tally.unanswered);
         write!(f, "{wrong} wrong reads, {errors} errors, {unanswered} requests unanswered")?;
+        if wrong > 0 {
+            write!(f, "; {}", tally.held)?;
+        }
         if tally.unchecked > 0 {
             write!(f, "; {} reads of another program's data went unchecked", tally.unchecked)?;
         }
         self.complaints.iter().try_for_each(|complaint| write!(f, "\n  {complaint}"))
+    }
+}
+
+impl Display for Holdings {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        let Self { older_write, earlier_run, later_run, zeroes, garbage } = self;
+        write!(
+            f,
+            "of the wrong, {older_write} held an older write of this run, {earlier_run} an earlier \
+             run's, {later_run} a later run's, {zeroes} zeroes and {garbage} garbage"
+        )
     }
 }
 
