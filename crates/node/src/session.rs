@@ -195,6 +195,7 @@ impl Session {
             incarnation: cx.incarnation,
             inquiry: self.inquiry,
             mark: cx.store.mark(),
+            epoch: cx.map().epoch,
             used_chunks: cx.store.capacity_chunks() - cx.store.free_chunks(),
             latest_volume: cx.store.latest_volume(),
             faulty: cx.store.is_faulty(),

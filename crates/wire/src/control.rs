@@ -56,6 +56,8 @@ pub struct Heartbeat {
     /// Echoes the last [`ToNode::Inquire`].
     pub inquiry: u64,
     pub mark: Mark,
+    /// Of the node's map.
+    pub epoch: Epoch,
     pub used_chunks: u32,
     /// The highest-numbered that has a chunk on the disk.
     pub latest_volume: VolumeId,

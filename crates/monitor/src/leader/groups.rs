@@ -53,7 +53,7 @@ impl Groups {
                 world.tell_node(from, ToNode::Salvage { group, interval });
             } else if stale.iter().any(|node| !doubts.stale.contains(node)) {
                 self.news.insert(group, (interval, GroupCommand::Stale(stale)));
-            } else if active && *doubts != Doubts::default() {
+            } else if active && *doubts != doubts.settled() {
                 self.news.entry(group).or_insert((interval, GroupCommand::Active));
             } else if held_up && may_shed(state, layout, doubts) {
                 self.news.insert(group, (interval, GroupCommand::HeldUp));

@@ -34,6 +34,7 @@ impl Progress {
         let known = self.heartbeats.entry(node).or_default();
         if known.incarnation == heartbeat.incarnation {
             heartbeat.mark = heartbeat.mark.max(known.mark);
+            heartbeat.epoch = heartbeat.epoch.max(known.epoch);
             heartbeat.bytes_copied = heartbeat.bytes_copied.max(known.bytes_copied);
         }
         *known = heartbeat;
@@ -48,6 +49,8 @@ impl Progress {
         let saved = state.nodes.get(&node).map(|node| node.progress).unwrap_or_default();
         self.heartbeat(state, node).map_or(saved, |heartbeat| state::Progress {
             mark: heartbeat.mark.max(saved.mark),
+            // A new map alone is not worth saving.
+            marked_in: if heartbeat.mark > saved.mark { heartbeat.epoch } else { saved.marked_in },
             used_chunks: heartbeat.used_chunks,
             bytes_copied: heartbeat.bytes_copied.max(saved.bytes_copied),
         })

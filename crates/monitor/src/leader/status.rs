@@ -141,7 +141,7 @@ fn names(state: &State, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> 
 }
 
 fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
-    let members = state.stranded().flat_map(|(_, group)| group.acting.iter().copied());
+    let members = state.stranded().flat_map(|(id, group)| state.salvageable(id, group));
     let live = members.filter(|node| state.map.is_alive(*node));
     let ranked = live.map(|node| (state.nodes[&node].age == DiskAge::Blank, node));
     ranked.collect::<BTreeSet<_>>().into_iter().map(|(_, node)| node)

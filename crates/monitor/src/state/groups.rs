@@ -6,6 +6,7 @@ use ballast_map::{Change, Group, GroupId, Members, NodeId, NodeState, Peer};
 use ballast_wire::control::Promotion;
 use rustc_hash::FxHashMap;
 
+use super::former::Former;
 use super::homes::FULLEST;
 use super::nodes::Continuity;
 use super::plan::{self, Fitness, Fleet, Standing};
@@ -86,7 +87,9 @@ impl State {
                 new_interval = self.command_group(&mut group, &mut doubts, command, fleet);
             }
         }
+        let members = group.acting.clone();
         group = plan::plan(id, &group, &doubts, is_witnessed, fleet);
+        self.note_drop(&members, &group, &mut doubts);
         if new_interval || group.acting != old_acting {
             group.interval = self.step.epoch;
         }
@@ -99,6 +102,16 @@ impl State {
         }
     }
 
+    fn note_drop(&self, members: &Members, group: &Group, doubts: &mut Doubts) {
+        if group.acting.is_full() {
+            doubts.former = None;
+        } else if let Some(&node) = members.iter().find(|node| !group.acting.contains(node)) {
+            let may_be_needed = group.acting.iter().any(|node| doubts.unproved.contains(node));
+            let former = Former { node, dropped_in: self.step.epoch, may_be_needed };
+            doubts.former = (!doubts.stale.contains(&node)).then_some(former);
+        }
+    }
+
     fn note_restarts(&self, group: &Group, doubts: &mut Doubts) -> bool {
         let mut restarted = false;
         for &node in &group.acting {
@@ -106,6 +119,8 @@ impl State {
             restarted = true;
             if continuity != Continuity::Proved {
                 add(&mut doubts.unproved, node);
+                let marked_in = self.nodes[&node].progress.marked_in;
+                doubts.former.iter_mut().for_each(|former| former.note_unproved(marked_in));
             }
             if continuity == Continuity::Stale {
                 add(&mut doubts.stale, node);
@@ -123,13 +138,16 @@ impl State {
         fleet: &Fleet,
     ) -> bool {
         match command {
-            GroupCommand::Active => *doubts = Doubts::default(),
+            GroupCommand::Active => *doubts = doubts.settled(),
             GroupCommand::HeldUp => {}
             GroupCommand::Stale(nodes) => {
                 let members = nodes.into_iter().filter(|node| group.acting.contains(node));
                 members.for_each(|node| add(&mut doubts.stale, node));
             }
             GroupCommand::Salvage(node) => {
+                if !group.acting.contains(&node) {
+                    group.acting.push(node);
+                }
                 doubts.stale.retain(|stale| *stale != node);
                 doubts.salvage_in = self.step.epoch;
                 return true;
@@ -188,7 +206,8 @@ impl State {
             let members = || group.acting.iter().copied();
             let sound = || members().filter(|it| self.is_sound(*it, doubts));
             if sound().next().is_some() && sound().all(|node| doubts.unproved.contains(&node)) {
-                awaited.extend(members().filter(|it| self.map.state_of(*it) == NodeState::Down));
+                let all = members().chain(group.learners.iter().map(|learner| learner.node));
+                awaited.extend(all.filter(|it| self.map.state_of(*it) == NodeState::Down));
             }
         }
         awaited
@@ -201,6 +220,12 @@ impl State {
             let is_lost = |node| self.map.state_of(node) == NodeState::Lost;
             group.acting.iter().all(|node| stale.contains(node) || is_lost(*node))
         })
+    }
+
+    /// Those from whose copy a stranded group could go on.
+    pub fn salvageable(&self, id: GroupId, group: &Group) -> impl Iterator<Item = NodeId> {
+        let former = self.doubts[id.0 as usize].former.map(|former| former.node);
+        former.into_iter().chain(group.acting.clone())
     }
 
     fn fleet(&self) -> Fleet {

@@ -7,6 +7,7 @@
 mod attach;
 mod catalogue;
 mod command;
+mod former;
 mod groups;
 mod homes;
 mod members;

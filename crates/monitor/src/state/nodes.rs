@@ -187,7 +187,8 @@ impl State {
             NodeCommand::Progress(progress) => {
                 let mark = node.progress.mark.max(progress.mark);
                 let bytes_copied = node.progress.bytes_copied.max(progress.bytes_copied);
-                node.progress = Progress { mark, bytes_copied, ..progress };
+                let marked_in = node.progress.marked_in.max(progress.marked_in);
+                node.progress = Progress { mark, marked_in, bytes_copied, ..progress };
             }
             NodeCommand::Down { reason } if is_alive => {
                 node.presence = Presence::Missing;

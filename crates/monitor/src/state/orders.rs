@@ -151,7 +151,9 @@ impl State {
         if !self.map.is_alive(id) {
             return Err("it is down");
         }
-        let held = self.stranded().filter(|(_, group)| group.acting.contains(&id));
+        let held = self
+            .stranded()
+            .filter(|(group, it)| self.salvageable(*group, it).any(|node| node == id));
         let orders = held.map(|(group, it)| (group, it.interval, GroupCommand::Salvage(id)));
         let orders: Vec<_> = orders.collect();
         if orders.is_empty() {

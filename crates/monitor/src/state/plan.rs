@@ -13,6 +13,8 @@ use ballast_map::{COPIES, Epoch, Group, GroupId, Learner, Members, NodeId, Peer,
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::former::Former;
+
 /// What the monitor durably knows against a group's acting members.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Doubts {
@@ -23,6 +25,21 @@ pub struct Doubts {
     pub unproved: Members,
     /// The interval in which an operator has said to go on from the primary's stale copy.
     pub salvage_in: Epoch,
+    pub former: Option<Former>,
+}
+
+impl Doubts {
+    /// What is left of them once the group has been active.
+    pub fn settled(&self) -> Self {
+        let former = self.former.map(|former| Former { may_be_needed: false, ..former });
+        Self { former, ..Self::default() }
+    }
+
+    /// The former member, if it may hold writes that no member of `acting` does.
+    pub fn needed_former(&self, acting: &Members) -> Option<NodeId> {
+        let has_no_witness = acting.iter().all(|node| self.unproved.contains(node));
+        self.former.filter(|former| former.may_be_needed && has_no_witness).map(|it| it.node)
+    }
 }
 
 /// From most to least welcome in an acting set.
@@ -108,6 +125,7 @@ pub fn plan(
         draft.choose_primary();
     }
     draft.group.learners = draft.choose_learners(id);
+    draft.recall_former();
     draft.group
 }
 
@@ -205,6 +223,16 @@ impl Draft<'_> {
             learners.push(Learner { node, wanted: true });
         }
         learners
+    }
+
+    /// Only an operator's word ends the wait for it.
+    fn recall_former(&mut self) {
+        let Some(node) = self.doubts.needed_former(&self.group.acting) else { return };
+        let is_given_up = self.fleet.trust_disks || self.fleet.fitness(node) == Fitness::Lost;
+        if !is_given_up && !self.group.involves(node) {
+            self.group.learners.truncate(COPIES - 1);
+            self.group.learners.push(Learner { node, wanted: false });
+        }
     }
 
     fn may_learn(&self, node: NodeId) -> bool {

@@ -112,7 +112,7 @@ impl Follower {
                     self.gap = Gap::Found;
                 }
             }
-            Lead::Probe { .. } if replica.is_member(cx) => {
+            Lead::Probe { .. } if cx.layout(replica.id).involves(cx.id) => {
                 replica.tell_primary(cx, Follow::Report(replica.report(cx)));
             }
             Lead::Reserve { key } => {

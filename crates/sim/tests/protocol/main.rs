@@ -2,6 +2,7 @@
 //! diff (`cargo insta review`). The simulator's checkers watch them as they do any run.
 
 mod catch_up;
+mod former;
 mod gateways;
 mod markers;
 mod membership;

@@ -5,6 +5,9 @@
 //! reports until it has a witness's or everyone's, and takes the best log. Each member then cuts its
 //! tail back to where it agrees and follows. A no-op goes last: when it commits, all hold the same
 //! log, the group is active, and no entry that was discarded can ever win again.
+//!
+//! "Everyone" includes the learners. One of them may have been a member a moment ago, or have followed
+//! the log, and so know of writes that every member's disk has forgotten. A learner is never a witness.
 
 use std::time::Duration;
 
@@ -25,6 +28,8 @@ pub(super) struct Peering {
     stage: Stage,
     /// From the other members, until the log is settled and each has been told what to keep.
     reports: Vec<(NodeId, Report)>,
+    /// From the learners, which are asked only while there is no witness.
+    testimony: Vec<(NodeId, Report)>,
     began: Time,
     asked: Time,
 }
@@ -46,7 +51,8 @@ enum Stage {
 impl Peering {
     pub fn new(cx: &mut Context, replica: &Replica) -> Self {
         replica.other_members(cx).into_iter().for_each(|node| cx.peers.expect(cx.now, node));
-        Self { stage: Stage::Gathering, reports: Vec::new(), began: cx.now, asked: cx.now }
+        let (reports, testimony) = Default::default();
+        Self { stage: Stage::Gathering, reports, testimony, began: cx.now, asked: cx.now }
     }
 
     pub fn is_settled(&self) -> bool {
@@ -68,7 +74,15 @@ impl Peering {
     }
 
     fn has_report(&self, node: NodeId) -> bool {
-        self.reports.iter().any(|(from, _)| *from == node)
+        self.reports.iter().chain(&self.testimony).any(|(from, _)| *from == node)
+    }
+
+    /// Those whose reports are wanted, and have not come.
+    fn absentees(&self, cx: &Context, replica: &Replica) -> Vec<NodeId> {
+        let learners = cx.layout(replica.id).learners.iter().map(|learner| learner.node);
+        let learners = learners.filter(|_| self.stage == Stage::Gathering);
+        let wanted = replica.other_members(cx).into_iter().chain(learners);
+        wanted.filter(|node| !self.has_report(*node)).collect()
     }
 }
 
@@ -80,10 +94,14 @@ impl Primary {
         from: NodeId,
         report: Report,
     ) {
-        if !replica.acting.contains(&from) || from == cx.id || !report.commit.is_plausible() {
+        if from == cx.id || !report.commit.is_plausible() {
             return;
         }
-        if !self.peering.has_report(from) {
+        if !replica.acting.contains(&from) {
+            if self.peering.absentees(cx, replica).contains(&from) {
+                self.peering.testimony.push((from, Report { witness: false, ..report }));
+            }
+        } else if !self.peering.has_report(from) {
             self.peering.reports.push((from, report));
         } else if let Some(backup) =
             self.backups.iter_mut().find(|backup| backup.stream.node == from)
@@ -128,10 +146,10 @@ impl Primary {
             self.peering.stage = Stage::Settled;
             return;
         }
-        let mut reports = self.peering.reports.clone();
-        reports.push((cx.id, replica.report(cx)));
-        let absent =
-            replica.other_members(cx).into_iter().filter(|node| !self.peering.has_report(*node));
+        // Of equal logs the last wins, and ours is the cheapest to have.
+        let Peering { testimony, reports, .. } = &self.peering;
+        let reports = [testimony, reports, &[(cx.id, replica.report(cx))][..]].concat();
+        let absent = self.peering.absentees(cx, replica).into_iter();
         let absent: Vec<_> = absent.map(|node| cx.map().state_of(node)).collect();
         if !suffices(&reports, &absent) {
             return;
@@ -139,7 +157,8 @@ impl Primary {
         let commit = reports.iter().map(|(_, report)| report.commit).max().unwrap_or_default();
         let (sound, stale): (Vec<_>, Vec<_>) =
             reports.iter().partition(|(_, report)| is_sound(report, commit));
-        stale.iter().for_each(|(node, _)| self.mark_stale(*node));
+        let stale = stale.iter().map(|(node, _)| *node).filter(|it| replica.acting.contains(it));
+        stale.for_each(|node| self.mark_stale(node));
         if self.stale.contains(&cx.id) {
             return replica.distrust(cx);
         }
@@ -186,12 +205,20 @@ impl Primary {
             return self.peering.stage != Stage::Done;
         }
         self.peering.asked = cx.now;
-        if let Stage::Pulling { from, .. } = self.peering.stage {
-            cx.peers.expect(cx.now, from);
-            replica.lead(cx, from, Lead::Pull { after: replica.last(cx).sequence });
+        match self.peering.stage {
+            // A learner can restart or go without ending the interval.
+            Stage::Pulling { from, .. } if !replica.acting.contains(&from) => {
+                self.peering.testimony.retain(|(node, _)| *node != from);
+                self.peering.stage = Stage::Gathering;
+            }
+            Stage::Pulling { from, .. } => {
+                cx.peers.expect(cx.now, from);
+                replica.lead(cx, from, Lead::Pull { after: replica.last(cx).sequence });
+            }
+            _ => {}
         }
-        for node in replica.other_members(cx) {
-            if !self.peering.has_report(node) && cx.may_answer(node) {
+        for node in self.peering.absentees(cx, replica) {
+            if cx.may_answer(node) {
                 cx.peers.expect(cx.now, node);
                 replica.lead(cx, node, Lead::Probe { last: 0 });
             }

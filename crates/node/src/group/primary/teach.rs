@@ -215,7 +215,11 @@ impl Primary {
     fn review_pupils(&mut self, cx: &mut Context, replica: &Replica) {
         let mut due = Vec::new();
         if self.may_teach(cx, replica) {
-            let learners = cx.layout(replica.id).learners.iter().map(|learner| learner.node);
+            // A member that has just been dropped keeps its log until the group has shown that it
+            // can do without.
+            let learners = cx.layout(replica.id).learners.iter();
+            let learners =
+                learners.filter(|it| it.wanted || replica.is_active(cx)).map(|it| it.node);
             let alive = learners.chain(self.stale.clone()).filter(|node| cx.map().is_alive(*node));
             due.extend(alive.map(|node| (node, cx.map().nodes[&node].incarnation)));
         }

@@ -1,0 +1,135 @@
+//! Two hosts lose power and return with old disks, at about the moment that the third member goes.
+
+use ballast_map::NodeId;
+use ballast_monitor::admin::NodeOrder;
+use ballast_sim::check::{Intent, RequestNumber};
+use ballast_sim::world::{Image, Route, gateway, millis, name_of, seconds};
+
+use crate::script::{Script, VOLUME, block};
+
+type Images = [(NodeId, Image); 2];
+
+/// The first two members' disks, just before a write that all three acknowledge.
+fn write_to_be_forgotten(s: &mut Script) -> Images {
+    let [a, b, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let images = [a, b].map(|node| (node, s.image(node)));
+    s.write(block(0, 0));
+    images
+}
+
+/// The gateway goes too, since it would remember the write.
+fn lose_power(s: &mut Script) {
+    let [a, b, ..] = s.cast;
+    [a, b].into_iter().for_each(|node| s.power_off(node));
+    s.kill(gateway(0));
+}
+
+/// Returns a read of the block that the two have forgotten.
+fn return_old(s: &mut Script, images: Images) -> RequestNumber {
+    for (node, image) in images {
+        s.replace_disk(node, Some(image));
+        s.start(node);
+    }
+    s.start(gateway(0));
+    s.run_for(seconds(5));
+    s.guest = s.open(gateway(0), VOLUME);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(seconds(10));
+    s.history.check();
+    read
+}
+
+fn sideline_third(s: &mut Script) {
+    let c = s.cast[2];
+    s.order_node(c, NodeOrder::Sideline);
+    s.until("it is dropped", |it| !it.map().groups[0].acting.contains(&c));
+}
+
+fn salvage(s: &mut Script, read: RequestNumber) {
+    let c = s.cast[2];
+    assert!(!s.is_answered(read), "the group has gone on from old disks");
+    assert!(s.status().expect("there is a quorum").salvageable.contains(&name_of(c)));
+    s.order_node(c, NodeOrder::Salvage);
+    s.await_answer(read);
+    s.end();
+}
+
+#[test]
+fn a_write_in_the_tail_of_the_sidelined_member_is_taken_back() {
+    let mut s = Script::exclusive();
+    let images = write_to_be_forgotten(&mut s);
+    lose_power(&mut s);
+    sideline_third(&mut s);
+    let read = return_old(&mut s, images);
+    assert!(s.is_answered(read));
+    s.end();
+}
+
+#[test]
+fn one_that_it_has_applied_stops_the_group_until_an_operator_goes_on_from_it() {
+    let mut s = Script::exclusive();
+    let images = write_to_be_forgotten(&mut s);
+    s.write(block(0, 1));
+    lose_power(&mut s);
+    sideline_third(&mut s);
+    let read = return_old(&mut s, images);
+    salvage(&mut s, read);
+}
+
+#[test]
+fn it_keeps_its_log_until_the_group_is_active_without_it() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    let images = write_to_be_forgotten(&mut s);
+    s.power_off(b);
+    let entries = s.lose(Route::between(a, c).only("Append"));
+    sideline_third(&mut s);
+    s.run_for(millis(5));
+    lose_power(&mut s);
+    s.mend(entries);
+    let read = return_old(&mut s, images);
+    assert!(s.is_answered(read));
+    s.end();
+}
+
+#[test]
+fn it_is_awaited_if_it_is_down() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    let images = write_to_be_forgotten(&mut s);
+    lose_power(&mut s);
+    sideline_third(&mut s);
+    s.power_off(c);
+    let read = return_old(&mut s, images);
+    assert!(!s.is_answered(read), "the group has gone on without proof");
+    assert_eq!(s.status().expect("there is a quorum").awaited, [name_of(c)]);
+    s.start(c);
+    s.await_answer(read);
+    s.end();
+}
+
+#[test]
+fn but_not_once_the_monitors_have_later_marks() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.power_off(c);
+    s.write(block(0, 0));
+    s.run_for(seconds(1));
+    [a, b].into_iter().for_each(|node| s.power_off(node));
+    [a, b].into_iter().for_each(|node| s.start(node));
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn as_a_learner_it_knows_of_what_the_two_wrote_without_it() {
+    let mut s = Script::exclusive();
+    sideline_third(&mut s);
+    let images = write_to_be_forgotten(&mut s);
+    s.write(block(0, 1));
+    lose_power(&mut s);
+    let read = return_old(&mut s, images);
+    salvage(&mut s, read);
+}
