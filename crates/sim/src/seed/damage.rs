@@ -5,12 +5,13 @@
 //! Only while every group still has three copies can a second node's disk go back as well.
 
 use ballast_map::{BLOCK_SIZE, CHUNK_SIZE, Epoch, NodeId, Peer};
+use ballast_monitor::admin::{NodeOrder, Order, Request};
 use ballast_store::testing::Mishap;
 
 use super::mix::SLOTS;
 use super::nemesis::busy_members;
 use super::outage::Remedy;
-use crate::world::{Ailment, Cluster, Dice, Image};
+use crate::world::{Ailment, Cluster, Dice, Image, name_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Damage {
@@ -40,6 +41,8 @@ pub(super) struct Saboteur {
     monitor: Option<Victim>,
     /// The second node to go back, if one has in this round.
     pub accomplice: Option<NodeId>,
+    /// The member that was sidelined as those two lost their power.
+    pub sidelined: Option<NodeId>,
 }
 
 /// The victim's disk and another's, as they were at one instant.
@@ -101,7 +104,7 @@ impl Victim {
 
 impl Saboteur {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, node: None, monitor: None, accomplice: None }
+        Self { dice, node: None, monitor: None, accomplice: None, sidelined: None }
     }
 
     pub fn choose_victims(&mut self, cluster: &mut Cluster) {
@@ -167,6 +170,10 @@ impl Saboteur {
         if map.epoch != images.epoch || !map.groups.iter().all(|group| map.is_clean(group)) {
             return None;
         }
+        self.accomplice = Some(images.disks[1].0);
+        if self.dice.chance(0.3) {
+            return self.roll_back_as_third_goes(cluster, images);
+        }
         let (share, unpowered) = (self.dice.pick(&[0.5, 1.0]), self.dice.pick(&[0.0, 0.5, 1.0]));
         let is_old = |peer: Peer| images.disks.iter().any(|(node, _)| peer == (*node).into());
         let stopped = cluster.peers().filter(|peer| is_old(*peer) || self.dice.chance(share));
@@ -182,10 +189,31 @@ impl Saboteur {
                 absent.push(peer);
             }
         }
-        self.accomplice = Some(images.disks[1].0);
         images.disks.into_iter().for_each(|(node, it)| cluster.replace_disk(node, Some(it)));
         stopped.into_iter().filter(|it| !absent.contains(it)).for_each(|it| cluster.start(it));
         Some(Remedy::Start(absent))
+    }
+
+    /// The monitor takes the two for alive, since their links stay open.
+    fn roll_back_as_third_goes(
+        &mut self,
+        cluster: &mut Cluster,
+        images: TwoImages,
+    ) -> Option<Remedy> {
+        let two = images.disks.each_ref().map(|(node, _)| *node);
+        let groups = cluster.map().groups.iter().map(|group| &group.acting);
+        let shared = groups.filter(|acting| two.iter().all(|node| acting.contains(node)));
+        let third =
+            self.dice.pick_from(shared.flatten().copied().filter(|it| !two.contains(it)))?;
+        let (monitor, name) = (cluster.leader()?, name_of(third));
+        for (node, image) in images.disks {
+            cluster.power_off(node);
+            cluster.replace_disk(node, Some(image));
+        }
+        cluster
+            .send_admin(monitor, Request::Order(Order::Node { name, order: NodeOrder::Sideline }));
+        self.sidelined = Some(third);
+        Some(Remedy::Start(two.map(Peer::from).into()))
     }
 
     fn written_block(&mut self, cluster: &Cluster, node: NodeId) -> Option<u64> {
