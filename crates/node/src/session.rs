@@ -185,6 +185,7 @@ impl Session {
             capacity_chunks: cx.store.capacity_chunks(),
             mark: cx.store.mark(),
             lineage: self.lineage,
+            behind_marker: self.config.marker.is_some_and(|it| it.lineage != self.lineage),
             latest_interval: cx.store.latest_interval(),
             damaged: cx.store.was_damaged(),
         }

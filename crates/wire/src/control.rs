@@ -44,6 +44,8 @@ pub struct Boot {
     pub mark: Mark,
     /// The same as at the last boot only if the disk is proved not to have gone back since.
     pub lineage: Lineage,
+    /// The host's marker shows that the disk has gone back.
+    pub behind_marker: bool,
     /// Of any entry on the disk.
     pub latest_interval: Epoch,
     /// Recovery found damage that may have cost it acknowledged writes.

@@ -6,8 +6,8 @@
 //! a new one. Whoever noted the lineage while the disk was known to be good, and finds it the same
 //! later, knows that nothing has been forgotten, however many starts lie between.
 //!
-//! A marker only ever speaks for a disk. Without one, or with one that is ahead, the disk is merely
-//! unproved, as every disk is after a power cut.
+//! Without a marker the disk is merely unproved, as every disk is after a power cut. A node's marker
+//! that is ahead convicts it, unless the monitors may have been restored from the same copy.
 
 use ballast_map::Lineage;
 

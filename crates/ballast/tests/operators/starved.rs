@@ -42,9 +42,7 @@ fn starve(cluster: &Cluster, relay: &Background, seconds: u64) {
 fn a_starved_host_and_then_a_crash_cost_no_answer() {
     let cluster = Options { nodes: 9, gateways: 2, ..options() }.start().unwrap();
     let mut relays = add_relays(&cluster);
-    let seed = u64::from(std::process::id());
-    println!("seed {seed}");
-    let clients = Clients::start(&cluster, &cluster.gateways(), "", false, seed).unwrap();
+    let clients = Clients::start(&cluster, &cluster.gateways(), "", false, 1).unwrap();
     let uris = [0, 1, 2, 3, 4, 5, 6, 7].map(|number| {
         cluster.create_volume(&format!("deep-{number}"), 16 << 20).unwrap();
         cluster.uri(number % 2, &format!("deep-{number}"))
@@ -53,7 +51,7 @@ fn a_starved_host_and_then_a_crash_cost_no_answer() {
     fleet.fill(|_| ()).unwrap();
 
     let sizes = vec![(512, 10), (4096, 85), (64 << 10, 4), (1 << 20, 1)];
-    let workload = Workload { pace: Pace::Depth(128), sizes, seed, ..Workload::default() };
+    let workload = Workload { pace: Pace::Depth(128), sizes, ..Workload::default() };
     let mut faults = || {
         starve(&cluster, &relays[0], 25);
         let crashed = ["node-1", "node-4", "node-7"];
@@ -73,12 +71,7 @@ fn a_starved_host_and_then_a_crash_cost_no_answer() {
 
     clients.audit("at the end").unwrap();
     let strict = Tolerance { disconnects: false, error: None };
-    println!("{:?}", strict.judge(&clients.load.finish()).unwrap());
-    println!(
-        "{:?}",
-        record.figures(ballast_verify::bench::REQUESTS, &(Duration::ZERO..record.duration))
-    );
-    println!("{}", cluster.run("events").unwrap().lines().count());
+    strict.judge(&clients.load.finish()).unwrap();
     cluster.wait_until("clean groups", LIMIT, |status| status.is_clean()).unwrap();
     assert_eq!(cluster.scrub().unwrap().corrupt, 0);
 }

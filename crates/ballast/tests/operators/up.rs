@@ -146,3 +146,20 @@ fn a_running_cluster_grows_by_a_node() {
     assert!(nodes[4]["acting"].as_u64().unwrap() > 0);
     assert!(fs::read_to_string(cluster.dir().join("cluster.json")).unwrap().contains("node-4"));
 }
+
+/// Every disk is then behind its marker, which convicts none.
+#[test]
+fn a_whole_cluster_comes_up_from_a_copy() {
+    let cluster = start();
+    let uri = cluster.create_volume("kept", 1 << 20).unwrap();
+    io(&uri, "write -P 1 0 4k");
+    cluster.kill_all().unwrap();
+    let stored = [cluster.names("monitor"), cluster.names("node")].concat();
+    let copies: Vec<_> = stored.iter().map(|name| cluster.back_up(name).unwrap()).collect();
+    cluster.up().unwrap();
+    io(&uri, "write -P 2 0 4k");
+    cluster.kill_all().unwrap();
+    copies.iter().for_each(|copy| copy.restore().unwrap());
+    cluster.up().unwrap();
+    io(&uri, "read -P 1 0 4k");
+}

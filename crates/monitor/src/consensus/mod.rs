@@ -73,6 +73,7 @@ pub struct Consensus {
     disk: disk::Disk,
     /// With the mark of the last write that is durable.
     marker: Marker,
+    was_vouched_for: bool,
     /// The mark of the write in flight.
     writing: Mark,
     /// The term, if any, in which this monitor was elected before it was sound.
@@ -140,6 +141,7 @@ impl Consensus {
             raft: start_raft(config.id, log),
             disk: disk::Disk::default(),
             marker: Marker { lineage: lineage.unwrap_or(Lineage(seed)), mark },
+            was_vouched_for: lineage.is_some(),
             writing: mark,
             elected_unproved: 0,
             lost: BTreeSet::new(),

@@ -14,6 +14,11 @@ impl Consensus {
         self.marker
     }
 
+    /// Whether this process found its disk as far on as its marker.
+    pub fn was_vouched_for(&self) -> bool {
+        self.was_vouched_for
+    }
+
     pub(super) fn is_sound(&self) -> bool {
         let promises = &self.raft.store().promises;
         promises.sound_in.is_some_and(|it| it == self.marker.lineage || promises.trust_disks)

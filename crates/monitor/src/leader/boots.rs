@@ -66,7 +66,10 @@ impl Boots {
         if self.believed.is_empty() || may_wait && liveness.awaits_many(world) {
             return;
         }
-        for (node, boot) in std::mem::take(&mut self.believed) {
+        for (node, mut boot) in std::mem::take(&mut self.believed) {
+            // A whole cluster that has been restored from a copy is behind its markers, and must come up.
+            boot.behind_marker &= world.consensus.was_vouched_for()
+                || progress.heartbeat(world.state, node).is_some();
             self.proposed.push((node, boot.nonce));
             commands.extend(progress.unsaved(world.state, node));
             commands.push(Command::Boot(node, Box::new(boot)));

@@ -110,7 +110,8 @@ impl Node {
     }
 
     fn age_of(&self, boot: &Boot) -> DiskAge {
-        let is_current = boot.disk == self.disk && boot.mark >= self.progress.mark;
+        let is_current =
+            boot.disk == self.disk && boot.mark >= self.progress.mark && !boot.behind_marker;
         match is_current {
             true if !boot.damaged => DiskAge::Current,
             _ if boot.mark.incarnation == Incarnation(0) => DiskAge::Blank,

@@ -68,6 +68,7 @@ impl Script {
             capacity_chunks,
             mark,
             lineage: Lineage(if self.has_markers { 0 } else { nonce }),
+            behind_marker: false,
             latest_interval: Epoch(0),
             damaged: false,
         };

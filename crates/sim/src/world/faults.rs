@@ -45,6 +45,11 @@ impl Cluster {
         let marker = process.marker;
         match (&mut process.role, peer, store) {
             (Role::Node { machine, .. }, Peer::Node(id), Some(store)) => {
+                let is_behind = marker.is_some_and(|it| store.mark_found() < it.mark);
+                assert!(
+                    !is_behind || self.ledger.is_excused(id),
+                    "a good disk is behind its marker"
+                );
                 let config =
                     ballast_node::Config { marker, ..spec.node_config(id, monitors, dice) };
                 *machine = Some(Box::new(Node::new(config, store)));
@@ -87,8 +92,12 @@ impl Cluster {
             self.disk_mut(id).contents.power_cut(seed);
         }
         self.stop(peer);
-        let process = self.process(peer);
-        (process.powered, process.marker) = (false, None);
+        self.lose_marker(peer);
+        self.process(peer).powered = false;
+    }
+
+    pub fn lose_marker(&mut self, peer: impl Into<Peer>) {
+        self.process(peer).marker = None;
     }
 
     /// Asks a node to hand over and stop, as SIGTERM does.

@@ -2,7 +2,7 @@
 
 use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{NodeOrder, Order, Request, Setting};
-use ballast_sim::check::Intent;
+use ballast_sim::check::{Intent, RequestNumber};
 use ballast_sim::world::{Cluster, Spec, gateway, millis, name_of, seconds};
 
 use crate::script::{Script, VOLUME, block, the_end};
@@ -29,7 +29,7 @@ fn roll_back_two(s: &mut Script) {
     let images = [a, b].map(|node| (node, s.image(node)));
     s.write(block(0, 0));
     stop_all(s, Cluster::kill);
-    images.into_iter().for_each(|(node, image)| s.replace_disk(node, Some(image)));
+    images.into_iter().for_each(|(node, image)| s.roll_back(node, image));
 }
 
 /// A read waits, and `status` says for whom, until `remedy`.
@@ -82,7 +82,7 @@ fn nobody_is_dropped_in_favour_of_a_witness_that_is_only_thought_alive() {
     s.begin_write(block(0, 1));
     s.until("both are down", |it| !it.map().is_alive(b) && !it.map().is_alive(c));
     stop_all(&mut s, Cluster::kill);
-    images.into_iter().for_each(|(node, image)| s.replace_disk(node, Some(image)));
+    images.into_iter().for_each(|(node, image)| s.roll_back(node, image));
     start_all_but(&mut s, &[a, c]);
     s.until("one is back", |it| it.map().is_alive(b));
     s.start(a);
@@ -146,6 +146,49 @@ fn or_has_said_beforehand_that_disks_can_be_trusted() {
     s.guest = s.open(gateway(0), VOLUME);
     s.read(block(0, 0));
     the_end!(s);
+}
+
+/// Every process is killed, and these disks lose a write of which no heartbeat has told.
+fn roll_back_under_markers(s: &mut Script, old: &[NodeId]) {
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let images: Vec<_> = old.iter().map(|node| (*node, s.image(*node))).collect();
+    s.write(block(0, 0));
+    stop_all(s, Cluster::kill);
+    images.into_iter().for_each(|(node, image)| s.replace_disk(node, Some(image)));
+}
+
+/// Returns a read, which has been given a minute.
+fn read_after_start(s: &mut Script, absent: &[NodeId]) -> RequestNumber {
+    start_all_but(s, absent);
+    s.run_for(seconds(5));
+    s.guest = s.open(gateway(0), VOLUME);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(seconds(60));
+    s.history.check();
+    read
+}
+
+#[test]
+fn two_disks_that_are_behind_their_markers_wait_for_the_third() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    roll_back_under_markers(&mut s, &[a, b]);
+    let read = read_after_start(&mut s, &[c]);
+    assert!(!s.is_answered(read), "the group has gone on from old disks");
+    s.start(c);
+    s.await_answer(read);
+    s.end();
+}
+
+#[test]
+fn markers_show_that_every_copy_has_gone_back() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    roll_back_under_markers(&mut s, &[a, b, c]);
+    let read = read_after_start(&mut s, &[]);
+    assert!(!s.is_answered(read), "the group has gone on from old disks");
+    assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
 }
 
 /// Several groups, so that the silence of one node can lead the monitor to another.

@@ -15,7 +15,7 @@ fn a_restarted_primary_pulls_the_tail_that_it_lost() {
     s.afflict(a, Some(Ailment::Hang));
     let write = s.begin_write(block(0, 0));
     s.power_off(a);
-    s.replace_disk(a, Some(before));
+    s.roll_back(a, before);
     s.afflict(a, None);
     s.show(&["Report", "Pull", "Pulled", "Adopt", "Append", "Written"]);
     s.start(a);
@@ -46,7 +46,7 @@ fn a_discarded_tail_never_wins_again_however_long() {
     s.read(block(0, 0));
 
     [a, b, c].into_iter().for_each(|node| s.power_off(node));
-    s.replace_disk(a, Some(with_long_tail));
+    s.roll_back(a, with_long_tail);
     s.mend(entries);
     [a, b, c].into_iter().for_each(|node| s.start(node));
     s.run_for(millis(100));
@@ -106,7 +106,7 @@ fn an_old_disk_that_nobody_noticed_is_found_by_the_commit_point() {
     let old = s.image(a);
     (0..3).for_each(|_| s.write(block(0, 0)));
     [a, b, c].into_iter().for_each(|node| s.power_off(node));
-    s.replace_disk(a, Some(old));
+    s.roll_back(a, old);
     [a, b, c].into_iter().for_each(|node| s.start(node));
     s.run_for(millis(100));
     s.until_active(&[a, b, c]);
@@ -121,7 +121,7 @@ fn an_old_disk_counts_as_the_second_report() {
     let old = s.image(b);
     s.write(block(0, 0));
     s.run_for(seconds(1));
-    s.replace_disk(b, Some(old));
+    s.roll_back(b, old);
     s.power_off(a);
     s.start(a);
     s.start(b);
@@ -156,7 +156,7 @@ fn a_restarted_survivor_waits_for_the_other_member() {
     let old = s.image(b);
     s.write(block(0, 0));
     s.kill(a);
-    s.replace_disk(b, Some(old));
+    s.roll_back(b, old);
     s.start(b);
     s.run_for(seconds(60));
     s.start(a);

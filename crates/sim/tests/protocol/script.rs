@@ -8,8 +8,8 @@ use std::time::Duration;
 use ballast_map::{CHUNK_SIZE, Group, GroupId, NodeId, Peer};
 use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent, RequestNumber};
 use ballast_sim::world::{
-    Cluster, Connection, Cpu, Cut, DiskModel, Latency, Line, Route, Spec, Trace, gateway, kind_of,
-    micros, millis, name_of, seconds,
+    Cluster, Connection, Cpu, Cut, DiskModel, Image, Latency, Line, Route, Spec, Trace, gateway,
+    kind_of, micros, millis, name_of, seconds,
 };
 
 pub const VOLUME: &str = "disk";
@@ -218,6 +218,12 @@ impl Script {
     pub fn restart(&mut self, peer: impl Into<Peer> + Copy) {
         self.kill(peer);
         self.start(peer);
+    }
+
+    /// The node gets an old disk, and has no marker to tell it so.
+    pub fn roll_back(&mut self, node: NodeId, image: Image) {
+        self.replace_disk(node, Some(image));
+        self.lose_marker(node);
     }
 
     pub fn end(&mut self) -> String {

@@ -34,6 +34,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         capacity_chunks: store.capacity_chunks(),
         mark: store.mark(),
         lineage: Lineage(rand::random()),
+        behind_marker: false,
         latest_interval: store.latest_interval(),
         damaged: store.was_damaged(),
     };
