@@ -85,6 +85,7 @@ fn nobody_is_dropped_in_favour_of_a_witness_that_is_only_thought_alive() {
     images.into_iter().for_each(|(node, image)| s.roll_back(node, image));
     start_all_but(&mut s, &[a, c]);
     s.until("one is back", |it| it.map().is_alive(b));
+    assert!(s.group().acting.contains(&c), "it was dropped in favour of the dead");
     s.start(a);
     waits_for(&mut s, c, |s| s.start(c));
     the_end!(s);
@@ -101,6 +102,7 @@ fn nor_is_a_node_sidelined_in_favour_of_two() {
     let order = Order::Node { name: name_of(c), order: NodeOrder::Sideline };
     s.send_admin(monitor, Request::Order(order));
     s.run_for(millis(500));
+    assert!(s.group().acting.contains(&c), "it was dropped in favour of the dead");
     [a, b].into_iter().for_each(|node| s.start(node));
     s.guest = s.open(gateway(0), VOLUME);
     s.read(block(0, 0));
