@@ -114,6 +114,16 @@ impl Node {
         !self.groups.iter().any(|group| group.replica.is_member(&self.cx))
     }
 
+    /// Stops for good, and says so on the disk. That proves the disk at the next start, even if the
+    /// host reboots meanwhile, since no older copy has both this incarnation and the seal.
+    pub fn seal(&mut self) {
+        self.session.seal(&mut self.cx, &mut self.groups);
+    }
+
+    pub fn is_sealing(&self) -> bool {
+        self.session.is_sealing(&self.cx)
+    }
+
     /// Why the monitor will not have this node, if it will not.
     pub fn rejection(&self) -> Option<&str> {
         self.session.rejection()

@@ -42,6 +42,8 @@ enum Stage {
     /// Waiting for the incarnation, and what we now know about the disk, to be durable.
     Recording(PassKey, Ticket),
     Serving(PassKey),
+    /// It has stopped for good, and the disk says so once the ticket is durable.
+    Sealing(Ticket),
     Ended,
 }
 
@@ -80,6 +82,17 @@ impl Session {
 
     pub fn leave(&mut self) {
         self.leaving = true;
+    }
+
+    pub fn seal(&mut self, cx: &mut Context, groups: &mut Groups) {
+        if self.is_serving() {
+            groups.clear(cx);
+            self.stage = Stage::Sealing(cx.store.seal());
+        }
+    }
+
+    pub fn is_sealing(&self, cx: &Context) -> bool {
+        matches!(self.stage, Stage::Sealing(ticket) if cx.store.durable() < ticket)
     }
 
     /// Ends the session if the map names a later incarnation of this node, or no longer names it.
@@ -154,7 +167,7 @@ impl Session {
             self.next_heartbeat = cx.now + HEARTBEAT;
             match self.stage {
                 Stage::Booting => tell(cx, FromNode::Boot(self.boot(cx))),
-                Stage::Ended => {}
+                Stage::Sealing(_) | Stage::Ended => {}
                 _ => tell(cx, FromNode::Heartbeat(self.heartbeat(cx, groups))),
             }
         }
@@ -186,6 +199,7 @@ impl Session {
             mark: cx.store.mark(),
             lineage: self.lineage,
             behind_marker: self.config.marker.is_some_and(|it| it.lineage != self.lineage),
+            sealed: cx.store.is_sealed(),
             latest_interval: cx.store.latest_interval(),
             damaged: cx.store.was_damaged(),
         }

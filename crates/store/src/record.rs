@@ -61,6 +61,7 @@ pub enum Record {
     SetIncarnation(Incarnation),
     Damaged,
     Sync,
+    Seal,
 }
 
 impl Item for Record {

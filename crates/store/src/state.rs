@@ -39,6 +39,8 @@ pub struct State {
     pub dirty: Dirty,
     pub incarnation: Incarnation,
     pub damaged: bool,
+    /// No checkpoint keeps this. To forget it is safe.
+    pub is_sealed: bool,
     pub tail_bytes: usize,
     /// Counts changes to blocks and slots that cost memory but next to nothing in the journal.
     pub unjournalled: u64,
@@ -108,10 +110,11 @@ impl State {
                 }
             }
             Record::SetIncarnation(incarnation) => {
-                (self.incarnation, self.damaged) = (incarnation, false);
+                (self.incarnation, self.damaged, self.is_sealed) = (incarnation, false, false);
             }
             Record::Damaged => self.damaged = true,
             Record::Sync => {}
+            Record::Seal => self.is_sealed = true,
         }
     }
 

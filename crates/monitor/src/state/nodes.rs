@@ -24,8 +24,7 @@ pub struct Node {
     /// Of the latest boot, and what the monitor made of its disk then.
     pub nonce: u64,
     pub age: DiskAge,
-    /// The lineage of the latest boot, and the epoch in which a boot last had a stale disk or a
-    /// different lineage from the one before.
+    /// The lineage of the latest boot, and the epoch in which a boot last had a stale or unproved disk.
     pub(super) lineage: Option<Lineage>,
     pub unbroken_since: Epoch,
     pub progress: Progress,
@@ -119,13 +118,20 @@ impl Node {
         }
     }
 
-    fn judge_disk(&mut self, boot: &Boot, incarnation: Incarnation, epoch: Epoch) -> Continuity {
+    fn judge_disk(
+        &mut self,
+        boot: &Boot,
+        [last, incarnation]: [Incarnation; 2],
+        epoch: Epoch,
+    ) -> Continuity {
         self.age = self.age_of(boot);
         let is_stale = self.age != DiskAge::Current;
         // A stale disk stays stale, however often it restarts, until it has written in this
         // incarnation; and it does that only after marking its copies incomplete.
         self.progress.mark = if is_stale { Mark { incarnation, records: 0 } } else { boot.mark };
-        if self.lineage.replace(boot.lineage) == Some(boot.lineage) && !is_stale {
+        let is_vouched_for = self.lineage.replace(boot.lineage) == Some(boot.lineage);
+        let is_as_it_was_left = boot.sealed && boot.mark.incarnation == last;
+        if (is_vouched_for || is_as_it_was_left) && !is_stale {
             return Continuity::Proved;
         }
         self.unbroken_since = epoch;
@@ -154,9 +160,10 @@ impl State {
         if repeated || self.objection_to(id, &boot).is_some() {
             return;
         }
-        let incarnation = self.next_incarnation();
+        let (last, incarnation) =
+            (self.incarnation_of(id).unwrap_or_default(), self.next_incarnation());
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot));
-        let continuity = node.judge_disk(&boot, incarnation, self.step.epoch);
+        let continuity = node.judge_disk(&boot, [last, incarnation], self.step.epoch);
         let copied = std::mem::take(&mut node.progress.bytes_copied);
         self.bytes_copied_before = self.bytes_copied_before.saturating_add(copied);
         if node.disk != boot.disk {

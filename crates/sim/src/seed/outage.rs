@@ -15,6 +15,8 @@ pub(super) enum Outage {
     PowerOff,
     Pause,
     Terminate,
+    /// Some nodes stop in good order, with nobody to relieve them, and lose their markers.
+    Reboot,
     /// Every process loses its power at once.
     Blackout,
     AllMonitorsDown,
@@ -48,6 +50,7 @@ pub(super) enum Remedy {
     Start(Vec<Peer>),
     /// Whether or not it is still up.
     Restart(NodeId),
+    Reboot(Vec<NodeId>),
     Resume(Peer),
     Mend(Vec<Route>),
     Calm,
@@ -61,11 +64,12 @@ pub(super) enum Remedy {
 }
 
 impl Outage {
-    pub const ALL: [(Self, u64); 22] = [
+    pub const ALL: [(Self, u64); 23] = [
         (Self::Kill, 8),
         (Self::PowerOff, 6),
         (Self::Pause, 6),
         (Self::Terminate, 1),
+        (Self::Reboot, 2),
         (Self::Blackout, 1),
         (Self::AllMonitorsDown, 1),
         (Self::Isolate, 4),
@@ -107,6 +111,12 @@ impl Outage {
             Self::Terminate => {
                 cluster.terminate(node?);
                 Some(Remedy::Restart(node?))
+            }
+            Self::Reboot => {
+                let nodes = cluster.nodes().filter(|it| Some(*it) == node || dice.chance(0.4));
+                let nodes: Vec<_> = nodes.collect();
+                nodes.iter().for_each(|node| cluster.seal(*node));
+                Some(Remedy::Reboot(nodes))
             }
             Self::Isolate => cut(cluster, dice, vec![Route::out_of(one), Route::towards(one)]),
             Self::OneWay => {
@@ -184,6 +194,10 @@ impl Remedy {
             Self::Restart(node) => {
                 cluster.kill(node);
                 cluster.start(node);
+            }
+            Self::Reboot(nodes) => {
+                nodes.iter().for_each(|node| cluster.power_off(*node));
+                nodes.into_iter().for_each(|node| cluster.start(node));
             }
             Self::RollBack(node, image, others) => {
                 others.iter().for_each(|other| cluster.power_off(*other));

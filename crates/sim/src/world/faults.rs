@@ -107,6 +107,12 @@ impl Cluster {
         self.give(node, Input::Leave);
     }
 
+    /// Has a node seal its disk, as it does after SIGTERM if nobody has relieved it.
+    pub fn seal(&mut self, node: NodeId) {
+        self.trace.note(self.now, format_args!("seal node {node}"));
+        self.give(node, Input::Seal);
+    }
+
     /// Its clock, links and disk go on.
     pub fn pause(&mut self, peer: impl Into<Peer>) {
         let peer = peer.into();

@@ -49,6 +49,7 @@ pub(super) enum Input {
     Saved,
     Admin(Key, Request),
     Leave,
+    Seal,
 }
 
 impl Process {
@@ -116,6 +117,7 @@ impl Role {
                 machine.as_mut()?.handle_io(now, id, result);
             }
             (Self::Node { machine, .. }, Input::Leave) => machine.as_mut()?.leave(now),
+            (Self::Node { machine, .. }, Input::Seal) => machine.as_mut()?.seal(),
             (Self::Monitor { machine, .. }, Input::Saved) => machine.as_mut()?.handle_saved(now),
             (Self::Monitor { machine, .. }, Input::Admin(key, request)) => {
                 machine.as_mut()?.handle_admin(now, key, request);

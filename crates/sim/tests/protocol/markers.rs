@@ -3,7 +3,7 @@
 use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{NodeOrder, Order, Request, Setting};
 use ballast_sim::check::{Intent, RequestNumber};
-use ballast_sim::world::{Cluster, Spec, gateway, millis, name_of, seconds};
+use ballast_sim::world::{Cluster, Route, Spec, gateway, millis, name_of, seconds};
 
 use crate::script::{Script, VOLUME, block, the_end};
 
@@ -101,8 +101,9 @@ fn nor_is_a_node_sidelined_in_favour_of_two() {
     let monitor = s.leader().expect("it does");
     let order = Order::Node { name: name_of(c), order: NodeOrder::Sideline };
     s.send_admin(monitor, Request::Order(order));
-    s.run_for(millis(500));
-    assert!(s.group().acting.contains(&c), "it was dropped in favour of the dead");
+    let is_left_to_them =
+        |it: &Cluster| it.map().groups[0].acting.iter().all(|it| [a, b].contains(it));
+    assert!(!s.run_until(millis(500), is_left_to_them), "it was dropped in favour of the dead");
     [a, b].into_iter().for_each(|node| s.start(node));
     s.guest = s.open(gateway(0), VOLUME);
     s.read(block(0, 0));
@@ -191,6 +192,46 @@ fn markers_show_that_every_copy_has_gone_back() {
     let read = read_after_start(&mut s, &[]);
     assert!(!s.is_answered(read), "the group has gone on from old disks");
     assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
+}
+
+/// Every node seals its disk, and then every host loses its power.
+fn shut_down(s: &mut Script) {
+    s.quietly(|cluster| {
+        cluster.nodes().collect::<Vec<_>>().into_iter().for_each(|it| cluster.seal(it))
+    });
+    s.run_for(millis(5));
+    stop_all(s, Cluster::power_off);
+}
+
+#[test]
+fn after_an_orderly_reboot_one_member_can_go_on_without_the_others() {
+    let mut s = Script::exclusive();
+    let [_, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    shut_down(&mut s);
+    let read = read_after_start(&mut s, &[b, c]);
+    assert!(s.is_answered(read));
+    s.end();
+}
+
+#[test]
+fn the_seal_of_an_earlier_incarnation_proves_nothing() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    shut_down(&mut s);
+    let images = [a, b].map(|node| (node, s.image(node)));
+    // So the monitors hear of no mark that would convict these images.
+    let heartbeats = s.lose(Route::default().only("Heartbeat"));
+    start_all_but(&mut s, &[]);
+    s.guest = s.open(gateway(0), VOLUME);
+    s.write(block(0, 0));
+    stop_all(&mut s, Cluster::power_off);
+    s.mend(heartbeats);
+    images.into_iter().for_each(|(node, image)| s.roll_back(node, image));
+    start_all_but(&mut s, &[c]);
+    waits_for(&mut s, c, |s| s.start(c));
+    s.end();
 }
 
 /// Several groups, so that the silence of one node can lead the monitor to another.

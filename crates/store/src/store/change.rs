@@ -18,6 +18,11 @@ impl Store {
         ticket
     }
 
+    /// Says that this incarnation will acknowledge nothing more.
+    pub fn seal(&mut self) -> Ticket {
+        self.record(Record::Seal)
+    }
+
     /// Raises `group_bits`, atomically. Each child gets its parent's log, with entries for its
     /// siblings' chunks turned into no-ops.
     pub fn split(&mut self, group_bits: u8) -> Ticket {

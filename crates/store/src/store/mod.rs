@@ -77,6 +77,11 @@ impl Store {
         self.was_damaged
     }
 
+    /// Whether the disk is known to hold all that its incarnation ever acknowledged.
+    pub fn is_sealed(&self) -> bool {
+        self.core.state.is_sealed
+    }
+
     /// A write or flush has failed. No later ticket will become durable.
     pub fn is_faulty(&self) -> bool {
         self.is_faulty

@@ -36,6 +36,13 @@ pub const ALL: &[Scenario] = &[
     scenario("site-killed", "a node and a monitor stay down, and all goes on", site_killed)
         .with_five_monitors()
         .losing_gateways(),
+    scenario(
+        "site-rebooted",
+        "a node stays down after an orderly reboot, and all goes on",
+        site_rebooted,
+    )
+    .on_three_nodes()
+    .losing_gateways(),
     scenario("site-power-cut", "the same after a power cut, on an operator's word", site_power_cut)
         .with_five_monitors()
         .losing_gateways(),
@@ -133,8 +140,8 @@ fn start_all_but_two(trial: &Trial, node: &str) -> Result<[String; 2]> {
 }
 
 fn goes_on_without(trial: &Trial, absent: &[String]) -> Result {
-    trial.audit("with a node and a monitor still down")?;
-    trial.serves("with a node and a monitor still down")?;
+    trial.audit("with some still down")?;
+    trial.serves("with some still down")?;
     trial.each(absent, Cluster::restart).map(drop)
 }
 
@@ -142,6 +149,15 @@ fn site_killed(trial: &Trial) -> Result {
     let [node, ..] = trial.probed()?;
     trial.cluster.kill_all()?;
     goes_on_without(trial, &start_all_but_two(trial, &node)?)
+}
+
+fn site_rebooted(trial: &Trial) -> Result {
+    let (cluster, [node, ..]) = (&trial.cluster, trial.probed()?);
+    let hosts = [cluster.names("monitor"), cluster.names("node")].concat();
+    trial.each(&hosts, Cluster::terminate)?;
+    trial.each(&hosts, Cluster::power_off)?;
+    trial.each(&cluster.others(&node), Cluster::restart)?;
+    goes_on_without(trial, &[node])
 }
 
 /// The operator does just what the commands advise.
