@@ -78,9 +78,12 @@ class Ballast(Cluster):
         self.program, self.up_arguments = program, up_arguments
         self.cluster = folder / "cluster"
 
-    def start(self):
+    def launch(self):
         disks = [word for disk in self.disks for word in ("--disk", disk)]
         self.spawn(self.program, "up", "--dir", self.cluster, *disks, *self.up_arguments)
+
+    def start(self):
+        self.launch()
         listing = self.cluster / "cluster.json"
         wait_for("ballast up", listing.exists)
         self.daemons = [process["pid"] for process in json.loads(listing.read_text())["processes"]]

@@ -310,6 +310,7 @@ impl Gateway {
     fn talk_to_monitor(&mut self, now: Time) {
         self.feed.advance(now, &mut self.out);
         if let Some(message) = self.session.poll_transmit(now) {
+            self.feed.ride_along(now, &mut self.out);
             self.tell_monitor(message);
         }
         if let Some(message) = self.paths.advance(now, &mut self.out) {

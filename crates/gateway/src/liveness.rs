@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ballast_map::{Map, NodeId, Peer, Time};
 use ballast_wire::control::{Complaint, Trouble};
-use ballast_wire::{Message, Outbox};
+use ballast_wire::{Allowance, Complaints, Message, Outbox};
 
 const PING_AFTER: Duration = Duration::from_millis(50);
 const REDIAL_AFTER: Duration = Duration::from_millis(20);
@@ -27,6 +27,8 @@ const WATCH_FOR: Duration = Duration::from_millis(30);
 pub struct Liveness {
     watched: BTreeMap<NodeId, Watch>,
     retractions: Vec<(NodeId, Duration)>,
+    complaints: Complaints,
+    allowance: Allowance,
 }
 
 struct Watch {
@@ -84,10 +86,10 @@ impl Liveness {
     }
 
     pub fn is_watching(&self) -> bool {
-        !self.watched.is_empty()
+        !self.watched.is_empty() || !self.complaints.is_empty()
     }
 
-    /// Sends the pings that are due, and returns the complaints.
+    /// Sends the pings that are due, and returns the complaints that the monitor may now be told.
     pub fn advance(&mut self, now: Time, map: &Map, out: &mut Outbox) -> Vec<Complaint> {
         // The monitor takes a cut for healed when the complaints stop, so they outlast the debts.
         self.watched.retain(|node, watch| {
@@ -112,7 +114,12 @@ impl Liveness {
             let info = map.nodes.get(&node).filter(|info| info.state.is_alive())?;
             Some(Complaint { node, incarnation: info.incarnation, trouble })
         };
-        troubles.into_iter().filter_map(complain).collect()
+        troubles.into_iter().filter_map(complain).for_each(|it| self.complaints.add(it));
+        if self.complaints.is_empty() || now < self.allowance.next_turn() {
+            return Vec::new();
+        }
+        self.allowance.spend(now, map);
+        self.complaints.take_digest()
     }
 
     fn watch(&mut self, now: Time, node: NodeId, since: Time) -> &mut Watch {

@@ -11,7 +11,7 @@ use ballast_map::{
 use ballast_store::{ReadId, Store, Ticket, Want};
 use ballast_wire::client::{Outcome, Refusal, Reply, Request};
 use ballast_wire::control::{Complaint, GroupStatus, Promotion, Trouble};
-use ballast_wire::{Blocks, MapFeed, Message, Outbox};
+use ballast_wire::{Allowance, Blocks, Complaints, MapFeed, Message, Outbox};
 use rustc_hash::FxHashMap;
 
 use crate::group::Reader;
@@ -56,12 +56,23 @@ pub(crate) struct Context {
     journalling: VecDeque<(Ticket, GroupId)>,
 }
 
-/// What the monitor is to be told at the end of this turn.
+/// What the monitor is to be told, as soon as the allowance lets it be.
 #[derive(Default)]
 pub(crate) struct News {
     pub statuses: Vec<GroupStatus>,
     pub promotions: Vec<Promotion>,
-    pub complaints: Vec<Complaint>,
+    pub complaints: Complaints,
+    pub allowance: Allowance,
+}
+
+impl News {
+    pub fn is_empty(&self) -> bool {
+        self.statuses.is_empty() && self.promotions.is_empty() && self.complaints.is_empty()
+    }
+
+    pub fn due(&self) -> Time {
+        if self.is_empty() { Time::NEVER } else { self.allowance.next_turn() }
+    }
 }
 
 /// All that is needed to answer a request.
@@ -208,7 +219,7 @@ impl Context {
     pub fn complain(&mut self, node: NodeId, trouble: Trouble) {
         if let Some(info) = self.map().nodes.get(&node).filter(|info| info.state.is_alive()) {
             let complaint = Complaint { node, incarnation: info.incarnation, trouble };
-            self.news.complaints.push(complaint);
+            self.news.complaints.add(complaint);
         }
     }
 

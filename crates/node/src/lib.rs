@@ -276,8 +276,8 @@ impl Machine for Node {
         if self.session.advance(&mut self.cx) {
             self.begin_serving();
         }
-        if self.session.is_serving() {
-            health::advance(&mut self.cx);
+        if self.session.is_serving() && health::advance(&mut self.cx) {
+            self.session.beat_now();
         }
         if now >= self.next_tick {
             self.tick();
@@ -289,7 +289,8 @@ impl Machine for Node {
     fn poll_timeout(&self) -> Time {
         let health =
             if self.session.is_serving() { self.cx.health.poll_timeout() } else { Time::NEVER };
-        self.next_tick.min(self.cx.feed.poll_timeout()).min(self.cx.repairs.due).min(health)
+        let monitor = self.cx.feed.poll_timeout().min(self.cx.news.due());
+        self.next_tick.min(monitor).min(self.cx.repairs.due).min(health)
     }
 
     fn tempo(&self) -> Tempo {

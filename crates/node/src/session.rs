@@ -13,7 +13,7 @@ use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, ToNode};
 use ballast_wire::{CopyState, Message, Position, Requests};
 
 use crate::Config;
-use crate::context::Context;
+use crate::context::{Context, News};
 use crate::group::Groups;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -78,6 +78,11 @@ impl Session {
 
     pub fn next_heartbeat(&self) -> Time {
         self.next_heartbeat
+    }
+
+    /// Has the heartbeat go in this turn, to share a packet, and keep that rhythm.
+    pub fn beat_now(&mut self) {
+        self.next_heartbeat = Time(0);
     }
 
     pub fn leave(&mut self) {
@@ -157,13 +162,15 @@ impl Session {
         self.leaving
     }
 
-    /// Sends what is due, and what the groups have had to say in this turn.
+    /// Sends what is due. News that is over the allowance goes with the next heartbeat at the latest.
     pub fn flush(&mut self, cx: &mut Context, groups: &Groups) {
         let told = (cx.feed.term(), cx.store.is_faulty());
         if told != self.last_told {
             (self.last_told, self.next_heartbeat, self.next_report) = (told, cx.now, cx.now);
         }
-        if cx.now >= self.next_heartbeat {
+        let is_beating = cx.now >= self.next_heartbeat;
+        if is_beating {
+            cx.feed.ride_along(cx.now, &mut cx.out);
             self.next_heartbeat = cx.now + HEARTBEAT;
             match self.stage {
                 Stage::Booting => tell(cx, FromNode::Boot(self.boot(cx))),
@@ -175,10 +182,9 @@ impl Session {
             self.next_report = cx.now + FULL_REPORT;
             cx.news.statuses = groups.iter().filter_map(|group| group.status()).collect();
         }
-        let news = take(&mut cx.news);
-        tell_any(cx, FromNode::Complaints, news.complaints);
-        tell_any(cx, FromNode::Groups, news.statuses);
-        tell_any(cx, FromNode::Promote, news.promotions);
+        if cx.now >= cx.news.due() || is_beating && !cx.news.is_empty() {
+            tell_news(cx);
+        }
     }
 
     fn awaits(&self, nonce: u64) -> bool {
@@ -251,6 +257,16 @@ fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
 
 fn tell(cx: &mut Context, message: FromNode) {
     cx.out.push_back((cx.feed.monitor(), Message::FromNode(message)));
+}
+
+fn tell_news(cx: &mut Context) {
+    let News { statuses, promotions, complaints, allowance } = &mut cx.news;
+    allowance.spend(cx.now, cx.feed.map());
+    let (complaints, statuses, promotions) =
+        (complaints.take_digest(), take(statuses), take(promotions));
+    tell_any(cx, FromNode::Complaints, complaints);
+    tell_any(cx, FromNode::Groups, statuses);
+    tell_any(cx, FromNode::Promote, promotions);
 }
 
 fn tell_any<T>(cx: &mut Context, kind: fn(Vec<T>) -> FromNode, items: Vec<T>) {

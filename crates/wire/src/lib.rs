@@ -17,6 +17,7 @@ mod offer;
 mod pings;
 pub mod replica;
 mod traffic;
+mod uplink;
 pub mod vitals;
 
 use bytes::Bytes;
@@ -32,6 +33,7 @@ pub use marker::Marker;
 pub use offer::{Offer, Slot};
 pub use pings::Pinger;
 pub use traffic::{Traffic, VolumeTraffic};
+pub use uplink::{Allowance, Complaints};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {

@@ -9,11 +9,11 @@ use std::time::Duration;
 use ballast_map::{Change, Delta, Epoch, GroupId, Map, MonitorId, Peer, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, Outbox};
+use crate::{Allowance, Message, Outbox};
 
-/// How often a follower of the map checks in with the leader.
-const POLL: Duration = Duration::from_millis(500);
-/// How soon it asks again while it lacks a leader or a map that it knows of.
+/// How often a follower of the map checks in with the leader: just after two heartbeats of a node.
+const POLL: Duration = Duration::from_millis(520);
+/// How soon it asks again while it lacks a leader or a map that it knows of, within its allowance.
 const RETRY: Duration = Duration::from_millis(50);
 /// How long a monitor may say nothing before the next is tried.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -72,12 +72,17 @@ pub struct MapFeed {
     map: Arc<Map>,
     history: VecDeque<Arc<Delta>>,
     seeds: BTreeMap<MonitorId, SocketAddr>,
+    /// The one that is being asked.
     monitor: MonitorId,
+    /// The last that was known to lead. One that is only slow is still told everything, or it would
+    /// take the whole fleet for dead while the fleet looked for its successor.
+    leader: Option<MonitorId>,
     /// The term in which `monitor` said that it leads.
     term: Option<u64>,
     /// Since when `monitor` has owed an answer.
     asked: Option<Time>,
     last_poll: Option<Time>,
+    allowance: Allowance,
     /// The highest epoch known to exist, and a node that has it.
     wanted: (Epoch, Option<Peer>),
     /// How far the leader has said that it sent.
@@ -94,6 +99,8 @@ impl MapFeed {
             history,
             seeds,
             monitor,
+            leader: None,
+            allowance: Allowance::default(),
             term: None,
             asked: None,
             last_poll: None,
@@ -109,7 +116,7 @@ impl MapFeed {
 
     /// The best guess at the leader.
     pub fn monitor(&self) -> Peer {
-        Peer::Monitor(self.monitor)
+        Peer::Monitor(self.leader.unwrap_or(self.monitor))
     }
 
     /// The leader's term, while it answers. When this changes, the leader may know nothing of what
@@ -147,7 +154,7 @@ impl MapFeed {
         message: MapMessage,
         out: &mut Outbox,
     ) -> Option<MapNews> {
-        if from == self.monitor() {
+        if from == self.monitor.into() {
             self.asked = None;
         }
         let is_trusted = matches!(from, Peer::Monitor(_)) || self.stand_in() == Some(from);
@@ -164,16 +171,11 @@ impl MapFeed {
             }
             (Peer::Monitor(id), MapMessage::Leading { term, epoch }) if Some(term) >= self.term => {
                 (self.monitor, self.term, self.asked) = (id, Some(term), None);
+                self.leader = Some(id);
                 (self.wanted.0, self.sent) = (epoch, epoch);
             }
-            (Peer::Monitor(id), MapMessage::Redirect { leader }) if id == self.monitor => {
-                match leader.filter(|(leader, _)| *leader != id) {
-                    Some((leader, address)) => {
-                        self.seeds.insert(leader, address);
-                        (self.monitor, self.term, self.last_poll) = (leader, None, None)
-                    }
-                    None => self.try_next(),
-                }
+            (Peer::Monitor(id), MapMessage::Redirect { leader }) => {
+                self.follow_redirect(id, leader)
             }
             _ => {}
         }
@@ -181,15 +183,29 @@ impl MapFeed {
     }
 
     pub fn handle_disconnect(&mut self, peer: Peer) {
-        if peer == self.monitor() {
+        self.leader.take_if(|leader| peer == (*leader).into());
+        if peer == self.monitor.into() {
             self.try_next();
         }
     }
 
     pub fn advance(&mut self, now: Time, out: &mut Outbox) {
-        if now < self.poll_timeout() {
-            return;
+        if now >= self.poll_timeout() {
+            if self.is_in_a_hurry() {
+                self.allowance.spend(now, &self.map);
+            }
+            self.poll(now, out);
         }
+    }
+
+    /// Something else is going to the leader now, so checking in early costs no packet.
+    pub fn ride_along(&mut self, now: Time, out: &mut Outbox) {
+        if self.last_poll.is_some_and(|last| now - last >= POLL / 2) {
+            self.poll(now, out);
+        }
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) {
         if self.asked.is_some_and(|asked| now - asked >= PATIENCE) {
             self.try_next();
         }
@@ -197,14 +213,22 @@ impl MapFeed {
         let subscribe =
             Message::Map(MapMessage::Subscribe { have, lost: take(&mut self.sent) > have });
         out.extend(self.stand_in().map(|node| (node, subscribe.clone())));
-        out.push_back((self.monitor(), subscribe));
+        out.push_back((self.monitor.into(), subscribe));
         self.asked.get_or_insert(now);
         self.last_poll = Some(now);
     }
 
     pub fn poll_timeout(&self) -> Time {
-        let wait = if self.term.is_none() || self.is_behind() { RETRY } else { POLL };
-        self.last_poll.map_or(Time(0), |last| last + wait)
+        let after = |wait| self.last_poll.map_or(Time(0), |last| last + wait);
+        if self.is_in_a_hurry() {
+            after(RETRY).max(self.allowance.next_turn())
+        } else {
+            after(POLL)
+        }
+    }
+
+    fn is_in_a_hurry(&self) -> bool {
+        self.term.is_none() || self.is_behind()
     }
 
     /// The deltas after `have` if they are all here, and otherwise, now and then, the whole map.
@@ -247,6 +271,19 @@ impl MapFeed {
         } else {
             MapNews::Everything
         })
+    }
+
+    fn follow_redirect(&mut self, from: MonitorId, leader: Option<(MonitorId, SocketAddr)>) {
+        self.leader.take_if(|believed| *believed == from);
+        match leader.filter(|(leader, _)| *leader != from) {
+            _ if from != self.monitor => {}
+            Some((leader, address)) => {
+                self.seeds.insert(leader, address);
+                (self.monitor, self.leader) = (leader, Some(leader));
+                (self.term, self.last_poll) = (None, None);
+            }
+            None => self.try_next(),
+        }
     }
 
     fn try_next(&mut self) {

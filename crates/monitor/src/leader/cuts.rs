@@ -14,7 +14,7 @@ use ballast_map::{NodeId, Peer, Time};
 
 use super::World;
 use super::liveness::Liveness;
-use super::strain::Place;
+use super::strain::{Place, Strain};
 use crate::state::{Command, State};
 
 /// A complaint that is not repeated within this long is over.
@@ -28,6 +28,10 @@ const LONGEST_PROOF: Duration = Duration::from_secs(12);
 const UNLUCKIEST: u32 = 4;
 /// How long a [hotspot](Cuts::hotspots) is given to show whether its silences end by themselves.
 const PROOF_IN_HOTSPOT: Duration = Duration::from_millis(1500);
+/// More accusers of one node would add work, and no knowledge. They are heard as places fall free.
+const MOST_ACCUSERS: usize = 8;
+/// Cuts are made and healed in batches, which are this much further apart for each one that stands.
+const REST_FOR_EACH_CUT: Duration = Duration::from_millis(5);
 const FIRST_HOLD: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 6;
 /// How long a pair's past cuts count against it.
@@ -41,6 +45,7 @@ pub struct Cuts {
     uproar_until: Time,
     /// The most nodes that have been accused at once in this uproar.
     uproar_size: u32,
+    last_batch: Time,
 }
 
 struct Quarrel {
@@ -66,7 +71,10 @@ impl Cuts {
             return true;
         }
         let fresh = Quarrel { last_complaint: now, answered: None, lasted: Duration::ZERO };
-        self.quarrels.entry(to).or_default().entry(from).or_insert(fresh).last_complaint = now;
+        let quarrels = self.quarrels.entry(to).or_default();
+        if quarrels.len() < MOST_ACCUSERS || quarrels.contains_key(&from) {
+            quarrels.entry(from).or_insert(fresh).last_complaint = now;
+        }
         false
     }
 
@@ -122,42 +130,71 @@ impl Cuts {
         at_odds.into_keys().collect()
     }
 
-    pub fn decide(&mut self, world: &World, liveness: &Liveness, commands: &mut Vec<Command>) {
-        let now = world.now;
-        let strain = |peer| liveness.strain().at(Place::of(world.state, peer));
+    /// A leader that `is_behind` has yet to read the latest complaints and retractions, so it waits.
+    pub fn decide(
+        &mut self,
+        world: &World,
+        liveness: &Liveness,
+        is_behind: bool,
+        commands: &mut Vec<Command>,
+    ) {
+        let (now, before) = (world.now, commands.len());
+        self.watch_for_uproar(world, liveness.strain());
+        let rest = (REST_FOR_EACH_CUT * world.state.cuts.len() as u32).min(FIRST_HOLD);
+        if !is_behind && now - self.last_batch >= rest {
+            self.heal(world, commands);
+            self.prove(world, liveness, commands);
+        }
+        if commands.len() > before {
+            self.last_batch = now;
+        }
+        self.quarrels.retain(|_, quarrels| {
+            quarrels.retain(|_, quarrel| now - quarrel.last_complaint < REPEAT);
+            !quarrels.is_empty()
+        });
+    }
+
+    fn watch_for_uproar(&mut self, world: &World, strain: &Strain) {
         let count = UPROAR.0 + world.state.nodes.len() / NODES_TO_A_QUARREL;
         // A few strained machines explain their own quarrels.
-        let counts = |peer| liveness.strain().is_widespread() || strain(peer).is_zero();
+        let counts =
+            |peer| strain.is_widespread() || strain.at(Place::of(world.state, peer)).is_zero();
         if self.has_unrelated_quarrels(count, counts) {
-            self.uproar_size = self.uproar(now).unwrap_or(0).max(self.quarrels.len() as u32);
-            self.uproar_until = now + UPROAR.1;
+            self.uproar_size = self.uproar(world.now).unwrap_or(0).max(self.quarrels.len() as u32);
+            self.uproar_until = world.now + UPROAR.1;
         }
-        let proof = self.uproar(now).map_or(liveness.patience() * 2 / 3, |_| LONGEST_PROOF);
+    }
+
+    fn heal(&mut self, world: &World, commands: &mut Vec<Command>) {
         for &(from, to) in &world.state.cuts {
             let past = self.past.entry((from, to)).or_default();
-            if now - past.last_complaint >= FIRST_HOLD * (1 << past.times_healed) {
+            if world.now - past.last_complaint >= FIRST_HOLD * (1 << past.times_healed) {
                 past.times_healed = (past.times_healed + 1).min(MOST_DOUBLINGS);
                 commands.push(Command::Cut { from, to, healed: true });
             }
         }
-        self.past.retain(|_, past| now - past.last_complaint < MEMORY);
-        let is_due = self.quarrels.values().flat_map(BTreeMap::values).any(|it| it.lasted >= proof);
-        let hotspots = if is_due { self.hotspots(world.state) } else { BTreeSet::new() };
+        self.past.retain(|_, past| world.now - past.last_complaint < MEMORY);
+    }
+
+    fn prove(&mut self, world: &World, liveness: &Liveness, commands: &mut Vec<Command>) {
+        let proof = self.uproar(world.now).map_or(liveness.patience() * 2 / 3, |_| LONGEST_PROOF);
+        if self.quarrels.values().flat_map(BTreeMap::values).all(|it| it.lasted < proof) {
+            return;
+        }
+        let hotspots = self.hotspots(world.state);
         let excused = |peer| {
-            let is_hot = hotspots.contains(&Place::of(world.state, peer));
-            (strain(peer) * UNLUCKIEST).clamp(PROOF_IN_HOTSPOT * is_hot.into(), LONGEST_PROOF)
+            let place = Place::of(world.state, peer);
+            let least = PROOF_IN_HOTSPOT * hotspots.contains(&place).into();
+            (liveness.strain().at(place) * UNLUCKIEST).clamp(least, LONGEST_PROOF)
         };
-        self.quarrels.retain(|&to, quarrels| {
-            quarrels.retain(|&from, quarrel| {
-                let is_proven = quarrel.lasted >= proof
-                    && quarrel.lasted >= excused(from).max(excused(Peer::Node(to)));
-                if is_proven {
-                    self.past.entry((from, to)).or_default().last_complaint = now;
-                    commands.push(Command::Cut { from, to, healed: false });
-                }
-                !is_proven && now - quarrel.last_complaint < REPEAT
-            });
-            !quarrels.is_empty()
-        });
+        for (&to, quarrels) in &mut self.quarrels {
+            let is_proven = |&from: &Peer, quarrel: &mut Quarrel| {
+                quarrel.lasted >= proof && quarrel.lasted >= excused(from).max(excused(to.into()))
+            };
+            for (from, _) in quarrels.extract_if(.., is_proven) {
+                self.past.entry((from, to)).or_default().last_complaint = world.now;
+                commands.push(Command::Cut { from, to, healed: false });
+            }
+        }
     }
 }

@@ -3,7 +3,8 @@
 //! Heartbeats are too slow to decide this and too easily late. The quick evidence is a complaint
 //! from someone who is waiting on the node; but a complaint only starts an inquiry, and it is the
 //! node's failure to answer that which convicts it. So an accuser that is itself sick harms nobody.
-//! A wrong verdict costs time, never data. How long the node is given depends on the [`Strain`].
+//! A wrong verdict costs time, never data. How long the node is given depends on the [`Strain`],
+//! and on the leader's own [lag](super::lag).
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -192,9 +193,10 @@ impl Liveness {
         std::mem::take(&mut self.is_deaf)
     }
 
-    /// Whether a verdict was waiting for an answer that may have come.
-    pub fn is_calling_roll(&self) -> bool {
-        self.roll_call.is_some()
+    /// Whether a verdict was waiting for an answer that may have come. A roll call that drags on is
+    /// looked at only at each tick, since that takes a pass over the groups.
+    pub fn is_calling_roll(&self, now: Time) -> bool {
+        self.roll_call.is_some_and(|since| now - since < INQUIRE_EVERY)
     }
 
     /// Whether more than a few nodes have yet to make themselves known, as in a cold start.
@@ -205,7 +207,13 @@ impl Liveness {
         unheard.count() > (map.nodes.len() / 50).max(2)
     }
 
-    pub fn decide(&mut self, world: &mut World, uproar: Option<u32>, commands: &mut Vec<Command>) {
+    pub fn decide(
+        &mut self,
+        world: &mut World,
+        uproar: Option<u32>,
+        lag: Duration,
+        commands: &mut Vec<Command>,
+    ) {
         let (now, nodes) = (world.now, &world.state.nodes);
         if self.watches.len() != nodes.len() {
             nodes.keys().for_each(|node| _ = self.watches.entry(*node).or_default());
@@ -213,7 +221,7 @@ impl Liveness {
                 nodes.contains_key(node) || now - watch.heard.unwrap_or_default() < MEMORY
             });
         }
-        let climate = self.climate(world, uproar);
+        let climate = self.climate(world, uproar, lag);
         if now - self.deaf_checked > UNACCUSED.2 {
             self.deaf_checked = now;
             let is_quiet = now - self.last_arrival > UNACCUSED.2;
@@ -237,19 +245,8 @@ impl Liveness {
         }
     }
 
-    /// Takes out whatever would drop a node in favour of members that may well be dead. It is
-    /// proposed again, once they have been heard or declared down. See [`roll_call`].
-    pub fn hold_back_drops(&self, state: &State, commands: &mut Vec<Command>) {
-        let is_heard = |node| {
-            self.watches
-                .get(&node)
-                .is_some_and(|it| it.heartbeat.is_some() && it.link_closed.is_none())
-        };
-        commands.retain(|command| {
-            roll_call::dropped_by(state, command).is_none_or(|node| {
-                roll_call::absentees(state, &BTreeMap::from([(node, ())]), is_heard).is_empty()
-            })
-        });
+    pub fn is_linked(&self, node: NodeId) -> bool {
+        self.watches.get(&node).is_some_and(|it| it.heartbeat.is_some() && it.link_closed.is_none())
     }
 
     /// Those to declare down now. See [`roll_call`].
@@ -264,12 +261,14 @@ impl Liveness {
             return doomed;
         }
         let is_heard = |node| self.watches.get(&node).is_some_and(|it| it.heartbeat > Some(since));
-        let mut absentees = roll_call::absentees(world.state, &doomed, is_heard);
+        let call =
+            |doomed: &Verdicts| roll_call::absentees(world.state, doomed.keys().copied(), is_heard);
+        let mut absentees = call(&doomed);
         // Those who stay silent go too, and then the roll is called for their groups in turn.
         let mut deadline = since + patience;
         while !absentees.is_empty() && world.now >= deadline {
             doomed.extend(absentees.into_iter().map(|node| (node, "it went silent with others")));
-            absentees = roll_call::absentees(world.state, &doomed, is_heard);
+            absentees = call(&doomed);
             deadline = deadline + patience;
         }
         if absentees.is_empty() {
@@ -280,7 +279,7 @@ impl Liveness {
         Verdicts::new()
     }
 
-    fn climate(&self, world: &World, uproar: Option<u32>) -> Climate {
+    fn climate(&self, world: &World, uproar: Option<u32>, lag: Duration) -> Climate {
         let (mut up, mut silent) = (0, 0);
         for (node, watch) in &self.watches {
             if world.state.map.is_alive(*node) {
@@ -289,7 +288,7 @@ impl Liveness {
             }
         }
         Climate {
-            patience: self.patience().max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)),
+            patience: self.patience().max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)) + lag * 2,
             in_grace: world.now - self.last_arrival < GRACE.0 && world.now - Time(0) < GRACE.1,
             awaits_many: self.awaits_many(world),
             has_doubts: silent > 0 && silent * 5 >= up * 2,

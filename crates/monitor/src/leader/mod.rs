@@ -11,6 +11,7 @@ mod cuts;
 mod gateways;
 mod groups;
 mod growth;
+mod lag;
 mod liveness;
 mod operator;
 mod outdated;
@@ -24,9 +25,9 @@ mod strain;
 
 use std::time::Duration;
 
-use ballast_map::{Delta, MonitorId, NodeId, Peer, Time};
+use ballast_map::{Change, Delta, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::{Complaint, FromGateway, FromNode, ToGateway, ToNode, Trouble};
-use ballast_wire::{MapMessage, Message, Outbox};
+use ballast_wire::{Complaints, MapMessage, Message, Outbox};
 
 use crate::admin::{Key, Request};
 use crate::consensus::{Consensus, TICK};
@@ -37,6 +38,9 @@ use crate::state::{Command, NodeCommand, State};
 
 /// The most that the leader's clock moves between two looks at it.
 const LONGEST_STEP: Duration = TICK.saturating_mul(2);
+/// A change of one node has every unsettled group planned again, and sent to the fleet. So the more
+/// there are, the longer the leader rests between changes, and the more it gathers into each.
+const REST_FOR_EACH_UNSETTLED: Duration = Duration::from_micros(10);
 
 /// What the leader's parts may look at and send to.
 pub struct World<'a> {
@@ -79,6 +83,7 @@ pub struct Leader {
     /// Something has happened that may call for a command at once, or the time has moved on.
     has_news: bool,
     has_ticked: bool,
+    rests_until: Time,
     last_event: u64,
     /// The node that has shown the state to be [`outdated`].
     outdated_by: Option<NodeId>,
@@ -88,6 +93,7 @@ pub struct Leader {
     gateways: gateways::Gateways,
     groups: groups::Groups,
     health: Health,
+    lag: lag::Lag,
     liveness: liveness::Liveness,
     operator: operator::Operator,
     progress: progress::Progress,
@@ -103,6 +109,7 @@ impl Leader {
             clock: (now, Time(0)),
             has_news: false,
             has_ticked: false,
+            rests_until: Time(0),
             last_event: state.events.back().map_or(0, |event| event.number),
             outdated_by: None,
             barrier: barrier::Barrier::new(term),
@@ -111,6 +118,7 @@ impl Leader {
             gateways: Default::default(),
             groups: Default::default(),
             health: Health::default(),
+            lag: Default::default(),
             liveness: liveness::Liveness::new(term),
             operator: Default::default(),
             progress: Default::default(),
@@ -148,6 +156,7 @@ impl Leader {
                 self.publisher.subscribe(world, from, have, lost, self.term);
             }
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
+            (Peer::Node(_), Message::Pong { token, .. }) => self.lag.hear_pong(world.now, token),
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
                 self.hear_complaints(world, from, complaints);
             }
@@ -178,9 +187,10 @@ impl Leader {
                 self.boots.hear(world, &mut self.liveness, node, boot);
             }
             FromNode::Heartbeat(heartbeat) if incarnation == Some(heartbeat.incarnation) => {
+                self.lag.hear_from(node);
                 if self.liveness.hear(world, node, &heartbeat) {
                     self.cuts.hear_answer(world.now, node);
-                    self.has_news |= self.liveness.is_calling_roll();
+                    self.has_news |= self.liveness.is_calling_roll(world.now);
                 }
                 self.progress.hear(node, heartbeat);
             }
@@ -205,7 +215,8 @@ impl Leader {
     }
 
     fn hear_complaints(&mut self, world: &mut World, from: Peer, complaints: Vec<Complaint>) {
-        for Complaint { node, incarnation, trouble } in complaints {
+        let digest = complaints.into_iter().take(Complaints::MOST_IN_DIGEST);
+        for Complaint { node, incarnation, trouble } in digest {
             let is_current = world.state.incarnation_of(node) == Some(incarnation);
             match trouble {
                 _ if !is_current || !world.state.map.is_alive(node) => {}
@@ -259,6 +270,11 @@ impl Leader {
 
     pub fn handle_delta(&mut self, delta: &Delta) {
         self.publisher.announce(delta);
+        if delta.changes.iter().any(|it| matches!(it, Change::Node(..) | Change::Group(..))) {
+            let counts = self.progress.counts();
+            let rest = REST_FOR_EACH_UNSETTLED * (counts.total - counts.clean);
+            self.rests_until = self.clock.1 + rest.saturating_sub(TICK);
+        }
     }
 
     pub fn handle_applied(&mut self) {
@@ -267,6 +283,7 @@ impl Leader {
 
     pub fn tick(&mut self, world: &mut World) {
         self.has_ticked = true;
+        self.lag.ping(world);
         self.liveness.inquire(world);
         self.health.advance(world.now, world.state, world.outbox);
         self.gateways.remind(world);
@@ -295,23 +312,33 @@ impl Leader {
         }
         self.log_events(world.state);
         self.boots.welcome(world, &mut self.liveness);
-        if has_ticked || self.liveness.is_calling_roll() {
-            self.liveness.decide(world, self.cuts.uproar(world.now), &mut commands);
-            self.boots.decide(world, &self.liveness, &self.progress, &mut commands);
-            self.progress.decide(world, !commands.is_empty(), &mut commands);
+        if world.now >= self.rests_until {
+            self.judge(world, has_ticked, &mut commands);
+        } else {
+            self.progress.decide(world, false, &mut commands);
+        }
+        self.gateways.decide(world, &mut commands);
+        self.serve_operator(world, &mut commands);
+        roll_call::hold_back_drops(world.state, &mut commands, |it| self.liveness.is_linked(it));
+        commands
+    }
+
+    /// What is to become of nodes and groups.
+    fn judge(&mut self, world: &mut World, has_ticked: bool, commands: &mut Vec<Command>) {
+        let lag = self.lag.get(world.now);
+        if has_ticked || self.liveness.is_calling_roll(world.now) {
+            self.liveness.decide(world, self.cuts.uproar(world.now), lag, commands);
+            self.boots.decide(world, &self.liveness, &self.progress, commands);
+            self.progress.decide(world, !commands.is_empty(), commands);
         }
         if has_ticked {
-            self.cuts.decide(world, &self.liveness, &mut commands);
-            self.rebuild.decide(world, &mut commands);
+            self.cuts.decide(world, &self.liveness, !lag.is_zero(), commands);
+            self.rebuild.decide(world, commands);
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
         }
         let is_uproar = self.cuts.uproar(world.now).is_some();
-        self.health.decide(is_uproar || self.liveness.strain().is_widespread(), &mut commands);
-        self.groups.decide(has_ticked, &mut commands);
-        self.gateways.decide(world, &mut commands);
-        self.serve_operator(world, &mut commands);
-        self.liveness.hold_back_drops(world.state, &mut commands);
-        commands
+        self.health.decide(is_uproar || self.liveness.strain().is_widespread(), commands);
+        self.groups.decide(has_ticked, commands);
     }
 
     pub fn publish(&mut self, world: &mut World) {

@@ -32,23 +32,21 @@ impl Operator {
 
 impl Leader {
     pub(super) fn serve_operator(&mut self, world: &mut World, commands: &mut Vec<Command>) {
-        let mut waiting = std::mem::take(&mut self.operator.waiting);
-        let may_be_outdated = self.may_be_outdated(world);
-        waiting.retain(|&(key, from), (since, request)| {
-            let answer = match request {
-                _ if may_be_outdated => None,
-                Request::Query(Query::Status | Query::OkToStop { .. }) if self.is_new(world) => {
-                    None
-                }
-                Request::Query(query) => Some(self.answer(world, query)),
-                Request::Order(order) => self.pursue(world, key, order, *since, commands),
-                Request::DeclareMonitorLost(_) => Some(Err(Error::Refused(
-                    "the monitors have a quorum, and wait for nobody; use `monitor remove`".into(),
-                ))),
-            };
-            answer.map(|answer| world.errands.push((from, Errand::Answer(key, answer)))).is_none()
+        if world.consensus.leads_unproved() && self.awaits_reports(world, EVIDENCE_WAIT) {
+            return;
+        }
+        self.answer_waiting(world, |leader, world, key, since, request| match request {
+            Request::Query(Query::Status | Query::OkToStop { .. })
+                if leader.awaits_reports(world, REPORTS_WAIT) =>
+            {
+                None
+            }
+            Request::Query(query) => Some(leader.answer(world, query)),
+            Request::Order(order) => leader.pursue(world, key, order, since, commands),
+            Request::DeclareMonitorLost(_) => Some(Err(Error::Refused(
+                "the monitors have a quorum, and wait for nobody; use `monitor remove`".into(),
+            ))),
         });
-        self.operator.waiting = waiting;
     }
 
     /// An outdated state is good only as a backup to restore from. But the witness may be lying, so
@@ -59,20 +57,15 @@ impl Leader {
         witness: NodeId,
     ) -> Vec<Command> {
         let (mut commands, mut has_revoked) = (Vec::new(), false);
-        let mut waiting = std::mem::take(&mut self.operator.waiting);
-        waiting.retain(|&(key, from), (since, request)| {
-            let answer = match request {
-                Request::Query(
-                    query @ (Query::Backup | Query::Certificates | Query::IsRevoked { .. }),
-                ) => Some(self.answer(world, query)),
-                Request::Order(order @ Order::Revoke { .. }) => self
-                    .pursue(world, key, order, *since, &mut commands)
-                    .inspect(|_| has_revoked = true),
-                _ => Some(Err(outdated::complaint(&world.state.name_of(witness.into())))),
-            };
-            answer.map(|answer| world.errands.push((from, Errand::Answer(key, answer)))).is_none()
+        self.answer_waiting(world, |leader, world, key, since, request| match request {
+            Request::Query(
+                query @ (Query::Backup | Query::Certificates | Query::IsRevoked { .. }),
+            ) => Some(leader.answer(world, query)),
+            Request::Order(order @ Order::Revoke { .. }) => leader
+                .pursue(world, key, order, since, &mut commands)
+                .inspect(|_| has_revoked = true),
+            _ => Some(Err(outdated::complaint(&world.state.name_of(witness.into())))),
         });
-        self.operator.waiting = waiting;
         if has_revoked {
             let old = std::mem::replace(self, Self::new(world.real_now, self.term, world.state));
             self.barrier = old.barrier;
@@ -80,14 +73,22 @@ impl Leader {
         commands
     }
 
-    fn may_be_outdated(&self, world: &World) -> bool {
-        world.consensus.leads_unproved()
-            && world.now - Time(0) < EVIDENCE_WAIT
-            && !self.groups.unreported(world.state).is_empty()
+    /// A request that gets no answer goes on waiting.
+    fn answer_waiting(
+        &mut self,
+        world: &mut World,
+        mut answer: impl FnMut(&mut Self, &World, Key, Time, &Request) -> Option<Answer>,
+    ) {
+        let mut waiting = std::mem::take(&mut self.operator.waiting);
+        waiting.retain(|&(key, from), (since, request)| {
+            let answer = answer(self, world, key, *since, request);
+            answer.map(|answer| world.errands.push((from, Errand::Answer(key, answer)))).is_none()
+        });
+        self.operator.waiting = waiting;
     }
 
-    fn is_new(&self, world: &World) -> bool {
-        world.now - Time(0) < REPORTS_WAIT && !self.groups.unreported(world.state).is_empty()
+    fn awaits_reports(&self, world: &World, at_most: Duration) -> bool {
+        world.now - Time(0) < at_most && !self.groups.unreported(world.state).is_empty()
     }
 
     fn pursue(

@@ -7,15 +7,51 @@
 //!
 //! A node that is alive must go quickly, so there it is enough that a witness's link is open.
 
-use std::collections::BTreeMap;
-
-use ballast_map::{Members, NodeId};
+use ballast_map::{Group, Members, NodeId};
+use rustc_hash::FxHashSet;
 
 use crate::admin::{NodeOrder, Order};
-use crate::state::{Command, NodeCommand, State};
+use crate::state::{Command, Doubts, NodeCommand, State};
+
+/// The other members of each group that would drop one of the `doomed` and that have not been
+/// heard, unless a witness has.
+pub fn absentees(
+    state: &State,
+    doomed: impl Iterator<Item = NodeId>,
+    is_heard: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
+    let doomed: FxHashSet<_> = doomed.collect();
+    let missing =
+        |(group, doubts)| missing(state, group, doubts, |it| doomed.contains(&it), &is_heard);
+    let mut absentees: Vec<_> = groups_of(state, &doomed).flat_map(missing).collect();
+    absentees.sort_unstable();
+    absentees.dedup();
+    absentees
+}
+
+/// Takes out whatever would drop a live node in favour of members that may well be dead. It is
+/// proposed again, once they have been heard or declared down.
+pub fn hold_back_drops(
+    state: &State,
+    commands: &mut Vec<Command>,
+    is_heard: impl Fn(NodeId) -> bool,
+) {
+    let dropped: FxHashSet<_> = commands.iter().filter_map(|it| dropped_by(state, it)).collect();
+    if dropped.is_empty() {
+        return;
+    }
+    let mut needed = FxHashSet::default();
+    for (group, doubts) in groups_of(state, &dropped) {
+        let is_needed =
+            |node: &NodeId| !missing(state, group, doubts, |it| it == *node, &is_heard).is_empty();
+        needed.extend(group.acting.iter().copied().filter(is_needed));
+    }
+    commands
+        .retain(|command| dropped_by(state, command).is_none_or(|node| !needed.contains(&node)));
+}
 
 /// The live node that `command` takes out of its acting sets, if any.
-pub fn dropped_by(state: &State, command: &Command) -> Option<NodeId> {
+fn dropped_by(state: &State, command: &Command) -> Option<NodeId> {
     use NodeCommand::{Faulty, Leaving, Sideline};
     match command {
         Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => Some(*node),
@@ -26,26 +62,28 @@ pub fn dropped_by(state: &State, command: &Command) -> Option<NodeId> {
     }
 }
 
-/// The other members of each group that would drop one of the `doomed` and that have not been
-/// heard, unless a witness has. One that is not known to have restarted may be restarting now.
-pub fn absentees<T>(
+fn groups_of<'a>(
+    state: &'a State,
+    nodes: &'a FxHashSet<NodeId>,
+) -> impl Iterator<Item = (&'a Group, &'a Doubts)> {
+    let all = state.map.groups.iter().zip(&state.doubts);
+    all.filter(|(group, _)| group.acting.iter().any(|it| nodes.contains(it)))
+}
+
+/// Whom one group must yet hear from. One that is not known to have restarted may be restarting now.
+fn missing(
     state: &State,
-    doomed: &BTreeMap<NodeId, T>,
+    group: &Group,
+    doubts: &Doubts,
+    is_going: impl Fn(NodeId) -> bool,
     is_heard: impl Fn(NodeId) -> bool,
-) -> Vec<NodeId> {
-    let (map, mut absentees) = (&state.map, Vec::new());
-    for (group, doubts) in map.groups.iter().zip(&state.doubts) {
-        let rest: Members =
-            group.acting.iter().copied().filter(|it| !doomed.contains_key(it)).collect();
-        let would_drop = group.acting.is_full()
-            && rest.len() == 2
-            && rest.iter().all(|node| map.is_alive(*node));
-        let is_witness = |node: &NodeId| is_heard(*node) && !doubts.unproved.contains(node);
-        if would_drop && !rest.iter().any(is_witness) {
-            absentees.extend(rest.into_iter().filter(|node| !is_heard(*node)));
-        }
-    }
-    absentees.sort_unstable();
-    absentees.dedup();
-    absentees
+) -> Members {
+    let mut rest: Members = group.acting.iter().copied().filter(|it| !is_going(*it)).collect();
+    let would_drop = group.acting.is_full()
+        && rest.len() == 2
+        && rest.iter().all(|node| state.map.is_alive(*node));
+    let is_witness = |node: &NodeId| is_heard(*node) && !doubts.unproved.contains(node);
+    let must_wait = would_drop && !rest.iter().any(is_witness);
+    rest.retain(|node| must_wait && !is_heard(*node));
+    rest
 }

@@ -58,6 +58,8 @@ struct Record {
     opponents: BTreeMap<Place, Time>,
     /// The longest that each node was falsely missed for which this place is to blame, and when.
     alarms: BTreeMap<NodeId, (Time, Duration)>,
+    /// As of the last review.
+    strain: Duration,
 }
 
 impl Record {
@@ -112,6 +114,7 @@ impl Strain {
         self.places.retain(|_, record| {
             record.opponents.retain(|_, at| now - *at < MEMORY);
             record.alarms.retain(|_, (at, _)| now - *at < MEMORY);
+            record.strain = longest_but(1, record.lengths()) * MARGIN;
             !(record.opponents.is_empty() && record.alarms.is_empty())
         });
         if self.census.0 != state.nodes.len() {
@@ -131,7 +134,7 @@ impl Strain {
 
     /// The same in one place. It is zero unless two nodes have been missed: one may have been paused.
     pub fn at(&self, place: Place) -> Duration {
-        self.places.get(&place).map_or(Duration::ZERO, |it| longest_but(1, it.lengths()) * MARGIN)
+        self.places.get(&place).map_or(Duration::ZERO, |it| it.strain)
     }
 
     /// Whether the cluster as a whole is overloaded.

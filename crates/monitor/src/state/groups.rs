@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Change, Group, GroupId, Members, NodeId, NodeState, Peer};
 use ballast_wire::control::Promotion;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::former::Former;
 use super::homes::FULLEST;
-use super::nodes::Continuity;
+use super::nodes::{Continuity, nodes_of};
 use super::plan::{self, Fitness, Fleet, Standing};
 use super::{Doubts, GroupCommand, Node, Presence, State};
 
@@ -25,6 +25,12 @@ impl State {
     }
 
     pub(super) fn plan_groups(&mut self) {
+        if self.step.cuts_changed {
+            // One cut can change the standing of any node that has another.
+            for &(from, to) in &self.cuts {
+                self.step.nodes.extend(nodes_of(from, to));
+            }
+        }
         let homes = self.step.homes_outdated.then(|| self.place_homes());
         let mut commands = BTreeMap::<GroupId, Vec<GroupCommand>>::new();
         for (id, interval, command) in std::mem::take(&mut self.step.groups) {
@@ -53,19 +59,16 @@ impl State {
         if self.step.nodes.is_empty() && homes.is_none() {
             return Vec::new();
         }
+        let is_quiet = |node: &NodeId| self.map.is_alive(*node) && !self.step.nodes.contains(node);
+        let quiet: FxHashSet<_> = self.nodes.keys().copied().filter(is_quiet).collect();
         let unsettled = self.map.all_groups().filter(|(id, group)| {
             let index = id.0 as usize;
-            let at_home = |node| group.home.contains(node) && !self.step.nodes.contains(node);
+            let at_home = |node| group.home.contains(node) && quiet.contains(node);
             let at_rest = group.acting.is_full() && group.acting.iter().all(at_home);
             let moved = homes.is_some_and(|homes| homes[index] != group.home);
-            !at_rest || moved || !group.learners.is_empty() || self.is_short(*id, group)
+            !at_rest || moved || !group.learners.is_empty() || !self.doubts[index].stale.is_empty()
         });
         unsettled.map(|(id, _)| id).collect()
-    }
-
-    fn is_short(&self, id: GroupId, group: &Group) -> bool {
-        !self.doubts[id.0 as usize].stale.is_empty()
-            || group.acting.iter().any(|node| !self.map.is_alive(*node))
     }
 
     fn plan_group(
@@ -243,12 +246,12 @@ impl State {
         }
         // A gateway that can reach hardly anyone is not helped by moving primaries.
         accused.retain(|_, nodes| nodes.len() <= (self.nodes.len() / 3).max(2));
-        let mut cuts_of = FxHashMap::<NodeId, usize>::default();
-        fleet.cuts.iter().for_each(|cut| *cuts_of.entry(cut.0).or_default() += 1);
+        let (isolated, shunned) =
+            (isolated(&fleet.cuts), FxHashSet::from_iter(accused.into_values().flatten()));
         let blackout = self.is_blackout();
         for (id, node, domain) in self.domains() {
-            let fitness = fitness(node, cuts_of.get(&id).is_some_and(|&cuts| cuts >= ISOLATED));
-            let shunned = accused.values().any(|nodes| nodes.contains(&id));
+            let fitness = fitness(node, isolated.contains(&id));
+            let shunned = shunned.contains(&id);
             fleet.standings.insert(id, Standing { fitness, domain, shunned });
             let has_room = u64::from(node.progress.used_chunks) * 100
                 < u64::from(node.capacity_chunks) * FULLEST;
@@ -258,6 +261,19 @@ impl State {
         }
         fleet
     }
+}
+
+/// A cut is held against the end that has more of them, or against both. Otherwise one sick machine
+/// would have everyone who talks to it kept out of acting sets too.
+fn isolated(cuts: &BTreeSet<(NodeId, NodeId)>) -> FxHashSet<NodeId> {
+    let count = |ends: &mut dyn Iterator<Item = &(NodeId, NodeId)>| {
+        let mut counts = FxHashMap::<NodeId, usize>::default();
+        ends.for_each(|cut| *counts.entry(cut.0).or_default() += 1);
+        counts
+    };
+    let all = count(&mut cuts.iter());
+    let held = count(&mut cuts.iter().filter(|(one, other)| all[one] >= all[other]));
+    held.into_iter().filter(|(_, cuts)| *cuts >= ISOLATED).map(|(node, _)| node).collect()
 }
 
 fn fitness(node: &Node, isolated: bool) -> Fitness {

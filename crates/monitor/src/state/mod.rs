@@ -103,6 +103,7 @@ struct Step {
     booted: BTreeMap<NodeId, nodes::Continuity>,
     groups: Vec<(GroupId, Epoch, GroupCommand)>,
     homes_outdated: bool,
+    cuts_changed: bool,
 }
 
 impl State {

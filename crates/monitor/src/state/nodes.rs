@@ -262,12 +262,8 @@ impl State {
                 if healed { (EventKind::Healed, "can") } else { (EventKind::Cut, "cannot") };
             let detail = format!("{} {verb} reach it", self.name_of(from));
             self.record(kind, self.name_of(Peer::Node(to)), detail);
-            // One cut can change the standing of both ends, and of all that a gateway has accused.
-            let related = self.cuts.iter().filter(|cut| cut.0 == from).map(|cut| cut.1);
-            self.step.nodes.extend(related.chain([to]));
-            if let Peer::Node(from) = from {
-                self.step.nodes.insert(from);
-            }
+            self.step.cuts_changed = true;
+            self.step.nodes.extend(nodes_of(from, to));
         }
     }
 
@@ -304,4 +300,10 @@ impl State {
         self.step.nodes.insert(id);
         self.record(kind, name, detail);
     }
+}
+
+/// The ends of a cut that are nodes.
+pub(super) fn nodes_of(from: Peer, to: NodeId) -> impl Iterator<Item = NodeId> {
+    let from = if let Peer::Node(from) = from { Some(from) } else { None };
+    from.into_iter().chain([to])
 }

@@ -8,11 +8,11 @@ mod disk;
 use std::mem::replace;
 use std::time::Duration;
 
-use ballast_map::{NodeId, Time};
+use ballast_map::{Map, NodeId, Time};
 use ballast_store::device::{Io, IoId};
 use ballast_wire::control::FromNode;
 use ballast_wire::vitals::{Lateness, Vitals, Watch};
-use ballast_wire::{AwakeClock, Message, Pinger, Usual};
+use ballast_wire::{Allowance, AwakeClock, Message, Pinger, Usual};
 
 use self::disk::DiskTimes;
 use crate::context::Context;
@@ -44,6 +44,7 @@ pub(crate) struct Health {
     window_opened: Time,
     /// When the last alarm was, and for how much harm.
     alarm: (Time, Duration),
+    alarms: Allowance,
     /// The thread's processor time: now, and when the window opened.
     cpu: (Duration, Duration),
 }
@@ -109,9 +110,11 @@ impl Health {
         }
     }
 
-    fn poll_report(&mut self, now: Time, awake: Duration) -> Option<Vitals> {
+    fn poll_report(&mut self, now: Time, awake: Duration, map: &Map) -> Option<Vitals> {
         let harm = self.disk.harm(awake).max(self.late.worst());
-        if harm >= ALARM && (now - self.alarm.0 >= ALARM_GAP || harm >= self.alarm.1 * 2) {
+        let is_news = now - self.alarm.0 >= ALARM_GAP || harm >= self.alarm.1 * 2;
+        if harm >= ALARM && is_news && now >= self.alarms.next_turn() {
+            self.alarms.spend(now, map);
             self.alarm = (now, harm);
         } else if now < self.report_due() {
             return None;
@@ -125,8 +128,8 @@ impl Health {
     }
 }
 
-/// Probes, pings and reports, as they fall due.
-pub(crate) fn advance(cx: &mut Context) {
+/// Probes, pings and reports, as they fall due. Returns whether it sent a report that nobody asked for.
+pub(crate) fn advance(cx: &mut Context) -> bool {
     let (now, health) = (cx.now, &mut cx.health);
     let awake = health.clock.read(now);
     if now >= health.watch_ends && health.watch != Watch::default() {
@@ -137,8 +140,8 @@ pub(crate) fn advance(cx: &mut Context) {
         cx.store.sync();
     }
     health.pinger.ping(now, awake, &mut cx.out);
-    if let Some(vitals) = health.poll_report(now, awake) {
-        let vitals = Box::new(Vitals { incarnation: cx.incarnation, ..vitals });
-        cx.out.push_back((cx.feed.monitor(), Message::FromNode(FromNode::Vitals(vitals))));
-    }
+    let Some(vitals) = health.poll_report(now, awake, cx.feed.map()) else { return false };
+    let vitals = Box::new(Vitals { incarnation: cx.incarnation, ..vitals });
+    cx.out.push_back((cx.feed.monitor(), Message::FromNode(FromNode::Vitals(vitals))));
+    health.watch == Watch::default()
 }
