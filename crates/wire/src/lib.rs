@@ -6,6 +6,7 @@
 mod block;
 pub mod client;
 pub mod control;
+mod edition;
 pub mod frame;
 mod histogram;
 mod instruments;
@@ -24,6 +25,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use block::{Blocks, Checksum, MOST_BLOCKS};
+pub use edition::{Digest, Edition, Referral};
 pub use histogram::Histogram;
 pub use instruments::{AwakeClock, Usual};
 pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
@@ -77,7 +79,7 @@ impl Message {
             Self::Request(request) => request.payload_mut(),
             Self::Reply(reply) => reply.payload_mut(),
             Self::Replica(envelope) => envelope.body.payload_mut(),
-            Self::Consensus(bytes) => Some(bytes),
+            Self::Consensus(bytes) | Self::Map(MapMessage::Edition(Edition(bytes))) => Some(bytes),
             _ => None,
         }
     }

@@ -9,7 +9,8 @@ use std::time::Duration;
 use ballast_map::{Change, Delta, Epoch, GroupId, Map, MonitorId, Peer, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Allowance, Message, Outbox};
+use crate::edition::Shelf;
+use crate::{Allowance, Digest, Edition, Message, Outbox, Referral};
 
 /// How often a follower of the map checks in with the leader: just after two heartbeats of a node.
 const POLL: Duration = Duration::from_millis(520);
@@ -46,6 +47,11 @@ pub enum MapMessage {
         /// With its address, as it may have been added since the map that the asker holds.
         leader: Option<(MonitorId, SocketAddr)>,
     },
+    /// In place of a large delta or whole map: from the leader, or in answer to a fetch.
+    Edition(Edition),
+    /// From the leader, which sends nothing more until the edition has come, or is said to be lost.
+    Referral(Referral),
+    Fetch(Digest),
 }
 
 /// What changed in a step of the map.
@@ -71,6 +77,7 @@ pub struct MapFeed {
     /// Shared until written, so that a simulated fleet can start from one copy.
     map: Arc<Map>,
     history: VecDeque<Arc<Delta>>,
+    shelf: Shelf,
     seeds: BTreeMap<MonitorId, SocketAddr>,
     /// The one that is being asked.
     monitor: MonitorId,
@@ -97,6 +104,7 @@ impl MapFeed {
         Self {
             map,
             history,
+            shelf: Shelf::default(),
             seeds,
             monitor,
             leader: None,
@@ -128,7 +136,9 @@ impl MapFeed {
     pub fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
         match peer {
             Peer::Monitor(id) => self.map.monitors.get(&id).or(self.seeds.get(&id)).copied(),
-            Peer::Node(id) => self.map.nodes.get(&id).map(|node| node.address),
+            Peer::Node(id) => {
+                self.shelf.address_of(peer).or_else(|| Some(self.map.nodes.get(&id)?.address))
+            }
             Peer::Gateway(_) => None,
         }
     }
@@ -160,14 +170,28 @@ impl MapFeed {
         let is_trusted = matches!(from, Peer::Monitor(_)) || self.stand_in() == Some(from);
         match (from, message) {
             (_, MapMessage::Subscribe { have, .. }) => self.pass_on(now, from, have, out),
-            (_, MapMessage::Delta(delta)) if is_trusted => return self.apply(now, from, delta),
-            (_, MapMessage::Whole(map))
-                if is_trusted && map.epoch > self.map.epoch && map.is_well_formed() =>
-            {
-                self.map = map;
+            (_, news @ (MapMessage::Delta(_) | MapMessage::Whole(_))) if is_trusted => {
+                return self.take_in(now, from, news);
+            }
+            (_, MapMessage::Edition(edition)) => {
+                let news = self.shelf.receive(now, from, edition)?;
+                let news = self.take_in(now, from, news);
+                // A delta of this size takes more memory than the map.
                 self.history.clear();
-                self.last_poll = None;
-                return Some(MapNews::Everything);
+                return news;
+            }
+            (Peer::Monitor(_), MapMessage::Referral(referral)) => {
+                self.shelf.begin_fetch(now, referral);
+                out.push_back((
+                    referral.holder.into(),
+                    Message::Map(MapMessage::Fetch(referral.digest)),
+                ));
+            }
+            (_, MapMessage::Fetch(digest)) => {
+                out.push_back((
+                    from,
+                    Message::Map(MapMessage::Edition(self.shelf.hand_over(digest))),
+                ));
             }
             (Peer::Monitor(id), MapMessage::Leading { term, epoch }) if Some(term) >= self.term => {
                 (self.monitor, self.term, self.asked) = (id, Some(term), None);
@@ -183,6 +207,7 @@ impl MapFeed {
     }
 
     pub fn handle_disconnect(&mut self, peer: Peer) {
+        self.shelf.end_fetch(peer);
         self.leader.take_if(|leader| peer == (*leader).into());
         if peer == self.monitor.into() {
             self.try_next();
@@ -210,8 +235,9 @@ impl MapFeed {
             self.try_next();
         }
         let have = self.map.epoch;
-        let subscribe =
-            Message::Map(MapMessage::Subscribe { have, lost: take(&mut self.sent) > have });
+        self.shelf.expire(now);
+        let lost = take(&mut self.sent) > have && !self.shelf.is_fetching();
+        let subscribe = Message::Map(MapMessage::Subscribe { have, lost });
         out.extend(self.stand_in().map(|node| (node, subscribe.clone())));
         out.push_back((self.monitor.into(), subscribe));
         self.asked.get_or_insert(now);
@@ -250,6 +276,19 @@ impl MapFeed {
     /// A node is trusted to pass on the map only while no monitor answers.
     fn stand_in(&self) -> Option<Peer> {
         self.wanted.1.filter(|_| self.is_behind() && (self.term.is_none() || self.asked.is_some()))
+    }
+
+    fn take_in(&mut self, now: Time, from: Peer, news: MapMessage) -> Option<MapNews> {
+        match news {
+            MapMessage::Delta(delta) => self.apply(now, from, delta),
+            MapMessage::Whole(map) if map.epoch > self.map.epoch && map.is_well_formed() => {
+                self.map = map;
+                self.history.clear();
+                self.last_poll = None;
+                Some(MapNews::Everything)
+            }
+            _ => None,
+        }
     }
 
     fn apply(&mut self, now: Time, from: Peer, delta: Arc<Delta>) -> Option<MapNews> {

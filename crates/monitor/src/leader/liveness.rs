@@ -24,12 +24,15 @@ const fn ms(millis: u64) -> Duration {
 
 /// How long an accused node has to answer, while the innocent answer promptly, and at most.
 const PATIENCE: (Duration, Duration) = (ms(170), ms(1500));
-/// The same in an [uproar](super::cuts), for each node that is accused, and at most.
+/// The same in an [uproar](super::cuts), for each node that is accused, and at most. It applies only
+/// if heartbeats are late too: while the living are heard on time, one that is not stands out.
 const UPROAR: (Duration, Duration) = (ms(200), ms(10_000));
 /// How long a node that is not on the map is remembered.
 const MEMORY: Duration = ms(10_000);
 /// A longer gap between heartbeats is a break.
 const SILENCE: Duration = ms(400);
+/// A node is steady once it has had none for this long.
+const STEADY: Duration = ms(5000);
 const INQUIRE_EVERY: Duration = ms(40);
 /// A process whose links have all closed is dead. This only lets nodes that die together be dropped
 /// together, so that no group is left with just the last of them.
@@ -280,16 +283,20 @@ impl Liveness {
     }
 
     fn climate(&self, world: &World, uproar: Option<u32>, lag: Duration) -> Climate {
-        let (mut up, mut silent) = (0, 0);
-        for (node, watch) in &self.watches {
-            if world.state.map.is_alive(*node) {
-                up += 1;
-                silent += usize::from(watch.heard.is_none_or(|at| world.now - at > UNACCUSED.0));
-            }
-        }
+        let alive = || self.watches.iter().filter(|(node, _)| world.state.map.is_alive(**node));
+        let is_silent = |watch: &Watch| watch.heard.is_none_or(|at| world.now - at > UNACCUSED.0);
+        let (up, silent) = (alive().count(), alive().filter(|(_, it)| is_silent(it)).count());
+        let uproar = uproar.filter(|_| {
+            let unsteady = alive().filter(|(_, watch)| !watch.is_steady(world.now));
+            self.strain.are_many(unsteady.map(|(node, _)| Place::of(world.state, (*node).into())))
+        });
+        let patience =
+            self.patience().max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)) + lag * 2;
         Climate {
-            patience: self.patience().max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)) + lag * 2,
-            in_grace: world.now - self.last_arrival < GRACE.0 && world.now - Time(0) < GRACE.1,
+            patience,
+            is_overloaded: uproar.is_some(),
+            in_grace: world.now - self.last_arrival < GRACE.0.max(patience)
+                && world.now - Time(0) < GRACE.1,
             awaits_many: self.awaits_many(world),
             has_doubts: silent > 0 && silent * 5 >= up * 2,
             hears_nobody: silent == up,
@@ -304,6 +311,8 @@ fn acting_nodes(state: &State) -> FxHashSet<NodeId> {
 /// How things stand with the fleet as a whole.
 struct Climate {
     patience: Duration,
+    /// There is an uproar, and heartbeats are late all over. Links then close though nobody has died.
+    is_overloaded: bool,
     in_grace: bool,
     awaits_many: bool,
     has_doubts: bool,
@@ -319,6 +328,11 @@ impl Watch {
             self.inquired = Some(now);
             world.tell_node(node, ToNode::Inquire { inquiry: inquiry.number });
         }
+    }
+
+    fn is_steady(&self, now: Time) -> bool {
+        self.heartbeat.is_some_and(|last| now - last <= SILENCE)
+            && now - self.steady_since >= STEADY
     }
 
     /// What the state should be told of the node, other than that it is down.
@@ -358,7 +372,7 @@ impl Watch {
             let is_dead = is_late && !climate.hears_nobody;
             return is_dead.then_some("a new leading monitor has not heard from it");
         };
-        let closed_for = self.link_closed.map(|at| now - at);
+        let closed_for = self.link_closed.filter(|_| !climate.is_overloaded).map(|at| now - at);
         let longest_silence = if climate.has_doubts { UNACCUSED.2 } else { UNACCUSED.1 };
         match accused {
             Some((_, true)) if closed_for >= Some(CRASH_WAIT) => Some("its links have closed"),

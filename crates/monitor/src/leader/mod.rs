@@ -8,6 +8,7 @@ mod activity;
 mod barrier;
 mod boots;
 mod cuts;
+mod editions;
 mod gateways;
 mod groups;
 mod growth;

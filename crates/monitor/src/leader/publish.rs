@@ -8,6 +8,7 @@ use ballast_map::{Change, Delta, Epoch, Peer, Time};
 use ballast_wire::{LARGE_NEWS, MapMessage, Message};
 
 use super::World;
+use super::editions::{Editions, Print, Title, is_worth_printing, size_of_whole};
 use crate::consensus::TICK;
 use crate::history::weight;
 
@@ -29,8 +30,11 @@ pub struct Publisher {
     subscribers: BTreeMap<Peer, Subscriber>,
     concerned: VecDeque<Peer>,
     others: VecDeque<Peer>,
+    editions: Editions,
     /// Large transfers that have not been acknowledged: when sent, to whom, up to what, how much.
     in_flight: VecDeque<(Time, Peer, Epoch, usize)>,
+    /// The next in line must wait for room in the window.
+    is_held_up: bool,
     owes_round: bool,
     next_round: Time,
 }
@@ -41,6 +45,10 @@ struct Subscriber {
     polled: Time,
     is_concerned: bool,
     is_queued: bool,
+    /// An edition that is on its way. Nothing that follows it is sent until it has come.
+    awaits: Option<Title>,
+    /// It did not get the last from another node, so the next is the leader's to send.
+    was_let_down: bool,
 }
 
 impl Publisher {
@@ -52,6 +60,12 @@ impl Publisher {
         let subscriber = self.subscribers.entry(peer).or_default();
         subscriber.sent = if lost { have } else { subscriber.sent.max(have) };
         subscriber.polled = world.now;
+        if let Some(title) = subscriber.awaits.take_if(|it| lost || have >= it.epoch) {
+            subscriber.was_let_down = have < title.epoch;
+            if let (Peer::Node(node), false) = (peer, subscriber.was_let_down) {
+                self.editions.add_holder(world.now, title, node);
+            }
+        }
         self.in_flight.retain(|&(_, to, epoch, _)| to != peer || epoch > have);
         let leading = MapMessage::Leading { term, epoch: subscriber.sent };
         world.outbox.push_back((peer, Message::Map(leading)));
@@ -98,7 +112,7 @@ impl Publisher {
     }
 
     pub fn has_work(&self) -> bool {
-        (!self.concerned.is_empty() || !self.others.is_empty()) && self.has_room()
+        (!self.concerned.is_empty() || !self.others.is_empty()) && !self.is_held_up
     }
 
     fn has_room(&self) -> bool {
@@ -109,48 +123,104 @@ impl Publisher {
         if self.owes_round && world.now >= self.next_round {
             self.begin_round(world.now);
         }
-        let mut spent = 0;
+        self.editions.expire(world.now);
         while self.in_flight.pop_front_if(|it| world.now - it.0 >= IN_FLIGHT_LIMIT).is_some() {}
-        while spent < BUDGET && self.has_room() {
-            let is_concerned = !self.concerned.is_empty();
-            let Some(peer) = self.concerned.pop_front().or_else(|| self.others.pop_front()) else {
+        let mut spent = 0;
+        self.is_held_up = false;
+        while spent < BUDGET
+            && let Some(&peer) = self.concerned.front().or(self.others.front())
+        {
+            let Some(size) = self.serve(world, peer) else {
+                self.is_held_up = true;
                 return;
             };
-            if let Some(subscriber) = self.subscribers.get_mut(&peer) {
-                *if is_concerned {
-                    &mut subscriber.is_concerned
-                } else {
-                    &mut subscriber.is_queued
-                } = false;
-                let size = subscriber.bring_up_to_date(world, peer);
-                if size >= LARGE_NEWS {
-                    self.in_flight.push_back((world.now, peer, subscriber.sent, size));
-                }
-                spent += size + MESSAGE_COST * usize::from(size > 0);
+            spent += size + MESSAGE_COST * usize::from(size > 0);
+            // What was sent may have stopped short of an edition, so a turn ends only with nothing to send.
+            if size == 0 {
+                self.end_turn(peer);
             }
         }
+    }
+
+    fn end_turn(&mut self, peer: Peer) {
+        let subscriber = self.subscribers.get_mut(&peer);
+        if self.concerned.pop_front().is_some() {
+            subscriber.into_iter().for_each(|it| it.is_concerned = false);
+        } else {
+            self.others.pop_front();
+            subscriber.into_iter().for_each(|it| it.is_queued = false);
+        }
+    }
+
+    /// Returns how many groups' worth it sent, or nothing if that must wait for room.
+    fn serve(&mut self, world: &mut World, peer: Peer) -> Option<usize> {
+        let has_room = self.has_room();
+        let is_due = |it: &&mut Subscriber| {
+            it.sent < world.state.map.epoch && it.awaits.is_none() && world.now - it.polled < LAPSE
+        };
+        let Some(subscriber) = self.subscribers.get_mut(&peer).filter(is_due) else {
+            return Some(0);
+        };
+        let size = match next_edition(world, subscriber.sent, &mut self.editions) {
+            Some(print) => subscriber.send_edition(world, peer, print, has_room)?,
+            None if has_room => subscriber.send_plainly(world, peer),
+            None => return None,
+        };
+        if size >= LARGE_NEWS {
+            self.in_flight.push_back((world.now, peer, subscriber.sent, size));
+        }
+        Some(size)
+    }
+}
+
+/// The edition that follows `sent`, if what follows is so large.
+fn next_edition<'a>(
+    world: &World,
+    sent: Epoch,
+    editions: &'a mut Editions,
+) -> Option<&'a mut Print> {
+    let map = &world.state.map;
+    match world.history.after(sent) {
+        Some(mut deltas) => {
+            let large = deltas.next().filter(|delta| is_worth_printing(map, weight(delta)));
+            large.map(|delta| editions.delta(world.now, delta))
+        }
+        None => is_worth_printing(map, size_of_whole(map)).then(|| editions.whole(world)),
     }
 }
 
 impl Subscriber {
-    /// Returns how many groups' worth it sent.
-    fn bring_up_to_date(&mut self, world: &mut World, peer: Peer) -> usize {
+    fn send_edition(
+        &mut self,
+        world: &mut World,
+        peer: Peer,
+        print: &mut Print,
+        has_room: bool,
+    ) -> Option<usize> {
+        let referral = if self.was_let_down { None } else { print.refer(world) };
+        let (message, size) = match referral {
+            Some(referral) => (MapMessage::Referral(referral), 1),
+            None if has_room => (MapMessage::Edition(print.edition.clone()), print.size),
+            None => return None,
+        };
+        world.outbox.push_back((peer, Message::Map(message)));
+        (self.sent, self.awaits) = (print.title.epoch, Some(print.title));
+        Some(size)
+    }
+
+    fn send_plainly(&mut self, world: &mut World, peer: Peer) -> usize {
         let map = &world.state.map;
-        if self.sent >= map.epoch || world.now - self.polled >= LAPSE {
-            return 0;
-        }
         let mut send = |message| world.outbox.push_back((peer, Message::Map(message)));
-        let mut size = 0;
-        if let Some(deltas) = world.history.after(self.sent) {
-            for delta in deltas {
-                send(MapMessage::Delta(delta.clone()));
-                size += weight(delta);
-            }
-        } else {
+        let Some(deltas) = world.history.after(self.sent) else {
             send(MapMessage::Whole(map.clone()));
-            size = map.groups.len() + map.nodes.len();
+            self.sent = map.epoch;
+            return size_of_whole(map);
+        };
+        let mut size = 0;
+        for delta in deltas.take_while(|delta| !is_worth_printing(map, weight(delta))) {
+            send(MapMessage::Delta(delta.clone()));
+            (self.sent, size) = (delta.epoch, size + weight(delta));
         }
-        self.sent = map.epoch;
         size
     }
 }

@@ -142,6 +142,11 @@ impl Strain {
         self.strained_domains > self.always_unwell().max(self.census.1 / 3)
     }
 
+    /// Whether so many places are more than a failure and the machines that are always struggling.
+    pub fn are_many(&self, places: impl Iterator<Item = Place>) -> bool {
+        places.collect::<BTreeSet<_>>().len() > self.always_unwell() + 1
+    }
+
     /// In a large fleet some machine is always struggling. So many domains say nothing of the rest.
     fn always_unwell(&self) -> usize {
         let (nodes, domains) = self.census;
