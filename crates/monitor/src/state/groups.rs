@@ -205,7 +205,8 @@ impl State {
     /// The nodes without which some group cannot go on, as none of its live members is a witness.
     pub fn awaited(&self) -> BTreeSet<NodeId> {
         let mut awaited = BTreeSet::new();
-        for (group, doubts) in self.map.groups.iter().zip(&self.doubts) {
+        let groups = self.map.groups.iter().zip(&self.doubts);
+        for (group, doubts) in groups.filter(|(_, doubts)| !doubts.unproved.is_empty()) {
             let members = || group.acting.iter().copied();
             let sound = || members().filter(|it| self.is_sound(*it, doubts));
             if sound().next().is_some() && sound().all(|node| doubts.unproved.contains(&node)) {

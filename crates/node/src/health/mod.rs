@@ -44,7 +44,6 @@ pub(crate) struct Health {
     window_opened: Time,
     /// When the last alarm was, and for how much harm.
     alarm: (Time, Duration),
-    alarms: Allowance,
     /// The thread's processor time: now, and when the window opened.
     cpu: (Duration, Duration),
 }
@@ -110,11 +109,17 @@ impl Health {
         }
     }
 
-    fn poll_report(&mut self, now: Time, awake: Duration, map: &Map) -> Option<Vitals> {
+    fn poll_report(
+        &mut self,
+        now: Time,
+        awake: Duration,
+        allowance: &mut Allowance,
+        map: &Map,
+    ) -> Option<Vitals> {
         let harm = self.disk.harm(awake).max(self.late.worst());
         let is_news = now - self.alarm.0 >= ALARM_GAP || harm >= self.alarm.1 * 2;
-        if harm >= ALARM && is_news && now >= self.alarms.next_turn() {
-            self.alarms.spend(now, map);
+        if harm >= ALARM && is_news && now >= allowance.next_turn() {
+            allowance.spend(now, map);
             self.alarm = (now, harm);
         } else if now < self.report_due() {
             return None;
@@ -140,7 +145,9 @@ pub(crate) fn advance(cx: &mut Context) -> bool {
         cx.store.sync();
     }
     health.pinger.ping(now, awake, &mut cx.out);
-    let Some(vitals) = health.poll_report(now, awake, cx.feed.map()) else { return false };
+    let Some(vitals) = health.poll_report(now, awake, &mut cx.news.allowance, cx.feed.map()) else {
+        return false;
+    };
     let vitals = Box::new(Vitals { incarnation: cx.incarnation, ..vitals });
     cx.out.push_back((cx.feed.monitor(), Message::FromNode(FromNode::Vitals(vitals))));
     health.watch == Watch::default()
