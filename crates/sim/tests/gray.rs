@@ -48,6 +48,29 @@ fn a_slow_disk_is_out_of_every_acting_set_within_a_quarter_second_on_any_hardwar
 }
 
 #[test]
+fn where_disks_are_known_to_hiccup_a_verdict_waits_longer_but_not_too_long() {
+    let mut ward = ward(Hardware::Fast, 2000.0);
+    let nodes: Vec<_> = ward.cluster.nodes().filter(|node| *node != ward.patient).collect();
+    let stall = Ailment::StopAndGo { stop: millis(90), go: seconds(3600) };
+    for (node, ailment) in nodes.into_iter().zip([stall, stall, Ailment::Slow(millis(30))]) {
+        ward.cluster.afflict(node, Some(ailment));
+        ward.run(millis(120), |_, _| {});
+        ward.cluster.afflict(node, None);
+        ward.run(seconds(10), |_, _| {});
+    }
+    assert!(ward.verdicts().is_empty());
+    ward.sicken(SLOW);
+    time_until(&mut ward, true, millis(220));
+}
+
+#[test]
+fn two_sick_nodes_of_five_are_both_sidelined() {
+    let shape = SHAPES.iter().find(|shape| shape.name == "two at once").unwrap();
+    let outcome = Ward::new(Hardware::Fast, 1, 5, Profile::default()).suffer(shape, seconds(5));
+    assert!(outcome.caught == 2 && outcome.false_verdicts.is_empty(), "{outcome:?}");
+}
+
+#[test]
 fn an_idle_disk_is_caught_by_probes() {
     let mut ward = ward(Hardware::Fast, 0.001);
     ward.sicken(SLOW);

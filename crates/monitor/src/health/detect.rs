@@ -26,8 +26,10 @@ const MARGIN: f64 = 4.0;
 const HICCUPS: f64 = 0.25;
 /// An idle peer's few waits are not multiplied by more than this.
 const MOST_SCALING: f64 = 16.0;
-/// One wait that lasts this long convicts by itself.
-const STALL: Duration = Duration::from_millis(250);
+/// With no more than this allowed for hiccups, a slow disk is still out within a quarter of a second.
+const MOST_PATIENCE: Duration = Duration::from_millis(70);
+/// One wait convicts by itself if it lasts twice as long as a hiccup, within these bounds.
+const STALL: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(400));
 
 /// What a series times, and why it is being judged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +38,17 @@ pub struct Case {
     pub is_link: bool,
     /// The longest span still holds the offence itself.
     pub is_probation: bool,
+    /// For how long healthy disks have been known to be slow. See [`super::hiccups`].
+    pub hiccup: Duration,
+}
+
+impl Case {
+    pub const LINK: Self = Self { is_link: true, is_probation: false, hiccup: Duration::ZERO };
+
+    /// What is added to the harm that convicts.
+    fn patience(self) -> f64 {
+        self.hiccup.min(MOST_PATIENCE).as_secs_f64()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,33 +75,41 @@ pub enum Symptom {
 /// The strongest finding against `own`.
 pub fn judge(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding {
     let spans = 1..SPANS.len() - usize::from(case.is_probation);
-    let findings = spans.map(|span| late(now, own, peers, span));
+    let findings = spans.map(|span| late(now, own, peers, span, case));
     // A link has only two controls, which are too few to say what is rare.
     let bands = (1..FLOORS.len()).filter(|_| !case.is_link);
-    let findings = findings.chain(bands.map(|band| apart(own, peers, band)));
-    let quickest = if case.is_link { lossy(now, own, peers) } else { in_a_row(now, own, peers) };
-    findings.chain([quickest, steady(own, peers)]).fold(stalled(now, own, peers), Finding::stronger)
+    let findings = findings.chain(bands.map(|band| apart(own, peers, band, case)));
+    let quickest =
+        if case.is_link { lossy(now, own, peers) } else { in_a_row(now, own, peers, case) };
+    findings
+        .chain([quickest, steady(own, peers)])
+        .fold(stalled(now, own, peers, case), Finding::stronger)
 }
 
 /// The quickest verdict has the least to go on, so two peers that share the trouble stop it. But
 /// waits that are far shorter are another trouble, and every millisecond here is felt by tenants.
-fn in_a_row(now: Time, own: &Series, peers: &[&Series]) -> Finding {
+fn in_a_row(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding {
     let (totals, wait) = (own.totals(now, 0), own.present_wait());
     let expected = at_rank(third(peers).min(1), peers, |peer| {
         peer.quick_harm(now, band_of(wait / 4)) * scale(totals.waits, peer.totals(now, 0).waits)
     });
     let alike = on_average(peers, |peer| peer.bands.totals[band_of(wait * 3 / 4)].blame);
-    late_by(0, totals.blame, expected, (alike * HICCUPS).min(MOST_HARM.as_secs_f64()))
+    late_by(
+        0,
+        totals.blame,
+        expected,
+        (alike * HICCUPS).min(MOST_HARM.as_secs_f64()).max(case.patience()),
+    )
 }
 
-fn late(now: Time, own: &Series, peers: &[&Series], span: usize) -> Finding {
+fn late(now: Time, own: &Series, peers: &[&Series], span: usize, case: Case) -> Finding {
     let totals = own.totals(now, span);
     let expected = among(peers, |peer| {
         let theirs = peer.totals(now, span);
         theirs.harm * scale(totals.waits, theirs.waits)
     });
     let hiccups = among(peers, |peer| peer.totals(now, SPANS.len() - 1).blame) * HICCUPS;
-    late_by(span, totals.blame, expected, hiccups)
+    late_by(span, totals.blame, expected, hiccups.max(case.patience() * 2.0))
 }
 
 fn late_by(span: usize, blame: f64, expected: f64, hiccups: f64) -> Finding {
@@ -98,12 +119,12 @@ fn late_by(span: usize, blame: f64, expected: f64, hiccups: f64) -> Finding {
 }
 
 /// Against the peers' waits that are at least half as long.
-fn apart(own: &Series, peers: &[&Series], band: usize) -> Finding {
+fn apart(own: &Series, peers: &[&Series], band: usize, case: Case) -> Finding {
     let totals = own.bands.totals[band];
     let expected = on_average(peers, |peer| {
         peer.bands.totals[band - 1].harm * scale(own.bands.waits, peer.bands.waits)
     });
-    let strength = strength(totals.blame, expected, ENOUGH_APART[band - 1]);
+    let strength = strength(totals.blame, expected, ENOUGH_APART[band - 1] + case.patience() * 2.0);
     let (floor, waits) = (FLOORS[band], totals.waits);
     let peers = on_average(peers, |peer| peer.bands.totals[band].waits);
     Finding { strength, symptom: Symptom::Apart { floor, waits, peers } }
@@ -138,8 +159,10 @@ fn steady(own: &Series, peers: &[&Series]) -> Finding {
     Finding { strength, symptom: Symptom::Steady { median: own.median, peers: usual } }
 }
 
-fn stalled(now: Time, own: &Series, peers: &[&Series]) -> Finding {
-    let limit = STALL.max(vitals::bar(among(peers, |peer| peer.median)) * 8);
+fn stalled(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding {
+    let limit = (case.hiccup * 2)
+        .clamp(STALL.0, STALL.1)
+        .max(vitals::bar(among(peers, |peer| peer.median)) * 8);
     let is_alone = among(peers, |peer| peer.totals(now, 0).harm) < MOST_HARM.as_secs_f64() / 2.0;
     let strength = if is_alone { own.stalled.div_duration_f64(limit) } else { 0.0 };
     Finding { strength, symptom: Symptom::Stalled(own.stalled) }
@@ -226,7 +249,7 @@ mod tests {
     use super::*;
 
     const FAST: u64 = 100;
-    const DISK: Case = Case { is_link: false, is_probation: false };
+    const DISK: Case = Case { is_link: false, ..Case::LINK };
 
     /// Reports every 20 ms on waits that take `micros(n)` and start at least 1 ms apart.
     fn series(until: Time, micros: impl Fn(u64) -> u64) -> Series {
@@ -308,8 +331,7 @@ mod tests {
 
     #[test]
     fn a_link_gets_longer() {
-        let link = Case { is_link: true, ..DISK };
-        assert!(!convicts(140, |_| 50_000, |_| FAST, link));
-        assert!(convicts(300, |_| 50_000, |_| FAST, link));
+        assert!(!convicts(140, |_| 50_000, |_| FAST, Case::LINK));
+        assert!(convicts(300, |_| 50_000, |_| FAST, Case::LINK));
     }
 }

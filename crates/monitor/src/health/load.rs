@@ -33,7 +33,7 @@ pub struct Load {
     operations: Fading,
     bytes: Fading,
     demand: Fading,
-    /// Sums over the recent time in which the node was not suspect.
+    /// Sums over the recent time in which the node was in no trouble.
     calm_elapsed: f64,
     calm_demand: f64,
     peak_operations: f64,
@@ -88,7 +88,9 @@ impl Excuse {
 }
 
 impl Load {
-    pub fn record(&mut self, now: Time, window: Duration, effort: &Effort, is_suspect: bool) {
+    pub fn record(&mut self, now: Time, window: Duration, effort: &Effort, is_troubled: bool) {
+        // A node's first window is as long as its host has been up, and would outweigh all the rest.
+        let window = window.min(USUAL);
         let Work { operations, bytes } = effort.demand;
         let demand = operations as f64 + bytes as f64 / OPERATION_BYTES;
         self.elapsed.add(now, PRESENT, window.as_secs_f64());
@@ -102,7 +104,7 @@ impl Load {
                 (self.peak_operations * PEAK_KEEPS).max(effort.peak.operations as f64);
             self.peak_bytes = (self.peak_bytes * PEAK_KEEPS).max(effort.peak.bytes as f64);
         }
-        if !is_suspect {
+        if !is_troubled {
             let kept = super::series::fade(window, USUAL);
             self.calm_elapsed = self.calm_elapsed * kept + window.as_secs_f64();
             self.calm_demand = self.calm_demand * kept + demand;
@@ -164,6 +166,18 @@ mod tests {
             );
         }
         load.excuse(now, TYPICAL).for_disk(Work { operations: 100, bytes: 409_600 }, TYPICAL)
+    }
+
+    #[test]
+    fn a_steady_demand_is_no_surge_however_long_the_node_was_idle_before() {
+        let (mut load, mut now, window) = (Load::default(), Time(0), Duration::from_millis(250));
+        load.record(now, Duration::from_secs(86_400), &Effort::default(), false);
+        for _ in 0..20 {
+            now = now + window;
+            let demand = Work { operations: 600, bytes: 0 };
+            load.record(now, window, &Effort { demand, ..Effort::default() }, false);
+        }
+        assert!(!load.excuse(now, TYPICAL).is_busy());
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod bands;
 mod crowding;
 mod detect;
 mod explain;
+mod hiccups;
 mod links;
 mod load;
 mod paths;
@@ -30,7 +31,7 @@ use ballast_wire::{Message, Outbox};
 use self::crowding::Crowding;
 use self::links::Links;
 use self::paths::Paths;
-use self::record::{KINDS, Norms, Record};
+use self::record::{KINDS, LATENESS, Norms, Record};
 use self::series::SPANS;
 use self::trial::Trials;
 use self::verdict::Charge;
@@ -43,8 +44,6 @@ const RELAPSE: f64 = 0.5;
 /// Strong evidence opens a trial even when weak evidence has filled half of the places.
 const MOST_DISK_TRIALS: usize = 32;
 const MOST_LINK_TRIALS: usize = 4;
-/// Late acknowledgements open a trial at this many seconds of harm, and thrice the typical node's.
-const LATENESS: f64 = 0.02;
 /// How long a verdict gets to go through Raft before it is proposed again.
 const PROPOSE_AGAIN: Duration = Duration::from_millis(200);
 /// A node on probation that has not reported for this long is not proving anything.
@@ -205,8 +204,8 @@ impl Health {
         let all: Vec<_> = up().map(|(_, record)| record).collect();
         self.norms = Norms::of(now, &all, &panel.collect::<Vec<_>>());
 
-        let mut late: Vec<_> = up().map(|(node, record)| (record.lateness(now), *node)).collect();
-        late.retain(|(harm, _)| *harm >= LATENESS + 3.0 * self.norms.lateness);
+        let late = up().filter(|(_, record)| record.is_late(now, &self.norms));
+        let mut late: Vec<_> = late.map(|(node, record)| (record.lateness(now), *node)).collect();
         late.sort_by(|(a, _), (b, _)| b.total_cmp(a));
         let late: Vec<_> = late.into_iter().map(|(_, node)| node).collect();
         let working = up().filter(|(_, record)| now - record.heard < UNHEARD);

@@ -85,7 +85,7 @@ impl Health {
     pub(super) fn consider_path(&mut self, now: Time, state: &State, path: Path) {
         let controls = self.trials.controls.get(&path.0);
         let Some(controls) = controls.filter(|_| self.trials.paths.contains(&path)) else { return };
-        let case = Case { is_link: true, is_probation: state.detours.contains(&path) };
+        let case = Case { is_probation: state.detours.contains(&path), ..Case::LINK };
         let Some(finding) = self.links.judge(now, path, controls, case) else { return };
         if case.is_probation && finding.strength >= RELAPSE {
             self.paths.start_probation(now, path);

@@ -13,7 +13,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(6 * 3600);
 /// The most nodes that may be sidelined at once. If more than that seem sick, the cause is probably
 /// not in the nodes.
 pub fn budget(nodes: usize) -> usize {
-    (nodes / 3).min(2 + nodes / 50)
+    (nodes / 2).min(nodes.saturating_sub(2)).min(2 + nodes / 50)
 }
 
 /// The most paths that primaries are moved for at once.
@@ -55,6 +55,6 @@ mod tests {
 
     #[test]
     fn the_budget_leaves_every_group_two_members() {
-        assert_eq!([2, 3, 5, 6, 9, 90, 1500].map(budget), [0, 1, 1, 2, 2, 3, 32]);
+        assert_eq!([2, 3, 4, 5, 6, 9, 90, 1500].map(budget), [0, 1, 2, 2, 2, 2, 3, 32]);
     }
 }

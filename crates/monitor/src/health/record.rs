@@ -7,11 +7,14 @@ use ballast_map::{Peer, Time};
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{self, Vitals};
 
+use super::hiccups::{self, Hiccups};
 use super::load::{Excuse, Load, Rates};
 use super::series::{Fading, Reading, SPANS, Series};
 
 /// What a failed read counts as.
 const ERROR_HARM: Duration = Duration::from_millis(25);
+/// Late acknowledgements open a trial at this many seconds of harm, and thrice the typical node's.
+pub const LATENESS: f64 = 0.02;
 /// The percentiles that an operator sees cover between one and two of these.
 const SHOWN: Duration = Duration::from_secs(5);
 
@@ -27,6 +30,7 @@ pub const KINDS: [Kind; 2] = [Kind::Reads, Kind::Writes];
 pub struct Record {
     pub heard: Time,
     disk: [Series; 2],
+    hiccups: [Hiccups; 2],
     pub load: Load,
     pub excuse: Excuse,
     pub errors: Fading,
@@ -49,6 +53,8 @@ pub struct Norms {
     medians: [Duration; 2],
     pub rates: Rates,
     pub lateness: f64,
+    /// See [`hiccups`].
+    pub hiccup: Duration,
 }
 
 impl Record {
@@ -58,7 +64,8 @@ impl Record {
 
     pub fn record_disk(&mut self, now: Time, vitals: &Vitals, norms: &Norms, is_suspect: bool) {
         self.heard = now;
-        self.load.record(now, vitals.window, &vitals.effort, is_suspect);
+        let is_troubled = is_suspect && self.is_hurting(now, norms);
+        self.load.record(now, vitals.window, &vitals.effort, is_troubled);
         self.excuse = self.load.excuse(now, norms.rates);
         if now - self.shown_since >= SHOWN {
             self.shown = [Default::default(), std::mem::take(&mut self.shown[0])];
@@ -71,10 +78,21 @@ impl Record {
             let excused = self.excuse.for_disk(timing.ahead, norms.rates);
             let reading = Reading { window: vitals.window, bar, excused };
             self.disk[kind].record(now, timing, reading);
+            self.hiccups[kind].record(now, &timing.waits, reading);
             self.shown[0][kind].add(&timing.waits);
         }
         self.errors.add(now, SPANS[2], vitals.read_errors.into());
         self.disk[Kind::Reads as usize].penalize(now, ERROR_HARM * vitals.read_errors.min(100));
+    }
+
+    /// Whether tenants feel it now, for whatever reason. A trial may go on long after they did.
+    fn is_hurting(&self, now: Time, norms: &Norms) -> bool {
+        let is_slow = |it: &Series| !it.slow_for.is_zero() || it.totals(now, 1).harm >= LATENESS;
+        self.is_late(now, norms) || self.disk.iter().any(is_slow)
+    }
+
+    pub fn is_late(&self, now: Time, norms: &Norms) -> bool {
+        self.lateness(now) >= LATENESS + 3.0 * norms.lateness
     }
 
     /// How much harm others have lately put down to it, in seconds.
@@ -145,6 +163,13 @@ impl Norms {
                 cpu: rate(records, |rates| rates.cpu),
             },
             lateness: median(&|record| record.lateness(now)),
+            hiccup: if std::env::var_os("OLD").is_some() {
+                Duration::ZERO
+            } else {
+                hiccups::usual(records.iter().map(|record| {
+                    record.hiccups.iter().map(|it| it.longest(now)).max().unwrap_or_default()
+                }))
+            },
         }
     }
 }

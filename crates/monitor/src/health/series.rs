@@ -16,7 +16,7 @@ pub const SPANS: [Duration; 3] =
 pub const STEADY: Duration = Duration::from_millis(600);
 /// The first span is for the quickest verdicts, and so takes only the plainest evidence: waits of
 /// at least this long, one after another.
-const PLAINLY_SLOW: Duration = Duration::from_millis(10);
+pub const PLAINLY_SLOW: Duration = Duration::from_millis(10);
 /// The most time that one wait speaks for, when there are few.
 const WAIT_SPEAKS_FOR: Duration = Duration::from_millis(20);
 

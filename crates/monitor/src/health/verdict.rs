@@ -63,7 +63,8 @@ impl Health {
     }
 
     fn case(&self, node: NodeId, is_link: bool) -> Case {
-        Case { is_link, is_probation: self.trials.probationers.contains(&node) }
+        let hiccup = if is_link { Duration::ZERO } else { self.norms.hiccup };
+        Case { is_link, is_probation: self.trials.probationers.contains(&node), hiccup }
     }
 }
 

@@ -6,7 +6,7 @@ use ballast_map::NodeId;
 
 use super::Ward;
 use crate::load::{Load, Profile};
-use crate::world::{Ailment, Port, gateway, micros, millis, seconds};
+use crate::world::{Ailment, Dice, Port, gateway, micros, millis, seconds};
 
 pub struct Shape {
     pub name: &'static str,
@@ -127,6 +127,22 @@ fn lossy(packet_loss: f64) -> Port {
 }
 
 impl Ward {
+    /// Gives each disk a slow spell about every twenty seconds, of any length up to `longest`, as on
+    /// machines that are shared with strangers. To be called at each step.
+    pub fn hiccup(&mut self, age: Duration, longest: Duration) {
+        let (second, within) = (age.as_secs(), millis(age.subsec_millis().into()));
+        for node in self.cluster.nodes().filter(|it| !self.sick.contains(it)).collect::<Vec<_>>() {
+            let mut dice =
+                Dice::new(self.cluster.spec.seed << 40 | second << 16 | u64::from(node.0));
+            let (start, length) =
+                (dice.up_to(seconds(1) - longest), dice.any_scale(millis(10), longest));
+            let delay = dice.any_scale(millis(10), length);
+            let is_slow =
+                dice.chance(0.05) && (start..start + length - delay + millis(5)).contains(&within);
+            self.cluster.afflict(node, is_slow.then_some(Ailment::Slow(delay)));
+        }
+    }
+
     fn blame(&mut self) -> NodeId {
         self.sick.push(self.patient);
         self.patient
