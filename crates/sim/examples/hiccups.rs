@@ -11,7 +11,7 @@ const SEEDS: u64 = 8;
 
 fn main() {
     println!("longest spell   false verdicts in {SEEDS} runs of 2 min   slowest true verdict");
-    for longest in [60, 150, 300].map(millis) {
+    for longest in [60, 300].map(millis) {
         let run = |seed| {
             let profile = Profile { requests_per_second: 2000.0, ..Profile::default() };
             let mut ward = Ward::new(Hardware::Fast, seed, 9, profile);

@@ -64,6 +64,18 @@ fn where_disks_are_known_to_hiccup_a_verdict_waits_longer_but_not_too_long() {
 }
 
 #[test]
+fn a_stall_of_every_disk_at_once_does_not_slow_the_next_verdict() {
+    let mut ward = ward(Hardware::Fast, 2000.0);
+    for node in ward.cluster.nodes().collect::<Vec<_>>() {
+        ward.cluster
+            .afflict(node, Some(Ailment::StopAndGo { stop: millis(150), go: seconds(3600) }));
+    }
+    ward.run(seconds(30), |_, _| {});
+    ward.sicken(SLOW);
+    time_until(&mut ward, true, millis(130));
+}
+
+#[test]
 fn two_sick_nodes_of_five_are_both_sidelined() {
     let shape = SHAPES.iter().find(|shape| shape.name == "two at once").unwrap();
     let outcome = Ward::new(Hardware::Fast, 1, 5, Profile::default()).suffer(shape, seconds(5));

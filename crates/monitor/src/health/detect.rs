@@ -26,6 +26,8 @@ const MARGIN: f64 = 4.0;
 const HICCUPS: f64 = 0.25;
 /// An idle peer's few waits are not multiplied by more than this.
 const MOST_SCALING: f64 = 16.0;
+/// Where no hiccup has been longer than this, one that would convict is unlikely.
+const HARMLESS: Duration = Duration::from_millis(40);
 /// With no more than this allowed for hiccups, a slow disk is still out within a quarter of a second.
 const MOST_PATIENCE: Duration = Duration::from_millis(70);
 /// One wait convicts by itself if it lasts twice as long as a hiccup, within these bounds.
@@ -47,7 +49,7 @@ impl Case {
 
     /// What is added to the harm that convicts.
     fn patience(self) -> f64 {
-        self.hiccup.min(MOST_PATIENCE).as_secs_f64()
+        self.hiccup.saturating_sub(HARMLESS).min(MOST_PATIENCE).as_secs_f64()
     }
 }
 

@@ -15,12 +15,17 @@ const MEMORY: Duration = Duration::from_secs(300);
 /// A longer spell was a sickness.
 const LONGEST: Duration = Duration::from_secs(1);
 
+/// How long the peers are given to say that they were slow too.
+const HEARING: Duration = Duration::from_millis(300);
+
 /// Of one kind of operation on one disk.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Hiccups {
     /// The plainly slow waits since the last prompt ones.
     spell: Duration,
-    /// The longest spell that has ended, in seconds.
+    /// One that has just ended, and when.
+    ended: Option<(Duration, Time)>,
+    /// The longest that this disk had by itself, in seconds.
     longest: Fading,
 }
 
@@ -31,9 +36,17 @@ impl Hiccups {
             self.spell = LONGEST.min(self.spell + wait * count.min(100) as u32);
         }
         if waits.count() > 0 && waits.quantile(0.5) < slow {
-            let spell = std::mem::take(&mut self.spell);
-            let news = spell.saturating_sub(self.longest(now));
-            self.longest.add(now, MEMORY, if spell < LONGEST { news.as_secs_f64() } else { 0.0 });
+            let spell = Some(std::mem::take(&mut self.spell));
+            let spell = spell.filter(|spell| !spell.is_zero() && *spell < LONGEST);
+            self.ended = self.ended.max(spell.map(|spell| (spell, now)));
+        }
+    }
+
+    /// Trouble that `is_shared` convicts nobody anyway, and must not slow the next true verdict.
+    pub fn review(&mut self, now: Time, is_shared: bool) {
+        let heard = self.ended.take_if(|(_, at)| is_shared || now - *at >= HEARING);
+        if let Some((spell, _)) = heard.filter(|_| !is_shared) {
+            self.longest.add(now, MEMORY, spell.saturating_sub(self.longest(now)).as_secs_f64());
         }
     }
 

@@ -196,7 +196,7 @@ impl Health {
             self.records.values_mut().for_each(Record::forgive);
         }
         self.records.retain(|node, _| state.nodes.contains_key(node));
-        self.records.values_mut().for_each(|record| record.forget_old(now));
+        self.records.values_mut().for_each(|record| record.review(now, &self.norms));
         self.links.forget_old(now);
         let is_up = |node: &NodeId| state.map.state_of(*node) == NodeState::Up;
         let up = || self.records.iter().filter(|(node, _)| is_up(node));

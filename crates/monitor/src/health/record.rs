@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ballast_map::{Peer, Time};
 use ballast_wire::Histogram;
-use ballast_wire::vitals::{self, Vitals};
+use ballast_wire::vitals::{self, MOST_HARM, Vitals};
 
 use super::hiccups::{self, Hiccups};
 use super::load::{Excuse, Load, Rates};
@@ -53,6 +53,8 @@ pub struct Norms {
     medians: [Duration; 2],
     pub rates: Rates,
     pub lateness: f64,
+    /// That of a disk, over the middle span.
+    harm: f64,
     /// See [`hiccups`].
     pub hiccup: Duration,
 }
@@ -87,8 +89,16 @@ impl Record {
 
     /// Whether tenants feel it now, for whatever reason. A trial may go on long after they did.
     fn is_hurting(&self, now: Time, norms: &Norms) -> bool {
-        let is_slow = |it: &Series| !it.slow_for.is_zero() || it.totals(now, 1).harm >= LATENESS;
-        self.is_late(now, norms) || self.disk.iter().any(is_slow)
+        let is_slow = self.disk.iter().any(|series| !series.slow_for.is_zero());
+        is_slow || self.harm(now) >= LATENESS || self.is_late(now, norms)
+    }
+
+    fn harm(&self, now: Time) -> f64 {
+        self.disk.iter().map(|series| series.totals(now, 1).harm).fold(0.0, f64::max)
+    }
+
+    fn longest_hiccup(&self, now: Time) -> Duration {
+        self.hiccups.iter().map(|it| it.longest(now)).max().unwrap_or_default()
     }
 
     pub fn is_late(&self, now: Time, norms: &Norms) -> bool {
@@ -127,7 +137,9 @@ impl Record {
         (self.clean_since, self.judged) = (None, None);
     }
 
-    pub fn forget_old(&mut self, now: Time) {
+    pub fn review(&mut self, now: Time, norms: &Norms) {
+        let is_shared = norms.harm > MOST_HARM.as_secs_f64() / 2.0;
+        self.hiccups.iter_mut().for_each(|hiccups| hiccups.review(now, is_shared));
         // An operator will want to know who accused a node that is out.
         self.accusers
             .retain(|_, harm| self.clean_since.is_some() || harm.get(now, SPANS[1]) > 1e-4);
@@ -163,13 +175,8 @@ impl Norms {
                 cpu: rate(records, |rates| rates.cpu),
             },
             lateness: median(&|record| record.lateness(now)),
-            hiccup: if std::env::var_os("OLD").is_some() {
-                Duration::ZERO
-            } else {
-                hiccups::usual(records.iter().map(|record| {
-                    record.hiccups.iter().map(|it| it.longest(now)).max().unwrap_or_default()
-                }))
-            },
+            harm: median(&|record| record.harm(now)),
+            hiccup: hiccups::usual(records.iter().map(|record| record.longest_hiccup(now))),
         }
     }
 }
