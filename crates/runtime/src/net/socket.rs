@@ -84,8 +84,16 @@ pub fn losses(stream: &TcpStream) -> u32 {
     info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).wrapping_add(info.tcpi_rcv_ooopack)
 }
 
+/// Whether the path accounts for so long a `silence`: it is losing packets, or is that slow.
+pub fn is_congested(stream: &impl AsRawFd, silence: Duration) -> bool {
+    let info = info(stream);
+    info.tcpi_retransmits > 0
+        || info.tcpi_retrans > 0
+        || silence < Duration::from_micros(info.tcpi_rtt.into()) * 4
+}
+
 /// What an older kernel does not know is left at zero.
-fn info(stream: &TcpStream) -> libc::tcp_info {
+fn info(stream: &impl AsRawFd) -> libc::tcp_info {
     // SAFETY: it consists of integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (value, mut len) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);

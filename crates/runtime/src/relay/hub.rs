@@ -122,6 +122,7 @@ impl Relay {
         while let Some(ready) = self.poller.ready.pop_front() {
             self.accept_all(began, ready.token as usize);
         }
+        self.ends.iter_mut().for_each(|(_, end)| end.pipe.handle_polled(began));
         let mut scratch = mem::take(&mut self.scratch);
         // Trunks first, so that none is thought silent whose answer is waiting to be read.
         for trunks in [true, false] {
@@ -133,7 +134,7 @@ impl Relay {
         }
         self.scratch = scratch;
         for key in self.keys_where(|end| end.pipe.has_output() || end.beat_due <= began) {
-            self.write(began, key);
+            self.write(key);
         }
         let due = |end: &End| if end.pipe.is_unread { Time(0) } else { end.beat_due };
         self.next_turn = self.ends.iter().map(|(_, end)| due(end)).min().unwrap_or(Time::NEVER);
@@ -146,17 +147,17 @@ impl Relay {
     }
 
     fn read(&mut self, now: Time, key: usize, scratch: &mut [u8]) {
-        match self.ends[key].pipe.read(scratch) {
+        match self.ends[key].pipe.read(now, scratch) {
             Ok(whole) => parcels(whole).for_each(|parcel| self.sort(now, key, parcel)),
             Err(error) => self.close(key, &error),
         }
     }
 
-    fn write(&mut self, now: Time, key: usize) {
+    fn write(&mut self, key: usize) {
         let End { pipe, beat_due, .. } = &mut self.ends[key];
         *beat_due = Time::NEVER;
         if !pipe.has_output() {
-            pipe.push(now, &Label::beat(), &[]);
+            pipe.push(&Label::beat(), &[]);
         }
         if let Err(error) = pipe.flush(self.poller.registry()) {
             self.close(key, &error);
@@ -198,11 +199,13 @@ impl Relay {
             }
             return false;
         };
-        // Daemons send no beats: a paused one gets its parcels when it resumes, as from a link.
+        // Daemons send no beats: a paused one gets its parcels when it resumes, as from a link. What
+        // a host is too far behind for is lost, since over the links it would only add to its trouble.
         let pipe = &mut self.ends[key].pipe;
-        let is_open = pipe.has_room() && !(matches!(to, Name::Trunk(_)) && pipe.is_stalled(now));
-        if is_open {
-            pipe.push(now, parcel.label, parcel.body);
+        let is_open =
+            if matches!(to, Name::Trunk(_)) { !pipe.is_stalled() } else { pipe.has_room() };
+        if is_open && !pipe.is_overflowing() {
+            pipe.push(parcel.label, parcel.body);
         }
         is_open
     }

@@ -10,12 +10,13 @@
 //! with which parcels are sealed, so a relay has no credential and can do no more than the network
 //! could: lose, repeat or delay. Every exchange is safe under those.
 //!
-//! Nothing waits for anything else. A relay gives back a parcel that it cannot pass on promptly, and
+//! Nothing waits for anything else. A relay gives back a parcel that it cannot pass on, and
 //! the sender uses the link, where TCP pushes back on that peer alone. A daemon whose relay is dead
-//! or silent uses its links for everything.
+//! or has stopped uses its links for everything; one that is merely behind is waited for.
 
 mod hub;
 mod parcel;
+mod patience;
 mod pipe;
 mod postbox;
 mod shortcut;

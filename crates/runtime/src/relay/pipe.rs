@@ -1,7 +1,7 @@
 //! A stream of parcels: between a daemon and its relay, or between two relays.
 //!
 //! A relay that has been sent something says something back within [`BEAT_AFTER`], if only a beat. So
-//! a longer silence means that it is paused or cut off, and a pipe with no traffic costs nothing.
+//! a longer silence means that it is behind, paused or cut off, and an idle pipe costs nothing.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read};
@@ -17,11 +17,13 @@ use socket2::{SockAddr, Socket};
 use zerocopy::IntoBytes;
 
 use super::parcel::{Kind, LABEL_LEN, Label, whole_len};
+use super::patience::Patience;
+use crate::net::socket::is_congested;
 
 pub const BEAT_AFTER: Duration = Duration::from_millis(20);
-/// Short enough that a peer's ping, sent over the link, is answered before anybody complains.
-const STALLED_AFTER: Duration = Duration::from_millis(80);
 const MOST_QUEUED: usize = 4 << 20;
+/// A trunk carries a whole host's traffic, and its queue is what a brief overload is ridden out in.
+const MOST_ON_TRUNK: usize = 16 << 20;
 /// A queue that has grown beyond this gives its memory back once it is empty.
 const KEPT_CAPACITY: usize = 256 << 10;
 const READ_AT_ONCE: usize = 512 << 10;
@@ -34,8 +36,9 @@ pub struct Pipe {
     /// The start of a parcel whose end has yet to come.
     partial: Vec<u8>,
     queue: VecDeque<u8>,
-    /// When the first parcel went that nothing has come after.
-    unanswered_since: Time,
+    patience: Patience,
+    /// A parcel has been queued since the last flush.
+    wants_answer: bool,
     pub is_unread: bool,
     is_ending: bool,
     /// The socket is full, and an event will say when it is not.
@@ -51,8 +54,8 @@ impl Pipe {
             token,
             partial: Vec::new(),
             queue: VecDeque::new(),
-            // Nothing is entrusted to it until the other end has spoken.
-            unanswered_since: Time(0),
+            patience: Patience::default(),
+            wants_answer: false,
             is_unread: false,
             is_ending: false,
             is_blocked: false,
@@ -64,12 +67,23 @@ impl Pipe {
         self.is_unread |= event.is_readable() || self.is_ending;
     }
 
-    pub fn is_stalled(&self, now: Time) -> bool {
-        now - self.unanswered_since >= STALLED_AFTER
+    /// Call it once all the events up to `now` have been handled.
+    pub fn handle_polled(&mut self, now: Time) {
+        if !self.is_unread {
+            self.patience.handle_silence(now, |silence| is_congested(&self.socket, silence));
+        }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.patience.is_stalled()
     }
 
     pub fn has_room(&self) -> bool {
         self.queue.len() < MOST_QUEUED
+    }
+
+    pub fn is_overflowing(&self) -> bool {
+        self.queue.len() >= MOST_ON_TRUNK
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -80,16 +94,14 @@ impl Pipe {
         !self.queue.is_empty()
     }
 
-    pub fn push(&mut self, now: Time, label: &Label, body: &[u8]) {
-        if label.kind() == Kind::Outward {
-            self.unanswered_since = self.unanswered_since.min(now);
-        }
+    pub fn push(&mut self, label: &Label, body: &[u8]) {
+        self.wants_answer |= label.kind() == Kind::Outward;
         self.queue.extend(label.as_bytes());
         self.queue.extend(body);
     }
 
     /// Reads once, and returns the parcels that are now whole.
-    pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> io::Result<&'a mut [u8]> {
+    pub fn read<'a>(&mut self, now: Time, scratch: &'a mut [u8]) -> io::Result<&'a mut [u8]> {
         let kept = self.partial.len();
         let len = match self.socket.read(&mut scratch[kept..kept + READ_AT_ONCE]) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
@@ -99,7 +111,7 @@ impl Pipe {
         // A short read has emptied the socket, which saves the call that would say so.
         self.is_unread = len == READ_AT_ONCE || (self.is_ending && len > 0);
         if len > 0 {
-            self.unanswered_since = Time::NEVER;
+            self.patience.handle_heard(now);
         }
         scratch[..kept].copy_from_slice(&self.partial);
         let filled = &mut scratch[..kept + len];
@@ -117,6 +129,9 @@ impl Pipe {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 written => _ = self.queue.drain(..written?),
             }
+        }
+        if std::mem::take(&mut self.wants_answer) {
+            self.patience.handle_sent(crate::now());
         }
         if !self.has_output() {
             self.queue.clear();

@@ -55,23 +55,27 @@ impl Postbox {
         }
     }
 
-    /// The way to the relay, if parcels would go promptly.
-    pub(super) fn open_pipe(&mut self, now: Time) -> Option<&mut Pipe> {
-        self.pipe.as_mut().filter(|pipe| pipe.has_room() && !pipe.is_stalled(now))
+    /// The way to the relay, unless it is full or has stopped.
+    pub(super) fn open_pipe(&mut self) -> Option<&mut Pipe> {
+        self.pipe.as_mut().filter(|pipe| pipe.has_room() && !pipe.is_stalled())
     }
 
     /// The parcel is for a link that has closed. Its sender may not have heard, and will by using it.
-    pub fn refuse(&mut self, now: Time, mut parcel: Parcel) {
-        if let Some(pipe) = self.open_pipe(now).filter(|_| parcel.label.kind() == Kind::Outward) {
+    pub fn refuse(&mut self, mut parcel: Parcel) {
+        if let Some(pipe) = self.open_pipe().filter(|_| parcel.label.kind() == Kind::Outward) {
             parcel.turn_back();
-            pipe.push(now, parcel.label, parcel.body);
+            pipe.push(parcel.label, parcel.body);
         }
     }
 
     /// Returns whole parcels.
-    pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> &'a mut [u8] {
-        let Some(pipe) = self.pipe.as_mut().filter(|pipe| pipe.is_unread) else { return &mut [] };
-        pipe.read(scratch).inspect_err(|error| self.fail(error)).unwrap_or_default()
+    pub fn read<'a>(&mut self, now: Time, scratch: &'a mut [u8]) -> &'a mut [u8] {
+        let Some(pipe) = &mut self.pipe else { return &mut [] };
+        pipe.handle_polled(now);
+        if !pipe.is_unread {
+            return &mut [];
+        }
+        pipe.read(now, scratch).inspect_err(|error| self.fail(error)).unwrap_or_default()
     }
 
     /// Sends the turn's parcels, or else looks for the relay.
@@ -92,7 +96,7 @@ impl Postbox {
         socket.connect(&pipe::local_address(self.relay)?)?;
         pipe::check_user(&socket)?;
         let pipe = self.pipe.insert(Pipe::new(socket, registry, Token(Self::KEY))?);
-        pipe.push(now, &Label::claim(self.number), &[]);
+        pipe.push(&Label::claim(self.number), &[]);
         pipe.flush(registry)?;
         tracing::info!(relay = %self.relay, "connected to the relay");
         self.has_warned = false;

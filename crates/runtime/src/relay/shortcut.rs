@@ -66,17 +66,12 @@ impl Shortcut {
             self.handle_bulk(now);
         }
         let outbound = self.sending.as_mut().filter(|_| now >= self.direct_until);
-        let Some((Outbound { offer, seal, sent }, pipe)) = outbound.zip(postbox.open_pipe(now))
-        else {
+        let Some((Outbound { offer, seal, sent }, pipe)) = outbound.zip(postbox.open_pipe()) else {
             return false;
         };
         *sent += 1;
         seal.close(*sent, frames);
-        pipe.push(
-            now,
-            &Label::outward(offer.relay, offer.slot, self.slot, *sent, frames.len()),
-            frames,
-        );
+        pipe.push(&Label::outward(offer.relay, offer.slot, self.slot, *sent, frames.len()), frames);
         true
     }
 

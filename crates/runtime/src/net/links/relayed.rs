@@ -47,12 +47,12 @@ impl Links {
     pub(super) fn read_parcels(&mut self, now: Time, machine: &mut impl Machine) {
         let Some(mut postbox) = self.postbox.take() else { return };
         let mut scratch = mem::take(&mut postbox.scratch);
-        for parcel in parcels(postbox.read(&mut scratch)) {
+        for parcel in parcels(postbox.read(now, &mut scratch)) {
             let slot = parcel.label.destination();
             let key = slot.link as Key;
             let shortcut = self.open.get(key).and_then(|open| open.shortcut.as_ref());
             if shortcut.is_none_or(|shortcut| shortcut.slot != slot) {
-                postbox.refuse(now, parcel);
+                postbox.refuse(parcel);
             } else if let Err(error) = self.handle_parcel(now, key, parcel, machine) {
                 self.fail(key, &error);
             }
