@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_map::{
-    ChunkKey, Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, Peer, Span,
-    Time,
+    ChunkKey, Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeState,
+    Peer, Span, Time,
 };
 use ballast_store::{ReadId, Store, Ticket, Want};
 use ballast_wire::client::{Outcome, Refusal, Reply, Request};
@@ -126,6 +126,12 @@ impl Context {
     /// Groups are never taken off the map, so one that we have met is there.
     pub fn layout(&self, group: GroupId) -> &Group {
         self.map().group(group).expect("the group is on the map")
+    }
+
+    /// Whether `node` is sidelined, and learns only so that its copy stays nearly current.
+    pub fn is_bystander(&self, group: GroupId, node: NodeId) -> bool {
+        self.layout(group).learner(node).is_some_and(|learner| !learner.wanted)
+            && self.map().state_of(node) == NodeState::Sidelined
     }
 
     /// A number that this process has not used before.

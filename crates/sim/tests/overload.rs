@@ -1,4 +1,5 @@
-//! A machine that is swamped is neither dead nor sick, and does not hide one that is.
+//! A machine that is swamped is neither dead nor cut off, and does not hide one that is. It may be
+//! sidelined as a whole, which would spare it the load; so most of this is also played without that.
 //!
 //! Each rack stands for a machine. `bench/overload` does the same with real TCP behind a narrow link.
 
@@ -40,8 +41,9 @@ impl Fleet {
     }
 
     /// The load rises, and the first machine's link overflows.
-    fn swamped() -> Self {
+    fn swamped(isolation: bool) -> Self {
         let mut fleet = Self::under_load();
+        fleet.cluster.order(Order::Set(Setting::Isolation(isolation)));
         fleet.load.profile.requests_per_second *= 4.0;
         fleet.drop_packets_of(0);
         fleet.run(seconds(15));
@@ -63,30 +65,43 @@ impl Fleet {
 }
 
 #[test]
-fn a_swamped_machine_gets_no_verdict() {
-    assert_eq!(Fleet::swamped().verdicts(), []);
+fn a_swamped_machine_that_is_kept_in_gets_no_verdict() {
+    assert_eq!(Fleet::swamped(false).verdicts(), []);
+}
+
+#[test]
+fn a_swamped_machine_gets_no_verdict_but_one_on_the_whole() {
+    let mut fleet = Fleet::swamped(true);
+    let (verdicts, machine) = (fleet.verdicts(), fleet.machine(0));
+    assert_eq!(verdicts.len(), machine.len(), "{verdicts:?}");
+    for ((kind, text), node) in verdicts.into_iter().zip(machine) {
+        assert_eq!(kind, EventKind::Sidelined);
+        assert!(text.starts_with(&format!("node-{node}: its host cannot keep up")), "{text}");
+    }
 }
 
 #[test]
 fn a_swamped_machine_hides_no_real_failure() {
-    let mut fleet = Fleet::swamped();
-    let (there, elsewhere) = (fleet.machine(0), fleet.machine(1));
-    fleet.cluster.pause(elsewhere[0]);
-    assert!(fleet.is_down_after(elsewhere[0], millis(500)));
-    fleet.cluster.kill(there[0]);
-    assert!(fleet.is_down_after(there[0], millis(750)));
-    fleet.cluster.pause(there[1]);
-    assert!(fleet.is_down_after(there[1], millis(2500)));
+    for mut fleet in [false, true].map(Fleet::swamped) {
+        let (there, elsewhere) = (fleet.machine(0), fleet.machine(1));
+        fleet.cluster.pause(elsewhere[0]);
+        assert!(fleet.is_down_after(elsewhere[0], millis(500)));
+        fleet.cluster.kill(there[0]);
+        assert!(fleet.is_down_after(there[0], millis(750)));
+        fleet.cluster.pause(there[1]);
+        assert!(fleet.is_down_after(there[1], millis(2500)));
+    }
 }
 
 #[test]
 fn a_machine_that_loses_power_is_out_as_soon_as_one_node_would_be() {
-    for mut fleet in [Fleet::under_load(), Fleet::swamped()] {
-        let machine = fleet.machine(1);
+    for mut fleet in [Fleet::under_load(), Fleet::swamped(false), Fleet::swamped(true)] {
+        let (machine, mut earlier) = (fleet.machine(1), fleet.verdicts());
+        earlier.retain(|(_, text)| text.contains("its host cannot keep up"));
         machine.iter().for_each(|node| fleet.cluster.power_off(*node));
         fleet.run(millis(500));
         assert!(machine.iter().all(|node| !fleet.cluster.map().is_alive(*node)));
-        assert_eq!(fleet.verdicts().len(), machine.len());
+        assert_eq!(fleet.verdicts().len(), earlier.len() + machine.len());
     }
 }
 

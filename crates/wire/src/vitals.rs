@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{Incarnation, NodeId};
+use ballast_map::{Incarnation, NodeId, mix};
 use serde::{Deserialize, Serialize};
 
 use crate::Histogram;
@@ -32,6 +32,8 @@ pub struct Vitals {
     pub effort: Effort,
     /// The backups that were late to acknowledge, with the [`harm`] done.
     pub late: Vec<(NodeId, Duration)>,
+    /// An [`AckSample`].
+    pub acks: Vec<(NodeId, Duration)>,
     /// As [`Watch`] asked.
     pub links: Vec<(NodeId, Pings)>,
 }
@@ -100,6 +102,30 @@ pub fn harm(wait: Duration, bar: Duration) -> Duration {
     }
     let severity = (wait - bar).div_duration_f64(bar.saturating_mul(7).min(GRAVE));
     wait.min(MOST_HARM).mul_f64(severity.min(1.0))
+}
+
+/// A few of a primary's waits for acknowledgements, each as likely to be kept as any other.
+#[derive(Debug, Default)]
+pub struct AckSample {
+    kept: Vec<(NodeId, Duration)>,
+    seen: u64,
+}
+
+impl AckSample {
+    pub const SIZE: usize = 8;
+
+    pub fn add(&mut self, node: NodeId, wait: Duration) {
+        self.seen += 1;
+        if self.kept.len() < Self::SIZE {
+            self.kept.push((node, wait));
+        } else if let Some(place) = self.kept.get_mut((mix(self.seen) % self.seen) as usize) {
+            *place = (node, wait);
+        }
+    }
+
+    pub fn take(&mut self) -> Vec<(NodeId, Duration)> {
+        std::mem::take(self).kept
+    }
 }
 
 /// Adds up the harm that each node does by answering late, to name the worst few.

@@ -122,6 +122,11 @@ impl Load {
         }
     }
 
+    /// Over the last few seconds in which the node was not suspect.
+    pub fn usual_demand(&self) -> f64 {
+        self.calm_demand / self.calm_elapsed.max(1e-6)
+    }
+
     pub fn operations_per_second(&self, then: Time) -> f64 {
         self.operations.get(then, PRESENT) / self.elapsed.get(then, PRESENT).max(1e-6)
     }

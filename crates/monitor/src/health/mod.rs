@@ -3,14 +3,16 @@
 //! Each node's reports are added to its `record`, less what its `load` explains. A little evidence
 //! opens a `trial`, in which the suspect and a panel of its peers are measured side by side. The
 //! `verdict` applies the rules of `detect` to that, within the `policy`. The same rules judge the
-//! `links` that witnesses ping, and single `paths` between two healthy ends. Only verdicts go through
-//! Raft: a new leader starts with no evidence, and needs a few reports to have enough.
+//! `links` that witnesses ping, and single `paths` between two healthy ends. Whole `hosts` are judged
+//! apart. Only verdicts go through Raft: a new leader starts with no evidence, and needs a few
+//! reports to have enough.
 
 mod bands;
 mod crowding;
 mod detect;
 mod explain;
 mod hiccups;
+mod hosts;
 mod links;
 mod load;
 mod paths;
@@ -20,15 +22,17 @@ mod series;
 mod trial;
 mod verdict;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{NodeId, NodeState, Peer, Time};
 use ballast_wire::control::{ToGateway, ToNode};
-use ballast_wire::vitals::{Lateness, Vitals, Watch};
+use ballast_wire::vitals::{AckSample, Lateness, Vitals, Watch};
 use ballast_wire::{Message, Outbox};
 
 use self::crowding::Crowding;
+use self::hosts::Hosts;
 use self::links::Links;
 use self::paths::Paths;
 use self::record::{KINDS, LATENESS, Norms, Record};
@@ -48,6 +52,8 @@ const MOST_LINK_TRIALS: usize = 4;
 const PROPOSE_AGAIN: Duration = Duration::from_millis(200);
 /// A node on probation that has not reported for this long is not proving anything.
 const UNHEARD: Duration = Duration::from_secs(1);
+/// The same for one that is not watched, and so may have nothing to report but its calm probes.
+const UNHEARD_UNWATCHED: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Health {
@@ -56,6 +62,7 @@ pub struct Health {
     paths: Paths,
     norms: Norms,
     crowding: Crowding,
+    hosts: Hosts,
     trials: Trials,
     /// What everyone was last asked to measure, and when.
     watches: BTreeMap<Peer, (Watch, Time)>,
@@ -63,6 +70,7 @@ pub struct Health {
     is_isolating: bool,
     has_new_trial: bool,
     verdicts: Vec<Command>,
+    host_verdicts: Vec<Command>,
 }
 
 impl Health {
@@ -110,12 +118,14 @@ impl Health {
     }
 
     pub fn has_verdicts(&self) -> bool {
-        !self.verdicts.is_empty()
+        !self.verdicts.is_empty() || !self.host_verdicts.is_empty()
     }
 
     /// While nodes all over the cluster are silent to each other, slowness singles nobody out.
+    /// But one host that lags makes such an uproar by itself, and is convicted by the calm elsewhere.
     pub fn decide(&mut self, is_uproar: bool, commands: &mut Vec<Command>) {
         commands.extend(self.verdicts.drain(..).filter(|_| !is_uproar));
+        commands.append(&mut self.host_verdicts);
     }
 
     fn consider_disk(&mut self, now: Time, state: &State, node: NodeId) {
@@ -171,7 +181,8 @@ impl Health {
     /// Whether one more node may be sidelined.
     fn has_place(&self, now: Time, state: &State) -> bool {
         let is_out = |(id, node): &(&NodeId, &crate::state::Node)| {
-            node.state() == NodeState::Sidelined || self.is_being_judged(now, **id)
+            (node.state() == NodeState::Sidelined || self.is_being_judged(now, **id))
+                && !self.hosts.is_out(**id)
         };
         state.nodes.iter().filter(is_out).count() < policy::budget(state.nodes.len())
     }
@@ -182,7 +193,7 @@ impl Health {
         let is_grave = |record: &Record| record.was_grave.is_some_and(is_recent);
         let is_urgent = self.records.get(&newcomer).is_some_and(is_grave);
         let candidates = self.records.iter().filter_map(|(id, record)| {
-            let since = record.clean_since?;
+            let since = record.clean_since.filter(|_| !self.hosts.is_out(*id))?;
             (!is_recent(since) || is_urgent && !is_grave(record)).then_some((since, *id))
         });
         candidates.min().map(|(_, node)| node)
@@ -219,13 +230,13 @@ impl Health {
                 self.paths.suspect(now, (accuser, node), LATENESS);
             }
         }
+        self.review_hosts(now, state);
         self.review_paths(now, state);
         self.review_probations(now, state);
     }
 
     fn review_probations(&mut self, now: Time, state: &State) {
-        let needed =
-            if self.trials.probationers.is_empty() { BTreeSet::new() } else { needed(state) };
+        let needed = LazyCell::new(|| needed(state));
         self.trials.probationers.clear();
         for (&id, node) in &state.nodes {
             self.forgive_if_readmitted(state, id);
@@ -235,8 +246,9 @@ impl Health {
                 record.clean_since = None;
                 continue;
             }
-            self.trials.probationers.push(id);
-            let since = record.clean_since.filter(|_| now - record.heard < UNHEARD).unwrap_or(now);
+            self.trials.probationers.extend((!self.hosts.is_out(id)).then_some(id));
+            let unheard = if self.hosts.is_out(id) { UNHEARD_UNWATCHED } else { UNHEARD };
+            let since = record.clean_since.filter(|_| now - record.heard < unheard).unwrap_or(now);
             record.clean_since = Some(since);
             if now - since >= policy::probation(node.offences)
                 || now - since >= policy::probation_if_needed(node.offences) && needed.contains(&id)
@@ -308,5 +320,7 @@ fn needed(state: &State) -> BTreeSet<NodeId> {
 fn is_plausible(vitals: &Vitals) -> bool {
     let times = [vitals.window, vitals.reads.pending, vitals.writes.pending];
     let waits = [&vitals.reads.waits, &vitals.writes.waits];
-    times.iter().all(|time| time.as_secs() < 1 << 32) && waits.iter().all(|it| it.count() < 1 << 32)
+    times.iter().all(|time| time.as_secs() < 1 << 32)
+        && waits.iter().all(|it| it.count() < 1 << 32)
+        && vitals.acks.len() <= AckSample::SIZE
 }

@@ -16,6 +16,11 @@ pub fn budget(nodes: usize) -> usize {
     (nodes / 2).min(nodes.saturating_sub(2)).min(2 + nodes / 50)
 }
 
+/// The same for whole hosts. Groups that have members on two of them need new copies.
+pub fn host_budget(hosts: usize) -> usize {
+    1 + hosts / 20
+}
+
 /// The most paths that primaries are moved for at once.
 pub fn most_detours(nodes: usize) -> usize {
     3 + nodes / 50

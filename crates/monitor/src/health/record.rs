@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{Peer, Time};
+use ballast_map::{NodeId, Peer, Time};
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{self, MOST_HARM, Vitals};
 
@@ -36,6 +36,8 @@ pub struct Record {
     pub errors: Fading,
     /// The harm that each primary or gateway has put down to its late answers.
     pub accusers: BTreeMap<Peer, Fading>,
+    /// The last waits for acknowledgements that it reported, and when.
+    pub acks: (Time, Vec<(NodeId, Duration)>),
     pub was_out: bool,
     /// Since when it has been faultless, while it is on probation.
     pub clean_since: Option<Time>,
@@ -66,6 +68,9 @@ impl Record {
 
     pub fn record_disk(&mut self, now: Time, vitals: &Vitals, norms: &Norms, is_suspect: bool) {
         self.heard = now;
+        if !vitals.acks.is_empty() {
+            self.acks = (now, vitals.acks.clone());
+        }
         let is_troubled = is_suspect && self.is_hurting(now, norms);
         self.load.record(now, vitals.window, &vitals.effort, is_troubled);
         self.excuse = self.load.excuse(now, norms.rates);

@@ -103,6 +103,11 @@ impl Node {
         }
     }
 
+    /// Even if it is down just now: a host that cannot keep up has nodes that come and go.
+    pub fn may_be_sidelined(&self) -> bool {
+        self.sideline.is_none() && self.presence != Presence::Lost
+    }
+
     /// Whether groups may have their home on it.
     pub fn takes_data(&self) -> bool {
         !self.draining && !self.out
@@ -223,7 +228,7 @@ impl State {
                 }
                 self.sideline(id, Sideline { reason: reason.into(), by_operator: false });
             }
-            NodeCommand::Sideline { reason } if isolation && node.state() == NodeState::Up => {
+            NodeCommand::Sideline { reason } if isolation && node.may_be_sidelined() => {
                 self.sideline(id, Sideline { reason, by_operator: false });
             }
             NodeCommand::Readmit if node.sideline.as_ref().is_some_and(|it| !it.by_operator) => {

@@ -17,6 +17,8 @@ use crate::context::Context;
 
 /// How long the log may stand still before we ask whether we have missed something.
 const ASK_AFTER: Duration = Duration::from_millis(250);
+/// A bystander's stands still because it has been let go, and it has enough to do.
+const BYSTANDER_ASKS_AFTER: Duration = Duration::from_secs(10);
 /// A learner whose disk is this far behind stops following, and is caught up later.
 const MOST_LEARNER_BACKLOG: usize = 16 << 20;
 
@@ -232,7 +234,8 @@ impl Follower {
 
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context, replica: &Replica) -> bool {
-        if cx.now - self.quiet_since < ASK_AFTER {
+        let quiet = cx.now - self.quiet_since;
+        if quiet < ASK_AFTER || quiet < BYSTANDER_ASKS_AFTER && cx.is_bystander(replica.id, cx.id) {
             return false;
         }
         self.quiet_since = cx.now;

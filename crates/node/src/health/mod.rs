@@ -11,7 +11,7 @@ use std::time::Duration;
 use ballast_map::{Map, NodeId, Time};
 use ballast_store::device::{Io, IoId};
 use ballast_wire::control::FromNode;
-use ballast_wire::vitals::{Lateness, Vitals, Watch};
+use ballast_wire::vitals::{AckSample, Lateness, Vitals, Watch};
 use ballast_wire::{Allowance, AwakeClock, Message, Pinger, Usual};
 
 use self::disk::DiskTimes;
@@ -38,6 +38,7 @@ pub(crate) struct Health {
     /// it only raises suspicion.
     usual_ack: Usual,
     late: Lateness,
+    acks: AckSample,
     pinger: Pinger,
     watch: Watch,
     watch_ends: Time,
@@ -69,7 +70,13 @@ impl Health {
     /// `node` had an entry on its disk this long after we, as primary, sent it.
     pub fn acknowledged(&mut self, node: NodeId, latency: Duration) {
         self.usual_ack.record(latency);
+        self.acks.add(node, latency);
         self.late.add(node, self.usual_ack.harm(latency));
+    }
+
+    /// That harms nobody, but shows whether it could keep up if it were let back in.
+    pub fn waited_for_bystander(&mut self, node: NodeId, latency: Duration) {
+        self.acks.add(node, latency);
     }
 
     pub fn handle_pong(&mut self, now: Time, node: NodeId, token: u64) {
@@ -128,6 +135,7 @@ impl Health {
         let mut vitals = Vitals { window, ..Vitals::default() };
         self.disk.report(awake, &mut vitals);
         (vitals.late, vitals.links) = (self.late.take(), self.pinger.report());
+        vitals.acks = self.acks.take();
         vitals.effort.cpu = self.cpu.0.saturating_sub(replace(&mut self.cpu.1, self.cpu.0));
         Some(vitals)
     }

@@ -30,6 +30,8 @@ const LAZY_COMMIT_BYTES: usize = 8 << 10;
 pub(super) struct Stream {
     pub node: NodeId,
     pub durable: u64,
+    /// Nobody waits for a [bystander](Context::is_bystander), so its silence is not looked into.
+    pub is_bystander: bool,
     told_commit: u64,
     /// What it could let go if it were told the commit point.
     untold_bytes: usize,
@@ -67,6 +69,7 @@ impl Stream {
         Self {
             node,
             durable: 0,
+            is_bystander: false,
             told_commit: 0,
             untold_bytes: 0,
             wants_commit: 0,
@@ -78,8 +81,14 @@ impl Stream {
     pub fn send(&mut self, cx: &mut Context, replica: &Replica, entry: Entry) {
         (self.told_commit, self.untold_bytes) = (replica.log(cx).commit.sequence, 0);
         self.owed_since.get_or_insert(cx.now);
-        cx.peers.expect(cx.now, self.node);
+        self.expect(cx);
         replica.lead(cx, self.node, Lead::Append { entry, commit: self.told_commit });
+    }
+
+    fn expect(&self, cx: &mut Context) {
+        if !self.is_bystander {
+            cx.peers.expect(cx.now, self.node);
+        }
     }
 
     pub fn send_after(&mut self, cx: &mut Context, replica: &Replica, sequence: u64) {
@@ -114,7 +123,7 @@ impl Stream {
 
     pub fn probe(&self, cx: &mut Context, replica: &Replica) {
         if cx.may_answer(self.node) {
-            cx.peers.expect(cx.now, self.node);
+            self.expect(cx);
             replica.lead(cx, self.node, Lead::Probe { last: replica.last(cx).sequence });
         }
     }

@@ -20,6 +20,10 @@ use crate::group::Replica;
 /// A pupil this many bytes behind is let go, and caught up again after a rest.
 const MOST_BEHIND: usize = 8 << 20;
 const REST: Duration = Duration::from_millis(500);
+/// So is a bystander that is this long behind, or a host that cannot keep up would go on being sent
+/// all that it cannot take. Its rests double, up to so many times.
+const LONGEST_BEHIND: Duration = Duration::from_secs(1);
+const MOST_DOUBLINGS: u8 = 4;
 /// How long a pupil may say nothing, though probed, before its lesson is begun again.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How long commits may wait for a pupil that we have not yet asked to promote.
@@ -36,10 +40,17 @@ pub(super) struct Pupil {
     /// When the stage began, or we last repeated its request.
     since: Time,
     heard: Time,
-    /// The sequence and size of what it has yet to acknowledge.
-    behind: VecDeque<(u64, usize)>,
+    behind: VecDeque<Unacknowledged>,
     behind_bytes: usize,
     bytes_copied: u64,
+    /// How many lessons in a row it has been let go from.
+    failures: u8,
+}
+
+struct Unacknowledged {
+    sequence: u64,
+    bytes: usize,
+    sent: Time,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -62,6 +73,7 @@ impl Pupil {
         node: NodeId,
         incarnation: Incarnation,
         lesson: Lesson,
+        failures: u8,
     ) -> Self {
         let log = replica.log(cx);
         let (commit, requests) = (log.commit, log.requests.clone());
@@ -72,6 +84,7 @@ impl Pupil {
             Lead::Learn { lesson, incarnation, commit, last, requests, resumed },
         );
         let mut stream = Stream::new(node);
+        stream.is_bystander = cx.is_bystander(replica.id, node);
         stream.send_after(cx, replica, commit.sequence);
         let (since, heard, behind) = (cx.now, cx.now, Default::default());
         Self {
@@ -84,6 +97,7 @@ impl Pupil {
             behind,
             behind_bytes: 0,
             bytes_copied: 0,
+            failures,
         }
     }
 
@@ -93,6 +107,16 @@ impl Pupil {
 
     fn is_joining(&self) -> bool {
         matches!(self.stage, Stage::Joining { .. } | Stage::Asked)
+    }
+
+    /// How long it has owed its oldest acknowledgement.
+    fn lag(&self, now: Time) -> Duration {
+        self.behind.front().map_or(Duration::ZERO, |oldest| now - oldest.sent)
+    }
+
+    fn has_rested(&self, now: Time) -> bool {
+        let doublings = if self.stream.is_bystander { self.failures } else { 0 };
+        self.stage == Stage::Resting && now - self.since >= REST * (1 << doublings)
     }
 
     pub fn stream(&mut self) -> Option<&mut Stream> {
@@ -105,7 +129,8 @@ impl Pupil {
         }
         if self.stage != Stage::Resting {
             let bytes = size_of::<Entry>() + entry.data_len();
-            self.behind.push_back((entry.position.sequence, bytes));
+            let (sequence, sent) = (entry.position.sequence, cx.now);
+            self.behind.push_back(Unacknowledged { sequence, bytes, sent });
             self.behind_bytes += bytes;
             self.stream.send(cx, replica, entry.clone());
         }
@@ -115,9 +140,12 @@ impl Pupil {
         (self.heard, self.bytes_copied) = (cx.now, self.bytes_copied.max(ack.bytes_copied));
         self.stream.acknowledge(cx, replica, ack);
         let durable = self.stream.durable;
-        while let Some((_, bytes)) = self.behind.pop_front_if(|(sequence, _)| *sequence <= durable)
+        if self.stream.is_bystander && self.behind.front().is_some_and(|it| it.sequence <= durable)
         {
-            self.behind_bytes -= bytes;
+            cx.health.waited_for_bystander(self.stream.node, self.lag(cx.now));
+        }
+        while let Some(entry) = self.behind.pop_front_if(|entry| entry.sequence <= durable) {
+            self.behind_bytes -= entry.bytes;
         }
         let commit = replica.log(cx).commit.sequence;
         let lacks_applied = ack.resend_after.is_some_and(|sequence| sequence.max(durable) < commit);
@@ -142,10 +170,16 @@ impl Pupil {
 
     fn tick(&mut self, cx: &mut Context, replica: &Replica) {
         let (age, silence) = (cx.now - self.since, cx.now - self.heard);
+        self.stream.is_bystander = cx.is_bystander(replica.id, self.stream.node);
+        let lags = self.stream.is_bystander && self.lag(cx.now) > LONGEST_BEHIND;
         match self.stage {
             Stage::Resting => return,
             Stage::Asked if age >= ASK_AGAIN => self.ask(cx, replica),
             Stage::Asked => {}
+            _ if lags => {
+                cx.health.waited_for_bystander(self.stream.node, self.lag(cx.now));
+                return self.enter(cx.now, Stage::Resting);
+            }
             Stage::Joining { .. } if age >= JOIN_PATIENCE => self.enter(cx.now, Stage::Balked),
             Stage::Balked if age >= REST => self.enter(cx.now, Stage::CaughtUp),
             Stage::CatchingUp if silence >= PATIENCE => self.enter(cx.now, Stage::Resting),
@@ -225,14 +259,18 @@ impl Primary {
         }
         self.pupils.retain(|pupil| match pupil.stage {
             Stage::Asked => true,
-            Stage::Resting if cx.now - pupil.since >= REST => false,
             _ => due.contains(&(pupil.stream.node, pupil.incarnation)),
         });
         for (node, incarnation) in due {
-            if !self.pupils.iter().any(|pupil| pupil.stream.node == node) {
-                let lesson = self.next_lesson();
-                self.pupils.push(Pupil::begin(cx, replica, node, incarnation, lesson));
-            }
+            let failures = match self.pupils.iter().position(|pupil| pupil.stream.node == node) {
+                Some(at) if self.pupils[at].has_rested(cx.now) => {
+                    (self.pupils.remove(at).failures + 1).min(MOST_DOUBLINGS)
+                }
+                Some(_) => continue,
+                None => 0,
+            };
+            let lesson = self.next_lesson();
+            self.pupils.push(Pupil::begin(cx, replica, node, incarnation, lesson, failures));
         }
     }
 
