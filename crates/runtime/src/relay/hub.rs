@@ -122,7 +122,7 @@ impl Relay {
         while let Some(ready) = self.poller.ready.pop_front() {
             self.accept_all(began, ready.token as usize);
         }
-        self.ends.iter_mut().for_each(|(_, end)| end.pipe.handle_polled(began));
+        self.give_back_stuck(began);
         let mut scratch = mem::take(&mut self.scratch);
         // Trunks first, so that none is thought silent whose answer is waiting to be read.
         for trunks in [true, false] {
@@ -144,6 +144,14 @@ impl Relay {
 
     fn keys_where(&self, wanted: impl Fn(&End) -> bool) -> Vec<usize> {
         self.ends.iter().filter(|(_, end)| wanted(end)).map(|(key, _)| key).collect()
+    }
+
+    fn give_back_stuck(&mut self, now: Time) {
+        let stuck = self.ends.iter_mut().flat_map(|(_, end)| end.pipe.handle_polled(now));
+        for parcel in parcels(&mut stuck.collect::<Vec<_>>()) {
+            self.counts.returned += 1;
+            self.pass_on(now, Name::Postbox(parcel.label.destination().postbox), &parcel);
+        }
     }
 
     fn read(&mut self, now: Time, key: usize, scratch: &mut [u8]) {
@@ -205,7 +213,10 @@ impl Relay {
         let is_open =
             if matches!(to, Name::Trunk(_)) { !pipe.is_stalled() } else { pipe.has_room() };
         if is_open && !pipe.is_overflowing() {
-            pipe.push(parcel.label, parcel.body);
+            match (to, parcel.label.kind()) {
+                (Name::Trunk(_), Kind::Outward) => pipe.entrust(parcel.label, parcel.body),
+                _ => pipe.push(parcel.label, parcel.body),
+            }
         }
         is_open
     }

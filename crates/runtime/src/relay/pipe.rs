@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read};
+use std::mem;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use mio::{Interest, Registry, Token};
 use socket2::{SockAddr, Socket};
 use zerocopy::IntoBytes;
 
-use super::parcel::{Kind, LABEL_LEN, Label, whole_len};
+use super::parcel::{LABEL_LEN, Label, parcels, whole_len};
 use super::patience::Patience;
 use crate::net::socket::is_congested;
 
@@ -27,6 +28,7 @@ const MOST_ON_TRUNK: usize = 16 << 20;
 /// A queue that has grown beyond this gives its memory back once it is empty.
 const KEPT_CAPACITY: usize = 256 << 10;
 const READ_AT_ONCE: usize = 512 << 10;
+const MOST_ENTRUSTED: usize = READ_AT_ONCE;
 /// Room for one read, behind the start of the longest parcel that a label can describe.
 pub const SCRATCH_LEN: usize = READ_AT_ONCE + LABEL_LEN + u16::MAX as usize;
 
@@ -39,6 +41,8 @@ pub struct Pipe {
     patience: Patience,
     /// A parcel has been queued since the last flush.
     wants_answer: bool,
+    /// Copies of the first parcels that nothing has come after, in case the relay has stopped.
+    entrusted: Vec<u8>,
     pub is_unread: bool,
     is_ending: bool,
     /// The socket is full, and an event will say when it is not.
@@ -56,6 +60,7 @@ impl Pipe {
             queue: VecDeque::new(),
             patience: Patience::default(),
             wants_answer: false,
+            entrusted: Vec::new(),
             is_unread: false,
             is_ending: false,
             is_blocked: false,
@@ -67,11 +72,15 @@ impl Pipe {
         self.is_unread |= event.is_readable() || self.is_ending;
     }
 
-    /// Call it once all the events up to `now` have been handled.
-    pub fn handle_polled(&mut self, now: Time) {
+    /// Call it once all the events up to `now` have been handled. If the relay has just been given
+    /// up, it returns the parcels that it may be sitting on, turned back.
+    pub fn handle_polled(&mut self, now: Time) -> Vec<u8> {
         if !self.is_unread {
             self.patience.handle_silence(now, |silence| is_congested(&self.socket, silence));
         }
+        let mut stuck = if self.is_stalled() { mem::take(&mut self.entrusted) } else { Vec::new() };
+        parcels(&mut stuck).for_each(|mut parcel| parcel.turn_back());
+        stuck
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -94,8 +103,17 @@ impl Pipe {
         !self.queue.is_empty()
     }
 
+    /// For a parcel on its way out, where the other end is a relay.
+    pub fn entrust(&mut self, label: &Label, body: &[u8]) {
+        self.wants_answer = true;
+        if self.entrusted.len() + LABEL_LEN + body.len() <= MOST_ENTRUSTED {
+            self.entrusted.extend_from_slice(label.as_bytes());
+            self.entrusted.extend_from_slice(body);
+        }
+        self.push(label, body);
+    }
+
     pub fn push(&mut self, label: &Label, body: &[u8]) {
-        self.wants_answer |= label.kind() == Kind::Outward;
         self.queue.extend(label.as_bytes());
         self.queue.extend(body);
     }
@@ -112,6 +130,7 @@ impl Pipe {
         self.is_unread = len == READ_AT_ONCE || (self.is_ending && len > 0);
         if len > 0 {
             self.patience.handle_heard(now);
+            self.entrusted.clear();
         }
         scratch[..kept].copy_from_slice(&self.partial);
         let filled = &mut scratch[..kept + len];
@@ -130,7 +149,7 @@ impl Pipe {
                 written => _ = self.queue.drain(..written?),
             }
         }
-        if std::mem::take(&mut self.wants_answer) {
+        if mem::take(&mut self.wants_answer) {
             self.patience.handle_sent(crate::now());
         }
         if !self.has_output() {

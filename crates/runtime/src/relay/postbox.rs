@@ -71,9 +71,11 @@ impl Postbox {
     /// Returns whole parcels.
     pub fn read<'a>(&mut self, now: Time, scratch: &'a mut [u8]) -> &'a mut [u8] {
         let Some(pipe) = &mut self.pipe else { return &mut [] };
-        pipe.handle_polled(now);
+        let stuck = pipe.handle_polled(now);
         if !pipe.is_unread {
-            return &mut [];
+            let stuck_here = &mut scratch[..stuck.len()];
+            stuck_here.copy_from_slice(&stuck);
+            return stuck_here;
         }
         pipe.read(now, scratch).inspect_err(|error| self.fail(error)).unwrap_or_default()
     }

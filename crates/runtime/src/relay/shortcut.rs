@@ -71,7 +71,10 @@ impl Shortcut {
         };
         *sent += 1;
         seal.close(*sent, frames);
-        pipe.push(&Label::outward(offer.relay, offer.slot, self.slot, *sent, frames.len()), frames);
+        pipe.entrust(
+            &Label::outward(offer.relay, offer.slot, self.slot, *sent, frames.len()),
+            frames,
+        );
         true
     }
 

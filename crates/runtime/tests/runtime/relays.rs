@@ -112,6 +112,17 @@ fn a_relay_that_pauses_or_dies_is_gone_round_and_then_used_again() {
 }
 
 #[test]
+fn what_a_paused_relay_is_sitting_on_goes_over_the_link() {
+    for host in [0, 1] {
+        let mut pair = Pair::start();
+        let _paused = pair.relays[host].take();
+        let message = bulk(7, 100);
+        pair.send(0, 1, message.clone());
+        pair.run_until(|pair| pair.daemon(1).notes.received.iter().any(|it| it.1 == message));
+    }
+}
+
+#[test]
 fn a_paused_daemon_holds_up_no_other_and_loses_nothing() {
     const MESSAGES: usize = 400;
     let mut pair = Pair::start();
