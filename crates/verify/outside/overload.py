@@ -10,7 +10,6 @@ import re
 import signal
 import threading
 import time
-from pathlib import Path
 
 from faults import Operator, after, crash, lose_power
 from stage import require, wait_for
@@ -59,12 +58,8 @@ def peak_load(stage):
     output = (stage.root / "output.log").read_text()
     require(re.findall(r"err= *(\d+)", output) == ["0"] * 4, "fio got an error")
     for name in filter(stage.is_alive, stage.names()):
-        kibibytes = int(re.search(r"VmHWM:\s*(\d+)", proc(stage, name, "status").read_text())[1])
+        kibibytes = int(re.search(r"VmHWM:\s*(\d+)", stage.proc(name, "status").read_text())[1])
         require(kibibytes < 512 << 10, f"{name} grew to {kibibytes >> 10} MiB")
-
-
-def proc(stage, name, part):
-    return Path(f"/proc/{stage.processes[name]['pid']}/{part}")
 
 
 def throttle(stage, host, periods=(0.02, 0.1, 0.3)):
@@ -92,7 +87,7 @@ def crowd(stage, host):
     spinner = stage.spawn(["sh", "-c", "while :; do :; done"])
     os.sched_setaffinity(spinner.pid, corner)
 
-    threads = [int(task.name) for name in host for task in proc(stage, name, "task").iterdir()]
+    threads = [int(task.name) for name in host for task in stage.proc(name, "task").iterdir()]
     usual = {}
 
     def confine(processors, niceness):
@@ -124,16 +119,6 @@ def strike_relay(stage):
     return lambda: stage.send(relay, signal.SIGCONT)
 
 
-def cut_power(stage, names):
-    """Unsynced sectors are torn, if the disks are FUSE's, and the markers go as in a reboot."""
-    maps = "".join(proc(stage, name, "maps").read_text() for name in filter(stage.is_alive, names))
-    if stage.fuse:
-        lose_power(stage, *(name for name in names if name.startswith("node")))
-    stage.kill(*names)
-    for marker in set(re.findall(r"/dev/shm/ballast-\d+/\S+", maps)):
-        os.unlink(marker)
-
-
 def linger(stage, seconds):
     """The audit reads everything back, so it ends only if every group is serving."""
     time.sleep(seconds)
@@ -160,7 +145,7 @@ def collapse(stage):
     with peak_load(stage):
         relieve, widen = throttle(stage, hosts[3]), choke(stage, hosts[3])
         linger(stage, 8)
-        cut_power(stage, hosts[4])
+        stage.cut_power(*hosts[4])
         linger(stage, 5)
         stage.kill(*stage.names("relay"))
         linger(stage, 10)
@@ -182,7 +167,7 @@ def starved_blackouts(stage):
             time.sleep(stage.random.uniform(0, 2))
             mend_relay()
             relieve()
-            cut_power(stage, everything)
+            stage.cut_power(*everything, first=lambda: stage.fuse and lose_power(stage, *stage.names("node")))
             stage.start(*everything)
             relieve = throttle(stage, stage.random.choice(hosts))
             linger(stage, 3)

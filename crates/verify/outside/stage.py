@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import select
 import shutil
 import signal
@@ -146,6 +147,17 @@ class Stage:
         for name in names:
             self.send(name, how)
         wait_for(f"the end of {names}", lambda: not any(map(self.is_alive, names)), 30)
+
+    def proc(self, name, part):
+        return Path(f"/proc/{self.processes[name]['pid']}/{part}")
+
+    def cut_power(self, *names, first=lambda: None):
+        """Kills them, and takes away their markers as a reboot does."""
+        maps = "".join(self.proc(name, "maps").read_text() for name in filter(self.is_alive, names))
+        first()
+        self.kill(*names)
+        for marker in set(re.findall(r"/dev/shm/ballast-\d+/\S+", maps)):
+            os.unlink(marker)
 
     def start(self, *names):
         for name in names:
