@@ -52,10 +52,15 @@ impl Fleet {
         self.cluster.nodes().filter(is_out).collect()
     }
 
-    fn times_sidelined(&mut self) -> usize {
+    /// The reason for each sidelining so far.
+    fn verdicts(&mut self) -> Vec<String> {
         let answer = self.cluster.ask(Request::Query(Query::Events { after: 0 }));
         let Ok(Reply::Events(events)) = answer else { panic!("the monitors answered {answer:?}") };
-        events.iter().filter(|event| event.kind == EventKind::Sidelined).count()
+        events
+            .into_iter()
+            .filter(|it| it.kind == EventKind::Sidelined)
+            .map(|it| it.detail)
+            .collect()
     }
 
     fn bytes_sent_to(&mut self, host: u32, over: Duration) -> u64 {
@@ -75,10 +80,10 @@ fn a_starved_host_is_out_for_as_long_as_it_is_starved() {
         fleet.run(seconds(2));
         assert_eq!(fleet.out(), fleet.host(0));
         assert!(fleet.run(seconds(45)).quantile(0.99) < healthy * 2);
-        assert_eq!((fleet.out(), fleet.times_sidelined()), (fleet.host(0), 6));
+        assert_eq!((fleet.out(), fleet.verdicts().len()), (fleet.host(0), 6));
         fleet.starve(0, Spec::default().cpu.each_input);
         fleet.run(seconds(60));
-        assert_eq!((fleet.out(), fleet.times_sidelined()), (vec![], 6));
+        assert_eq!((fleet.out(), fleet.verdicts().len()), (vec![], 6));
     }
 }
 
@@ -129,11 +134,12 @@ fn a_host_is_not_sidelined_for_a_hiccup_or_for_being_like_others() {
         fleet.host(0).into_iter().for_each(|node| fleet.cluster.resume(node));
         fleet.run(seconds(3));
     }
+    assert_eq!((fleet.out(), fleet.verdicts()), (vec![], vec![]));
     for host in 0..HOSTS {
         fleet.delay(host, millis(if host == 0 { 20 } else { 10 }));
     }
     fleet.run(seconds(10));
-    assert!(fleet.out().len() <= 2, "no more than single nodes");
+    assert_eq!((fleet.out(), fleet.verdicts()), (vec![], vec![]));
 }
 
 #[test]

@@ -122,7 +122,9 @@ impl Relay {
         while let Some(ready) = self.poller.ready.pop_front() {
             self.accept_all(began, ready.token as usize);
         }
-        self.give_back_stuck(began);
+        let stuck =
+            self.ends.iter_mut().flat_map(|(_, end)| end.pipe.handle_polled(began)).collect();
+        self.give_back(began, stuck);
         let mut scratch = mem::take(&mut self.scratch);
         // Trunks first, so that none is thought silent whose answer is waiting to be read.
         for trunks in [true, false] {
@@ -136,7 +138,8 @@ impl Relay {
         for key in self.keys_where(|end| end.pipe.has_output() || end.beat_due <= began) {
             self.write(key);
         }
-        let due = |end: &End| if end.pipe.is_unread { Time(0) } else { end.beat_due };
+        let has_work = |pipe: &Pipe| pipe.is_unread || pipe.has_output() && !pipe.is_blocked();
+        let due = |end: &End| if has_work(&end.pipe) { Time(0) } else { end.beat_due };
         self.next_turn = self.ends.iter().map(|(_, end)| due(end)).min().unwrap_or(Time::NEVER);
         self.tempo = tempo_after(now() - began, self.longest_rest);
         Ok(())
@@ -146,9 +149,9 @@ impl Relay {
         self.ends.iter().filter(|(_, end)| wanted(end)).map(|(key, _)| key).collect()
     }
 
-    fn give_back_stuck(&mut self, now: Time) {
-        let stuck = self.ends.iter_mut().flat_map(|(_, end)| end.pipe.handle_polled(now));
-        for parcel in parcels(&mut stuck.collect::<Vec<_>>()) {
+    /// These were entrusted to another relay, which has stopped or died.
+    fn give_back(&mut self, now: Time, mut stuck: Vec<u8>) {
+        for parcel in parcels(&mut stuck) {
             self.counts.returned += 1;
             self.pass_on(now, Name::Postbox(parcel.label.destination().postbox), &parcel);
         }
@@ -269,11 +272,12 @@ impl Relay {
     }
 
     fn close(&mut self, key: usize, error: &io::Error) {
-        let name = self.ends.remove(key).name;
+        let End { name, mut pipe, .. } = self.ends.remove(key);
         tracing::debug!(?name, %error, "pipe closed");
         if self.by_name.get(&name) == Some(&key) {
             self.by_name.remove(&name);
         }
+        self.give_back(now(), pipe.take_back());
     }
 }
 

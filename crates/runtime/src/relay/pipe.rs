@@ -73,12 +73,17 @@ impl Pipe {
     }
 
     /// Call it once all the events up to `now` have been handled. If the relay has just been given
-    /// up, it returns the parcels that it may be sitting on, turned back.
+    /// up, it returns what [`Pipe::take_back`] does.
     pub fn handle_polled(&mut self, now: Time) -> Vec<u8> {
         if !self.is_unread {
             self.patience.handle_silence(now, |silence| is_congested(&self.socket, silence));
         }
-        let mut stuck = if self.is_stalled() { mem::take(&mut self.entrusted) } else { Vec::new() };
+        if self.is_stalled() { self.take_back() } else { Vec::new() }
+    }
+
+    /// The parcels that the relay may not have passed on, turned back.
+    pub fn take_back(&mut self) -> Vec<u8> {
+        let mut stuck = mem::take(&mut self.entrusted);
         parcels(&mut stuck).for_each(|mut parcel| parcel.turn_back());
         stuck
     }

@@ -1,8 +1,8 @@
 //! A daemon's end of its host's relay.
 
-use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
+use std::{io, mem};
 
 use ballast_map::Time;
 use ballast_wire::Slot;
@@ -20,6 +20,8 @@ pub struct Postbox {
     /// Random, so that only those who have been told it can send anything here.
     number: u64,
     pipe: Option<Pipe>,
+    /// Taken back from a relay that has stopped or died, to go over the links.
+    stuck: Vec<u8>,
     next_connect: Time,
     has_warned: bool,
     /// For [`Postbox::read`], which a caller must be able to use while it sends.
@@ -35,6 +37,7 @@ impl Postbox {
             relay,
             number: rand::random(),
             pipe: None,
+            stuck: Vec::new(),
             next_connect: Time(0),
             has_warned: false,
             scratch: vec![0; pipe::SCRATCH_LEN],
@@ -46,7 +49,7 @@ impl Postbox {
     }
 
     pub fn has_input(&self) -> bool {
-        self.pipe.as_ref().is_some_and(|pipe| pipe.is_unread)
+        !self.stuck.is_empty() || self.pipe.as_ref().is_some_and(|pipe| pipe.is_unread)
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -70,13 +73,15 @@ impl Postbox {
 
     /// Returns whole parcels.
     pub fn read<'a>(&mut self, now: Time, scratch: &'a mut [u8]) -> &'a mut [u8] {
-        let Some(pipe) = &mut self.pipe else { return &mut [] };
-        let stuck = pipe.handle_polled(now);
-        if !pipe.is_unread {
-            let stuck_here = &mut scratch[..stuck.len()];
-            stuck_here.copy_from_slice(&stuck);
-            return stuck_here;
+        if let Some(pipe) = self.pipe.as_mut().filter(|_| self.stuck.is_empty()) {
+            self.stuck = pipe.handle_polled(now);
         }
+        if !self.stuck.is_empty() {
+            let whole = &mut scratch[..self.stuck.len()];
+            whole.copy_from_slice(&mem::take(&mut self.stuck));
+            return whole;
+        }
+        let Some(pipe) = self.pipe.as_mut().filter(|pipe| pipe.is_unread) else { return &mut [] };
         pipe.read(now, scratch).inspect_err(|error| self.fail(error)).unwrap_or_default()
     }
 
@@ -106,8 +111,8 @@ impl Postbox {
     }
 
     fn fail(&mut self, error: &io::Error) {
-        self.pipe = None;
-        if !std::mem::replace(&mut self.has_warned, true) {
+        self.stuck = self.pipe.take().map(|mut pipe| pipe.take_back()).unwrap_or_default();
+        if !mem::replace(&mut self.has_warned, true) {
             tracing::warn!(relay = %self.relay, %error, "no relay; using direct links meanwhile");
         }
     }

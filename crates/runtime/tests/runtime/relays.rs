@@ -112,12 +112,15 @@ fn a_relay_that_pauses_or_dies_is_gone_round_and_then_used_again() {
 }
 
 #[test]
-fn what_a_paused_relay_is_sitting_on_goes_over_the_link() {
-    for host in [0, 1] {
+fn what_a_relay_had_when_it_stopped_or_died_goes_over_the_link() {
+    for (host, dies) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut pair = Pair::start();
-        let _paused = pair.relays[host].take();
+        let paused = pair.relays[host].take();
         let message = bulk(7, 100);
         pair.send(0, 1, message.clone());
+        pair.daemon(0).turn();
+        pair.relays.iter_mut().flatten().for_each(|relay| relay.turn(Time(0)).unwrap());
+        let _paused = paused.filter(|_| !dies);
         pair.run_until(|pair| pair.daemon(1).notes.received.iter().any(|it| it.1 == message));
     }
 }

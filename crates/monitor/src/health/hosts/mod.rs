@@ -26,7 +26,6 @@ use crate::state::{Node, NodeCommand, State};
 const LEAST_NODES: usize = 3;
 /// A host whose nodes each have this many times the others' work is busy, and not sick.
 const BUSY: f64 = 1.5;
-const RECOVERED: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Hosts {
@@ -72,11 +71,12 @@ impl Health {
         self.host_verdicts.extend(self.verdicts.drain(first..));
     }
 
-    /// A host that only was sick gives up its place.
+    /// A host that only was sick gives up its place, but early only once, or two could take turns.
     fn readmit_recovered_hosts(&mut self, now: Time, state: &State) {
         for node in self.hosts.out.clone() {
             let since = self.records.get(&node).and_then(|record| record.clean_since);
-            if since.is_some_and(|since| now - since >= RECOVERED) {
+            let probation = policy::probation_if_needed(state.nodes[&node].offences);
+            if since.is_some_and(|since| now - since >= probation) {
                 self.readmit(now, state, node);
             }
         }
