@@ -17,7 +17,9 @@ and so is in the same entry of the log.
 the highest position and hardly any data, and one that was merely old has the reverse. The operator knows which disk is which.
 
 **Not cured.** A member of a pair with no slot for an entry still holds its group up. The entry can neither commit nor be withdrawn
-within its interval, and the next interval inherits it.
+within its interval, and the next interval inherits it. The planner used to count that member as a second copy, and so waited even where
+other nodes had room. It now feeds a substitute, as it would for a dead member. That leaves a cluster with no room anywhere. To withdraw the entry, peering would have
+to choose the *shorter* log of two witnesses. That is sound, but the primary could then teach nobody until it had every report, which is every failover's price for a rare wait.
 
 ## The 189 ms as a cut healed
 

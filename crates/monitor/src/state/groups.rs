@@ -253,9 +253,9 @@ impl State {
         for (id, node, domain) in self.domains() {
             let fitness = fitness(node, isolated.contains(&id));
             let shunned = shunned.contains(&id);
-            fleet.standings.insert(id, Standing { fitness, domain, shunned });
             let has_room = u64::from(node.progress.used_chunks) * 100
                 < u64::from(node.capacity_chunks) * FULLEST;
+            fleet.standings.insert(id, Standing { fitness, domain, shunned, has_room });
             if fitness == Fitness::Good && node.takes_data() && has_room && !blackout {
                 fleet.substitutes.push(id);
             }

@@ -60,6 +60,7 @@ pub struct Standing {
     pub domain: u32,
     /// Some gateway cannot reach it.
     pub shunned: bool,
+    pub has_room: bool,
 }
 
 #[derive(Debug, Default)]
@@ -208,7 +209,10 @@ impl Draft<'_> {
         let mut learners: ArrayVec<_, COPIES> =
             at_home.map(|node| Learner { node, wanted: wanted(node) }).collect();
 
-        let holders = self.members().chain(learners.iter().map(|learner| learner.node));
+        // A member that has fallen behind for want of room may never catch up.
+        let may_keep_up = |node: &NodeId| self.is_sound(*node) || fleet.standing(*node).has_room;
+        let holders =
+            self.members().filter(may_keep_up).chain(learners.iter().map(|learner| learner.node));
         let mut healthy: Vec<NodeId> = holders
             .filter(|&node| fleet.reaches(group.primary(), node))
             .filter(|&node| fleet.fitness(node) != Fitness::Sick)

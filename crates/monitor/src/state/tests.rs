@@ -141,6 +141,19 @@ fn a_survivor_keeps_the_dead_until_it_can_exchange_them() {
 }
 
 #[test]
+fn one_of_two_members_that_has_no_room_is_exchanged_for_a_node_that_has() {
+    let mut script = Script::new(6);
+    let [_, b, c] = script.home;
+    script.kill(&[c]);
+    script.tell(&[b], NodeCommand::Progress(Progress { used_chunks: 1000, ..Progress::default() }));
+    let stale = GroupCommand::Stale([b].into_iter().collect());
+    script.apply([Command::Group(GROUP, script.group().interval, stale)]);
+    assert_eq!(script.layout(), "ab+x");
+    script.promote_first();
+    assert_eq!(script.layout(), "ax+b");
+}
+
+#[test]
 fn a_promotion_needs_its_interval_and_incarnation_and_a_refusal_ends_the_interval() {
     let mut script = Script::new(6);
     let [a, ..] = script.home;
