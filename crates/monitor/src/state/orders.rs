@@ -1,10 +1,10 @@
 //! Carries out an operator's orders, or says why not. An order that is refused changes nothing.
 
-use ballast_map::{Change, GatewayId, Incarnation, NodeId, Peer};
+use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer};
 
 use super::catalogue::check_size;
 use super::nodes::Sideline;
-use super::{GroupCommand, Presence, State, Volume};
+use super::{Doubts, GroupCommand, Presence, State, Volume};
 use crate::admin::{Answer, Error, EventKind, NodeOrder, Order, Reply, Role, Setting, VolumeOrder};
 
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
@@ -167,8 +167,11 @@ impl State {
 
     fn remove_node(&mut self, id: NodeId) -> Result<(), String> {
         let is_lost = self.nodes[&id].presence == Presence::Lost;
-        let groups = self.map.groups.iter();
-        let held = groups.filter(|it| it.home.contains(&id) || it.involves(id) && !is_lost).count();
+        let relies = |(group, doubts): &(&Group, &Doubts)| {
+            let has_copy = group.involves(id) || doubts.former.is_some_and(|it| it.node == id);
+            group.home.contains(&id) || has_copy && !is_lost
+        };
+        let held = self.map.groups.iter().zip(&self.doubts).filter(relies).count();
         if held > 0 {
             return Err(format!("{held} groups still rely on it; drain it first, and wait"));
         }

@@ -41,8 +41,8 @@ pub(super) struct Saboteur {
     monitor: Option<Victim>,
     /// The second node to go back, if one has in this round.
     pub accomplice: Option<NodeId>,
-    /// The member that was sidelined as those two lost their power.
-    pub sidelined: Option<NodeId>,
+    /// Those two were thought alive for a while, so a group may have been left to them.
+    pub may_have_stranded: bool,
 }
 
 /// The victim's disk and another's, as they were at one instant.
@@ -104,7 +104,7 @@ impl Victim {
 
 impl Saboteur {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, node: None, monitor: None, accomplice: None, sidelined: None }
+        Self { dice, node: None, monitor: None, accomplice: None, may_have_stranded: false }
     }
 
     pub fn choose_victims(&mut self, cluster: &mut Cluster) {
@@ -212,7 +212,7 @@ impl Saboteur {
         }
         cluster
             .send_admin(monitor, Request::Order(Order::Node { name, order: NodeOrder::Sideline }));
-        self.sidelined = Some(third);
+        self.may_have_stranded = true;
         Some(Remedy::Start(two.map(Peer::from).into()))
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{NodeId, NodeState, Peer};
+use ballast_map::{NodeState, Peer};
 use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Reply, Request, VolumeOrder};
 use ballast_wire::control::AttachError;
 
@@ -22,7 +22,9 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     cluster.note(format_args!("the faults end"));
     nemesis.end_round(cluster);
     revive(cluster);
-    nemesis.saboteur.sidelined.take().into_iter().for_each(|node| salvage(cluster, node));
+    if std::mem::take(&mut nemesis.saboteur.may_have_stranded) {
+        salvage(cluster);
+    }
     if padding::is_present(cluster) {
         // A member with no slot at all for an entry holds its group up until space is freed.
         wait(cluster, "a request is left waiting on a full cluster", |cluster| {
@@ -81,14 +83,17 @@ pub(super) fn heal_as_far_as_it_fits(
     cluster.nodes().collect::<Vec<_>>().into_iter().for_each(|node| cluster.audit(node));
 }
 
-/// Any group whose two members are stale goes on from the third, which must lose nothing.
-fn salvage(cluster: &mut Cluster, third: NodeId) {
+/// A group whose two members are stale goes on from the one that it dropped, which must lose nothing.
+fn salvage(cluster: &mut Cluster) {
     let limit = cluster.now() + PATIENCE;
     while cluster.now() < limit && cluster.status().is_none_or(|it| it.groups.stalled > 0) {
-        let order = Order::Node { name: name_of(third), order: NodeOrder::Salvage };
-        _ = cluster.ask(Request::Order(order));
         cluster.run_for(seconds(1));
         revive(cluster);
+        let listed = cluster.status().map(|it| it.salvageable).unwrap_or_default();
+        let unharmed = cluster.nodes().filter(|node| !cluster.ledger.is_excused(*node));
+        if let Some(name) = unharmed.map(name_of).filter(|name| listed.contains(name)).last() {
+            _ = cluster.ask(Request::Order(Order::Node { name, order: NodeOrder::Salvage }));
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Two hosts lose power and return with old disks, at about the moment that the third member goes.
 
 use ballast_map::NodeId;
-use ballast_monitor::admin::NodeOrder;
+use ballast_monitor::admin::{NodeOrder, Order, Request};
 use ballast_sim::check::{Intent, RequestNumber};
 use ballast_sim::world::{Image, Route, gateway, millis, name_of, seconds};
 
@@ -111,7 +111,22 @@ fn it_is_awaited_if_it_is_down() {
 }
 
 #[test]
-fn but_not_once_the_monitors_have_later_marks() {
+fn it_cannot_be_removed_while_its_group_has_only_two() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    let images = write_to_be_forgotten(&mut s);
+    lose_power(&mut s);
+    sideline_third(&mut s);
+    s.order_node(c, NodeOrder::Drain);
+    let removal = Order::Node { name: name_of(c), order: NodeOrder::Remove };
+    assert!(s.ask(Request::Order(removal)).is_err());
+    let read = return_old(&mut s, images);
+    assert!(s.is_answered(read));
+    s.end();
+}
+
+#[test]
+fn it_is_not_awaited_once_the_monitors_have_later_marks() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
     s.power_off(c);
