@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::neighbours::Census;
 use super::observe::{Meter, Observed};
 use super::{Control, Error, Figures, Fleet, REQUESTS, Record, Report, Workload};
 use crate::cluster::{self, Action, Cluster, Status};
@@ -48,6 +49,8 @@ pub struct Stage {
 struct Notes {
     step_times: Vec<Duration>,
     meters: Option<[Meter; 2]>,
+    /// After the warm-up, at the onset and at the end. None without a cluster.
+    censuses: Vec<Census>,
     statuses: Vec<(Duration, Status)>,
 }
 
@@ -95,7 +98,10 @@ impl Experiment {
         cluster: Option<&Cluster>,
         flags: &Flags,
     ) -> cluster::Result<Notes> {
+        control.sleep_until(self.warm_up);
+        let mut censuses = Vec::from_iter(cluster.map(Census::take));
         control.sleep_until(self.onset());
+        censuses.extend(cluster.map(Census::take));
         let before = cluster.map(Meter::read);
         let mut step_times = Vec::new();
         for (time, action) in &self.steps {
@@ -109,7 +115,8 @@ impl Experiment {
         }
         control.stop();
         let meters = before.zip(cluster.map(Meter::read)).map(Into::into);
-        Ok(Notes { step_times, meters, statuses: Vec::new() })
+        censuses.extend(cluster.map(Census::take));
+        Ok(Notes { step_times, meters, censuses, statuses: Vec::new() })
     }
 
     fn conclude(&self, record: &Record, notes: Notes) -> Outcome {
@@ -131,6 +138,10 @@ impl Experiment {
                 report.measured.achieved,
             );
             observed.count_statuses(&notes.statuses, self.onset());
+            if let [warm, onset, end] = &notes.censuses[..] {
+                observed.neighbours = end.since(onset);
+                observed.neighbours_before = (!self.steps.is_empty()).then(|| onset.since(warm));
+            }
             observed
         });
         Outcome { stages: stages.collect(), report, cluster }

@@ -6,6 +6,7 @@
 
 mod experiment;
 mod ledger;
+mod neighbours;
 mod observe;
 mod record;
 mod report;
@@ -21,6 +22,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 pub use experiment::{Experiment, Outcome, Stage};
+pub use neighbours::Neighbours;
 pub use observe::Observed;
 use record::Sample;
 pub use record::{Figures, Holdings, Kind, LATE, REQUESTS, Record, Tally, Trace};

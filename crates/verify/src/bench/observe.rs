@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::Neighbours;
 use crate::cluster::{Cluster, Status, Usage};
 
 #[derive(Debug, Default, Serialize)]
@@ -14,6 +15,9 @@ pub struct Observed {
     pub cores_by_role: BTreeMap<String, f64>,
     pub requests_per_core: f64,
     pub resident_bytes: u64,
+    pub neighbours: Neighbours,
+    /// In the healthy window, if there was an incident.
+    pub neighbours_before: Option<Neighbours>,
     /// The rest comes from `status`, which is polled only when there is an incident. It covers the
     /// time from the onset on, apart from this, which covers the healthy time too.
     pub times_sidelined: BTreeMap<String, u64>,

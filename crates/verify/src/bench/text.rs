@@ -31,6 +31,15 @@ impl Display for Observed {
                 "The daemons used {cores:.2} cores ({each:.0} requests a second each), {mib} MiB"
             )?;
         }
+        if let Some(before) = self.neighbours_before {
+            let now = self.neighbours;
+            writeln!(
+                f,
+                "Other programs used {:.2} cores, then {:.2}",
+                before.programs, now.programs
+            )?;
+            writeln!(f, "The host withheld {:.2} cores, then {:.2}", before.stolen, now.stolen)?;
+        }
         for (node, times) in &self.times_sidelined {
             writeln!(f, "Times {node} was sidelined: {times}")?;
         }

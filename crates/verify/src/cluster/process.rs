@@ -107,7 +107,10 @@ impl Handle {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     pub cpu_seconds: f64,
+    /// Of those that it has waited for.
+    pub childrens_seconds: f64,
     pub resident_bytes: u64,
+    pub process_group: u64,
 }
 
 impl Usage {
@@ -116,8 +119,11 @@ impl Usage {
         // proc(5) numbers the fields from 1, and the name is the second.
         let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
         let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+        let seconds = |ticks: u64| ticks as f64 / clock_ticks_per_second() as f64;
         Some(Self {
-            cpu_seconds: (field(14)? + field(15)?) as f64 / clock_ticks_per_second() as f64,
+            cpu_seconds: seconds(field(14)? + field(15)?),
+            childrens_seconds: seconds(field(16)? + field(17)?),
+            process_group: field(5)?,
             resident_bytes: field(24)? * page_size() as u64,
         })
     }
