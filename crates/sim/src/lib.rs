@@ -4,11 +4,13 @@
 //! - [`check`] has the invariants, which hold in every run.
 //! - [`seed`] draws a whole run, faults and all, from one number.
 //! - [`load`] drives a cluster open-loop and times each request, to compare policies.
+//! - [`repair`] times a repair under such a load, on hardware of many kinds.
 //!
 //! `docs/simulator.md` has the fault model, and how to replay a seed.
 
 pub mod check;
 pub mod gray;
 pub mod load;
+pub mod repair;
 pub mod seed;
 pub mod world;

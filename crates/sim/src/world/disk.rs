@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use ballast_map::Time;
-use ballast_store::device::{Io, IoId, IoOp};
+use ballast_store::device::{Io, IoClass, IoId, IoOp};
 use ballast_store::testing::SimDisk;
 
 use super::dice::{Dice, Latency, micros};
 use super::pipe::Pipe;
+
+const THIN_EXTENT: usize = 2 << 20;
 
 /// Operations queue for the limits, in order, and then take their service time side by side.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,12 +19,15 @@ pub struct DiskModel {
     pub write: Latency,
     pub bytes_per_second: Option<u64>,
     pub operations_per_second: Option<u64>,
+    /// A thin disk stands still for this long to find room for each 2 MiB that repair brings.
+    pub growth: Duration,
 }
 
 impl DiskModel {
     pub fn around(mean: Duration) -> Self {
         let latency = Latency::around(mean);
-        Self { read: latency, write: latency, bytes_per_second: None, operations_per_second: None }
+        let (bytes_per_second, operations_per_second, growth) = Default::default();
+        Self { read: latency, write: latency, bytes_per_second, operations_per_second, growth }
     }
 }
 
@@ -79,6 +84,8 @@ pub struct Disk {
     hung: Vec<IoId>,
     bytes: Pipe,
     operations: Pipe,
+    /// What repair has written since the disk last grew.
+    brought: usize,
 }
 
 /// When an operation ends, and whether with an error.
@@ -90,7 +97,7 @@ pub(super) struct Fate {
 impl Disk {
     pub(super) fn new(contents: SimDisk, model: DiskModel) -> Self {
         let (bytes, operations) = Default::default();
-        Self { contents, model, ailment: None, hung: Vec::new(), bytes, operations }
+        Self { contents, model, ailment: None, hung: Vec::new(), bytes, operations, brought: 0 }
     }
 
     pub fn is_ill(&self) -> bool {
@@ -112,6 +119,9 @@ impl Disk {
     /// Nothing if it hangs.
     pub(super) fn submit(&mut self, now: Time, io: Io, dice: &mut Dice) -> Option<Fate> {
         let (id, len, is_read) = (io.id, io.op.bytes(), matches!(io.op, IoOp::Read { .. }));
+        if io.class == IoClass::Background && !is_read {
+            self.grow(now, len);
+        }
         self.contents.submit(io);
         let (mut bytes_per_second, mut fails) = (self.model.bytes_per_second, false);
         match self.ailment.map(|(ailment, _)| ailment) {
@@ -132,6 +142,14 @@ impl Disk {
             .ailment
             .map_or(Duration::ZERO, |(ailment, onset)| ailment.delay(start - onset, is_read, dice));
         Some(Fate { at: start + service + extra, fails })
+    }
+
+    fn grow(&mut self, now: Time, bytes: usize) {
+        self.brought += bytes;
+        if self.brought >= THIN_EXTENT {
+            self.brought -= THIN_EXTENT;
+            self.bytes.hold(now, self.model.growth);
+        }
     }
 }
 

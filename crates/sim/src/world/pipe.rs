@@ -13,7 +13,11 @@ impl Pipe {
     /// When `units` that arrive now have passed through. No rate means no limit.
     pub fn pass(&mut self, now: Time, units: usize, per_second: Option<u64>) -> Time {
         let Some(rate) = per_second else { return now };
-        let takes = Duration::from_nanos(units as u64 * 1_000_000_000 / rate);
+        self.hold(now, Duration::from_nanos(units as u64 * 1_000_000_000 / rate))
+    }
+
+    /// Takes the pipe for so long, once what is ahead has passed.
+    pub fn hold(&mut self, now: Time, takes: Duration) -> Time {
         self.free_at = self.free_at.max(now) + takes;
         self.free_at
     }

@@ -1,0 +1,154 @@
+//! Promise 5 on hardware of many kinds: what a repair costs tenants, and how long it takes.
+
+use std::fmt;
+use std::time::Duration;
+
+use ballast_map::{NodeId, Time};
+use ballast_monitor::admin::{NodeOrder, Order, Setting};
+
+use crate::load::{Load, Profile, Samples};
+use crate::world::{Cluster, DiskModel, Spec, millis, seconds};
+
+const VICTIM: NodeId = NodeId(3);
+const DISK_BYTES: u64 = 4 << 30;
+const WINDOW: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(900);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Case {
+    Rebuild,
+    Drain,
+    Add,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Hardware {
+    /// 200 MiB and 20,000 operations a second.
+    Usual,
+    /// The same, but still for 5 ms for each 2 MiB of new data.
+    Thin,
+    /// 50 MiB and 20,000 operations a second.
+    Narrow,
+    /// 20 MiB and 2,000 operations a second.
+    Slow,
+    /// Unlimited disks, behind links of 300 Mbit/s.
+    Links,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    pub case: Case,
+    pub hardware: Hardware,
+    pub requests_per_second: f64,
+    pub write_share: f64,
+    /// Of 4 MiB, in each of 16 volumes.
+    pub chunks: u64,
+    pub seed: u64,
+}
+
+/// Each ratio is of the p99 to that before the repair.
+pub struct Outcome {
+    pub healthy: Duration,
+    pub during: f64,
+    pub worst_window: f64,
+    /// Once it is over, with a node more or fewer.
+    pub after: f64,
+    pub mib: u64,
+    pub took: Duration,
+}
+
+impl Hardware {
+    fn install(self, cluster: &mut Cluster, node: NodeId) {
+        let limited = |mib: u64, operations| DiskModel {
+            bytes_per_second: Some(mib << 20),
+            operations_per_second: Some(operations),
+            ..DiskModel::default()
+        };
+        cluster.disk_mut(node).model = match self {
+            Self::Usual => limited(200, 20_000),
+            Self::Thin => DiskModel { growth: millis(5), ..limited(200, 20_000) },
+            Self::Narrow => limited(50, 20_000),
+            Self::Slow => limited(20, 2000),
+            Self::Links => {
+                cluster.network.port(node).bytes_per_second = Some(300_000_000 / 8);
+                DiskModel::default()
+            }
+        };
+    }
+}
+
+impl Trial {
+    pub fn run(self) -> Outcome {
+        let (mut cluster, mut load) = self.prepare();
+        load.run(&mut cluster, seconds(2));
+        let healthy = load.run(&mut cluster, self.time_for(20_000)).quantile(0.99);
+        let ratio = |samples: &Samples| samples.quantile(0.99).div_duration_f64(healthy);
+        let copied = |cluster: &mut Cluster| cluster.status().map_or(0, |it| it.bytes_copied);
+
+        let before = copied(&mut cluster);
+        match self.case {
+            Case::Rebuild => {
+                cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
+                cluster.kill(VICTIM);
+            }
+            Case::Drain => cluster.order_node(VICTIM, NodeOrder::Drain),
+            Case::Add => cluster.order_node(VICTIM, NodeOrder::Undrain),
+        }
+        // The failover is another matter.
+        load.run(&mut cluster, millis(200));
+        let (start, mut samples) = (cluster.now(), Samples::default());
+        while !cluster.is_clean() {
+            assert!(cluster.now() - start < PATIENCE, "{self:?} does not end");
+            samples.0.extend(load.run(&mut cluster, millis(100)).0);
+        }
+        let took = cluster.now() - start;
+        let after = ratio(&load.run(&mut cluster, seconds(2)));
+        load.drain(&mut cluster);
+        cluster.history.check();
+
+        let worst_window = windows(&samples, start, took).map(|it| ratio(&it)).fold(0.0, f64::max);
+        let mib = (copied(&mut cluster) - before) >> 20;
+        Outcome { healthy, during: ratio(&samples), worst_window, after, mib, took }
+    }
+
+    fn prepare(self) -> (Cluster, Load) {
+        let Self { requests_per_second, write_share, chunks, seed, .. } = self;
+        let store = ballast_store::Config::for_disk(DISK_BYTES);
+        let spec = Spec { seed, nodes: 9, disk_bytes: DISK_BYTES, store, ..Spec::default() };
+        let mut cluster = Cluster::serving(spec);
+        if self.case == Case::Add {
+            cluster.order_node(VICTIM, NodeOrder::Drain);
+            cluster.settle();
+        }
+        let shape =
+            Profile { chunks_per_volume: chunks, blocks_per_chunk: 1024, ..Profile::default() };
+        let mut load =
+            Load::attach(&mut cluster, Profile { requests_per_second, write_share, ..shape });
+        load.prefill(&mut cluster);
+        cluster.run_for(seconds(3));
+        for node in cluster.nodes().collect::<Vec<_>>() {
+            self.hardware.install(&mut cluster, node);
+        }
+        (cluster, load)
+    }
+
+    fn time_for(self, requests: u32) -> Duration {
+        Duration::from_secs_f64(f64::from(requests) / self.requests_per_second).max(seconds(3))
+    }
+}
+
+/// What is left over at the end joins the last of them.
+fn windows(samples: &Samples, start: Time, took: Duration) -> impl Iterator<Item = Samples> {
+    let last = (took.div_duration_f64(WINDOW) as u32).saturating_sub(1);
+    let number = move |at: Time| ((at - start).div_duration_f64(WINDOW) as u32).min(last);
+    (0..=last).map(move |window| samples.filter(|it| number(it.scheduled) == window))
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { healthy, during, worst_window, after, mib, took } = self;
+        write!(f, "{mib} MiB in {took:.1?} = {:.0} MiB/s; ", *mib as f64 / took.as_secs_f64())?;
+        write!(f, "p99 {healthy:.2?} at first, {during:.2}x during, ")?;
+        write!(f, "{worst_window:.2}x in the worst 10 s, {after:.2}x after")
+    }
+}
