@@ -238,7 +238,8 @@ impl Context {
             }
         }
         self.space.expire(self.now);
-        self.pacer.tick(self.feed.map().settings.emergency);
+        let map = self.feed.map();
+        self.pacer.tick(self.now, map.settings.emergency, map.nodes.len());
         self.repairs.scrub.tick(&mut self.store);
         if self.now - self.last_append >= CHECKPOINT_AFTER && !self.pacer.is_working(self.now) {
             self.store.checkpoint();

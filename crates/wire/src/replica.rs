@@ -129,9 +129,15 @@ pub struct Ask {
     pub pace: Pace,
 }
 
-/// The MiB a second that the sender's tenants allow for repair, if it has any.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pace(pub Option<u16>);
+/// How the sender paces its repairs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// What its tenants allow, if it has any.
+    pub kib_per_second: Option<u32>,
+    /// For each percentile that it watches, the microseconds after which a request is late. Nothing
+    /// unless it saw its tenants before the repair.
+    pub limits: Option<[u32; 3]>,
+}
 
 /// The order in which background work is done, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! A node with a handful of requests a second learns of harm far too late, and hundreds of them may
 //! start to copy together. But each wakes for every piece, and wakes late if the processors are
 //! taken, just as it would for a tenant. So it rests for many times as long as it was kept waiting.
+//! And in a large cluster it takes a part of its rate, so that all of them together begin gently.
 
 use std::time::Duration;
 
@@ -13,14 +14,25 @@ const PUNCTUAL: Duration = Duration::from_micros(250);
 const REST_FOR_EACH: u32 = 100;
 /// So a piece goes at least this often, and the repair ends.
 const LONGEST_REST: Duration = Duration::from_millis(80);
+/// However many nodes there are, they begin with no more between them than this many would.
+const FULL_SHARES: usize = 96;
 
 #[derive(Default)]
 pub(super) struct Courtesy {
     alarm: Option<Time>,
     rest: Duration,
+    nodes: usize,
 }
 
 impl Courtesy {
+    pub fn set_company(&mut self, nodes: usize) {
+        self.nodes = nodes;
+    }
+
+    pub fn share_of(&self, rate: f64) -> f64 {
+        rate * FULL_SHARES as f64 / self.nodes.max(FULL_SHARES) as f64
+    }
+
     pub fn set_alarm(&mut self, at: Time) {
         self.alarm = Some(at);
     }

@@ -1,10 +1,9 @@
 //! How fast background work may go, by feedback from what tenants see at this node.
 //!
 //! A write timed at its primary includes three disks and the links between them, so one signal
-//! covers all that repair can hurt. The rate is the lower of what two percentiles allow (`tail`): the
-//! 99th is what is promised, and the 95th has five times the evidence. The rate also sets the size of
-//! a piece and of a slice (`gate`), since a tenant waits for whatever is ahead of it on the link or
-//! the disk, however rarely that is.
+//! covers all that repair can hurt. The rate is the lowest that any of three percentiles allows
+//! (`tail`). It also sets the size of a piece and of a slice (`gate`), since a tenant waits for
+//! whatever is ahead of it on the link or the disk, however rarely that is.
 //!
 //! That signal does not say whose repair did the harm. Left to themselves, the node with the
 //! strictest limit would sink to the floor, to no effect, while the rest took what it gave up; and
@@ -13,8 +12,12 @@
 
 mod courtesy;
 mod gate;
+mod limit;
 mod room;
 mod tail;
+#[cfg(test)]
+mod tests;
+mod window;
 
 use std::time::Duration;
 
@@ -24,52 +27,58 @@ use ballast_wire::replica::{Pace, Urgency};
 
 use self::courtesy::Courtesy;
 pub(crate) use self::gate::Gate;
+use self::limit::Effort;
 use self::tail::{Aim, Tail};
+use self::window::{Closed, Window};
 
-const MIB: f64 = (1 << 20) as f64;
+const KIB: f64 = 1024.0;
+const MIB: f64 = 1024.0 * KIB;
 /// Bytes a second that a node reads and writes for repair, however much its tenants suffer.
-const FLOOR: f64 = 8.0 * MIB;
+const FLOOR: f64 = MIB;
+const NEAR_FLOOR: f64 = 1.5 * FLOOR;
+/// The most that it does while they are late, once it has found that it is not the cause (`limit`).
+const MODEST: f64 = 8.0 * MIB;
+/// A repair begins at the modest rate, or at this where few requests would be slow to raise it.
+const BLIND_START: f64 = 16.0 * MIB;
 /// A group with one copy takes no writes, so its tenants lose more by waiting than anyone gains.
 const IN_EMERGENCY: f64 = 256.0 * MIB;
 /// A group that has had to keep a sick member is slow until it has another. But it is one group of
 /// many, so this leaves a modest disk half of its time.
 const FOR_SICK_MEMBER: f64 = 96.0 * MIB;
 const CEILING: f64 = 2048.0 * MIB;
-/// The 99th percentile has too few late requests to find a rate by, so it starts out of the way.
-const AIMS: [Aim; 2] = [
-    Aim { share: 0.05, allowance: 1.35, step: 0.02, start: 48.0 * MIB },
-    Aim { share: 0.01, allowance: 1.6, step: 0.03, start: 96.0 * MIB },
+/// The 99th percentile is what is promised, and the 95th has five times the evidence. Where late
+/// means very late, the 99th is lost as soon as its share is reached, so the last keeps clear of that.
+const AIMS: [Aim; 3] = [
+    Aim { share: 0.05, allowance: 1.35, step: 0.02 },
+    Aim { share: 0.01, allowance: 1.45, step: 0.025 },
+    Aim { share: 0.005, allowance: 1.7, step: 0.025 },
 ];
-/// How far each request draws the rate towards a partner's that is double or half of it. That is
-/// as much as if a further 3.5% of them were late, or as many fewer.
-const PULL: f64 = 0.0007;
-/// Requests that are late together are one piece of news, so only this many count in a tick.
-const SAMPLES_IN_TICK: u32 = 16;
-/// Percentiles are taken over at least this long, and this many requests.
-const WINDOW: (Duration, usize) = (Duration::from_secs(1), 200);
-/// With fewer requests than that, harm is slow to show, so a repair begins more slowly.
-const LEAST_BOLDNESS: f64 = 1.0 / 3.0;
+/// A partner whose rate is double or half of ours draws it as much as if a percentile had this part
+/// of its late requests fewer, or more.
+const PULL: f64 = 0.7;
+/// With fewer requests a second than this, harm is too slow to show (`courtesy`).
+const FEW_REQUESTS: f64 = 67.0;
 /// What is fetched at once, and what the disk is given at once, in seconds' worth of the rate.
 const PIECE_TIME: f64 = 2e-3;
+const COURTEOUS_PIECE_TIME: f64 = 3.0 * PIECE_TIME;
 const SLICE_TIME: f64 = 500e-6;
+const LEAST_PIECE: u16 = 4;
 const LEAST_SLICE: usize = 4 * BLOCK_SIZE;
 /// A late timer may be made up for, but not by a burst.
 const CREDIT: Duration = Duration::from_micros(500);
-/// With no request for this long the node is idle, and with no piece for this long it is at rest.
+/// With no request for this long the node is idle, and with no piece for this long it has paused.
 const QUIET: Duration = Duration::from_secs(1);
+/// A source may have nothing to do for seconds, while its tenants still feel the others' work.
+const OVER_AFTER: Duration = Duration::from_secs(10);
 /// After this long with no request to time, what was learned before says nothing.
 const BASELINE_KEEPS: Duration = Duration::from_secs(5);
 /// How long one urgent piece keeps the rate up for the next.
 const HURRY: Duration = Duration::from_millis(20);
 
 pub(crate) struct Pacer {
-    tails: [Tail; 2],
-    window: Vec<Duration>,
-    window_opened: Time,
-    /// The share of its starting rate at which a repair begins.
-    boldness: f64,
+    tails: [Tail; 3],
+    window: Window,
     courtesy: Courtesy,
-    samples_left: u32,
     is_emergency: bool,
     /// When it last worked for a group with a sick member.
     last_hurried: Option<Time>,
@@ -86,11 +95,8 @@ impl Default for Pacer {
     fn default() -> Self {
         Self {
             tails: AIMS.map(Tail::new),
-            window: Vec::new(),
-            window_opened: Time(0),
-            boldness: LEAST_BOLDNESS,
+            window: Window::default(),
             courtesy: Courtesy::default(),
-            samples_left: SAMPLES_IN_TICK,
             is_emergency: false,
             last_hurried: None,
             partner: None,
@@ -111,45 +117,43 @@ impl Pacer {
     /// A tenant's request took `latency` here.
     pub fn observe(&mut self, now: Time, latency: Duration) {
         self.note_tenant(now);
-        let Some(left) = self.samples_left.checked_sub(1) else { return };
-        self.samples_left = left;
-        let is_working = self.is_working(now);
-        self.window.push(latency);
-        self.baseline_holds = self.has_baseline(now).then_some(now);
-        if now - self.window_opened >= WINDOW.0 && self.window.len() >= WINDOW.1 {
-            self.tails.iter_mut().for_each(|tail| tail.learn(&mut self.window, is_working));
-            let per_second = self.window.len() as f64 / (now - self.window_opened).as_secs_f64();
-            self.boldness = (per_second / WINDOW.1 as f64).clamp(LEAST_BOLDNESS, 1.0);
-            self.baseline_holds = self.baseline_holds.or((!is_working).then_some(now));
-            self.window.clear();
-            self.window_opened = now;
+        if !self.window.picks_next() {
+            return;
         }
-        // The percentile that is not the limit must not run far ahead, or it would react late.
-        let (allowed, pull) = (self.allowed(), self.pull());
-        let most = (allowed * 2.0).min(CEILING);
-        for tail in &mut self.tails {
-            if tail.rate == allowed {
-                tail.rate *= pull;
-            }
-            tail.observe(latency);
-            tail.rate = if is_working {
-                tail.rate.clamp(FLOOR, most)
-            } else {
-                tail.aim.start * self.boldness
-            };
+        self.baseline_holds = self.has_baseline(now).then_some(now);
+        if let Some(closed) = self.window.add(now, latency, self.allowed()) {
+            self.learn(now, closed);
+        }
+        if !self.is_over(now) {
+            self.steer(now, latency);
         }
     }
 
     pub fn pace(&self, now: Time) -> Pace {
-        Pace(is_recent(now, self.last_request).then(|| (self.allowed() / MIB).round() as u16))
+        let micros = |tail: &Tail| tail.limit.strict().unwrap_or_default().as_micros() as u32;
+        Pace {
+            kib_per_second: is_recent(now, self.last_request)
+                .then(|| (self.allowed() / KIB) as u32),
+            limits: self.has_baseline(now).then(|| self.tails.each_ref().map(micros)),
+        }
     }
 
-    pub fn handle_pace(&mut self, Pace(mib_per_second): Pace) {
-        self.partner = mib_per_second.map(|mib| f64::from(mib) * MIB);
+    pub fn handle_pace(&mut self, now: Time, pace: Pace) {
+        self.partner = pace.kib_per_second.map(|kib| (f64::from(kib) * KIB).clamp(FLOOR, CEILING));
+        // A newcomer's first tenants come with its repair, so it goes by what its sources learned.
+        let Some(limits) = pace.limits.filter(|_| !self.has_baseline(now)) else { return };
+        for (tail, micros) in self.tails.iter_mut().zip(limits) {
+            tail.limit.borrow(Duration::from_micros(micros.into()));
+        }
     }
 
-    pub fn tick(&mut self, is_emergency: bool) {
-        (self.samples_left, self.is_emergency) = (SAMPLES_IN_TICK, is_emergency);
+    pub fn tick(&mut self, now: Time, is_emergency: bool, nodes: usize) {
+        self.is_emergency = is_emergency;
+        self.courtesy.set_company(nodes);
+        if self.is_over(now) {
+            let start = if self.has_few_tenants() { BLIND_START } else { MODEST };
+            self.tails.iter_mut().for_each(|tail| tail.reset(start));
+        }
     }
 
     pub fn is_working(&self, now: Time) -> bool {
@@ -176,14 +180,15 @@ impl Pacer {
     /// The most blocks in one piece.
     pub fn piece(&self, now: Time) -> u16 {
         // Each piece costs several wake-ups, which is what a courteous node saves on.
-        let time = if self.is_courteous(now) { PIECE_TIME / LEAST_BOLDNESS } else { PIECE_TIME };
-        ((self.rate(now) * time / BLOCK_SIZE as f64) as u16).min(MOST_BLOCKS)
+        let time = if self.is_courteous(now) { COURTEOUS_PIECE_TIME } else { PIECE_TIME };
+        ((self.rate(now) * time / BLOCK_SIZE as f64) as u16).clamp(LEAST_PIECE, MOST_BLOCKS)
     }
 
     /// The most bytes of background work on the disk at once, if it has been taking `latency`.
-    /// Behind a saturated disk's queue, one slice at a time would not even keep up the floor.
+    /// Behind a saturated disk's queue, one slice at a time would not keep up even a modest rate.
     fn on_disk(&self, now: Time, latency: Duration) -> usize {
-        let bytes = (self.rate(now) * SLICE_TIME).max(FLOOR * latency.as_secs_f64());
+        let rate = self.rate(now);
+        let bytes = (rate * SLICE_TIME).max(rate.min(MODEST) * latency.as_secs_f64());
         (bytes as usize).max(LEAST_SLICE)
     }
 
@@ -191,37 +196,80 @@ impl Pacer {
         if urgency == Urgency::SickMember {
             self.last_hurried = Some(now);
         }
-        let cost = Duration::from_secs_f64(f64::from(blocks) * BLOCK_SIZE as f64 / self.rate(now));
         let earliest = now - CREDIT;
-        let rests = self.is_courteous(now) && urgency != Urgency::SickMember && blocks > 1;
-        let rest = self.courtesy.rest() * rests.into();
+        let (rate, rest) =
+            match self.is_courteous(now) && urgency != Urgency::SickMember && blocks > 1 {
+                true => (self.courtesy.share_of(self.rate(now)).max(FLOOR), self.courtesy.rest()),
+                false => (self.rate(now), Duration::ZERO),
+            };
+        let cost = Duration::from_secs_f64(f64::from(blocks) * BLOCK_SIZE as f64 / rate);
         self.next_piece = self.next_piece.max(earliest) + cost + rest;
         self.last_piece = Some(now);
     }
 
+    fn steer(&mut self, now: Time, latency: Duration) {
+        let (allowed, pull) = (self.allowed(), self.pull());
+        // The percentile that is not the limit must not run far ahead, or it would react late. And
+        // tenants that are on time during a pause say nothing for a higher rate.
+        let most = if self.is_working(now) { (allowed * 2.0).min(CEILING) } else { allowed };
+        for tail in &mut self.tails {
+            if tail.rate == allowed {
+                tail.pull(pull);
+            }
+            tail.observe(now, latency);
+            tail.rate = tail.rate.clamp(FLOOR, most);
+        }
+    }
+
+    fn learn(&mut self, now: Time, mut window: Closed) {
+        let effort = if self.is_over(now) {
+            self.baseline_holds = Some(now);
+            Effort::None
+        } else if window.mean_rate <= NEAR_FLOOR {
+            Effort::AtFloor
+        } else {
+            Effort::More
+        };
+        self.tails.iter_mut().for_each(|tail| tail.learn(&mut window.latencies, effort));
+    }
+
+    fn is_over(&self, now: Time) -> bool {
+        self.last_piece.is_none_or(|then| now - then >= OVER_AFTER)
+    }
+
+    fn has_few_tenants(&self) -> bool {
+        self.window.requests_per_second < FEW_REQUESTS
+    }
+
     fn is_courteous(&self, now: Time) -> bool {
-        self.boldness <= LEAST_BOLDNESS && is_recent(now, self.last_request) && !self.is_emergency
+        self.has_few_tenants() && is_recent(now, self.last_request) && !self.is_emergency
     }
 
     fn allowed(&self) -> f64 {
-        self.tails[0].rate.min(self.tails[1].rate)
+        self.tails.iter().map(|tail| tail.rate).fold(CEILING, f64::min)
     }
 
     fn pull(&self) -> f64 {
         let doublings = self.partner.map_or(0.0, |partner| (partner / self.allowed()).log2());
-        1.0 + PULL * doublings.clamp(-1.0, 1.0)
+        PULL * doublings.clamp(-2.0, 1.0)
     }
 
     /// Bytes a second.
     fn rate(&self, now: Time) -> f64 {
         let is_hurried = self.last_hurried.is_some_and(|then| now - then < HURRY);
-        match is_recent(now, self.last_request) {
-            false => CEILING,
-            true if self.is_emergency => self.allowed().max(IN_EMERGENCY),
-            true if is_hurried => self.allowed().max(FOR_SICK_MEMBER),
+        let partners = self.partner.unwrap_or(CEILING);
+        // Without tenants, or without having seen them at rest, its partners know better.
+        let rate = match is_recent(now, self.last_request) {
             true if self.has_baseline(now) => self.allowed(),
-            // A newcomer's first tenants come with its repair, so only its sources know better.
-            true => self.allowed().min(self.partner.unwrap_or(CEILING)).max(FLOOR),
+            true => self.allowed().min(partners),
+            false => partners,
+        };
+        if self.is_emergency {
+            rate.max(IN_EMERGENCY)
+        } else if is_hurried {
+            rate.max(FOR_SICK_MEMBER)
+        } else {
+            rate
         }
     }
 
@@ -232,121 +280,4 @@ impl Pacer {
 
 fn is_recent(now: Time, then: Option<Time>) -> bool {
     then.is_some_and(|then| now - then < QUIET)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A node whose tenants send 1,000 requests a second.
-    #[derive(Default)]
-    struct Bench {
-        pacer: Pacer,
-        now: Time,
-    }
-
-    impl Bench {
-        /// Requests take 500 to 1,000 µs, times `slowdown` of the rate in MiB/s.
-        fn run(&mut self, seconds: u64, repairs: bool, slowdown: impl Fn(f64) -> f64) -> f64 {
-            for _ in 0..seconds * 1000 {
-                self.request(repairs, slowdown(self.mib_per_second()));
-            }
-            self.mib_per_second()
-        }
-
-        fn request(&mut self, repairs: bool, slowdown: f64) {
-            self.now = self.now + Duration::from_millis(1);
-            self.pacer.tick(false);
-            if repairs {
-                self.pacer.charge(self.now, 0, Urgency::TwoCopies);
-            }
-            let usual = Duration::from_micros(500 + self.now.0 / 1_000_000 * 193 % 500);
-            self.pacer.observe(self.now, usual.mul_f64(slowdown));
-        }
-
-        fn mib_per_second(&self) -> f64 {
-            self.pacer.rate(self.now) / MIB
-        }
-
-        fn rested() -> Self {
-            let mut bench = Self::default();
-            bench.run(10, false, |_| 1.0);
-            bench
-        }
-    }
-
-    #[test]
-    fn the_rate_settles_at_the_allowance_and_does_not_drift() {
-        let (mut bench, harm) = (Bench::rested(), |rate: f64| 1.0 + rate / 400.0);
-        for seconds in [10, 600] {
-            let rate = bench.run(seconds, true, harm);
-            assert!((120.0..160.0).contains(&rate), "{rate} MiB/s after {seconds} s");
-        }
-    }
-
-    /// The slower of two nodes whose tenants suffer alike from both, and whose limits differ by 2%.
-    fn slower_of_two(share_paces: bool) -> f64 {
-        let [mut one, mut other] = [1.0, 1.02].map(|slowdown| {
-            let mut bench = Bench::default();
-            bench.run(20, false, |_| slowdown);
-            bench
-        });
-        for _ in 0..60_000 {
-            let harm = 1.0 + (one.mib_per_second() + other.mib_per_second()) / 800.0;
-            one.request(true, harm);
-            other.request(true, harm);
-            if share_paces {
-                one.pacer.handle_pace(other.pacer.pace(other.now));
-                other.pacer.handle_pace(one.pacer.pace(one.now));
-            }
-        }
-        one.mib_per_second().min(other.mib_per_second())
-    }
-
-    #[test]
-    fn nodes_that_share_the_harm_share_the_rate() {
-        assert!(slower_of_two(false) < 10.0);
-        assert!(slower_of_two(true) > 100.0, "{}", slower_of_two(true));
-    }
-
-    #[test]
-    fn a_busy_spell_before_a_repair_is_not_its_baseline() {
-        let mut bench = Bench::default();
-        bench.run(20, false, |_| 50.0);
-        bench.run(4, false, |_| 1.0);
-        assert_eq!(bench.run(1, true, |_| 3.0), FLOOR / MIB);
-    }
-
-    #[test]
-    fn a_group_with_a_sick_member_does_not_wait_for_its_own_tenants() {
-        let mut bench = Bench::rested();
-        bench.run(1, true, |_| 50.0);
-        bench.pacer.charge(bench.now, 1, Urgency::SickMember);
-        assert_eq!(bench.pacer.rate(bench.now), FOR_SICK_MEMBER);
-        assert_eq!(bench.pacer.rate(bench.now + HURRY), FLOOR);
-    }
-
-    #[test]
-    fn a_node_that_has_seen_its_tenants_only_during_repair_goes_no_faster_than_its_source() {
-        let mut bench = Bench::rested();
-        bench.now = bench.now + BASELINE_KEEPS;
-        bench.pacer.handle_pace(Pace(Some(10)));
-        assert_eq!(bench.run(10, true, |_| 1.0), 10.0);
-        bench.run(3, false, |_| 1.0);
-        assert!(bench.run(1, true, |_| 1.0) > 10.0);
-    }
-
-    #[test]
-    fn a_burst_brings_it_from_the_ceiling_to_the_floor_within_a_second() {
-        let mut bench = Bench::rested();
-        assert_eq!(bench.run(20, true, |_| 1.0), CEILING / MIB);
-        assert_eq!(bench.run(1, true, |_| 3.0), FLOOR / MIB);
-    }
-
-    #[test]
-    fn an_idle_node_goes_flat_out() {
-        let mut bench = Bench::rested();
-        bench.run(2, true, |_| 3.0);
-        assert_eq!(bench.pacer.rate(bench.now + QUIET), CEILING);
-    }
 }

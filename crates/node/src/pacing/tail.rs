@@ -1,15 +1,28 @@
 //! The rate at which one percentile of tenants' latency stays where it should.
 //!
 //! Each late request lowers the rate and each other one raises it, by steps that balance when just
-//! the percentile's share is late. What counts as late is learned while no repair runs. During repair
-//! it may fall but never rise, or each bit of harm would become the new normal and allow the next.
+//! the percentile's share is late. Small steps keep the rate steady, but every step down has cost a
+//! tenant a late request, and the right rate may be a hundred times lower or higher. So a repair
+//! starts low, and the steps lengthen while the evidence is all on one side.
 
 use std::time::Duration;
 
-/// A second's percentile is rough, and the limit keeps every fall, so it takes many.
-const WINDOWS: usize = 15;
-/// If this many running are under half of the rest, those were of a busy spell that is over.
-const NEW_TIMES: usize = 3;
+use ballast_map::Time;
+
+use super::limit::{Effort, Limit, quantile};
+use super::{BLIND_START, MODEST};
+
+/// The trend is taken over as many requests as should hold this many late ones.
+const LATE_IN_TREND: f64 = 10.0;
+const LONGEST_STRIDE: f64 = 8.0;
+/// At first the rate doubles every 140 requests, until a few late ones have turned the trend.
+const FIRST_CLIMB: f64 = 0.005;
+const CLIMB_ENDS: f64 = 0.6;
+/// A request that is this many times over the limit ends the climb at once, and counts double.
+const FAR_OVER: u32 = 3;
+/// Below a modest rate, each halving allows this much more latency. Where tenants are near the
+/// limit without any repair, it would otherwise crawl for the sake of a few percent.
+const GIVE: f64 = 0.035;
 
 /// What one percentile is held to.
 #[derive(Clone, Copy)]
@@ -18,50 +31,72 @@ pub(super) struct Aim {
     pub share: f64,
     /// How much longer than at rest the percentile may be.
     pub allowance: f64,
-    /// What one late request takes off the rate.
+    /// What one late request takes off the rate, at least.
     pub step: f64,
-    /// The rate at which a repair begins.
-    pub start: f64,
 }
 
 pub(super) struct Tail {
-    pub aim: Aim,
-    /// The percentile in each of the last windows, oldest first.
-    recent: Vec<Duration>,
-    limit: Option<Duration>,
+    aim: Aim,
+    pub limit: Limit,
+    /// One if no request has been late for a while, zero if just the share, and less if more.
+    trend: f64,
+    is_climbing: bool,
+    last_late: Time,
     pub rate: f64,
 }
 
 impl Tail {
     pub fn new(aim: Aim) -> Self {
-        Self { aim, recent: Vec::new(), limit: None, rate: aim.start }
+        let limit = Limit::default();
+        Self { aim, limit, trend: 1.0, is_climbing: true, last_late: Time(0), rate: BLIND_START }
     }
 
-    pub fn learn(&mut self, window: &mut [Duration], during_repair: bool) {
-        self.recent.push(quantile(window, 1.0 - self.aim.share));
-        let usual = self.usual();
-        let is_over = self.recent.iter().rev().take(NEW_TIMES).all(|it| *it < usual / 2);
-        let kept = if is_over { NEW_TIMES } else { WINDOWS };
-        self.recent.drain(..self.recent.len().saturating_sub(kept));
-        let limit = self.usual().mul_f64(self.aim.allowance);
-        self.limit = Some(self.limit.filter(|_| during_repair).map_or(limit, |old| old.min(limit)));
+    /// Makes ready for the next repair.
+    pub fn reset(&mut self, rate: f64) {
+        (self.trend, self.is_climbing, self.rate) = (1.0, true, rate);
     }
 
-    /// Until a window has been learned, the rate stays as it is.
-    pub fn observe(&mut self, latency: Duration) {
+    pub fn learn(&mut self, window: &mut [Duration], effort: Effort) {
+        self.limit.learn(quantile(window, 1.0 - self.aim.share), self.aim.allowance, effort);
+    }
+
+    /// Until there is a limit, the rate stays as it is.
+    pub fn observe(&mut self, now: Time, latency: Duration) {
+        let Some(limit) = self.late_after() else { return };
         let Aim { share, step, .. } = self.aim;
-        if let Some(limit) = self.limit {
-            let weight = if latency > limit { -1.0 } else { share / (1.0 - share) };
-            self.rate *= (step * weight).exp();
+        let weight = if latency > limit { -1.0 } else { share / (1.0 - share) };
+        let mut trend = self.trend + (weight - self.trend * share) / LATE_IN_TREND;
+        let mut change = step * weight * self.stride();
+        if latency <= limit {
+            change = if self.is_climbing { FIRST_CLIMB } else { change };
+        } else if now - self.last_late >= latency {
+            self.last_late = now;
+            if latency > limit * FAR_OVER {
+                (change, self.is_climbing) = (change * 2.0, false);
+            }
+        } else {
+            // Those that one stall made late all count, but they are one piece of evidence.
+            (change, trend) = (-step, trend.max(self.trend.min(0.0)));
         }
+        (self.rate, self.trend) = (self.rate * change.exp(), trend);
+        self.is_climbing &= trend > CLIMB_ENDS;
     }
 
-    /// The median forgets the failover that comes just before most repairs.
-    fn usual(&self) -> Duration {
-        quantile(&mut self.recent.clone(), 0.5)
+    /// Moves the rate as if `shares` times the percentile's share of requests fewer were late.
+    pub fn pull(&mut self, shares: f64) {
+        self.rate *= (self.aim.step * self.aim.share * shares * self.stride()).exp();
     }
-}
 
-fn quantile(samples: &mut [Duration], q: f64) -> Duration {
-    *samples.select_nth_unstable(((samples.len() - 1) as f64 * q).round() as usize).1
+    fn late_after(&self) -> Option<Duration> {
+        let halvings = (MODEST / self.rate).log2();
+        if halvings <= 0.0 {
+            return self.limit.strict();
+        }
+        let given = self.limit.strict().map(|limit| limit.mul_f64(1.0 + GIVE * halvings));
+        given.max(self.limit.excused())
+    }
+
+    fn stride(&self) -> f64 {
+        1.0 + (LONGEST_STRIDE - 1.0) * self.trend.powi(4).min(1.0)
+    }
 }

@@ -193,7 +193,7 @@ pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, b
 
 pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Answer) {
     let Answer { token, commit, finding, pace } = answer;
-    cx.pacer.handle_pace(pace);
+    cx.pacer.handle_pace(cx.now, pace);
     replica.learn_commit(cx, commit);
     // A member that serves reads must not take blocks from beyond what it has applied.
     if replica.is_complete(cx) && replica.log(cx).commit < commit {

@@ -53,7 +53,7 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         Question::Data { .. } => return,
     };
     if cx.map().group_of(key) == replica.id && cx.repairs.errands.queued.len() < MOST_QUEUED {
-        cx.pacer.handle_pace(ask.pace);
+        cx.pacer.handle_pace(cx.now, ask.pace);
         let (group, interval, token) = (replica.id, replica.interval, ask.token);
         let place = (ask.urgency, cx.token());
         let errand = Errand { group, interval, from, token, key, span, want };
@@ -72,7 +72,7 @@ fn decline(cx: &mut Context, replica: &Replica, to: NodeId, ask: Ask) {
     };
     let (version, blocks) = (Position::UNSYNCED, Blocks::filled(span, Checksum::DAMAGED));
     let finding = Finding::Blocks { version, blocks };
-    let (token, commit, pace) = (ask.token, ask.since, Pace(None));
+    let (token, commit, pace) = (ask.token, ask.since, Pace::default());
     replica.send(cx, to, Body::Answer(Answer { token, commit, finding, pace }));
 }
 
