@@ -17,7 +17,7 @@ const NEW_TIMES: usize = 3;
 const TO_EXCUSE: usize = 3;
 const EXCUSE_LASTS: usize = 30;
 /// What repair may add to a latency that is not its doing.
-const ON_TOP: f64 = 1.15;
+const ON_TOP: f64 = 1.1;
 
 /// What repair did during a window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +64,10 @@ impl Limit {
         self.borrowed.or(self.strict)
     }
 
+    pub fn is_newly_excused(&self) -> bool {
+        self.windows_at_floor >= TO_EXCUSE
+    }
+
     pub fn excused(&self) -> Option<Duration> {
         self.excuse.map(|(excused, _)| excused)
     }
@@ -73,7 +77,7 @@ impl Limit {
         self.excuse = lasting.map(|(excused, left)| (excused, left - 1));
         self.windows_at_floor =
             if effort == Effort::AtFloor { self.windows_at_floor + 1 } else { 0 };
-        if self.windows_at_floor >= TO_EXCUSE {
+        if self.is_newly_excused() {
             let at_floor = &self.recent[self.recent.len().saturating_sub(TO_EXCUSE)..];
             let excuse = (median(at_floor).mul_f64(ON_TOP), EXCUSE_LASTS);
             self.excuse = self.excuse.max(Some(excuse));

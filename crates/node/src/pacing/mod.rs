@@ -88,6 +88,7 @@ pub(crate) struct Pacer {
     baseline_holds: Option<Time>,
     last_request: Option<Time>,
     last_piece: Option<Time>,
+    last_steered: Time,
     next_piece: Time,
 }
 
@@ -103,6 +104,7 @@ impl Default for Pacer {
             baseline_holds: None,
             last_request: None,
             last_piece: None,
+            last_steered: Time(0),
             next_piece: Time(0),
         }
     }
@@ -212,10 +214,12 @@ impl Pacer {
         // The percentile that is not the limit must not run far ahead, or it would react late. And
         // tenants that are on time during a pause say nothing for a higher rate.
         let most = if self.is_working(now) { (allowed * 2.0).min(CEILING) } else { allowed };
+        let elapsed = (now - std::mem::replace(&mut self.last_steered, now)).min(QUIET);
         for tail in &mut self.tails {
             if tail.rate == allowed {
                 tail.pull(pull);
             }
+            tail.recover(elapsed);
             tail.observe(now, latency);
             tail.rate = tail.rate.clamp(FLOOR, most);
         }

@@ -23,6 +23,8 @@ const FAR_OVER: u32 = 3;
 /// Below a modest rate, each halving allows this much more latency. Where tenants are near the
 /// limit without any repair, it would otherwise crawl for the sake of a few percent.
 const GIVE: f64 = 0.035;
+/// And it rises by this much a second, since a few requests would take minutes to earn it back.
+const RECOVERY: f64 = 0.15;
 
 /// What one percentile is held to.
 #[derive(Clone, Copy)]
@@ -51,13 +53,16 @@ impl Tail {
         Self { aim, limit, trend: 1.0, is_climbing: true, last_late: Time(0), rate: BLIND_START }
     }
 
-    /// Makes ready for the next repair.
+    /// Begins to climb afresh.
     pub fn reset(&mut self, rate: f64) {
         (self.trend, self.is_climbing, self.rate) = (1.0, true, rate);
     }
 
     pub fn learn(&mut self, window: &mut [Duration], effort: Effort) {
         self.limit.learn(quantile(window, 1.0 - self.aim.share), self.aim.allowance, effort);
+        if self.limit.is_newly_excused() {
+            self.reset(self.rate);
+        }
     }
 
     /// Until there is a limit, the rate stays as it is.
@@ -80,6 +85,11 @@ impl Tail {
         }
         (self.rate, self.trend) = (self.rate * change.exp(), trend);
         self.is_climbing &= trend > CLIMB_ENDS;
+    }
+
+    pub fn recover(&mut self, elapsed: Duration) {
+        let recovered = self.rate * (RECOVERY * elapsed.as_secs_f64()).exp();
+        self.rate = self.rate.max(recovered.min(MODEST));
     }
 
     /// Moves the rate as if `shares` times the percentile's share of requests fewer were late.
