@@ -25,6 +25,8 @@ pub struct Monitor {
     next_tick: Time,
     /// An input has come since the last [`Machine::advance`].
     has_news: bool,
+    /// The last turn only sent Raft's messages.
+    has_yielded: bool,
     outbox: Outbox,
 }
 
@@ -54,6 +56,7 @@ impl Monitor {
             desk: Desk::default(),
             next_tick: now,
             has_news: false,
+            has_yielded: false,
             outbox: Outbox::new(),
         };
         monitor.apply_committed(now);
@@ -258,7 +261,13 @@ impl Machine for Monitor {
     }
 
     fn advance(&mut self, now: Time) {
-        self.has_news = false;
+        // An entry may take long to apply. If the others hear of it first, all are busy at once, and
+        // none takes another for dead.
+        self.has_yielded = !self.has_yielded && self.consensus.has_commit_to_announce();
+        self.has_news = self.has_yielded;
+        if self.has_yielded {
+            return;
+        }
         self.apply_committed(now);
         if now >= self.next_tick {
             self.next_tick = now + TICK;

@@ -304,6 +304,11 @@ impl Consensus {
         self.raft.advance_apply_to(entry.index);
     }
 
+    pub fn has_commit_to_announce(&mut self) -> bool {
+        self.collect();
+        !self.committed.is_empty() && !self.outbox.is_empty()
+    }
+
     pub fn poll_committed(&mut self, now: Time) -> Option<Committed> {
         if self.committed.is_empty() {
             self.try_to_rejoin(now);

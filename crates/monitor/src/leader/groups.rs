@@ -96,11 +96,10 @@ impl Groups {
         self.heard.get(id.0 as usize).filter(|heard| heard.interval == group.interval)
     }
 
-    /// The live primaries that have said nothing of some group in its present interval.
-    pub fn unreported(&self, state: &State) -> BTreeSet<NodeId> {
-        let unknown =
-            state.map.all_groups().filter(|(id, group)| self.heard_of(*id, group).is_none());
-        unknown.map(|(_, group)| group.primary()).filter(|node| state.map.is_alive(*node)).collect()
+    /// Whether a live primary has said nothing of some group in its present interval.
+    pub fn has_unreported(&self, state: &State) -> bool {
+        let mut groups = state.map.all_groups();
+        groups.any(|(id, it)| self.heard_of(id, it).is_none() && state.map.is_alive(it.primary()))
     }
 
     /// Reports are not repeated for a long while, and one may have been lost.

@@ -88,7 +88,7 @@ impl Leader {
     }
 
     fn awaits_reports(&self, world: &World, at_most: Duration) -> bool {
-        world.now - Time(0) < at_most && !self.groups.unreported(world.state).is_empty()
+        world.now - Time(0) < at_most && self.groups.has_unreported(world.state)
     }
 
     fn pursue(
