@@ -342,11 +342,13 @@ impl Watch {
         record: &Node,
         is_needed: impl Fn() -> bool,
     ) -> Option<NodeCommand> {
+        // An answer that crossed with its readmission must not count when it is next down.
+        let has_returned = std::mem::take(&mut self.has_returned);
         match record.presence {
             _ if self.is_faulty && !record.faulty => Some(NodeCommand::Faulty),
             Presence::Here if self.is_leaving => Some(NodeCommand::Leaving),
             Presence::Here | Presence::Leaving => None,
-            _ if !std::mem::take(&mut self.has_returned) => None,
+            _ if !has_returned => None,
             _ => (now - self.steady_since >= SETTLE || is_needed()).then_some(NodeCommand::Up),
         }
     }
