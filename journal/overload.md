@@ -16,7 +16,7 @@ the sender of each drop, TCP behaves quite differently, and we got cuts but no d
 | the longest wait | 22 s | 17 s |
 
 Three later runs on a quiet machine (cc54668) had no false verdict either, but found the pause on another machine after 0.3 s, 3.5 s and more than 5 s. So that row was lucky,
-and something still makes the monitor patient with all; we suspect the uproar at each onset, and have not shown it.
+and something still makes the monitor patient with all; it was the uproar at each onset ([collapse.md](collapse.md)).
 
 The last row is TCP's: with more connections than the queue has places, a few starve. Fewer connections cure that, and patience does not.
 

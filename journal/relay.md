@@ -92,7 +92,7 @@ seen to do better, or for pings alone at first.
 
 **The leader is not behind a relay**, on purpose, so that it can judge a host whose relay is sick. But then everything that 1,500 nodes tell it is a packet each, and in a cold start that was 78,000 a second. Our
 first guess was the primaries' repeated questions to members that lacked the map. Those now back off (`0fe9107`), and the start took 130 s where it had taken 275; but the monitors were also moved to machines
-of their own in between, so we do not know what that change gave. We did not find out which messages the 78,000 are; complaints and their retractions are the likely ones.
+of their own in between, so we do not know what that change gave. We did not find out which messages the 78,000 are; we guessed at complaints, and [were mostly wrong](collapse.md).
 
 **A script that gives up must also stop what it started.** Ours timed out on a load that was still waiting for answers, and began the next on the same volumes. The first then reported 418 wrong answers, very likely the second's data. The test that replaced it, with one load and
 everything else the same, passed; but it ran on quiet hosts, so it does not show that the crowded ones' stalls lose nothing.
