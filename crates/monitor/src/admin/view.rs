@@ -35,7 +35,7 @@ pub struct Status {
     /// Nodes that are down, and that a catch-up waits for because they may have the only good copy
     /// of some block.
     pub last_copies: Vec<String>,
-    /// The live members of groups that have only old or blank copies, those with old ones first.
+    /// The live nodes from which groups with only old or blank copies could go on, the likeliest first.
     pub salvageable: Vec<String>,
     /// Some of the blocks of which no good copy is left.
     pub lost_blocks: Vec<LostBlock>,

@@ -141,10 +141,33 @@ fn names(state: &State, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> 
 }
 
 fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
-    let members = state.stranded().flat_map(|(id, group)| state.salvageable(id, group));
-    let live = members.filter(|node| state.map.is_alive(*node));
-    let ranked = live.map(|node| (state.nodes[&node].age == DiskAge::Blank, node));
-    ranked.collect::<BTreeSet<_>>().into_iter().map(|(_, node)| node)
+    let mut best = BTreeMap::new();
+    for (id, group) in state.stranded() {
+        let former = state.doubts[id.0 as usize].former;
+        for node in state.salvageable(id, group).filter(|node| state.map.is_alive(*node)) {
+            let is_sidelined = state.map.state_of(node) == NodeState::Sidelined;
+            let prospect = match former.filter(|former| former.node == node) {
+                _ if state.nodes[&node].age == DiskAge::Blank => Prospect::Blank,
+                Some(former) if former.may_be_needed || is_sidelined => Prospect::JustDropped,
+                Some(_) => Prospect::LongGone,
+                None => Prospect::Member,
+            };
+            let known = best.entry(node).or_insert(prospect);
+            *known = prospect.min(*known);
+        }
+    }
+    let ranked: BTreeSet<_> = best.into_iter().map(|(node, prospect)| (prospect, node)).collect();
+    ranked.into_iter().map(|(_, node)| node)
+}
+
+/// How new a copy of a stranded group is likely to be, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Prospect {
+    /// Or it has followed the log since.
+    JustDropped,
+    Member,
+    LongGone,
+    Blank,
 }
 
 fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {

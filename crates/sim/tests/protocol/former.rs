@@ -50,7 +50,7 @@ fn sideline_third(s: &mut Script) {
 fn salvage(s: &mut Script, read: RequestNumber) {
     let c = s.cast[2];
     assert!(!s.is_answered(read), "the group has gone on from old disks");
-    assert!(s.status().expect("there is a quorum").salvageable.contains(&name_of(c)));
+    assert_eq!(s.status().expect("there is a quorum").salvageable[0], name_of(c));
     s.order_node(c, NodeOrder::Salvage);
     s.await_answer(read);
     s.end();
