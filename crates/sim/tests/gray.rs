@@ -76,6 +76,29 @@ fn a_stall_of_every_disk_at_once_does_not_slow_the_next_verdict() {
 }
 
 #[test]
+fn a_slow_disk_that_turns_three_times_slower_does_not_pass_for_busy() {
+    (0..9).into_par_iter().for_each(|seed| {
+        let mut ward = Ward::new(Hardware::SlowDisks, seed, 9, Profile::default());
+        ward.run(seconds(5), |_, _| {});
+        ward.sicken(Ailment::Slow(millis(10)));
+        time_until(&mut ward, true, seconds(10));
+    });
+}
+
+#[test]
+fn a_link_that_was_lossy_before_the_load_came_is_not_excused_by_it() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let idle = Profile { requests_per_second: 50.0, ..Profile::default() };
+        let mut ward = Ward::new(Hardware::Fast, seed, 9, idle);
+        ward.run(seconds(10), |_, _| {});
+        ward.load.profile.requests_per_second = 4000.0;
+        *ward.cluster.network.port(ward.patient) =
+            Port { packet_loss: 0.05, quick_recovery: Some(millis(4)), ..Port::default() };
+        time_until(&mut ward, true, seconds(2));
+    });
+}
+
+#[test]
 fn two_sick_nodes_of_five_are_both_sidelined() {
     let shape = SHAPES.iter().find(|shape| shape.name == "two at once").unwrap();
     let outcome = Ward::new(Hardware::Fast, 1, 5, Profile::default()).suffer(shape, seconds(5));

@@ -265,7 +265,8 @@ mod tests {
                 (began, n) = (began + Duration::from_micros(micros(n).max(1000)), n + 1);
             }
             timing.pending = now - began;
-            series.record(now, &timing, Reading { window, bar, excused: Duration::ZERO });
+            let [excused, excused_median] = [Duration::ZERO; 2];
+            series.record(now, &timing, Reading { window, bar, excused, excused_median });
         }
         series
     }

@@ -74,9 +74,10 @@ impl Health {
         let bar = vitals::bar(usual.unwrap_or(of.waits.quantile(0.5)));
         let timing = Timing { waits: of.waits.clone(), ..Timing::default() };
         let series = self.links.0.entry(path).or_default();
-        series.record(now, &timing, Reading { window, bar, excused });
-        // A full link loses packets, but a busy processor does not.
-        series.record_losses(now, &of.lossy, bar, is_crowded || record.excuse.has_surged());
+        series.record(now, &timing, Reading { window, bar, excused, excused_median: excused });
+        // A busy processor loses no packets. A full link does, but keeps the rest waiting too.
+        let is_full = is_crowded || record.excuse.has_surged() && series.median > bar;
+        series.record_losses(now, &of.lossy, bar, is_full);
     }
 }
 

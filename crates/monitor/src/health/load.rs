@@ -52,6 +52,32 @@ pub struct Rates {
     pub cpu: f64,
 }
 
+/// What a disk is getting through, in a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Output {
+    operations: f64,
+    bytes: f64,
+    demand: f64,
+}
+
+impl Output {
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            operations: self.operations.max(other.operations),
+            bytes: self.bytes.max(other.bytes),
+            demand: self.demand.max(other.demand),
+        }
+    }
+
+    /// Whether it is clearly less by every measure.
+    pub fn is_below(self, other: Self) -> bool {
+        let is_below = |own: f64, theirs: f64| own * 1.1 < theirs;
+        is_below(self.operations, other.operations)
+            && is_below(self.bytes, other.bytes)
+            && is_below(self.demand, other.demand)
+    }
+}
+
 /// The ways in which a node is busy.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Excuse {
@@ -77,6 +103,12 @@ impl Excuse {
         queueing.max(self.is_computing.then_some(BUSY_TURN)).unwrap_or_default()
     }
 
+    /// The same for its median wait. A disk that serves in parallel and turns slow gets through as much
+    /// as before, with more in hand, and so seems flat out. It is not, if a prompt one is doing more.
+    pub fn for_median(self, ahead: Work, typical: Rates, is_outworked: bool) -> Duration {
+        Self { is_flat_out: self.is_flat_out && !is_outworked, ..self }.for_disk(ahead, typical)
+    }
+
     pub fn has_surged(self) -> bool {
         self.has_surged
     }
@@ -85,6 +117,12 @@ impl Excuse {
     pub fn is_busy(self) -> bool {
         self.is_computing || self.has_surged
     }
+}
+
+/// The longest wait that is excused while every node is late with its answers. They are then short of
+/// processors, and the busiest wait the longest for them, however little they get.
+pub fn excused_in_overload(bar: Duration) -> Duration {
+    (bar * 4).min(BUSY_TURN)
 }
 
 impl Load {
@@ -129,6 +167,13 @@ impl Load {
 
     pub fn operations_per_second(&self, then: Time) -> f64 {
         self.operations.get(then, PRESENT) / self.elapsed.get(then, PRESENT).max(1e-6)
+    }
+
+    pub fn output(&self, then: Time) -> Output {
+        let elapsed = self.elapsed.get(then, PRESENT).max(1e-6);
+        let [operations, bytes, demand] =
+            [self.operations, self.bytes, self.demand].map(|sum| sum.get(then, PRESENT) / elapsed);
+        Output { operations, bytes, demand }
     }
 
     pub fn excuse(&self, now: Time, typical: Rates) -> Excuse {

@@ -8,13 +8,15 @@ use ballast_wire::Histogram;
 use ballast_wire::vitals::{self, MOST_HARM, Vitals};
 
 use super::hiccups::{self, Hiccups};
-use super::load::{Excuse, Load, Rates};
+use super::load::{self, Excuse, Load, Output, Rates};
 use super::series::{Fading, Reading, SPANS, Series};
 
 /// What a failed read counts as.
 const ERROR_HARM: Duration = Duration::from_millis(25);
 /// Late acknowledgements open a trial at this many seconds of harm, and thrice the typical node's.
 pub const LATENESS: f64 = 0.02;
+/// The cluster is overloaded when the typical node's is this much.
+const OVERLOAD: f64 = 0.25;
 /// The percentiles that an operator sees cover between one and two of these.
 const SHOWN: Duration = Duration::from_secs(5);
 
@@ -54,6 +56,8 @@ pub struct Record {
 pub struct Norms {
     medians: [Duration; 2],
     pub rates: Rates,
+    /// The most that a disk of the panel is doing without being slow.
+    prompt_output: Output,
     pub lateness: f64,
     /// That of a disk, over the middle span.
     harm: f64,
@@ -74,6 +78,7 @@ impl Record {
         let is_troubled = is_suspect && self.is_hurting(now, norms);
         self.load.record(now, vitals.window, &vitals.effort, is_troubled);
         self.excuse = self.load.excuse(now, norms.rates);
+        let is_outworked = self.load.output(now).is_below(norms.prompt_output);
         if now - self.shown_since >= SHOWN {
             self.shown = [Default::default(), std::mem::take(&mut self.shown[0])];
             self.shown_since = now;
@@ -82,8 +87,11 @@ impl Record {
             // Until the cluster's norm is known, a node is held to its own.
             let usual = Some(norms.medians[kind]).filter(|usual| !usual.is_zero());
             let bar = vitals::bar(usual.unwrap_or(timing.waits.quantile(0.5)));
-            let excused = self.excuse.for_disk(timing.ahead, norms.rates);
-            let reading = Reading { window: vitals.window, bar, excused };
+            let least = load::excused_in_overload(bar) * u32::from(norms.lateness > OVERLOAD);
+            let excused = self.excuse.for_disk(timing.ahead, norms.rates).max(least);
+            let excused_median =
+                self.excuse.for_median(timing.ahead, norms.rates, is_outworked).max(least);
+            let reading = Reading { window: vitals.window, bar, excused, excused_median };
             self.disk[kind].record(now, timing, reading);
             self.hiccups[kind].record(now, &timing.waits, reading);
             self.shown[0][kind].add(&timing.waits);
@@ -169,10 +177,17 @@ impl Norms {
         let rate = |records, value: fn(Rates) -> f64| {
             median_of(records, &|record| value(record.load.rates(record.heard)))
         };
+        let medians = KINDS.map(|kind| {
+            Duration::from_secs_f64(median(&|record| record.series(kind).median.as_secs_f64()))
+        });
+        let prompt = panel.iter().filter(|record| {
+            let mut disk = record.disk.iter().zip(medians);
+            disk.all(|(series, usual)| series.median <= vitals::bar(usual))
+        });
+        let outputs = prompt.map(|record| record.load.output(record.heard));
         Self {
-            medians: KINDS.map(|kind| {
-                Duration::from_secs_f64(median(&|record| record.series(kind).median.as_secs_f64()))
-            }),
+            medians,
+            prompt_output: outputs.fold(Output::default(), Output::max),
             rates: Rates {
                 peak_operations: rate(panel, |rates| rates.peak_operations),
                 peak_bytes: rate(panel, |rates| rates.peak_bytes),

@@ -61,6 +61,8 @@ pub struct Reading {
     pub bar: Duration,
     /// Load explains any wait up to this long.
     pub excused: Duration,
+    /// And this much of the median.
+    pub excused_median: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -158,7 +160,7 @@ impl Series {
         }
         self.median = if self.median.is_zero() { median } else { (self.median + median) / 2 };
         let step = reading.window.min(WAIT_SPEAKS_FOR * waits.count().min(100) as u32);
-        self.slow_for = if median > reading.bar.max(reading.excused) {
+        self.slow_for = if median > reading.bar.max(reading.excused_median) {
             (self.slow_for + step).min(STEADY * 2)
         } else {
             self.slow_for.saturating_sub(step)
