@@ -58,3 +58,21 @@ A volume that offers only large requests, open loop, with never a 3 ms break, *i
 
 A flood of small requests still does not yield. From outside it cannot be told from a hot tenant near the cluster's peak, and the
 fault above shows what a wrong guess costs.
+
+## Does it yield too much?
+
+With the quiet volume at 0.99x and the flood at 45 MiB/s, it seemed so. It does not. On a quiet machine of 32 cores, four clusters at once, 13 s of flood, two runs of each:
+
+| late beyond | tail at most | piece | plain disks | disks limited to 200 MiB/s |
+| --- | --- | --- | --- | --- |
+| **1.2 times the tail** | 3 times the quickest | 16 KiB | 1.1x, 1.6x; 50 MiB/s | 1.4x, 1.5x; 42 MiB/s |
+| 1.5 | 4 | 16 | 1.4x, 1.4x; 72 | 1.8x, 1.9x; 56 |
+| 1.5 | 8 | 16 | 1.6x, 2.5x; 69 to 109 | 2.0x, 2.5x; 66 |
+| 2 | 5 | 16 | 1.7x, 2.8x; 75 to 112 | 1.9x, 2.3x; 54 to 70 |
+| 1.2 | 3 | 32 | 1.3x, 1.4x; 77 | 1.8x, 1.8x; 74 |
+| 1.5 | 4 | 32 | 2.1x, 2.4x; 112 | 2.5x, 2.5x; 94 |
+
+Twice the bandwidth breaks the target of 2x, and half as much again leaves no room for a noisy host. The first row stays.
+
+We thought again about floods of small requests, and built nothing. The only sign of one is that it always has many in flight. So has the hottest volume of a skewed, open-loop load near the peak, and once held below its load that
+would never stop being a flood.

@@ -62,4 +62,4 @@ four (0.7 s), and caps of 1,500 operations or 20 MiB a second (0.3 s, 0.2 s).
 
 A link that is slow between one gateway and one node. Reads steer round it, and with them goes the gateway's only evidence, since
 a late write may be any member's fault. The monitor can already move primaries away from a node that a gateway cannot reach;
-what is missing is for the gateway to time pings against a control, as witnesses do.
+what is missing is for the gateway to time pings against a control, as witnesses do. It [now does](lossy-links.md).

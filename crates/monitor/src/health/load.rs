@@ -160,7 +160,7 @@ impl Load {
         }
     }
 
-    /// Over the last few seconds in which the node was not suspect.
+    /// Over the last few seconds in which the node was in no trouble.
     pub fn usual_demand(&self) -> f64 {
         self.calm_demand / self.calm_elapsed.max(1e-6)
     }
