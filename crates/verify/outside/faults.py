@@ -217,6 +217,19 @@ def no_verdicts(stage):
     operator.finish()
 
 
+def sick_at_start(stage):
+    """A disk that fails or hangs just as its node starts, and then recovers, needs no operator."""
+    stage.up()
+    stage.admit_usual()
+    for name, order in zip(stage.names("node") * bool(stage.fuse), ["eio 1", "eio 0.1", "eio 0.01", "stall"]):
+        stage.kill(name)
+        stage.disk(name, order)
+        stage.start(name)
+        time.sleep(1)
+        stage.disk(name, "heal")
+        require(stage.is_alive(name), f"{name} ended, for a passing `{order}`")
+
+
 def repair_at_peak(stage):
     """Repair ends while tenants take all that slow disks can give."""
     stage.up()
@@ -257,4 +270,4 @@ def blackouts(stage):
 
 
 PLAYS = [storm, storm_of_three, storm_with_relays, storm_with_amnesia, storm_when_full]
-PLAYS += [gateways_cut_off, no_verdicts, repair_at_peak, blackouts]
+PLAYS += [gateways_cut_off, no_verdicts, sick_at_start, repair_at_peak, blackouts]
