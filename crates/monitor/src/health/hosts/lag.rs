@@ -18,6 +18,7 @@ const LEAST_WAITS: usize = 4;
 const FRESH: Duration = Duration::from_millis(300);
 /// A host that is far behind answers in bursts, and between them tenants ask nothing of the others.
 pub const BETWEEN_BURSTS: Duration = Duration::from_secs(2);
+const LATELY: Duration = Duration::from_secs(2);
 /// How long a spell convicts, and how long starts a probation over. One hiccup counts for `FRESH`.
 pub const CONVICTS: Duration = Duration::from_millis(600);
 pub const RELAPSES: Duration = Duration::from_millis(400);
@@ -39,6 +40,11 @@ pub struct Lag {
     own: Duration,
     elsewhere: Duration,
 }
+
+/// The waits elsewhere at recent reviews. After a burst some host is the last to clear its queue,
+/// and it is held against the others as they were before they had cleared theirs.
+#[derive(Default)]
+pub struct Lately(Vec<(Time, Duration)>);
 
 /// A time in which a host has lagged more often than not.
 #[derive(Default)]
@@ -68,13 +74,27 @@ fn upper_quartile<'a>(waits: impl Iterator<Item = &'a Wait>) -> Option<Duration>
     (lengths.len() >= LEAST_WAITS).then(|| *lengths.select_nth_unstable(rank).1)
 }
 
+fn elsewhere(host: usize, waits: &[Wait]) -> Option<Duration> {
+    let others = || waits.iter().filter(|wait| wait.to != host && wait.from != host);
+    upper_quartile(others().filter(|wait| wait.is_fresh())).or_else(|| upper_quartile(others()))
+}
+
+impl Lately {
+    pub fn record(&mut self, now: Time, slowest: usize, waits: &[Wait]) {
+        self.0.retain(|(then, _)| now - *then < LATELY);
+        self.0.extend(elsewhere(slowest, waits).map(|length| (now, length)));
+    }
+
+    fn longest(&self) -> Duration {
+        self.0.iter().map(|(_, length)| *length).max().unwrap_or_default()
+    }
+}
+
 impl Lag {
     /// Nothing, unless the host lags.
-    pub fn of(host: usize, waits: &[Wait]) -> Option<Self> {
+    pub fn of(host: usize, waits: &[Wait], lately: &Lately) -> Option<Self> {
         let own = upper_quartile(waits_for(host, waits)).filter(|own| *own > FLOOR)?;
-        let others = || waits.iter().filter(|wait| wait.to != host && wait.from != host);
-        let elsewhere = upper_quartile(others().filter(|wait| wait.is_fresh()))
-            .or_else(|| upper_quartile(others()))?;
+        let elsewhere = elsewhere(host, waits)?.max(lately.longest());
         Some(Self { own, elsewhere }).filter(|lag| own > lag.bar())
     }
 
@@ -125,17 +145,21 @@ impl Spell {
 mod tests {
     use super::*;
 
-    /// Whether the first of so many hosts, of six nodes each, is convicted in a second in which a
-    /// primary on `from` waits `millis(from, to, node)`.
-    fn is_convicted(hosts: usize, millis: impl Fn(usize, usize, u32) -> u64) -> bool {
+    /// Among so many hosts of six nodes each, a primary on `from` waits `millis(from, to, node)`.
+    fn waits(hosts: usize, millis: impl Fn(usize, usize, u32) -> u64) -> Vec<Wait> {
         let pairs = (0..hosts).flat_map(|from| (0..hosts).map(move |to| (from, to)));
         let routes = pairs.filter(|(from, to)| from != to);
         let wait = |(from, to), node| {
             let length = Duration::from_millis(millis(from, to, node));
             Wait { from, to, node: NodeId(node), length, age: Duration::ZERO }
         };
-        let waits: Vec<_> = routes.flat_map(|it| (0..6).map(move |node| wait(it, node))).collect();
-        let Some(lag) = Lag::of(0, &waits) else { return false };
+        routes.flat_map(|it| (0..6).map(move |node| wait(it, node))).collect()
+    }
+
+    /// Whether a second of that convicts the first host.
+    fn is_convicted(hosts: usize, millis: impl Fn(usize, usize, u32) -> u64) -> bool {
+        let waits = waits(hosts, millis);
+        let Some(lag) = Lag::of(0, &waits, &Lately::default()) else { return false };
         let mut spell = Spell::default();
         (1..=10).for_each(|review| spell.prolong(Time(0) + REVIEW * review, lag, 0, &waits));
         spell.has_lasted(CONVICTS)
@@ -153,6 +177,17 @@ mod tests {
             assert!(!is_convicted(hosts, with(0, 120, 30)));
             assert!(!is_convicted(hosts, with(0, 3, 0)));
         }
+    }
+
+    #[test]
+    fn the_last_host_to_clear_a_burst_is_given_time() {
+        let (mut lately, cleared) = (Lately::default(), waits(7, with(0, 100, 2)));
+        lately.record(Time(0), 0, &waits(7, with(0, 100, 40)));
+        let lags = [LATELY / 2, LATELY].map(|after| {
+            lately.record(Time(0) + after, 0, &cleared);
+            Lag::of(0, &cleared, &lately).is_some()
+        });
+        assert_eq!(lags, [false, true]);
     }
 
     #[test]

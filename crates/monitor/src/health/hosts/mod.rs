@@ -17,7 +17,7 @@ use std::time::Duration;
 use ballast_map::{NodeId, NodeState, Time};
 use rustc_hash::FxHashMap;
 
-use self::lag::{BETWEEN_BURSTS, CONVICTS, Lag, RELAPSES, Spell, Wait};
+use self::lag::{BETWEEN_BURSTS, CONVICTS, Lag, Lately, RELAPSES, Spell, Wait};
 use super::record::Record;
 use super::{Health, policy};
 use crate::state::{Node, NodeCommand, State};
@@ -30,6 +30,7 @@ const BUSY: f64 = 1.5;
 #[derive(Default)]
 pub struct Hosts {
     spells: BTreeMap<String, Spell>,
+    lately: Lately,
     /// The nodes of every host that is sidelined as a whole.
     out: BTreeSet<NodeId>,
 }
@@ -94,7 +95,7 @@ impl Hosts {
         let out = hosts.iter().filter(|host| host.is_out);
         self.out = out.flat_map(|host| host.nodes.iter().copied()).collect();
         let waits = recent_waits(now, &hosts, records);
-        let lags = lags(&hosts, &waits);
+        let lags = lags(now, &hosts, &waits, &mut self.lately);
         let (mut earlier, mut findings) = (std::mem::take(&mut self.spells), Findings::default());
         let mut room = Room::left(&hosts, state);
         for (at, host) in hosts.iter().enumerate() {
@@ -167,7 +168,7 @@ fn recent_waits(now: Time, hosts: &[Host], records: &BTreeMap<NodeId, Record>) -
 }
 
 /// The hosts that lag. Only the slowest are looked at, since only so many could be sidelined.
-fn lags(hosts: &[Host], waits: &[Wait]) -> BTreeMap<usize, Lag> {
+fn lags(now: Time, hosts: &[Host], waits: &[Wait], lately: &mut Lately) -> BTreeMap<usize, Lag> {
     let mut totals = vec![(Duration::ZERO, 0); hosts.len()];
     for wait in waits.iter().filter(|wait| wait.is_fresh()) {
         let (sum, count) = &mut totals[wait.to];
@@ -177,7 +178,8 @@ fn lags(hosts: &[Host], waits: &[Wait]) -> BTreeMap<usize, Lag> {
         (0..hosts.len()).filter(|at| hosts[*at].nodes.len() >= LEAST_NODES).collect();
     slowest.sort_by_key(|at| std::cmp::Reverse(totals[*at].0.checked_div(totals[*at].1)));
     slowest.truncate(policy::host_budget(hosts.len()) + 1);
-    slowest.into_iter().filter_map(|at| Some((at, Lag::of(at, waits)?))).collect()
+    slowest.iter().take(1).for_each(|at| lately.record(now, *at, waits));
+    slowest.into_iter().filter_map(|at| Some((at, Lag::of(at, waits, lately)?))).collect()
 }
 
 impl Host<'_> {
