@@ -35,6 +35,9 @@ A disk that serves in parallel and turns slow gets through as much as before, wi
 A disk's own past cannot settle it, since one that runs near its limit crosses it with hardly more load. Its peers can: a disk is not at the hardware's limit while a prompt one does more operations, more bytes and more of
 tenants' work. Its *median* is then not excused. Single waits still are, as a burst queues on any disk. The verdict came in 0.64 and 0.66 s. A disk that is by far the busiest keeps its excuse.
 
+Such a disk holds up every operation for over 10 ms, and so counted as gravely ill. With two of them in the places, a third disk that hung had to wait: a simulated stall of 2.1 to 2.3 s.
+It now takes the place of one whose waits are four times shorter, and the stall is 0.36 s.
+
 ## Four or five nodes
 
 The budget was a third of the nodes, so the second sick node of five stayed in service. It is now up to half, leaving at least two, and still at most two plus one in fifty. Of four nodes, two that sicken at the same moment hide each other.

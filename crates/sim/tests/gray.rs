@@ -99,6 +99,13 @@ fn a_link_that_was_lossy_before_the_load_came_is_not_excused_by_it() {
 }
 
 #[test]
+fn a_hung_disk_takes_the_place_of_one_that_is_merely_slow_at_every_operation() {
+    let shape = SHAPES.iter().find(|shape| shape.name == "a hang after two mild").unwrap();
+    let outcome = ward(Hardware::SlowDisks, 4000.0).suffer(shape, seconds(8));
+    assert!(outcome.caught == 3 && outcome.longest_stall < seconds(1), "{outcome:?}");
+}
+
+#[test]
 fn two_sick_nodes_of_five_are_both_sidelined() {
     let shape = SHAPES.iter().find(|shape| shape.name == "two at once").unwrap();
     let outcome = Ward::new(Hardware::Fast, 1, 5, Profile::default()).suffer(shape, seconds(5));

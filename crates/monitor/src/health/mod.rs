@@ -48,6 +48,8 @@ const RELAPSE: f64 = 0.5;
 /// Strong evidence opens a trial even when weak evidence has filled half of the places.
 const MOST_DISK_TRIALS: usize = 32;
 const MOST_LINK_TRIALS: usize = 4;
+/// A gravely ill node takes the place of another whose waits are so many times shorter.
+const FAR_WORSE: u32 = 4;
 /// How long a verdict gets to go through Raft before it is proposed again.
 const PROPOSE_AGAIN: Duration = Duration::from_millis(200);
 /// A node on probation that has not reported for this long is not proving anything.
@@ -135,7 +137,7 @@ impl Health {
         let Some(Charge { finding, .. }) = self.charge_disk(now, node, false) else { return };
         let strength = finding.strength;
         if strength >= RELAPSE && finding.is_grave() {
-            self.records.entry(node).or_default().was_grave = Some(now);
+            self.records.entry(node).or_default().note_grave(now);
         }
         if self.weigh(now, state, node, strength) {
             let most = if strength < RELAPSE { MOST_DISK_TRIALS / 2 } else { MOST_DISK_TRIALS };
@@ -190,11 +192,10 @@ impl Health {
     /// The sidelined node that should give up its place: one that only was sick, or is less so.
     fn least_sick(&self, now: Time, newcomer: NodeId) -> Option<NodeId> {
         let is_recent = |then: Time| now - then < SPANS[1];
-        let is_grave = |record: &Record| record.was_grave.is_some_and(is_recent);
-        let is_urgent = self.records.get(&newcomer).is_some_and(is_grave);
+        let gravity = self.records.get(&newcomer).map_or(Duration::ZERO, |it| it.gravity(now));
         let candidates = self.records.iter().filter_map(|(id, record)| {
             let since = record.clean_since.filter(|_| !self.hosts.is_out(*id))?;
-            (!is_recent(since) || is_urgent && !is_grave(record)).then_some((since, *id))
+            (!is_recent(since) || gravity > record.gravity(now) * FAR_WORSE).then_some((since, *id))
         });
         candidates.min().map(|(_, node)| node)
     }

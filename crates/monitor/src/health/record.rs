@@ -43,8 +43,8 @@ pub struct Record {
     pub was_out: bool,
     /// Since when it has been faultless, while it is on probation.
     pub clean_since: Option<Time>,
-    /// When its disk was last seen to be gravely ill.
-    pub was_grave: Option<Time>,
+    /// When its disk was last seen to be gravely ill, and how long its waits were then.
+    pub was_grave: Option<(Time, Duration)>,
     /// When a verdict on it was last proposed.
     pub judged: Option<Time>,
     shown: [[Histogram; 2]; 2],
@@ -116,6 +116,17 @@ impl Record {
 
     pub fn is_late(&self, now: Time, norms: &Norms) -> bool {
         self.lateness(now) >= LATENESS + 3.0 * norms.lateness
+    }
+
+    pub fn note_grave(&mut self, now: Time) {
+        let wait = self.disk.iter().map(Series::present_wait).max().unwrap_or_default();
+        self.was_grave = Some((now, wait));
+    }
+
+    /// How long its waits are, if it is gravely ill, and otherwise zero.
+    pub fn gravity(&self, now: Time) -> Duration {
+        let recent = self.was_grave.filter(|(then, _)| now - *then < SPANS[1]);
+        recent.map_or(Duration::ZERO, |(_, wait)| wait)
     }
 
     /// How much harm others have lately put down to it, in seconds.
