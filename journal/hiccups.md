@@ -33,7 +33,7 @@ waits of up to four times the bar are now excused. That run had come once in one
 A disk that serves in parallel and turns slow gets through as much as before, with three times as much in hand. It therefore seemed flat out, with a queue to account for its waits: no verdict in two runs, and a p99 of 2.6x and 2.8x.
 
 A disk's own past cannot settle it, since one that runs near its limit crosses it with hardly more load. Its peers can: a disk is not at the hardware's limit while a prompt one does more operations, more bytes and more of
-tenants' work. Its *median* is then not excused. Single waits still are, as a burst queues on any disk. The verdict came in 0.64 and 0.66 s. A disk that is by far the busiest keeps its excuse.
+tenants' work. Its *median* is then not excused. Single waits still are, as a burst queues on any disk. The verdict came in 0.65 s in each of three runs, and p99 over a minute was 1.01x. A disk that is by far the busiest keeps its excuse.
 
 Such a disk holds up every operation for over 10 ms, and so counted as gravely ill. With two of them in the places, a third disk that hung had to wait: a simulated stall of 2.1 to 2.3 s.
 It now takes the place of one whose waits are four times shorter, and the stall is 0.36 s.

@@ -55,7 +55,7 @@ lateness nearly enough to hide it. They are kept apart, and only put that one pa
 | 5% loss between | at 2439ba2 | now |
 | --- | --- | --- |
 | a gateway and a node | 4.4x | round it in 0.59 s, 1.06x |
-| two nodes | 2.65x | in 2.4 s, 1.17x |
+| two nodes | 2.65x | in 2.4 to 4.0 s over three runs, at worst 1.48x |
 | a gateway and everyone | | no detour and no verdict |
 
 This kernel cannot delay packets, so a path that is 10 ms slow was tried only in the simulator: 1.0x, and at worst 1.67x among noisy peers, over 30 s. There a lossy path among 5 ms disks gets no detour,
