@@ -311,7 +311,7 @@ fn acting_nodes(state: &State) -> FxHashSet<NodeId> {
 /// How things stand with the fleet as a whole.
 struct Climate {
     patience: Duration,
-    /// There is an uproar, and heartbeats are late all over. Their links close though nobody has died.
+    /// There is an uproar, and heartbeats are late all over. Links then close though nobody has died.
     is_overloaded: bool,
     in_grace: bool,
     awaits_many: bool,
@@ -374,8 +374,7 @@ impl Watch {
             let is_dead = is_late && !climate.hears_nobody;
             return is_dead.then_some("a new leading monitor has not heard from it");
         };
-        let is_crash = |closed: &Time| !climate.is_overloaded || self.is_steady(*closed);
-        let closed_for = self.link_closed.filter(is_crash).map(|at| now - at);
+        let closed_for = self.link_closed.filter(|_| !climate.is_overloaded).map(|at| now - at);
         let longest_silence = if climate.has_doubts { UNACCUSED.2 } else { UNACCUSED.1 };
         match accused {
             Some((_, true)) if closed_for >= Some(CRASH_WAIT) => Some("its links have closed"),
