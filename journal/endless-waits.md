@@ -1,6 +1,6 @@
 # Waits that never ended, and one that was too long
 
-None of these lost data. Each but the last has a story in the simulator, or a seed.
+None of these lost data. Each but the last has a test or a seed.
 
 | what waited | why | now |
 | --- | --- | --- |
@@ -8,6 +8,7 @@ None of these lost data. Each but the last has a story in the simulator, or a se
 | the same gateway, over 32 epochs behind | nodes kept 32 deltas, and passed on nothing else | they pass on the whole map, resting 10 µs for each group in it |
 | confirmed reads, if the monitors stopped with a promotion outstanding | the primary kept silent, as the learner might already lead | it asks the learner too, so no promotion holds up such reads any more |
 | a group whose copies were all old or blank | there was no command | `node salvage` |
+| a gateway's clients, dropped again and again | a boot of its dead forerunner, ten seconds late, ended the live incarnation. Found once the simulator had such delays | a boot must name the incarnation that it ends |
 | two stale members, with a block rotten on the third (seeds 3912 and 5299) | each waited for the other to supply it | a stale member says that it has nothing |
 
 `bytes_copied` could also lag when `status` first showed clean, because it came only in heartbeats. It now rides on the promotion,

@@ -219,6 +219,9 @@ impl Gateway {
                 self.session.handle_welcome(now, nonce, incarnation);
                 self.attachments_due = now;
             }
+            ToGateway::Occupied { nonce, incarnation } => {
+                self.session.handle_occupied(now, nonce, incarnation);
+            }
             ToGateway::Listed { token, volumes, more } => {
                 self.events.extend(self.catalogue.handle_page(now, token, volumes, more));
             }

@@ -17,13 +17,14 @@ pub struct Session {
     name: String,
     nonce: u64,
     incarnation: Option<Incarnation>,
+    replaces: Option<Incarnation>,
     lease_ends: Time,
     due: Time,
 }
 
 impl Session {
     pub fn new(name: String, nonce: u64) -> Self {
-        Self { name, nonce, incarnation: None, lease_ends: Time(0), due: Time(0) }
+        Self { name, nonce, incarnation: None, replaces: None, lease_ends: Time(0), due: Time(0) }
     }
 
     pub fn incarnation(&self) -> Option<Incarnation> {
@@ -41,6 +42,12 @@ impl Session {
     pub fn handle_welcome(&mut self, now: Time, nonce: u64, incarnation: Incarnation) {
         if nonce == self.nonce && self.incarnation.is_none() {
             (self.incarnation, self.due) = (Some(incarnation), now);
+        }
+    }
+
+    pub fn handle_occupied(&mut self, now: Time, nonce: u64, incarnation: Incarnation) {
+        if nonce == self.nonce && self.replaces != Some(incarnation) {
+            (self.replaces, self.due) = (Some(incarnation), now);
         }
     }
 
@@ -67,7 +74,11 @@ impl Session {
         }
         self.due = now + ASK_AGAIN;
         Some(match self.incarnation {
-            None => FromGateway::Boot { nonce: self.nonce, name: self.name.clone() },
+            None => FromGateway::Boot {
+                nonce: self.nonce,
+                name: self.name.clone(),
+                replaces: self.replaces,
+            },
             Some(incarnation) => FromGateway::Renew { incarnation, sent: now.0 },
         })
     }

@@ -182,6 +182,8 @@ pub enum FromGateway {
     Boot {
         nonce: u64,
         name: String,
+        /// Echoes the last [`ToGateway::Occupied`], so that a dead process's stray boot ends nobody.
+        replaces: Option<Incarnation>,
     },
     /// Renews every lease that the incarnation holds. `sent` is echoed, so that the gateway counts
     /// the lease from before the monitor did.
@@ -234,6 +236,11 @@ pub enum FromGateway {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToGateway {
     Welcome {
+        nonce: u64,
+        incarnation: Incarnation,
+    },
+    /// The lane has this incarnation, which a boot must name in order to end it.
+    Occupied {
         nonce: u64,
         incarnation: Incarnation,
     },

@@ -28,7 +28,8 @@ type Life = (GatewayId, Incarnation);
 pub struct Gateways {
     renewed: BTreeMap<Life, Time>,
     ending: BTreeSet<Life>,
-    boots: BTreeMap<GatewayId, (u64, String)>,
+    /// Each with its nonce, its name and the incarnation that it would end.
+    boots: BTreeMap<GatewayId, (u64, String, Option<Incarnation>)>,
     /// By token.
     waiting: BTreeMap<(Life, u64), (Time, Wish)>,
     heeded: BTreeMap<(Life, VolumeId), u64>,
@@ -111,8 +112,8 @@ impl Gateways {
             FromGateway::Detach { incarnation, token, volume } => {
                 (incarnation, token, Wish::Detach(volume))
             }
-            FromGateway::Boot { nonce, name } => {
-                self.boots.insert(gateway, (nonce, name));
+            FromGateway::Boot { nonce, name, replaces } => {
+                self.boots.insert(gateway, (nonce, name, replaces));
                 return;
             }
             FromGateway::Heeded { incarnation, volume, revision } => {
@@ -133,16 +134,22 @@ impl Gateways {
     pub fn decide(&mut self, world: &mut World, commands: &mut Vec<Command>) {
         let state = world.state;
         self.ending.clear();
-        self.boots.retain(|&gateway, (nonce, name)| {
-            let (nonce, incarnation) = (*nonce, state.map.gateways.get(&gateway).copied());
-            let incarnation = incarnation.filter(|_| state.gateways[&gateway].nonce == nonce);
-            match incarnation {
-                Some(incarnation) => {
-                    world.tell_gateway(gateway, ToGateway::Welcome { nonce, incarnation })
+        self.boots.retain(|&gateway, (nonce, name, replaces)| {
+            let nonce = *nonce;
+            let reply = match state.map.gateways.get(&gateway).copied() {
+                Some(incarnation) if state.gateways[&gateway].nonce == nonce => {
+                    ToGateway::Welcome { nonce, incarnation }
                 }
-                None => commands.push(Command::BootGateway { gateway, nonce, name: name.clone() }),
-            }
-            incarnation.is_none()
+                Some(incarnation) if *replaces != Some(incarnation) => {
+                    ToGateway::Occupied { nonce, incarnation }
+                }
+                _ => {
+                    commands.push(Command::BootGateway { gateway, nonce, name: name.clone() });
+                    return true;
+                }
+            };
+            world.tell_gateway(gateway, reply);
+            false
         });
         for (((gateway, life), volume), revision) in std::mem::take(&mut self.heeded) {
             commands.push(Command::Gateway(

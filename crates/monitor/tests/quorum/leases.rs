@@ -28,8 +28,13 @@ impl Gateway {
     fn boot(quorum: &mut Quorum, number: u32) -> Self {
         quorum.sent.clear();
         let gateway = Self(GatewayId { number, lane: 0 }, Incarnation(0));
-        let boot = FromGateway::Boot { nonce: quorum.random(), name: format!("g{number}") };
-        gateway.say(quorum, boot);
+        let nonce = quorum.random();
+        let boot = |replaces| FromGateway::Boot { nonce, name: format!("g{number}"), replaces };
+        gateway.say(quorum, boot(None));
+        let occupied = gateway.heard(quorum).find(|it| matches!(it, ToGateway::Occupied { .. }));
+        if let Some(ToGateway::Occupied { incarnation, .. }) = occupied {
+            gateway.say(quorum, boot(Some(incarnation)));
+        }
         let Some(ToGateway::Welcome { incarnation, .. }) = gateway.last_heard(quorum) else {
             panic!()
         };
@@ -148,4 +153,16 @@ fn a_gateway_opens_only_what_is_granted_to_it() {
     assert_eq!(Gateway::boot(quorum, 1).attach(quorum, 1), Some(Err(AttachError::Forbidden)));
     assert!(Gateway::boot(quorum, 2).attach(quorum, 1).unwrap().is_ok());
     assert!(matches!(order(quorum, VolumeOrder::Resize(512)), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_stray_boot_of_a_dead_gateway_does_not_end_its_successor() {
+    let mut quorum = cluster();
+    let first = Gateway::boot(&mut quorum, 0);
+    let live = Gateway::boot(&mut quorum, 0);
+    for replaces in [None, Some(first.1)] {
+        live.say(&mut quorum, FromGateway::Boot { nonce: 1, name: "g0".into(), replaces });
+        live.say(&mut quorum, FromGateway::Renew { incarnation: live.1, sent: 0 });
+        assert!(matches!(live.last_heard(&quorum), Some(ToGateway::Renewed { .. })));
+    }
 }

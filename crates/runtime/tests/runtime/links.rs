@@ -143,7 +143,7 @@ fn a_person_gets_no_link() {
 fn a_gateway_cannot_boot_under_another_name() {
     let authority = authority();
     let (mut gateway, mut node) = (holder(&authority, Role::Gateway, 0), Host::node(&authority, 1));
-    let boot = FromGateway::Boot { nonce: 1, name: "gateway-6".into() };
+    let boot = FromGateway::Boot { nonce: 1, name: "gateway-6".into(), replaces: None };
     gateway.send(&node, Message::FromGateway(boot));
     assert_refused(&mut gateway, &mut node);
 }

@@ -1,6 +1,6 @@
 //! An operator who gives orders in the thick of it, and never waits for the answer.
 
-use ballast_map::NodeId;
+use ballast_map::{MonitorId, NodeId};
 use ballast_monitor::admin::{NodeOrder, Order, Request, Setting, VolumeOrder};
 use ballast_wire::control::Limits;
 
@@ -39,6 +39,8 @@ pub(super) struct Operator {
     dice: Dice,
     /// Those that an order may have taken out of service.
     meddled_with: Vec<NodeId>,
+    /// The monitor whose removal was last ordered.
+    leaving: Option<MonitorId>,
 }
 
 impl Chore {
@@ -63,7 +65,7 @@ impl Chore {
 impl Operator {
     pub fn new(cluster: &mut Cluster, mix: &Mix, dice: Dice) -> Self {
         cluster.order(Order::Set(Setting::RebuildAfter(mix.rebuild_after)));
-        Self { dice, meddled_with: Vec::new() }
+        Self { dice, meddled_with: Vec::new(), leaving: None }
     }
 
     pub fn perform(&mut self, cluster: &mut Cluster, workload: &mut Workload, chore: Chore) {
@@ -114,8 +116,11 @@ impl Operator {
         if present.len() > cluster.spec.monitors as usize {
             // One founder stays, or a node that was away might know the address of none that is left.
             let others = present.keys().filter(|id| id.0 != u64::from(cluster.spec.monitors));
-            let name = name_of(*self.dice.pick_from(others)?);
-            return Some(Order::RemoveMonitor { name });
+            let drawn = *self.dice.pick_from(others)?;
+            // One at a time. Orders that piled up could leave a lone monitor, which may not be damaged.
+            let id = self.leaving.filter(|id| present.contains_key(id)).unwrap_or(drawn);
+            self.leaving = Some(id);
+            return Some(Order::RemoveMonitor { name: name_of(id) });
         }
         (cluster.monitors().count() < MOST_MONITORS).then(|| cluster.add_monitor())
     }
