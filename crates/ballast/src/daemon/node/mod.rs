@@ -49,8 +49,14 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
     let mut sizes = ballast_store::Config::for_disk(disk.size());
     sizes.checksum_cache_bytes = config.checksum_cache_bytes.unwrap_or(sizes.checksum_cache_bytes);
     let marker_file = MarkerFile::open(&identity, &config.disk);
-    let marker = marker_file.take();
-    let store = claim(&mut disk, identity.cluster, id, &sizes, force)
+    let mut marker = marker_file.take();
+    let claim = |disk: &mut Disk| claim(disk, identity.cluster, id, &sizes, force);
+    let store = claim(&mut disk)
+        .or_else(|failure| {
+            // The attempt may have moved an old disk on.
+            marker = None;
+            revival::persist(failure, || claim(&mut disk.try_clone()?))
+        })
         .with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
 
     let injector = config.faults.as_ref().map(|socket| Injector::listen(socket, reactor.waker()));

@@ -4,13 +4,14 @@
 //! disk really holds, exactly as after a crash. That is done on another thread, while the faulty
 //! node goes on telling the monitors why it is out.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use ballast_map::Time;
 use ballast_runtime::{Disk, Mailbox, Reactor, Sender};
-use ballast_store::{Config, Label, Store};
+use ballast_store::{Config, Label, OpenError, Store};
 
 use super::claim::claim;
 
@@ -18,6 +19,27 @@ const FIRST_WAIT: Duration = Duration::from_secs(5);
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
 /// A disk that has lasted this long starts again from the first wait.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
+
+/// For a disk that fails before there is a node to say so: waits for as long as the disk is at fault.
+pub fn persist(
+    first_failure: anyhow::Error,
+    mut claim: impl FnMut() -> anyhow::Result<Store>,
+) -> anyhow::Result<Store> {
+    let (mut outcome, mut wait) = (Err(first_failure), FIRST_WAIT);
+    while let Some(error) = outcome.as_ref().err().filter(|error| may_pass(error)) {
+        tracing::error!("cannot open the store: {error:#}; it will be tried again in {wait:?}");
+        thread::sleep(wait);
+        (outcome, wait) = (claim(), LONGEST_WAIT.min(2 * wait));
+    }
+    outcome
+}
+
+/// An operator's mistake will not.
+fn may_pass(error: &anyhow::Error) -> bool {
+    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, StorageFull};
+    let Some(OpenError::Io(error)) = error.downcast_ref() else { return false };
+    !matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem | StorageFull)
+}
 
 enum Stage {
     Serving {
@@ -96,5 +118,20 @@ impl Revival {
         let recover = move || claim(&mut disk.try_clone()?, cluster, node, &sizes, false);
         thread::spawn(move || drop(sender.send(recover())));
         self.stage = Stage::Recovering;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+
+    #[test]
+    fn only_the_disk_s_own_errors_are_waited_out() {
+        let failed = |errno| OpenError::Io(io::Error::from_raw_os_error(errno)).into();
+        assert!(may_pass(&failed(libc::EIO)));
+        assert!(!may_pass(&failed(libc::ENOSPC)));
+        assert!(!may_pass(&OpenError::UnknownVersion(9).into()));
     }
 }
