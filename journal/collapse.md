@@ -35,16 +35,16 @@ overfull by a third still delivers three quarters, while its delay grows without
 **Editions** (`wire/edition.rs`). Nodes already passed the map on when no monitor answered, and were then believed. Doing that always would let one node forge the map, revocations included, for hundreds. Signing the map would need a key in the
 simulated core, and a signature for each epoch; a hash in the leader's referral needs neither. Only news of half the groups or more goes this way, since a holder that has just died costs 2 s, and a failover cannot wait for that.
 
-| simulated cold start, MB at the monitors | 375 nodes | 750 |
-| --- | --- | --- |
-| before (cc54668) | 122 | 474 |
-| with editions (88101fe) | 22 | 29 |
+| simulated cold start, MB at the monitors | 375 nodes | 750 | 1,500 |
+| --- | --- | --- | --- |
+| before (cc54668) | 122 | 474 | 1,876 |
+| with editions (88101fe) | 22 | 29 | 48 |
 
-**The commit leaves first.** The leader used to apply an entry and then tell the followers, who applied it in their turn. With a heavy entry that was two silences, each of which could cost an election. We reasoned this from the code.
+**The commit leaves first.** The leader used to apply an entry and then tell the followers, who applied it in their turn. With a heavy entry that was two silences, each of which could cost an election. We reasoned this from the code, and have not shown that it helps: leaders this short of processor time still change.
 
 ## What it gave
 
-| `bench/collapse`, 300 nodes on nine shared cores | before (2439ba2), two runs | the allowance, lag, rests and cuts alone, two runs | with the next section too (88101fe and just before), four runs |
+| `bench/collapse`, 300 nodes on nine shared cores | before (2439ba2), two runs | the allowance, lag, rests and cuts alone, two runs | with editions and the rules below too (88101fe and just before), four runs |
 | --- | --- | --- | --- |
 | every group active, after the links recover | 22.6 and 16.5 s | 23.0 and 20.3 s | 4.7 to 8.4 s |
 | verdicts on machines that were neither starved nor killed | 15 and 13 | 40 and 106 | none |
@@ -52,7 +52,11 @@ simulated core, and a signature for each epoch; a hash in the leader's referral 
 | its queue | 0.8 and 2.0 s | 0.01 s | 0.01 s |
 
 So bounding the leader's load emptied its queue, **and made the verdicts worse**: a leader that keeps up convicts faster. Most said that the node's links had closed, which is taken for a crash after 30 ms. On a link that drops most packets the
-daemons close their links themselves. While the fleet is overloaded, a closed link now counts only if the node's heartbeats were steady until then. The monitors' processor is still full throughout the storm; at this share it is 85% full when all is well.
+daemons close their links themselves. While the fleet is overloaded, a closed link now proves nothing, and a new leader waits longer for those it has not heard. That has a price: a machine that was really killed in the storm
+was not all out when it returned 4 s later. So we tried believing a closed link if the node's heartbeats had been steady until then (b054cf9). Its one run had 12 false deaths, and we took it out again.
+
+With the data path's changes as well, which sideline the starved machine, the last code (f34881e) was uneven. Its four runs were active after 1.2 s, 2.3 s, about 10 s and **over 15 s**, with 0, 1, 0 and **29** verdicts on
+other machines, and up to three changes of leader. The machine's other load varied too. The monitors' processor is still full throughout the storm; at this share it is 85% full when all is well.
 
 ## A pause that was found after 0.3 s, or after 5
 
@@ -68,7 +72,9 @@ With 1,500 nodes, on 32 cores that others were using, it was still 23 s.
 
 ## Left unsolved
 
-- In one storm of eight, two pairs of nodes stayed deaf to each other for a minute after the links had recovered, until we stopped. Cuts kept their groups serving, on two copies. It did not recur with the sockets being recorded, and reading found no cause.
+- In one storm, two pairs of nodes stayed deaf to each other for a minute after the links had recovered, until we stopped; in the run of over 15 s, three pairs were cut some 20 s after. Their groups wait until the cut is
+  proven, and then serve. It did not recur while the sockets were being recorded, and reading found no cause.
 - One cold start of 1,500 nodes, on a machine with a load of several hundred besides, took 33 s but changed leader once. Fifteen nodes that had not reached the new one 13 s later were declared down, for up to 6 s.
 - In that same run, whose healthy p99 was already 50 ms, a request waited 4.9 s during a rebuild. At 600 nodes the longest was 62 ms.
+- The nodes of a host that has been sidelined, and is still swamped, are declared down or cut from time to time. They serve nothing by then, but it is noise.
 - While the whole fleet is overloaded, a node that really dies may be missed for 10 s, and longer if the leader lags.
