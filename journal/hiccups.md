@@ -28,6 +28,9 @@ The one false verdict that we did get on real processes was in overload, with ni
 as busy, because there was not enough to use. What showed the overload was that *every* node was late with its acknowledgements: in a like run the typical one by 354 ms, against 10 when calm. Beyond 250 ms,
 waits of up to four times the bar are now excused. That run had come once in one try, and then not in four; too few to prove much.
 
+With eleven clusters on four cores, a fault test then drained three nodes of six, and the three that worked were convicted in turn against the idle ones, so that the drain never ended. A node that is
+being drained is no longer a control. On that machine the four survivors of another test had five verdicts on their links and processors, where one was starved more than the rest, and that remains.
+
 ## A threefold slowdown of a 5 ms disk
 
 A disk that serves in parallel and turns slow gets through as much as before, with three times as much in hand. It therefore seemed flat out, with a queue to account for its waits: no verdict in two runs, and a p99 of 2.6x and 2.8x.

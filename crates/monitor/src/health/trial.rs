@@ -86,7 +86,7 @@ impl Trials {
         }
         let pingers = watches.iter_mut().filter(|(_, watch)| !watch.links.is_empty());
         let controls = pingers.map(|(from, watch)| {
-            let controls = self.pick_controls(*from, &watch.links);
+            let controls = self.pick_controls(state, *from, &watch.links);
             watch.links.extend(&controls);
             (*from, controls)
         });
@@ -118,13 +118,14 @@ impl Trials {
         witnesses
     }
 
-    /// Those that follow it in the panel, so that witnesses have different ones.
-    fn pick_controls(&self, from: Peer, suspects: &[NodeId]) -> Vec<NodeId> {
+    /// Those that follow it in the panel, so that witnesses have different ones. A node that is being
+    /// drained has little to do, and would make all that work look slow.
+    fn pick_controls(&self, state: &State, from: Peer, suspects: &[NodeId]) -> Vec<NodeId> {
         let at = self.panel.iter().position(|node| Peer::Node(*node) == from).unwrap_or(0);
         let others = self.panel[at..].iter().chain(&self.panel[..at]).copied();
         let is_fit = |node: &NodeId| {
             Peer::Node(*node) != from && !self.is_pinged(*node) && !suspects.contains(node)
         };
-        others.filter(is_fit).take(CONTROLS).collect()
+        others.filter(is_fit).filter(|node| state.nodes[node].takes_data()).take(CONTROLS).collect()
     }
 }
