@@ -88,7 +88,7 @@ harder test than we had meant, and it found three things that are not cured.
 
 **Falling back is the wrong answer to overload.** We made a relay give parcels back after 80 ms of silence, thinking of one that is paused or dead. A machine that is merely behind
 looks the same. In one such run its relay dropped to 18% of a core while its packets rose from 13,000 to 48,000 a second, and requests waited 26 s. The cure is probably to fall back only when the link is
-seen to do better, or for pings alone at first.
+seen to do better, or for pings alone at first. (It was neither: [starved-host.md](starved-host.md).)
 
 **The leader is not behind a relay**, on purpose, so that it can judge a host whose relay is sick. But then everything that 1,500 nodes tell it is a packet each, and in a cold start that was 78,000 a second. Our
 first guess was the primaries' repeated questions to members that lacked the map. Those now back off (`0fe9107`), and the start took 130 s where it had taken 275; but the monitors were also moved to machines
