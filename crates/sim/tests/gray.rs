@@ -110,7 +110,7 @@ fn the_nodes_that_work_are_not_held_to_the_pace_of_drained_ones() {
     let profile = Profile { requests_per_second: 1000.0, ..Profile::default() };
     let mut ward = Ward::new(Hardware::Fast, 1, 6, profile);
     let nodes: Vec<_> = ward.cluster.nodes().collect();
-    nodes[..3].iter().for_each(|node| _ = ward.cluster.order_node(*node, NodeOrder::Drain));
+    nodes[..3].iter().for_each(|node| ward.cluster.order_node(*node, NodeOrder::Drain));
     nodes[3..].iter().for_each(|node| ward.cluster.network.port(*node).delay = millis(5));
     ward.run(seconds(10), |_, _| {});
     assert_eq!(ward.verdicts(), []);
