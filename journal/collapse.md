@@ -56,7 +56,7 @@ daemons close their links themselves. While the fleet is overloaded, a closed li
 was not all out when it returned 4 s later. So we tried believing a closed link if the node's heartbeats had been steady until then (b054cf9). Its one run had 12 false deaths, and we took it out again.
 
 With the data path's changes as well, which sideline the starved machine, the last code (f34881e) was uneven. Its four runs were active after 1.2 s, 2.3 s, about 10 s and **over 15 s**, with 0, 1, 0 and **29** verdicts on
-other machines, and up to three changes of leader. The machine's other load varied too. The monitors' processor is still full throughout the storm; at this share it is 85% full when all is well.
+other machines, and up to three changes of leader. The machine's other load varied too, and the script then left 30 idle nodes behind after most runs, up to 150 in all. The monitors' processor is still full throughout the storm; at this share it is 85% full when all is well.
 
 ## A pause that was found after 0.3 s, or after 5
 
