@@ -50,8 +50,8 @@ const CEILING: f64 = 2048.0 * MIB;
 /// means very late, the 99th is lost as soon as its share is reached, so the last keeps clear of that.
 const AIMS: [Aim; 3] = [
     Aim { share: 0.05, allowance: 1.35, step: 0.02 },
-    Aim { share: 0.01, allowance: 1.45, step: 0.025 },
-    Aim { share: 0.005, allowance: 1.7, step: 0.025 },
+    Aim { share: 0.01, allowance: 1.4, step: 0.025 },
+    Aim { share: 0.005, allowance: 1.6, step: 0.025 },
 ];
 /// A partner whose rate is double or half of ours draws it as much as if a percentile had this part
 /// of its late requests fewer, or more.

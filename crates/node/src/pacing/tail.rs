@@ -107,6 +107,6 @@ impl Tail {
     }
 
     fn stride(&self) -> f64 {
-        1.0 + (LONGEST_STRIDE - 1.0) * self.trend.powi(4).min(1.0)
+        1.0 + (LONGEST_STRIDE - 1.0) * self.trend.powi(2).min(1.0)
     }
 }
