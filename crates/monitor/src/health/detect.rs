@@ -21,6 +21,8 @@ const ENOUGH_APART: [f64; FLOORS.len() - 1] = [0.18, 0.18, 0.18, 0.18, 0.18, 0.1
 const ENOUGH_LOSSES: f64 = 4.5;
 /// A node may do this many times the harm of its peers, wait for wait.
 const MARGIN: f64 = 4.0;
+/// For a link, that again for each such share of their time that the controls lose, up to so many times.
+const TURMOIL: (f64, f64) = (0.004, 6.0);
 /// Hiccups of a kind that peers have had over a longer span are no evidence. This share of
 /// them is allowed for.
 const HICCUPS: f64 = 0.25;
@@ -84,7 +86,7 @@ pub fn judge(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding 
     let quickest =
         if case.is_link { lossy(now, own, peers) } else { in_a_row(now, own, peers, case) };
     findings
-        .chain([quickest, steady(own, peers)])
+        .chain([quickest, steady(now, own, peers, case)])
         .fold(stalled(now, own, peers, case), Finding::stronger)
 }
 
@@ -111,7 +113,18 @@ fn late(now: Time, own: &Series, peers: &[&Series], span: usize, case: Case) -> 
         theirs.harm * scale(totals.waits, theirs.waits)
     });
     let hiccups = among(peers, |peer| peer.totals(now, SPANS.len() - 1).blame) * HICCUPS;
-    late_by(span, totals.blame, expected, hiccups.max(case.patience() * 2.0))
+    let allowed = expected * turmoil(now, peers, case);
+    let strength =
+        strength(totals.blame, allowed, ENOUGH_HARM[span] + hiccups.max(case.patience() * 2.0));
+    Finding { strength, ..late_by(span, totals.blame, expected, 0.0) }
+}
+
+/// What a link's margin is multiplied by. If even the controls' answers are late, processors are short,
+/// and then a healthy node with a little more to do may wait twenty times as long for one.
+fn turmoil(now: Time, peers: &[&Series], case: Case) -> f64 {
+    let lost =
+        |span: usize| among(peers, |it| it.totals(now, span).harm) / SPANS[span].as_secs_f64();
+    if case.is_link { (1.0 + lost(1).max(lost(2)) / TURMOIL.0).min(TURMOIL.1) } else { 1.0 }
 }
 
 fn late_by(span: usize, blame: f64, expected: f64, hiccups: f64) -> Finding {
@@ -153,11 +166,11 @@ fn scale(own_waits: f64, their_waits: f64) -> f64 {
     (own_waits / their_waits.max(1.0)).clamp(1.0, MOST_SCALING)
 }
 
-fn steady(own: &Series, peers: &[&Series]) -> Finding {
+fn steady(now: Time, own: &Series, peers: &[&Series], case: Case) -> Finding {
     let usual = among(peers, |peer| peer.median);
     let lead = own.slow_for.saturating_sub(among(peers, |peer| peer.slow_for));
-    let strength =
-        if own.median > vitals::bar(usual) { lead.div_duration_f64(STEADY) } else { 0.0 };
+    let bar = vitals::bar(usual).mul_f64(turmoil(now, peers, case));
+    let strength = if own.median > bar { lead.div_duration_f64(STEADY) } else { 0.0 };
     Finding { strength, symptom: Symptom::Steady { median: own.median, peers: usual } }
 }
 
@@ -330,6 +343,14 @@ mod tests {
         for micros in [1000, 50_000, 9_000_000] {
             assert!(!convicts(2000, |_| micros, |_| micros, DISK));
         }
+    }
+
+    #[test]
+    fn a_link_must_stand_out_further_where_processors_are_short() {
+        let late = |every| move |n| if n % every == 0 { 10_000 } else { FAST };
+        assert!(convicts(4000, late(20), |_| FAST, Case::LINK));
+        assert!(!convicts(4000, late(20), late(300), Case::LINK));
+        assert!(convicts(4000, |_| 20_000, late(300), Case::LINK));
     }
 
     #[test]
