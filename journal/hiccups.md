@@ -29,7 +29,11 @@ as busy, because there was not enough to use. What showed the overload was that 
 waits of up to four times the bar are now excused. That run had come once in one try, and then not in four; too few to prove much.
 
 With eleven clusters on four cores, a fault test then drained three nodes of six, and the three that worked were convicted in turn against the idle ones, so that the drain never ended. A node that is
-being drained is no longer a control. On that machine the four survivors of another test had five verdicts on their links and processors, where one was starved more than the rest, and that remains.
+being drained is no longer a control.
+
+The same machine, and then four unoptimized clusters on two cores, showed more verdicts on links, and one failed a test. The [excuse that we had just mended](lossy-links.md) used to hide them for a cluster's first half minute. In all of them the
+controls were late too, for 1 to 5% of the time, and the suspect 7 to 21 times as much, against a margin of four. A link's margin now grows with the controls' lateness, to 24. Beside prompt controls nothing changes: a process that runs a tenth of the time
+was still out in 0.54 s.
 
 ## A threefold slowdown of a 5 ms disk
 
