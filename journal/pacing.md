@@ -3,6 +3,9 @@
 **The problem.** A disk serves its queue in order. Unpaced, a rebuild on disks of 200 MiB/s took
 tenants' p99 from 0.6 ms to 26 ms. The promise is 2x, with nothing to tune.
 
+This page is about disks of 200 MiB/s. The start, the floor and the steps that it arrives at failed on lesser hardware, and
+[below-the-floor.md](below-the-floor.md) has what replaced them.
+
 All runs here are of `bench/repair rebuild 4000` on nine nodes, one run each unless a range is given.
 The rival laws are in commit `1c373d4` (set `BALLAST_PACING`), and were removed in `8c86007`.
 
