@@ -78,7 +78,7 @@ If the forgotten writes are in the former member's tail, the group takes them ba
 `node salvage` with its name loses nothing. We did not make that automatic, because nothing shows that the two did not also acknowledge writes of their own.
 
 The first 30,000 seeds passed. The next 40,000 found twice that an operator could drain and remove the former member meanwhile, with the only good copy. That is now refused while its group has
-only two, unless it has been declared lost.
+only two, unless it has been declared lost. After that, 46,000 seeds passed in a build that opened most rounds with this fault.
 
 With this rule in, two of the removals in `scripts/sabotage` no longer gave a wrong read: it catches what they let through. Those rules stay, as
 they spare an operator, and their stories now assert the rule itself.
