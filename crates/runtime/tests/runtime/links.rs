@@ -149,6 +149,20 @@ fn a_gateway_cannot_boot_under_another_name() {
 }
 
 #[test]
+fn a_link_that_is_lost_as_it_arrives_is_dialled_again() {
+    let authority = authority();
+    let (mut a, mut b) = (Host::node(&authority, 1), Host::node(&authority, 2));
+    a.send(&b, PING);
+    a.reactor.transmit(&mut a.notes);
+    // The greeters shake hands meanwhile.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    a.keyring.revoke(&[b.keyring.identity().serial].into());
+    assert_refused(&mut a, &mut b);
+    b.keyring.renew(credential(&authority, Role::Node, 2)).unwrap();
+    deliver(&mut a, &mut b);
+}
+
+#[test]
 fn revocation_closes_a_link_and_renewal_opens_another() {
     let authority = Authority::from_pem(&authority().to_pem()).unwrap();
     let (mut a, mut b) = (Host::node(&authority, 1), Host::node(&authority, 2));

@@ -350,7 +350,10 @@ impl Links {
         } else if let Err(error) = self.offer_shortcut(key) {
             self.fail(key, &error);
         }
-        self.send(now, peer);
+        if !self.send(now, peer) {
+            // Only a message that finds nothing waiting starts a dial.
+            self.routes.entry(peer).or_default().unsent = Vec::new();
+        }
     }
 
     fn close_revoked(&mut self) {
