@@ -104,6 +104,12 @@ impl Node {
         self.cx.health.handle_cpu_time(used);
     }
 
+    /// The node's thread has just `waited` for a processor, which its disk is not to be blamed for.
+    /// To be said before the completions that it delayed.
+    pub fn handle_preemption(&mut self, now: Time, waited: Duration) {
+        self.cx.health.handle_preemption(now, waited);
+    }
+
     /// Asks the monitor to move the node's duties elsewhere before it stops.
     pub fn leave(&mut self, now: Time) {
         self.session.leave();

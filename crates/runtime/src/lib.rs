@@ -18,7 +18,7 @@ mod relay;
 mod signal;
 pub mod trust;
 
-pub use clock::now;
+pub use clock::{Preemption, now};
 pub use disk::{Disk, DiskError, DiskQueue};
 pub use mailbox::{Mailbox, Sender, Waker};
 pub use marker::MarkerFile;

@@ -25,6 +25,11 @@ impl AwakeClock {
         self.awake
     }
 
+    /// Leaves that much of the time since the last reading uncounted.
+    pub fn skip(&mut self, now: Time, span: Duration) {
+        self.last_read = (self.last_read + span).min(now).max(self.last_read);
+    }
+
     pub fn next_tick(&self) -> Time {
         self.last_read + TICK
     }
@@ -57,5 +62,14 @@ mod tests {
         let before = clock.read(Time(0));
         assert_eq!(clock.read(clock.next_tick()) - before, TICK);
         assert_eq!(clock.read(Time(40_000_000_000)) - before, TICK + LONGEST_STEP);
+    }
+
+    #[test]
+    fn what_is_skipped_comes_off_the_present_step_alone() {
+        let (mut clock, at) = (AwakeClock::default(), |millis: u64| Time(millis * 1_000_000));
+        clock.skip(at(4), Duration::from_millis(3));
+        assert_eq!(clock.read(at(4)).as_millis(), 1);
+        clock.skip(at(6), Duration::from_secs(1));
+        assert_eq!([at(6), at(9)].map(|now| clock.read(now).as_millis()), [1, 4]);
     }
 }

@@ -33,6 +33,9 @@ struct Pace {
 #[derive(Default)]
 pub(crate) struct Health {
     clock: AwakeClock,
+    /// This one also stops for every wait for a processor. Pings keep those, since it is by them
+    /// that the monitor knows a starved machine.
+    disk_clock: AwakeClock,
     disk: DiskTimes,
     /// A late acknowledgement may be due to the peer's disk, its processor, the link, or this node, so
     /// it only raises suspicion.
@@ -51,12 +54,12 @@ pub(crate) struct Health {
 
 impl Health {
     pub fn io_started(&mut self, now: Time, io: &Io) {
-        self.disk.started(now, self.clock.read(now), io);
+        self.disk.started(now, self.disk_clock.read(now), io);
     }
 
     /// Returns whether the operation was a probe, of which the store knows nothing.
     pub fn io_finished(&mut self, now: Time, id: IoId, succeeded: bool) -> bool {
-        self.disk.finished(self.clock.read(now), id, succeeded)
+        self.disk.finished(self.disk_clock.read(now), id, succeeded)
     }
 
     pub fn disk_waits(&self) -> [ballast_wire::Histogram; 2] {
@@ -90,6 +93,10 @@ impl Health {
     pub fn handle_watch(&mut self, now: Time, watch: Watch) {
         self.pinger.watch(&watch.links);
         (self.watch, self.watch_ends) = (watch, now + Watch::LASTS);
+    }
+
+    pub fn handle_preemption(&mut self, now: Time, waited: Duration) {
+        self.disk_clock.skip(now, waited);
     }
 
     pub fn handle_cpu_time(&mut self, used: Duration) {
@@ -144,7 +151,7 @@ impl Health {
 /// Probes, pings and reports, as they fall due. Returns whether it sent a report that nobody asked for.
 pub(crate) fn advance(cx: &mut Context) -> bool {
     let (now, health) = (cx.now, &mut cx.health);
-    let awake = health.clock.read(now);
+    let awake = health.disk_clock.read(now);
     if now >= health.watch_ends && health.watch != Watch::default() {
         health.handle_watch(now, Watch::default());
     }
@@ -152,7 +159,7 @@ pub(crate) fn advance(cx: &mut Context) -> bool {
     if health.disk.start_probes(now, health.probe_gap()) {
         cx.store.sync();
     }
-    health.pinger.ping(now, awake, &mut cx.out);
+    health.pinger.ping(now, health.clock.read(now), &mut cx.out);
     let Some(vitals) = health.poll_report(now, awake, &mut cx.news.allowance, cx.feed.map()) else {
         return false;
     };
