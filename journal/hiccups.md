@@ -31,6 +31,10 @@ waits of up to four times the bar are now excused. That run had come once in one
 With eleven clusters on four cores, a fault test then drained three nodes of six, and the three that worked were convicted in turn against the idle ones, so that the drain never ended. A node that is
 being drained is no longer a control.
 
+That was not all of it. The same test then failed by the *disk* rule, with 31 verdicts on disks that were files in memory. The clock that times a disk counts at most 5 ms for a step, so every
+wait for a processor became a wait of "over 4 ms", and only nodes with work have those. Three things changed. An operation is timed from when it is issued, and no longer from the start of the turn.
+The time that Linux says the thread was ready but not running comes off the disk's clock. And a node that is being drained is no peer for disks either.
+
 The same machine, and then four unoptimized clusters on two cores, showed more verdicts on links, and one failed a test. The [excuse that we had just mended](lossy-links.md) used to hide them for a cluster's first half minute. In all of them the
 controls were late too, for 1 to 5% of the time, and the suspect 7 to 21 times as much, against a margin of four. A link's margin now grows with the controls' lateness, to 24. Beside prompt controls nothing changes: a process that runs a tenth of the time
 was still out in 0.54 s.

@@ -117,6 +117,20 @@ fn the_nodes_that_work_are_not_held_to_the_pace_of_drained_ones() {
 }
 
 #[test]
+fn nor_are_their_disks_but_one_that_is_slow_among_them_is_found() {
+    let profile = Profile { requests_per_second: 1000.0, ..Profile::default() };
+    let mut ward = Ward::new(Hardware::Fast, 1, 6, profile);
+    let nodes: Vec<_> = ward.cluster.nodes().collect();
+    nodes[..3].iter().for_each(|node| ward.cluster.order_node(*node, NodeOrder::Drain));
+    nodes[3..].iter().for_each(|node| ward.cluster.afflict(*node, Some(Ailment::Slow(millis(3)))));
+    ward.run(seconds(10), |_, _| {});
+    assert_eq!(ward.verdicts(), []);
+    ward.patient = nodes[4];
+    ward.sicken(SLOW);
+    time_until(&mut ward, true, seconds(1));
+}
+
+#[test]
 fn two_sick_nodes_of_five_are_both_sidelined() {
     let shape = SHAPES.iter().find(|shape| shape.name == "two at once").unwrap();
     let outcome = Ward::new(Hardware::Fast, 1, 5, Profile::default()).suffer(shape, seconds(5));

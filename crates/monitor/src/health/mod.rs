@@ -134,7 +134,9 @@ impl Health {
         if KINDS.iter().all(|kind| self.records[&node].series(*kind).is_spotless(now)) {
             return;
         }
-        let Some(Charge { finding, .. }) = self.charge_disk(now, node, false) else { return };
+        let Some(Charge { finding, .. }) = self.charge_disk(now, state, node, false) else {
+            return;
+        };
         let strength = finding.strength;
         if strength >= RELAPSE && finding.is_grave() {
             self.records.entry(node).or_default().note_grave(now);
@@ -142,7 +144,7 @@ impl Health {
         if self.weigh(now, state, node, strength) {
             let most = if strength < RELAPSE { MOST_DISK_TRIALS / 2 } else { MOST_DISK_TRIALS };
             self.has_new_trial |= self.trials.disks.open(now, node, most);
-            if let Some(charge) = self.charge_disk(now, node, true) {
+            if let Some(charge) = self.charge_disk(now, state, node, true) {
                 self.convict(now, state, node, charge);
             }
         }

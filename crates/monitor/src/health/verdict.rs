@@ -8,7 +8,7 @@ use super::Health;
 use super::detect::{Case, Finding, judge};
 use super::record::{KINDS, Kind, Record};
 use super::series::{SPANS, Series};
-use crate::state::State;
+use crate::state::{Node, State};
 
 /// A report that is older than this says nothing about the present.
 const FRESH: Duration = Duration::from_millis(60);
@@ -30,8 +30,16 @@ enum Subject {
 impl Health {
     /// With `is_final`, it is nothing unless enough of the panel has just been heard from: if they
     /// have all turned slow together, the suspect may merely have been the first to say so.
-    pub(super) fn charge_disk(&self, now: Time, node: NodeId, is_final: bool) -> Option<Charge> {
-        let others = || self.trials.panel.iter().filter(|other| **other != node);
+    pub(super) fn charge_disk(
+        &self,
+        now: Time,
+        state: &State,
+        node: NodeId,
+        is_final: bool,
+    ) -> Option<Charge> {
+        // One that is being drained has little to do, and would make all that work look slow.
+        let works = |other: &NodeId| state.nodes.get(other).is_some_and(Node::takes_data);
+        let others = || self.trials.panel.iter().filter(|other| **other != node && works(other));
         let heard = others().filter_map(|other| self.records.get(other));
         let peers: Vec<&Record> =
             heard.filter(|peer| !is_final || now - peer.heard <= FRESH).collect();
