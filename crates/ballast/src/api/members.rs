@@ -90,7 +90,6 @@ async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -
     let authority = api.authority().map_err(ApiError::NoAuthority)?;
     let Application { role, name, public_key } = &application;
     let role = Role::parse(role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
-    Authority::vet(public_key, name)?;
     let number = match (member_role(role), token) {
         (Some(role), _) => enrol(api, token, role, &application).await?,
         (None, None) => 0,
@@ -111,6 +110,7 @@ async fn enrol(
     role: admin::Role,
     Application { name, public_key, .. }: &Application,
 ) -> Result<u64, ApiError> {
+    Authority::vet(public_key, name)?;
     // The key follows from the request. A stranger who could choose it could collect the answer
     // to somebody else's.
     let key = hash(&format!("{:?}", (token, role, name, public_key)));
