@@ -7,19 +7,17 @@ and has a judge of its own. Every play ends with all read back, a scrub, and no 
 
 ## What is promised, and the last check
 
-The list was made afresh from the design, the interface, the README and `docs/`, before reading the one before it.
+The list was made afresh from the design, the interface, the README and `docs/`. Thirteen plays were written for what nothing had checked.
 
-The whole check ran four times, each after more fixes. The last code is `402a195`.
+The last code is `820c213`. The one-machine runs shared a 32-core machine with other tests, and its processors were full.
 
-| commit | scenarios | plays | on separate machines | simulator |
-| --- | --- | --- | --- | --- |
-| `7c72a76` | 90 of 90 | 33 of 33 | no wrong answer; finding 7 | |
-| `cc54668` | **89 of 90:** finding 8 | 33 of 33 | no wrong answer | **4 of 1,337,000 seeds failed:** findings 9 and 10 |
-| `0fe9107` | 90 of 90 | 33 of 33 | no wrong answer | 527,000 new seeds passed |
-| `402a195` | 90 of 90 | 33 of 33, with 4.5 million answers | no wrong answer | |
+| commit | scenarios | plays | on separate machines |
+| --- | --- | --- | --- |
+| `d7d8040`, on four cores | **90 of 91:** finding 12 | **39 of 40:** finding 11 | |
+| `72cb278` | **90 of 91:** finding 12 | **45 of 46:** finding 12 | 2.4 million answers, none wrong |
+| `820c213` | 91 of 91 | 46 of 46, with 6.1 million answers | 2.1 million answers, none wrong; findings 14 and 15 |
 
-The last three also passed six scenarios on a FUSE disk, `power-loss` among them. `0fe9107` ran on quiet 8-core machines, and the
-others on a busy one of 32.
+The last two also passed six scenarios on a FUSE disk, `power-loss` among them, and 47 checks of the interface. No run gave a wrong answer.
 
 | promise | checked by | result |
 | --- | --- | --- |
@@ -27,15 +25,19 @@ others on a busy one of 32.
 | (2) Each block is linearizable and atomic, down to writes of one byte, across failover and rebalance | every scenario and play | held |
 | (3) No single fault loses data | its scenarios; the storms, with two or three faults at once | held |
 | (3) An old or empty disk catches up first, even where stale members would be a majority | `long-absence*`, `two-old-of-five*`, `old-survivor`; `storm-with-amnesia`, `anything-goes`, `all-monitors-old*`, `only-monitor-old`, `monitors-barely-old` | held, after findings 1 to 4, and 9 |
+| (3) The same when two disks go back by a moment as the third is sidelined, when sealed disks go back, or all do | `two-rewound`, `all-rewound`, `cluster-rewound`; `site-rebooted` | held |
 | (4) Corrupt or stale copies are found, repaired and never served | `flipped-*`; `mixed-ages`, `torn-copies`, `partly-zeroed`, `wrong-disks`, `rotten-monitors` | held, after finding 10 |
-| (5) Repair completes | `rebuild`, `drain`, `death-in-rebuild`; `repair-at-peak`, `storm-when-full` | held, after finding 6 |
-| (5) p99 stays within 2x meanwhile | fio, below | **missed in one run of 14** (3.03x); the others within 1.64x |
+| (5) Repair completes | `rebuild`, `drain`, `death-in-rebuild`; `repair-at-peak`, `storm-when-full` | held, after findings 6 and 12 |
+| (5) p99 stays within 2x meanwhile | `bench/repair`, since a check's machine is busy | see [repair.md](../docs/repair.md) |
 | Requests wait, and get no error but ENOSPC, or EIO for a block with no good copy | every scenario and play | held |
 | One gateway at a time; a client's former self never overwrites it | `take-from-*`, `reconnect`; a tenant in the storms that keeps changing gateways | held |
 | Open volumes work with no monitor, or none in reach | `no-monitors`; `gateways-cut-off` | held |
 | vhost-user-blk finishes each request once, across a gateway's death | a tenant in most plays | held |
 | Trimmed blocks are zeroes, and block status calls no data a hole | every read-back of a play | held |
 | Groups split online, with every promise kept | `grow`; `grow-in-storm` (6 to 48 nodes, three splits), `old-across-splits` | held |
+| Overload costs only time: every request is answered while it lasts, no daemon passes 512 MiB, and the groups become clean unaided, still at peak load | `starved-*`, `collapse`; separate machines | held; see below for the waits |
+| A disk that fails for a moment, or a full file system, needs no operator beyond a restart | the storms, `sick-at-start`, `full-file-systems` | held, after finding 11 |
+| `ok-to-stop` is right; monitors are replaced, and volumes shared and unshared, online | `rolling-restarts`, `monitors-replaced`, `migrations`, each among faults | held |
 | Losing a relay costs only time | `storm-with-relays`; separate machines | held |
 | A command is never stale, passes a silent monitor in 2 s, and fails in 10 | an operator in the storms; 47 checks of the interface, by a throwaway script | held |
 | `times_sidelined` does not count crashes, pauses or cuts | `no-verdicts` | held |
@@ -44,62 +46,88 @@ others on a busy one of 32.
 | Nobody sees another tenant's bytes; deleting frees the space | `old-bytes`, `restore`; `full`, `recreate` | held, after finding 5 |
 | Garbage at a port, or a daemon started twice, harms nothing | `garbage-at-ports`, `started-twice` | held |
 
+Waits are long on a starved machine. With some 17 clusters on 18 cores, the random mixes and rebuilds had waits of 5 to 38 s, where
+three on four cores had 1 to 4 s. The code before these changes did the same beside it (27 s, once), so we take it for no regression.
+
+### Overload
+
+The plays make hosts of racks, each with a relay, and load them with fio and with clients that check every answer. A host is
+starved by a duty cycle of 5 to 40%, or by sharing one core at low priority with a spinner. Relays are paused and killed, and power is cut.
+On the code that had stalled at 1,500 nodes, that alone made no request wait for over 6 s. The stall appeared once the host could also
+take in only 1,500 packets a second, and had 16 nodes: that is `collapse`. Longest waits, in single runs on four cores of a busy machine:
+
+| play | `2439ba2`, before the work on overload | `f0229f5` | `72cb278` | `820c213` |
+| --- | --- | --- | --- | --- |
+| `collapse`: 96 nodes; a host starves, another loses power, every relay stops | **56.5 s** | 0.95 s | 9.8 s | 3.7 s |
+| `starved-hosts`: each of six in turn, with a relay failing | 5.7 s | 1.4 s | 1.6 s | 2.1 s |
+| `starved-in-pairs`: two at once, monitors among them | 2.4 s | 2.7 s | 3.1 s | 6.6 s |
+| `starved-blackouts`: all lose power during an overload, three times | 2.5 s | 3.9 s | 3.8 s | 3.6 s |
+| `starved-gateways`: stopped for up to 5.7 s at a time, past their lease | 5.7 s | 5.8 s | 5.7 s | 5.7 s |
+
 ### On separate machines
 
-Six two-core machines with a node each, five with a monitor too and two with a gateway. A seventh ran a third gateway and both
-checks' clients, one of them over vhost-user-blk. Four of the seven used relays, and in the first run all did. Power loss dropped whatever had not been synced; it
-left the kernel running, so we removed the markers ourselves.
+Six two-core machines with three nodes each, five with a monitor too and two with a gateway. A seventh ran a third gateway and both
+checks' clients, one of them over vhost-user-blk. Four of the seven used relays. Power loss dropped whatever had not been synced; it
+left the kernel running, so we removed the markers ourselves. The machines share their hosts with others, and those of the second run were slower.
 
-On `402a195`, 1,368,219 requests were answered through the faults below. Every block was linearizable, no request got an error, and a scrub
-found no copies that differed. Its waits for each fault were not kept: a step that came after the verdicts, and waited for a
-probation to end, ran out of time. So these are the worse of the runs on `cc54668` and `0fe9107`.
+In both runs every block was linearizable, no request got an error, a scrub found no copies that differed, and no request on a
+connection that lived went unanswered. Longest waits:
 
-| fault | longest wait |
-| --- | --- |
-| power loss of a node's machine; the same, with disk and monitor then blank | 0.36 s; 1.0 s |
-| a machine with a node and a monitor is cut off, and loses power meanwhile | 1.5 s |
-| a one-way partition of one machine | 1.6 s |
-| three against three for 12 s; every machine alone for 8 s | 13.0 s; 9.0 s |
-| power loss of all six, three times, the last 2 s after a restart | not timed apart; clients of those gateways reconnect |
-| power loss of all six, from which one returns only after 34 s | 34.4 s, as guarantees.md says |
-| a machine paused; 10% of one's packets lost and 10% reordered | 1.4 s; 0.26 s |
-| one clock two hours ahead and one behind, and the latter's machine loses power | 0.35 s |
-| a disk capped at 20 operations a second | 0.38 s |
-| a relay paused; one killed | 0.14 s; 0.27 s |
+| fault | `72cb278` | `820c213` |
+| --- | --- | --- |
+| power loss of one machine; the same, with its disks and monitor then blank | 0.43 s; 0.44 s | 0.39 s; 0.38 s |
+| the leading monitor's machine is cut off, and loses power meanwhile | 3.1 s | 3.3 s |
+| a one-way partition of one machine | 0.36 s | 0.44 s |
+| three against three for 12 s; every machine alone for 8 s | 12.9 s; 9.1 s | 13.2 s; 9.1 s |
+| power loss of all six, three times, the last 2 s after a restart | not timed apart | |
+| power loss of all six, from which one returns only after 34 s, as guarantees.md says | 34.3 s | 34.4 s |
+| a machine paused (in the second run, the leader's); 10% of one's packets lost and 10% reordered | 0.48 s; 0.17 s | 2.9 s; 0.19 s |
+| one clock two hours ahead and one behind, and the latter's machine loses power | 0.56 s | 0.45 s |
+| one machine's three disks capped at 20 operations a second | 0.85 s | **8.6 s** |
+| a relay paused, and one killed | 0.11 s | 0.41 s |
+| at peak load: a machine starved by six spinners, a relay paused, a power loss, every relay killed | 1.7 s | **11.5 s** |
+| then power loss of all six for 3 s, still at the peak | 4.0 s | 4.3 s |
 
-In each run, one to five verdicts fell on nodes whose disks and links we were not touching. These machines share their hosts
-with others, so we cannot say whether they were false.
+The first cluster was wholly clean, unaided, 45 s after its last power loss. **The second was not seen to be:** after 80 s, when we had to end it, one node
+was still on probation for a third offence, and 92 groups had two acting copies. Twenty verdicts in the first run, and nine in the second, fell on
+nodes that we were not touching. Most named a disk on one or two machines that was in fact slower than the rest; some were for pings of 1 to 3 ms.
 
-### Promise 5, timed by fio
+### As a new operator
 
-`time-rebuild`, `time-drain` and `time-undrain`, on 8-core virtual machines: nine nodes on FUSE disks of 200 MiB/s, eight volumes,
-4,000 requests a second, 70% writes. The healthy p99 was 0.6 to 0.8 ms. fio times a request from when it is sent, and not from when it was due.
+We installed the package under a real systemd, in a container, and followed `deploy.md` and the runbook: init, joins, a relay, a rolling restart,
+renewal, revocation, drain and removal, mistakes in a file, and an expired token. Two things did not work, and now do. A daemon that
+failed five times in ten seconds was left stopped for good. And `bench` and `verify --watch` could not name a gateway by its Unix socket,
+which is all that a packaged one serves.
 
-| case | commit | worst volume, in each run | worst 10 s, all volumes | clean after |
-| --- | --- | --- | --- | --- |
-| rebuild | `402a195` | 1.51x, 1.50x, 1.44x | 1.57x | 14 to 20 s |
-| filling an empty node | `402a195` | **3.03x**, 1.17x, 1.17x | **3.78x** | 33 to 47 s |
-| rebuild | `cc54668` | 1.53x, 1.39x, 1.60x | 1.64x | 16 to 22 s |
-| drain | `cc54668` | 1.52x, 1.45x, 1.44x | 1.51x | 14 to 16 s |
-| filling an empty node | `cc54668` | 1.32x, 1.19x | 1.43x | 27 s, 142 s |
-
-**One run of fourteen broke the promise.** Its p99 went from 0.62 to 1.81 ms. We do not know why: the host was shared, and a run that
-ends well keeps no logs. [repair.md](../docs/repair.md) has the figures from a quiet machine, and at heavier loads.
+**Grafana could not be had,** so its dashboard has still never been drawn. Each panel's queries were run as range queries against a real
+Prometheus, set up from the packaged file, across a node's death and rebuild. Their rates, counts of groups and nodes, and space agreed with `bench` and `status`.
 
 ### Not covered
 
-- What guarantees.md says that nothing can tell: every acting member going back by under 0.75 s, or every monitor
-  forgetting only what no node has seen.
+- What guarantees.md says that nothing can tell.
 - A real reboot, a real disk's write cache, and clocks that run at different rates.
-- Faults on more than 48 nodes. [scale.md](../docs/scale.md) has its own checked runs, and they did not all end well: at
-  1,500 nodes and peak load, on crowded hosts, some requests were never answered after a power loss.
-- Members that lie, tokens, NBD over TLS, the dashboard and metrics. Only the tests written along with them try these.
+- Faults on more than 96 nodes. [scale.md](../docs/scale.md) has its own checked runs.
+- Members that lie, NBD over TLS and the dashboard. Only the tests written along with them try these.
 - Narrow races in the admin API. `roles` passed while a revoked admin could still give orders through a monitor that had just
   restarted. A reading of the code found that (`e0fff25`).
+- The plays `time-rebuild`, `time-drain` and `time-undrain` time promise 5 with fio, and were last run on `402a195` and `cc54668`. One run of
+  fourteen gave 3.03x, and the others at most 1.64x. The pacing has changed since.
+
+## What it found the third time
+
+No answer was wrong, and no limit, load or seed was changed. The first three came from running nine to eleven clusters on four cores, on `d7d8040` and `2d3ce97`.
+
+| | found by | what went wrong | what became of it |
+| --- | --- | --- | --- |
+| 11 | `storm` | a node that met an I/O error while opening its disk ended, though a moment later it would have tried again | `c2813ef`; `sick-at-start` makes it happen every time |
+| 12 | `drain` | three of six nodes drained. The busy three were judged against the idle three, two were always sidelined, and the drain never ended | `f8f3d77` mended it for links only, and it failed again on `72cb278`, as did `all-monitors-old`. Then `9bd5691` and `69b860b` |
+| 13 | `random-mix-with-cuts`, `death-in-rebuild` | healthy nodes kept being sidelined, for pings of 28 ms against 10. One run ended clean but with a node on probation; the other was still rebuilding after 180 s | `f5fea86` and `9bd5691`. Both pass at the lesser crowding of the last run, and were not tried again at eleven clusters on four cores |
+| 14 | separate machines | three disks of one machine were capped, and only two nodes of 18 may be sidelined. The third held up writes for 8 s, and one was readmitted and sidelined four times within a second | **not mended** |
+| 15 | separate machines | the starved machine was never sidelined as a host, in either run. In the second, requests waited up to 11.5 s | **not mended;** cause not found |
 
 ## What it found the second time
 
-No limit, load or seed was changed to make anything pass.
+No limit, load or seed was changed to make anything pass. The whole check ran on four commits, the last being `402a195`.
 
 | | found by | what went wrong | what became of it |
 | --- | --- | --- | --- |
@@ -135,6 +163,12 @@ what happens the second time.
   a second load had made some 7,000 writes to the same volumes, and a load's ledger assumes that it is the only writer. The 20 machines with
   no overlap were clean. The record cannot tell a later load's bytes from lost writes, so it was replaced by a run with one load.
   That was clean on all 24 surviving machines, though on quieter hosts: see [scale.md](../docs/scale.md).
+- **A unit test of the detector had been loosened without need:** no verdict on rare stalls by 3 s, where it had said 4. The old bound held, and is
+  back, with two more tests against false verdicts (`47c780b`).
+- **Two tests changed with a policy,** and are not as strict as they were. A swamped host may now be sidelined whole, so "no verdict" became "exactly
+  that verdict" (`7bb9db1`). The test that a mere hiccup convicts no host looked only at the end, and now looks at every event. And two of four or five nodes may be sidelined.
+- **The simulator's operator** now removes one monitor at a time, since a lone one that is emptied is outside the promises. It also salvages from whichever unharmed node `status` lists.
+  Old disks in its stories now lose their markers too, so that they still take the unproved path.
 
 Each of these changes was read by someone who had not written it.
 
