@@ -47,7 +47,8 @@ The last two also passed six scenarios on a FUSE disk, `power-loss` among them, 
 | Garbage at a port, or a daemon started twice, harms nothing | `garbage-at-ports`, `started-twice` | held |
 
 Waits are long on a starved machine. With some 17 clusters on 18 cores, the random mixes and rebuilds had waits of 5 to 38 s, where
-three on four cores had 1 to 4 s. The code before these changes did the same beside it (27 s, once), so we take it for no regression.
+three on four cores had 1 to 4 s at `20a3331`. The older `2439ba2` also waited 27 s, in one run among nine clusters on four cores,
+so we take it for crowding and not a regression.
 
 ### Overload
 
