@@ -73,7 +73,9 @@ With 1,500 nodes, on 32 cores that others were using, it was still 23 s.
 ## Left unsolved
 
 - In one storm, two pairs of nodes stayed deaf to each other for a minute after the links had recovered, until we stopped; in the run of over 15 s, three pairs were cut some 20 s after. Their groups wait until the cut is
-  proven, and then serve. It did not recur while the sockets were being recorded, and reading found no cause.
+  proven, and then serve. It did not recur while the sockets were being recorded. A later reading found one way to be deaf for good, and mended it:
+  a link that was lost just as it arrived left its messages waiting, and only a message that finds none waiting starts a dial. But that needs a relay or a revocation, and this storm had neither.
+  We also suspected TCP's congestion control, which is BBR here. But 400 bare connections that were choked for 25 s all caught up within 8 s, with BBR, CUBIC and Reno alike.
 - One cold start of 1,500 nodes, on a machine with a load of several hundred besides, took 33 s but changed leader once. Fifteen nodes that had not reached the new one 13 s later were declared down, for up to 6 s.
 - In that same run, whose healthy p99 was already 50 ms, a request waited 4.9 s during a rebuild. At 600 nodes the longest was 62 ms.
 - The nodes of a host that has been sidelined, and is still swamped, are declared down or cut from time to time. They serve nothing by then, but it is noise.
