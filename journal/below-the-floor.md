@@ -20,7 +20,7 @@ All our figures were from disks of 200 MiB/s. There a floor of 8 MiB/s and a sta
 | links of 300 Mbit/s | rebuild, 60% | **22x**, 28 | 1.40x, 21 |
 | | add, 20% | **9.9x**, 19 | 1.22x, 7 |
 
-The row that still misses is 1.7x to 1.9x with no repair at all, once eight disks do the work of nine, and the new floor is 5% of such a disk.
+The row that still misses is 1.6x to 1.9x with no repair at all, once eight disks do the work of nine, and the new floor is 5% of such a disk.
 Real processes agreed where we could try: on the 20 MiB/s disks the worst volume went from 2.87x to 1.54x (`6ee5a7e`), one run each.
 Nine nodes on one real disk gave 3.49x before. That disk was shared with builds, and the run after had a baseline of 96 ms, so it shows nothing.
 
@@ -78,5 +78,7 @@ bursts of 3 to 6 ms that the 2.80x run had, and that run's began before its repa
 
 *Memory that is touched for the first time.* A repair fills new pages of a disk in memory, and a virtual machine may stall for them. The kind on which we saw 3.03x has taken 45 s over
 16 GB ([relay.md](relay.md)), which is 5.6 ms for each 2 MiB. That is the disk that stalls in the table above, where the old floor could not keep the promise. That run was the first of its three.
+
+The last figures, at `820c213`, had one window at 2.29x among nine runs, with nothing withheld by the host. Neither cause explains that one.
 
 A node still cannot see the part of a request's time that is spent before it arrives or after it leaves. Where processors are short, that is about half.
