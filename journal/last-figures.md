@@ -1,15 +1,30 @@
 # Rerunning the benchmarks
 
-We meant every figure in `docs/` to be of one last commit, and have not managed it: each rerun found something to fix.
+We meant every figure in `docs/` to be of one last commit, and each rerun has found something to fix. `bench/all` now runs them.
 
 | commit | what it changed | measured on it |
 | --- | --- | --- |
-| `cc54668` | | the simulator's scale counts; 900 nodes, a full index and a swamped machine |
-| `0fe9107` | the roll call, scrub, the floor of a yielding flood, and how often peering asks again | Ceph, transports, the store, failover, most gray rows, 1,500 nodes on separate machines |
-| `402a195` | only the pace of repair at a node that joins | 1,500 nodes on one machine, the other gray and repair rows, and [the promise check](promise-check.md) |
+| `72cb278` | overload, links, pacing and old disks | most gray rows, the half hour without faults, the transports and the store |
+| **`820c213`** | a wait for a processor is not the disk's; a link lost as it arrives | Ceph, scale on one machine and simulated, overload, repair, failover, seven gray rows, [the promise check](promise-check.md), 20,000 seeds and every rule's removal |
 
-Each page names its commits. Older still are the gray and repair rows from separate machines, the half hour without
-faults, and the curve of rebuild times.
+**Not repeated:** everything on separate machines but the promise check; the curve of rebuild times; and the simulated hours of a disk that comes and goes. Each
+page names their commits. What follows the next section is history.
+
+## Failover, last
+
+Longest stalls in ms, as a node goes and as it returns after 40 s. The first pair is the worst of three at `72cb278`, on a host that was keeping its processors waiting. The second is one run at `820c213`, on a quiet one.
+
+| a node is | `72cb278` | `820c213` | clean after | copied against changed |
+| --- | --- | --- | --- | --- |
+| killed (target 250; 50; 2x) | 66; 28 | 52; 19 | 4.4 s | 1.02 |
+| paused (500) | 360; 22 | 324; 20 | 13.0 s | 0.97 |
+| cut off (500) | 358; 47 | 327; 13 | 8.1 s | 1.03 |
+| stopped | 27; 38 | 6; 15 | 4.1 s | 1.02 |
+
+On the noisy host 7 of 12 were not clean after 15 s. A catch-up now [starts slowly](below-the-floor.md), and the price is time on two copies. The longest request in a rolling restart was 10 ms.
+Six nodes served in 2.0 s, a command got past a paused leader in 0.6 s, and no quorum was said in 7.0 s.
+
+In five pairs of short runs of a 50 ms disk, `2439ba2` and `820c213` side by side, the longest stall was 85 to 92 ms before and 93 to 97 after, with 91 to 147 late requests against 116 to 159.
 
 ## The first rerun
 
