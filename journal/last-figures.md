@@ -4,8 +4,8 @@ We meant every figure in `docs/` to be of one last commit, and each rerun has fo
 
 | commit | what it changed | measured on it |
 | --- | --- | --- |
-| `72cb278` | overload, links, pacing and old disks | most gray rows, the half hour without faults, the transports and the store |
-| **`820c213`** | a wait for a processor is not the disk's; a link lost as it arrives | Ceph, scale on one machine and simulated, overload, repair, failover, seven gray rows, [the promise check](promise-check.md), 20,000 seeds and every rule's removal |
+| `72cb278` | overload, links, pacing and old disks | a gray row at 90 nodes, the half hour without faults, the transports and the store |
+| **`820c213`** | a wait for a processor is not the disk's; a link lost as it arrives | Ceph, scale on one machine and simulated, overload, repair, failover, gray failure, [the promise check](promise-check.md), 20,000 seeds and every rule's removal |
 
 **Not repeated:** everything on separate machines but the promise check; the curve of rebuild times; and the simulated hours of a disk that comes and goes. Each
 page names their commits. What follows the next section is history.
