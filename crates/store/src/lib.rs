@@ -108,9 +108,17 @@ pub struct Log {
     pub tail: VecDeque<Entry>,
     /// The requests of the entries up to `commit`.
     pub requests: Requests,
+    /// The store was damaged, so a checksum may stand over the wrong bytes. Such a copy is not
+    /// complete, and whoever completes it must verify its bytes. Only that clears this.
+    pub is_suspect: bool,
 }
 
 impl Log {
+    fn empty() -> Self {
+        let (commit, tail, requests) = Default::default();
+        Self { state: CopyState::Blank, commit, tail, requests, is_suspect: false }
+    }
+
     pub fn last(&self) -> Position {
         self.tail.back().map_or(self.commit, |entry| entry.position)
     }

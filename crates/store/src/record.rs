@@ -34,6 +34,7 @@ pub enum Record {
         state: CopyState,
         commit: Position,
         requests: Requests,
+        is_suspect: bool,
     },
     SetState {
         group: GroupId,

@@ -12,7 +12,7 @@ use crate::frame::crc;
 use crate::layout::{BLOCK, Layout, ROOTS};
 use crate::{Label, OpenError, Ticket};
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 const MAGIC: &[u8; 8] = b"BALLAST\0";
 const SECTOR_SIZE: usize = 512;

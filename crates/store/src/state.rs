@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation};
-use ballast_wire::{Blocks, Checksum, Entry, Op, Position};
+use ballast_wire::{Blocks, Checksum, CopyState, Entry, Op, Position};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -88,14 +88,15 @@ impl State {
             }
             Record::Commit { group, sequence } => self.commit(group, sequence),
             Record::Truncate { group, sequence } => self.truncate(group, Some(sequence)),
-            Record::Reset { group, state, commit, requests } => {
+            Record::Reset { group, state, commit, requests, is_suspect } => {
                 self.truncate(group, None);
-                let log = Log { state, commit, tail: VecDeque::new(), requests };
+                let log = Log { state, commit, tail: VecDeque::new(), requests, is_suspect };
                 self.logs.insert(group, Arc::new(log));
             }
             Record::SetState { group, state } => {
                 if let Some(log) = self.log_mut(group) {
                     log.state = state;
+                    log.is_suspect &= state != CopyState::Complete;
                 }
             }
             Record::Remove { group } => self.remove(group),
@@ -116,6 +117,24 @@ impl State {
             Record::Sync => {}
             Record::Seal => self.is_sealed = true,
         }
+    }
+
+    /// After damage any chunk may be missing, out of date, or lie over another's bytes. All is kept,
+    /// since catch-up fetches only the blocks that are wrong. No record says this, so the next
+    /// checkpoint must write a new image.
+    pub fn distrust(&mut self) {
+        for slot in (0..self.index.high_water().0).map(Slot) {
+            let chunk = self.index.get(slot);
+            if chunk.is_allocated() {
+                self.index.set(slot, Chunk { version: Position::UNSYNCED, ..chunk });
+                let group = chunk.key.group(self.index.group_bits());
+                self.logs.entry(group).or_insert_with(|| Arc::new(Log::empty()));
+            }
+        }
+        for log in self.logs.values_mut().map(Arc::make_mut) {
+            (log.state, log.is_suspect) = (CopyState::Incomplete, true);
+        }
+        self.damaged = true;
     }
 
     fn follows(&self, group: GroupId, entry: &Entry) -> bool {

@@ -3,7 +3,7 @@
 //! It has a volatile cache, completes operations in whatever order the test chooses, and tears
 //! them by the sector when its power is cut. It is sparse, and clones share their blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use ballast_map::BLOCK_SIZE;
@@ -40,6 +40,8 @@ pub struct SimDisk {
     in_flight: BTreeMap<IoId, (IoOp, u64)>,
     writes: u64,
     mishap: Option<Mishap>,
+    /// The blocks that a fault has ever touched.
+    harmed: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -127,6 +129,12 @@ impl SimDisk {
         bytes[(offset % BLOCK) as usize] ^= 1 << (bit % 8);
         self.cache.remove(&block);
         self.medium.insert(block, bytes.into());
+        self.harmed.insert(block);
+    }
+
+    /// Whether a fault has ever touched the block at `offset`.
+    pub fn was_harmed(&self, offset: u64) -> bool {
+        self.harmed.contains(&(offset / BLOCK))
     }
 
     /// The offsets of the blocks that were ever written, in order.
@@ -152,11 +160,13 @@ impl SimDisk {
     fn put(&mut self, offset: u64, parts: &[Bytes], durable: bool) {
         let len: usize = parts.iter().map(Bytes::len).sum();
         self.check_range(offset, len);
-        let first = match self.mishap.take() {
-            None => offset / BLOCK,
-            Some(Mishap::Lost) => return,
-            Some(Mishap::Misdirected(elsewhere)) => elsewhere.min(self.size - len as u64) / BLOCK,
-        };
+        let mut first = offset / BLOCK;
+        if let Some(mishap) = self.mishap.take() {
+            self.harmed.extend((first..).take(len / BLOCK_SIZE));
+            let Mishap::Misdirected(elsewhere) = mishap else { return };
+            first = elsewhere.min(self.size - len as u64) / BLOCK;
+            self.harmed.extend((first..).take(len / BLOCK_SIZE));
+        }
         self.writes += 1;
         let blocks = parts.iter().flat_map(|part| part.chunks(BLOCK_SIZE));
         for (bytes, block) in blocks.zip(first..) {

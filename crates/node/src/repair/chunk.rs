@@ -158,14 +158,15 @@ impl ChunkRepair {
         self.pending.push(Pending { token, step, sent: now });
     }
 
-    pub fn handle_read(&mut self, token: u64, blocks: Blocks) {
+    /// In a copy that `is_suspect`, a checksum that agrees with the source's proves nothing.
+    pub fn handle_read(&mut self, token: u64, blocks: Blocks, is_suspect: bool) {
         let Some(Pending { step: Step::Read(span, want), .. }) = self.take(token) else { return };
         self.need_damaged(&blocks);
         if want == Want::Verified {
             self.unverified = self.unverified.without(span.into());
             return;
         }
-        if self.purpose == Purpose::Scrub {
+        if self.purpose == Purpose::Scrub || is_suspect {
             self.unverified = BlockSet::where_sum(&blocks, Checksum::has_bytes);
             self.tally.checked = self.unverified.with(self.needed).len();
         }

@@ -185,8 +185,9 @@ impl Replica {
 }
 
 pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, blocks: Blocks) {
+    let is_suspect = replica.log(cx).is_suspect;
     if let Some(chunk) = replica.work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) {
-        chunk.handle_read(token, blocks);
+        chunk.handle_read(token, blocks, is_suspect);
         cx.repairs.wake();
     }
 }

@@ -1,12 +1,22 @@
 //! The count of a scrub that an operator asked for. Each member verifies and counts its own copies.
+//! The store's own records are also verified unasked.
 
+use std::time::Duration;
+
+use ballast_map::Time;
 use ballast_store::Store;
 use ballast_wire::control::ScrubStatus;
 
 use crate::group::Groups;
 
+/// Damage to the store's records costs nothing if it is found before the next start, and a catch-up
+/// of the whole disk if it is not. They are a few hundred megabytes at most, so we look often.
+const SCRUB_METADATA_EVERY: Duration = Duration::from_secs(3600);
+
 #[derive(Default)]
 pub(crate) struct Scrub {
+    /// When the store's records were last read, as they are at the start.
+    metadata_read: Option<Time>,
     status: ScrubStatus,
     /// The store is verifying its own label, index and checkpoint. That ends with every block in
     /// its slot, so the chunks are verified after it.
@@ -34,13 +44,18 @@ impl Scrub {
             *self = Self {
                 status: ScrubStatus { round, ..ScrubStatus::default() },
                 awaits_store: true,
+                ..*self
             };
             store.scrub_metadata();
         }
         is_new
     }
 
-    pub fn tick(&mut self, store: &mut Store) {
+    pub fn tick(&mut self, now: Time, store: &mut Store) {
+        if now - *self.metadata_read.get_or_insert(now) >= SCRUB_METADATA_EVERY {
+            self.metadata_read = Some(now);
+            store.scrub_metadata();
+        }
         if let Some(found) = store.poll_scrub() {
             self.awaits_store = false;
             // The counts are of tenants' blocks, and these are not.

@@ -5,9 +5,10 @@
 
 use ballast_history::Stamp;
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, ChunkKey, NodeId, Span, Time};
+use ballast_store::device::IoOp;
 use ballast_store::testing::SimDisk;
-use ballast_store::{ReadId, Store, Want};
-use ballast_wire::{Blocks, Op};
+use ballast_store::{OpenError, ReadId, Store, Want};
+use ballast_wire::{Blocks, CopyState, Op};
 
 use super::sector::{self, BLOCK_SECTORS};
 use super::{Intent, Request, copies};
@@ -17,26 +18,42 @@ use crate::world::{Cluster, Image};
 pub(super) struct Autopsy {
     pub store: Store,
     disk: SimDisk,
+    /// Whether the last read began at a block of the disk that a fault has touched.
+    met_harm: bool,
 }
 
 impl Autopsy {
     pub fn of(cluster: &mut Cluster, node: NodeId) -> Self {
+        Self::try_of(cluster, node)
+            .unwrap_or_else(|error| panic!("node {node} cannot recover: {error}"))
+    }
+
+    fn try_of(cluster: &mut Cluster, node: NodeId) -> Result<Self, OpenError> {
         let Image::Node(mut disk) = cluster.image(node) else { unreachable!("it is a node") };
-        let store = Store::open(&mut disk, &cluster.spec.store);
-        Self {
-            store: store.unwrap_or_else(|error| panic!("node {node} cannot recover: {error}")),
-            disk,
-        }
+        disk.forget_mishap();
+        Ok(Self { store: Store::open(&mut disk, &cluster.spec.store)?, disk, met_harm: false })
+    }
+
+    /// Whether the block's checksum stands over other bytes, though no fault touched them.
+    fn hides_damage(&mut self, key: ChunkKey, block: u16) -> bool {
+        let span = Span::block(block);
+        !self.read(key, span, Want::Sums).is_damaged()
+            && self.read(key, span, Want::Verified).is_damaged()
+            && !self.met_harm
     }
 
     /// Applied blocks only.
     pub fn read(&mut self, key: ChunkKey, span: Span, want: Want) -> Blocks {
         self.store.read(ReadId(0), key, span, want);
+        self.met_harm = false;
         loop {
             if let Some((_, blocks)) = self.store.poll_read() {
                 return blocks;
             }
             let io = self.store.poll_io().expect("a read that is not done has work to do");
+            if let IoOp::Read { offset, .. } = io.op {
+                self.met_harm |= self.disk.was_harmed(offset);
+            }
             let id = io.id;
             self.disk.submit(io);
             self.store.handle_io(id, self.disk.complete(id));
@@ -61,10 +78,10 @@ impl Autopsy {
 }
 
 impl Cluster {
-    /// Checks one node's disk, unless it has been tampered with.
+    /// Checks one node's disk.
     pub fn audit(&mut self, node: NodeId) {
         if self.ledger.is_excused(node) {
-            return;
+            return self.audit_damaged(node);
         }
         let mut autopsy = Autopsy::of(self, node);
         assert!(!autopsy.store.was_damaged(), "a power cut damaged node {node}");
@@ -88,6 +105,24 @@ impl Cluster {
                         stamp.0
                     );
                 }
+            }
+        }
+    }
+
+    /// A disk that was tampered with may be behind, and may have lost the blocks that the faults
+    /// touched. But a copy that it calls complete has lost no others.
+    fn audit_damaged(&mut self, node: NodeId) {
+        let Ok(mut autopsy) = Autopsy::try_of(self, node) else { return };
+        for ((volume, block), _) in self.history.by_block(Intent::Write) {
+            let Some(id) = self.ledger.volume(volume) else { continue };
+            let key = ChunkKey::at(id, block * BLOCK_SIZE as u64);
+            let log = autopsy.store.log(key.group(autopsy.store.group_bits()));
+            let is_complete = log.is_some_and(|log| log.state == CopyState::Complete);
+            if is_complete && !self.map().deleted.contains(id) {
+                assert!(
+                    !autopsy.hides_damage(key, (block % u64::from(CHUNK_BLOCKS)) as u16),
+                    "a complete copy hides damage: block {block} of {volume} on node {node}"
+                );
             }
         }
     }

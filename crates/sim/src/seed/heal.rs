@@ -46,6 +46,7 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     cluster.ledger.may_have_lost_blocks = false;
     if let Some(victim) = nemesis.saboteur.victim().filter(|node| cluster.ledger.is_excused(*node))
     {
+        cluster.audit(victim);
         // A node that is sidelined for its read errors meanwhile does not finish its part.
         let is_scrubbed = (0..10).any(|_| {
             let epoch = cluster.map().epoch;

@@ -186,7 +186,7 @@ impl Cluster {
         }
     }
 
-    /// A node's disk, to be damaged. The checkers no longer expect it to hold anything.
+    /// A node's disk, to be damaged. The checkers then excuse what it lacks, but no hidden damage.
     pub fn tamper(&mut self, node: NodeId) -> &mut SimDisk {
         self.ledger.excuse(node.into());
         &mut self.disk_mut(node).contents

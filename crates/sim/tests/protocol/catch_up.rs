@@ -4,7 +4,7 @@ use ballast_gateway::CommandError;
 use ballast_map::{BLOCK_SIZE, NodeId};
 use ballast_monitor::admin::Order;
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
-use ballast_sim::world::{Route, millis, name_of, seconds};
+use ballast_sim::world::{Cluster, Route, Spec, millis, name_of, seconds};
 
 use crate::script::{Script, block, the_end};
 
@@ -185,4 +185,59 @@ fn a_scrub_goes_on_through_a_split() {
     assert_eq!(s.status().expect("a quorum").scrub.repaired, 1);
     s.mend(lessons);
     the_end!(s);
+}
+
+/// Large writes exchange extents, so an index that has lost a frame is wrong about other chunks too.
+#[test]
+fn after_damage_to_its_index_a_copy_is_complete_only_once_its_bytes_are_verified() {
+    use ballast_store::device::Device;
+    let filled = || {
+        let mut s = Script::exclusive();
+        for chunk in 0..4 {
+            for first in (0..256).step_by(64) {
+                s.write(block(chunk, first).start..block(chunk, first + 63).end);
+            }
+            s.run_for(seconds(1));
+        }
+        s
+    };
+    let mut s = filled();
+    let [a, b, c, ..] = s.cast;
+    let disk = s.tamper(c);
+    let mut blocks = disk.written();
+    blocks.retain(|&at| is_metadata(&disk.read(at, BLOCK_SIZE).expect("it is readable")));
+    for offset in blocks {
+        let mut s = filled();
+        s.kill(c);
+        s.tamper(c).flip_bit(offset, 60 * 8);
+        s.start(c);
+        s.run_for(seconds(1));
+        s.until_active(&[a, b, c]);
+        s.end();
+    }
+}
+
+#[test]
+fn damage_to_the_index_is_mended_within_an_hour_unasked() {
+    use ballast_store::device::Device;
+    // With a tiny journal, probes alone would soon bring about a new index.
+    let disk_bytes = 4 << 30;
+    let store = ballast_store::Config::for_disk(disk_bytes);
+    let spec = Spec { nodes: 3, most_copies_per_node: 1, disk_bytes, store, ..Spec::default() };
+    let (mut s, a) = (Cluster::serving(spec), NodeId(0));
+    s.run_for(seconds(2));
+    let disk = s.tamper(a);
+    for offset in disk.written() {
+        if is_metadata(&disk.read(offset, BLOCK_SIZE).expect("it is readable")) {
+            disk.flip_bit(offset, 60 * 8);
+        }
+    }
+    s.run_for(seconds(3610));
+    s.kill(a);
+    s.start(a);
+    assert!(!s.node(a).expect("it is up").store().was_damaged());
+}
+
+fn is_metadata(block: &[u8]) -> bool {
+    ballast_store::testing::reseal(&mut block.to_vec(), |_| {})
 }

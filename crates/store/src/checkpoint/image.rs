@@ -159,8 +159,8 @@ impl Writer {
         let &(group, ref log) = self.logs.front()?;
         let record = match self.records.checked_sub(1) {
             None => {
-                let requests = log.requests.clone();
-                Record::Reset { group, state: log.state, commit: log.commit, requests }
+                let Log { state, commit, ref requests, is_suspect, .. } = **log;
+                Record::Reset { group, state, commit, requests: requests.clone(), is_suspect }
             }
             Some(at) => {
                 let entry = log.tail[at].clone();

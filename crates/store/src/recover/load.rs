@@ -1,10 +1,8 @@
 //! Reads the image that the root names.
 
-use std::collections::BTreeSet;
 use std::io;
 
-use ballast_map::GroupId;
-use ballast_wire::{CopyState, Position, Requests};
+use ballast_wire::CopyState;
 
 use crate::arena::Arena;
 use crate::checkpoint::image::{Image, ImageItem};
@@ -12,7 +10,7 @@ use crate::device::Device;
 use crate::extents::Extents;
 use crate::frame::{Item, Reader};
 use crate::index::{Chunk, Index};
-use crate::layout::{Extent, Layout, PAGE_SUMS, Slot};
+use crate::layout::{Extent, Layout, PAGE_SUMS};
 use crate::record::Record;
 use crate::root::{ImageRoot, Root};
 use crate::state::State;
@@ -22,7 +20,7 @@ pub struct Loaded {
     pub state: State,
     pub sums: Sums,
     pub image: Image,
-    /// Otherwise every chunk is unsynced and every log incomplete, and the journal does not apply.
+    /// Otherwise nothing in it can be trusted, and the journal does not apply.
     pub is_intact: bool,
 }
 
@@ -112,26 +110,13 @@ impl Loader {
             }
         }
         if !is_intact {
-            distrust(&mut state);
+            // Which entries the chunks have had is unknown, so no position means anything.
+            for group in state.logs.keys().copied().collect::<Vec<_>>() {
+                let (commit, requests) = Default::default();
+                let (stale, is_suspect) = (CopyState::Incomplete, true);
+                state.apply(Record::Reset { group, state: stale, commit, requests, is_suspect });
+            }
         }
         Loaded { state, sums: self.sums, image, is_intact }
     }
-}
-
-/// Any chunk may be missing or out of date. The rest is kept, since catch-up then compares
-/// checksums and fetches only the blocks that differ.
-fn distrust(state: &mut State) {
-    let mut groups: BTreeSet<GroupId> = state.logs.keys().copied().collect();
-    for slot in (0..state.index.high_water().0).map(Slot) {
-        let chunk = state.index.get(slot);
-        if chunk.is_allocated() {
-            state.index.set(slot, Chunk { version: Position::UNSYNCED, ..chunk });
-            groups.insert(chunk.key.group(state.index.group_bits()));
-        }
-    }
-    for group in groups {
-        let (commit, requests) = (Position::ZERO, Requests::default());
-        state.apply(Record::Reset { group, state: CopyState::Incomplete, commit, requests });
-    }
-    state.damaged = true;
 }

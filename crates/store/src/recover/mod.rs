@@ -86,8 +86,12 @@ impl Store {
             replay.apply(&mut state, &mut arena)?;
         }
         let (found, is_cut_short) = replay.finish()?;
-        let mut findings =
-            Vec::from_iter((is_cut_short || state.damaged).then_some(Record::Damaged));
+        // Lost records may have been written to their places already, beneath older checksums.
+        let is_intact = is_intact && !is_cut_short;
+        if !is_intact {
+            state.distrust();
+        }
+        let mut findings = Vec::from_iter(state.damaged.then_some(Record::Damaged));
         findings.extend(outside::load_tails(device, root.layout, &mut state)?);
         findings.extend(outside::check_patches(device, root.layout, &state)?);
         // They are applied before they are journalled, as a full journal means a checkpoint first.

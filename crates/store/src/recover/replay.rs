@@ -22,6 +22,8 @@ pub struct Replay<'a> {
     reader: Reader<'a>,
     layout: Layout,
     found: Found,
+    /// A record was not one that the store could have written.
+    has_refused: bool,
 }
 
 impl<'a> Replay<'a> {
@@ -29,7 +31,7 @@ impl<'a> Replay<'a> {
         let (layout, point) = (root.layout, root.point);
         let reader = Reader::new(device, layout.journal(), root.salt);
         let (start, last, life) = (point.journal, point.ticket, point.life);
-        Self { reader, layout, found: Found { start, end: start, last, life } }
+        Self { reader, layout, found: Found { start, end: start, last, life }, has_refused: false }
     }
 
     pub fn apply(&mut self, state: &mut State, arena: &mut Arena) -> io::Result<()> {
@@ -40,7 +42,7 @@ impl<'a> Replay<'a> {
                 }
                 match state.check(&record) {
                     Ok(()) => state.apply(record),
-                    Err(_) => state.damaged = true,
+                    Err(_) => self.has_refused = true,
                 }
                 self.found.last.0 += 1;
             }
@@ -48,10 +50,10 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Searches the rest of the ring, and says whether anything there vouches for more.
+    /// Searches the rest of the ring, and says whether any record was lost.
     pub fn finish(mut self) -> io::Result<(Found, bool)> {
         let Found { start, end, life, .. } = self.found;
-        let mut is_cut_short = false;
+        let mut is_cut_short = self.has_refused;
         for position in end..start + self.layout.journal_blocks {
             if let Some(header) = self.reader.header(position % self.layout.journal_blocks)? {
                 let stamp = header.stamp();

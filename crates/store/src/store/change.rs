@@ -38,7 +38,9 @@ impl Store {
         requests: Requests,
     ) -> Ticket {
         self.await_patches(group, state);
-        self.record(Record::Reset { group, state, commit, requests })
+        let is_suspect =
+            state != CopyState::Complete && self.log(group).is_some_and(|log| log.is_suspect);
+        self.record(Record::Reset { group, state, commit, requests, is_suspect })
     }
 
     pub fn set_state(&mut self, group: GroupId, state: CopyState) -> Ticket {

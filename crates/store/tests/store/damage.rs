@@ -156,6 +156,30 @@ fn a_damaged_image_keeps_the_data_but_trusts_none_of_it() {
 }
 
 #[test]
+fn a_copy_is_suspect_from_any_lost_record_until_it_is_completed() {
+    let is_suspect = |rig: &Rig| rig.store.log(GROUP).unwrap().is_suspect;
+    let mut rig = Rig::tiny();
+    rig.write(KEY, ONE, 1);
+    rig.store.sync();
+    let batch = watch(&mut rig, IoClass::Journal, 0)[0];
+    rig.write(KEY, ONE, 2);
+    rig.disk.flip_bit(batch + 20, 0);
+
+    let mut rig = rig.after_power_cut(0);
+    assert!(is_suspect(&rig) && rig.store.version(KEY) == Position::UNSYNCED);
+    rig.store.set_incarnation(Incarnation(2));
+    rig.store.reset(GROUP, CopyState::Incomplete, Position::ZERO, Default::default());
+    rig.store.split(1);
+    rig.settle();
+    assert!(is_suspect(&rig.after_power_cut(0)));
+    rig.checkpoint();
+    assert!(is_suspect(&rig.after_power_cut(0)));
+    rig.store.set_state(GROUP, CopyState::Complete);
+    rig.settle();
+    assert!(!is_suspect(&rig.after_power_cut(0)));
+}
+
+#[test]
 fn scrub_counts_and_rewrites_damaged_metadata() {
     let mut rig = rig_with_pages();
     let [_, _, image, root, _] = write_through(&mut rig, 1, 0);

@@ -183,7 +183,13 @@ impl Workload {
     fn reset(&mut self, group: GroupId) -> Ticket {
         let commit = Position { interval: Epoch(1), sequence: self.tag() };
         let (state, requests) = (self.state(), Requests::default());
-        let log = Log { state, commit, tail: VecDeque::new(), requests: requests.clone() };
+        let log = Log {
+            state,
+            commit,
+            tail: VecDeque::new(),
+            requests: requests.clone(),
+            is_suspect: false,
+        };
         self.model.logs.insert(group, log);
         self.model.set_state(group, state);
         self.rig.store.reset(group, state, commit, requests)
