@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 /// Raised with any change to the records, or to what applying a command does: monitors that
 /// differed in that would drift apart. Messages between monitors carry it too.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 const HEADER: usize = 9;
 
 /// Everything on a monitor's disk. The default is an empty disk.

@@ -25,6 +25,7 @@ use ballast_map::{GatewayId, GroupId, Lineage, Map, MonitorId, NodeId, Peer, Tim
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
+use ballast_wire::control::Rejection;
 use ballast_wire::replica::{Body, Envelope, Lead};
 use ballast_wire::{Machine, Marker, Message, Tempo};
 
@@ -131,7 +132,7 @@ impl Node {
     }
 
     /// Why the monitor will not have this node, if it will not.
-    pub fn rejection(&self) -> Option<&str> {
+    pub fn rejection(&self) -> Option<Rejection> {
         self.session.rejection()
     }
 

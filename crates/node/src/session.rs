@@ -9,7 +9,7 @@ use std::time::Duration;
 use ballast_map::{Epoch, GroupId, Lineage, Time};
 use ballast_store::Ticket;
 use ballast_wire::client::PassKey;
-use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, ToNode};
+use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, ToNode};
 use ballast_wire::{CopyState, Message, Position, Requests};
 
 use crate::Config;
@@ -26,7 +26,7 @@ pub(crate) struct Session {
     pub lineage: Lineage,
     stage: Stage,
     leaving: bool,
-    rejection: Option<String>,
+    rejection: Option<Rejection>,
     inquiry: u64,
     /// The leader's term, and whether the disk was faulty, at the last heartbeat.
     last_told: (Option<u64>, bool),
@@ -72,8 +72,8 @@ impl Session {
         self.key().is_some()
     }
 
-    pub fn rejection(&self) -> Option<&str> {
-        self.rejection.as_deref()
+    pub fn rejection(&self) -> Option<Rejection> {
+        self.rejection
     }
 
     pub fn next_heartbeat(&self) -> Time {
@@ -107,10 +107,10 @@ impl Session {
             (Stage::Booting, _) => return false,
             (Stage::Welcomed(.., epoch), None) if cx.map().epoch < epoch => return false,
             (_, Some(info)) if info.incarnation <= cx.incarnation => return false,
-            (_, Some(_)) => "another process has started as this node",
-            (_, None) => "this node has been removed from the cluster",
+            (_, Some(_)) => Rejection::Superseded,
+            (_, None) => Rejection::Removed,
         };
-        (self.stage, self.rejection) = (Stage::Ended, Some(reason.into()));
+        (self.stage, self.rejection) = (Stage::Ended, Some(reason));
         true
     }
 

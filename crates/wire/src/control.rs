@@ -149,7 +149,7 @@ pub enum ToNode {
     },
     Rejected {
         nonce: u64,
-        reason: String,
+        reason: Rejection,
     },
     /// Asks for a heartbeat now, or for the boot again if the node is yet to be welcomed.
     Inquire {
@@ -163,6 +163,20 @@ pub enum ToNode {
         interval: Epoch,
     },
     Watch(Watch),
+}
+
+/// Why the cluster will not have a node's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// This is for good: the disk can come back only as a new node.
+    #[error("this node has been removed from the cluster")]
+    Removed,
+    /// A node with another number has its name.
+    #[error("another node already has this name")]
+    NameTaken,
+    /// The map names a later incarnation.
+    #[error("another process has started as this node")]
+    Superseded,
 }
 
 /// What the monitor makes of a booting node's disk.

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::Message;
 
 /// Sent when a link opens. A peer with another version is refused.
-pub const VERSION: u16 = 3;
+pub const VERSION: u16 = 4;
 
 pub const PREFIX_LEN: usize = 8;
 /// Room for the whole map, or a monitor's snapshot.

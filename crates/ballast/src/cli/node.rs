@@ -114,7 +114,7 @@ impl Node {
                 order(target, NodeOrder::Reweight(percent), &format!("has a weight of {percent}%"))
             }
             Self::Remove(target) => {
-                order(target, NodeOrder::Remove, "is removed. Stop it, and revoke its credential")
+                order(target, NodeOrder::Remove, "is removed for good. Revoke its credential")
             }
             Self::Sideline { name } => {
                 order(Target { name, wait: Wait::default() }, NodeOrder::Sideline, "is sidelined")

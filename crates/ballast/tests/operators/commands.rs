@@ -1,5 +1,7 @@
 //! The command line and the API beneath it.
 
+use std::process::Command;
+
 use ballast_verify::cluster::Options;
 use serde_json::{Value, json};
 
@@ -116,6 +118,17 @@ fn a_node_is_drained_and_removed() {
     cluster.run("node remove node-0").unwrap();
     assert_eq!(cluster.wait_healthy(LIMIT).unwrap().nodes.len(), 3);
     io(&uri, "read -P 3 0 64M");
+
+    // A supervisor may start it again, and it must then end in a way that is not retried.
+    eventually("its exit", || (!cluster.is_alive("node-0").unwrap()).then_some(()));
+    let argv = cluster.process("node-0").unwrap().argv;
+    for (disk, refusals) in [("its own", 2), ("a blank", 3)] {
+        let exit = Command::new("timeout").arg("60").args(&argv).status().unwrap();
+        assert!(exit.success(), "with {disk} disk: {exit}");
+        assert_eq!(cluster.log("node-0").matches("has been removed").count(), refusals);
+        assert_eq!(cluster.wait_healthy(LIMIT).unwrap().nodes.len(), 3);
+        cluster.wipe("node-0").unwrap();
+    }
 }
 
 /// How long requests stall is for `bench/rolling-restart` to measure.

@@ -49,6 +49,8 @@ pub struct State {
     pub key: PassKey,
     pub monitors: BTreeMap<MonitorId, MonitorInfo>,
     pub nodes: BTreeMap<NodeId, Node>,
+    /// Nodes that an operator has removed. None of these numbers ever boots again.
+    removed: BTreeSet<NodeId>,
     /// One for each group.
     pub doubts: Vec<Doubts>,
     pub cuts: BTreeSet<(Peer, NodeId)>,

@@ -6,7 +6,7 @@ use ballast_map::{
     Change, DiskId, Epoch, GroupId, Incarnation, Lineage, NodeId, NodeInfo, NodeState, Peer,
 };
 use ballast_wire::Mark;
-use ballast_wire::control::{Boot, DiskAge};
+use ballast_wire::control::{Boot, DiskAge, Rejection};
 use serde::{Deserialize, Serialize};
 
 use super::{NodeCommand, Progress, State};
@@ -154,10 +154,13 @@ impl State {
     }
 
     /// Why a node may not join, if it may not.
-    pub fn objection_to(&self, id: NodeId, boot: &Boot) -> Option<String> {
+    pub fn objection_to(&self, id: NodeId, boot: &Boot) -> Option<Rejection> {
+        if self.removed.contains(&id) {
+            return Some(Rejection::Removed);
+        }
         let namesake =
             self.nodes.iter().any(|(other, node)| *other != id && node.name == boot.name);
-        namesake.then(|| format!("another node is already named {}", boot.name))
+        namesake.then_some(Rejection::NameTaken)
     }
 
     pub(super) fn boot_node(&mut self, id: NodeId, boot: Boot) {

@@ -181,6 +181,7 @@ impl State {
         for paths in [&mut self.cuts, &mut self.detours] {
             paths.retain(|&(from, to)| from != Peer::Node(id) && to != id);
         }
+        self.removed.insert(id);
         self.forget_member(Role::Node, &node.name);
         self.change(Change::Node(id, None));
         self.record(EventKind::Ordered, node.name, "removed");

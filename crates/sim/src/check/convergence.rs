@@ -12,10 +12,15 @@ use super::maps::Shown;
 use crate::world::{Cluster, terse};
 
 impl Cluster {
+    /// Every node but those that an operator has removed.
+    fn remaining_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().filter(|node| !self.ledger.removed.contains(node))
+    }
+
     /// For a cluster with no [unrest](Cluster::unrest): every disk is audited and compared.
     pub fn check_replicas(&mut self) {
         let mut first_copies = BTreeMap::new();
-        for node in self.nodes().collect::<Vec<_>>() {
+        for node in self.remaining_nodes().collect::<Vec<_>>() {
             self.audit(node);
             for (key, sums) in self.checksums(node) {
                 let (other, theirs) = first_copies.entry(key).or_insert((node, sums.clone()));
@@ -62,13 +67,13 @@ impl Cluster {
                 .get(id)
                 .is_some_and(|it| it.state.is_alive() && Some(it.incarnation) == own)
         };
-        if let Some(node) = self.nodes().find(|node| !serves(node)) {
+        if let Some(node) = self.remaining_nodes().find(|node| !serves(node)) {
             return Some(format!("node {node} is not serving"));
         }
         if !self.is_clean() {
             return Some("a group is not clean".into());
         }
-        let mut stores = self.nodes().filter_map(|id| Some((id, self.node(id)?.store())));
+        let mut stores = self.remaining_nodes().filter_map(|id| Some((id, self.node(id)?.store())));
         let leak =
             stores.find_map(|(id, store)| Some(format!("node {id} {}", self.leak(id, store)?)));
         leak.or_else(|| self.map().all_groups().find_map(|(id, _)| self.disagreement(id)))

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use ballast_map::{Group, GroupId, Map, MonitorId};
 use rustc_hash::FxBuildHasher;
 
-use super::copies;
+use super::{Ledger, copies};
 use crate::world::{Cluster, terse};
 
 /// Called after each turn of a monitor.
@@ -25,6 +25,9 @@ pub(crate) fn monitor_map(cluster: &mut Cluster, id: MonitorId) {
 
 fn adopt(cluster: &mut Cluster, map: Map) {
     let old = std::mem::replace(&mut cluster.ledger.map, map);
+    let Ledger { map, removed, .. } = &mut cluster.ledger;
+    removed.extend(old.nodes.keys().filter(|id| !map.nodes.contains_key(id)));
+    assert!(removed.iter().all(|id| !map.nodes.contains_key(id)), "a removed node has rejoined");
     let (now, map) = (cluster.now(), &cluster.ledger.map);
     let epoch = map.epoch;
     for (id, node) in map.nodes.iter().filter(|(id, node)| old.nodes.get(id) != Some(node)) {

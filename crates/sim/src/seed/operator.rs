@@ -18,7 +18,7 @@ pub(super) enum Chore {
     Reweight,
     /// Groups split when there are enough nodes.
     AddNode,
-    /// Refused unless it holds nothing. It joins again when it next starts.
+    /// Refused unless it holds nothing. It is started again all the same, and must be turned away.
     RemoveNode,
     /// This gives up on data only if another disk is damaged too, so it is never mixed with that.
     DeclareLost,

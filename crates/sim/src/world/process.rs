@@ -197,7 +197,7 @@ impl Cluster {
             && let Some(node) = self.node(id)
             && (leaving && node.has_left() || node.rejection().is_some())
         {
-            let reason = node.rejection().unwrap_or("it has handed over").to_owned();
+            let reason = node.rejection().map_or("it has handed over".into(), |it| it.to_string());
             self.trace.note(self.now, format_args!("{peer} exits: {reason}"));
             self.kill(peer);
         }

@@ -1,6 +1,7 @@
 //! Dropping, promoting, and what a primary owes a learner that it has asked to promote.
 
 use ballast_map::NodeId;
+use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Route, gateway, millis, seconds};
 
@@ -172,4 +173,25 @@ fn the_bytes_copied_are_counted_by_the_time_that_the_group_is_clean() {
     s.until_active(&[a, b, c]);
     let status = s.status().expect("there is a quorum");
     assert_eq!((status.groups.clean, status.bytes_copied), (1, 4096));
+}
+
+#[test]
+fn a_removed_node_is_turned_away_whatever_its_disk_holds() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    s.write(block(0, 0));
+    s.order_node(c, NodeOrder::Drain);
+    s.settle();
+    s.order_node(c, NodeOrder::Remove);
+    for is_blank in [false, true] {
+        s.until("it exits", |it| !it.is_up(c));
+        if is_blank {
+            s.replace_disk(c, None);
+        }
+        s.start(c);
+        s.run_for(seconds(2));
+        assert!(!s.map().nodes.contains_key(&c), "a removed node has rejoined");
+    }
+    s.read(block(0, 0));
+    s.end();
 }

@@ -18,6 +18,7 @@ use ballast_runtime::{
 };
 use ballast_store::device::Device;
 use ballast_wire::Machine;
+use ballast_wire::control::Rejection;
 use tokio::sync::oneshot;
 
 pub use self::claim::{claim, open_vetted};
@@ -147,8 +148,14 @@ impl NodeDaemon {
             if self.node.store().is_faulty() {
                 self.revive();
             }
-            if let Some(reason) = self.node.rejection() {
-                bail!("the monitors will not have this node: {reason}");
+            match self.node.rejection() {
+                None => {}
+                // This is no failure, and a supervisor that took it for one would retry for ever.
+                Some(reason @ Rejection::Removed) => {
+                    tracing::warn!("{reason}; to use its disk again, join it as a new node");
+                    return Ok(());
+                }
+                Some(reason) => bail!("the monitors will not have this node: {reason}"),
             }
         }
         tracing::info!("handing over");
