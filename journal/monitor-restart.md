@@ -43,3 +43,23 @@ entry they outvoted the dead one that had it. Given a second lost disk, the mode
 a report says whether its sender is *sound*, and only sound monitors make up the overlap, unless everyone has reported. The model
 finds nothing against that. Its second monitor only reports, and never finishes rejoining; the simulator's stories do the rest.
 [markers.md](markers.md) says how a monitor stays sound across a restart.
+
+## The founder that came back empty
+
+A review founded a cluster with one monitor, added two, and emptied the first while the others were silent for a second. Its file named
+only itself, so it founded a second cluster and acknowledged a volume that vanished when the others returned. A disk from the time when it
+was alone did the same. Our test had the others answer at once, and the simulator gave every monitor a file that named them all.
+
+From the inside, a first start and a lost state are the same, so the difference must be kept outside the state.
+
+| option | why not |
+| --- | --- |
+| listen for longer | any wait can be outlasted |
+| note it in the marker | a new disk usually comes with a reboot |
+| the monitor rewrites its own file | the file is read-only to it, on purpose |
+| found only on an order that can be given once | it cures the empty disk and not the old one |
+| **a lone monitor shares its vote only with one that its file names** | |
+
+The monitor follows its file while it runs, and `monitor add` brings the copies in the cluster's directory up to date. A monitor that finds itself
+the only voter on an unproved disk waits for those that its file names, unless it knows that they were removed. And a file that names an added
+monitor never founds anything. We did not ask for this at every change of members, because replacing one of three would then need files copied to the other two.

@@ -113,6 +113,7 @@ pub struct MonitorConfig {
     pub founding_nodes: usize,
     pub metrics: Option<SocketAddr>,
     /// The founders, if this monitor is among them; otherwise the monitors that it joins.
+    /// Changes are noticed without a restart.
     #[serde(deserialize_with = "at_least_one")]
     pub monitors: Monitors,
     #[serde(default)]

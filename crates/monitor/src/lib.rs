@@ -27,6 +27,7 @@ pub use state::{Inventory, RestoreError};
 pub struct Config {
     pub id: MonitorId,
     /// The monitors to ask at start, this one included. Once it has a map, that names them.
+    /// Only monitors that are numbered from one, without a gap, found a cluster.
     pub monitors: BTreeMap<MonitorId, admin::MonitorInfo>,
     /// Drawn afresh at each start. A new cluster's secret comes from it.
     pub seed: [u8; 32],

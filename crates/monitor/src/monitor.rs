@@ -1,5 +1,6 @@
 //! One monitor: feeds the log to the state, and while it leads, the world to the log.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use ballast_map::{Map, MonitorId, Peer, Time};
@@ -79,6 +80,11 @@ impl Monitor {
         self.consensus.marker()
     }
 
+    /// The configuration now names these monitors, as the next start will find in [`Config`].
+    pub fn handle_configuration(&mut self, monitors: BTreeMap<MonitorId, SocketAddr>) {
+        self.consensus.set_configured(monitors);
+    }
+
     /// Always leads to an answer from [`Monitor::poll_admin`].
     pub fn handle_admin(&mut self, now: Time, key: Key, request: Request) {
         let lost = match &request {
@@ -141,6 +147,7 @@ impl Monitor {
                 }
             }
             self.consensus.learn_addresses(&self.state.map.monitors);
+            self.consensus.learn_removed(self.state.retired_monitors());
         }
         self.consensus.review_soundness(self.state.policy.trust_disks);
         self.consensus.compact(|| seal(&self.state));

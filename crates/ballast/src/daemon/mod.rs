@@ -42,9 +42,10 @@ impl Daemon {
         raise_descriptor_limit();
         match self {
             Self::Monitor { config } => {
-                let config: MonitorConfig = load(&config)?;
+                let path = path::absolute(config)?;
+                let config: MonitorConfig = load(&path)?;
                 _ = patiently(|| TcpListener::bind(config.listen));
-                logged(&config.log, || monitor::run(&config))
+                logged(&config.log, || monitor::run(&config, path))
             }
             Self::Node { config, force } => {
                 let config: NodeConfig = load(&config)?;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use ballast_map::MonitorId;
-use ballast_monitor::admin::MonitorInfo;
+use ballast_monitor::admin::{MonitorInfo, MonitorState};
 use ballast_runtime::trust::{Credential, Role};
 
 use super::obtain;
@@ -82,7 +82,8 @@ pub fn init(args: &InitArgs) -> anyhow::Result<String> {
 pub fn add_monitor(dir: &Path, client: &Client, new: &NewMonitor) -> anyhow::Result<String> {
     let cluster = ClusterDir::new(dir);
     files::read(&cluster.authority_path())?;
-    for monitor in client.status()?.monitors {
+    let present = client.status()?.monitors;
+    for monitor in &present {
         let is_other = monitor.name != new.name && monitor.address != new.address;
         ensure!(is_other, "{} is a monitor, at {}; remove it first", monitor.name, monitor.address);
     }
@@ -93,7 +94,36 @@ pub fn add_monitor(dir: &Path, client: &Client, new: &NewMonitor) -> anyhow::Res
     let monitor = MonitorInfo { name: new.name.clone(), address: new.address };
     client.order(&["monitors"], &api::NewMonitor { id, monitor })?;
     cluster.set_monitors(monitors)?;
-    Ok(format!("Added {}. It votes once it has caught up:\n{advice}", new.name))
+    let mut advice = format!("Added {}. It votes once it has caught up:\n{advice}", new.name);
+    let voters: Vec<_> = present.iter().filter(|it| it.state != MonitorState::CatchingUp).collect();
+    for monitor in &present {
+        let updated = name_in_file(dir, &monitor.name, MonitorId(id), new.address)?;
+        if matches!(voters[..], [only] if only.id == monitor.id) {
+            advice += &format!(
+                "\n{} has been the only monitor, so {} also waits until that one's file has this \
+                 line under [monitors]. No restart is needed:\n    {id} = \"{}\"\n",
+                monitor.name, new.name, new.address
+            );
+            advice.extend(updated.map(|path| format!("  {} has it now.\n", path.display())));
+        }
+    }
+    Ok(advice)
+}
+
+/// Adds a monitor to the file that `init`, `monitor add` or `up` wrote for `holder`, if it is here.
+fn name_in_file(
+    dir: &Path,
+    holder: &str,
+    id: MonitorId,
+    address: SocketAddr,
+) -> anyhow::Result<Option<PathBuf>> {
+    let folders = [dir.join("monitors").join(holder), dir.join("config")];
+    let mut paths = folders.iter().map(|folder| folder.join(format!("{holder}.toml")));
+    let Some(path) = paths.find(|path| path.exists()) else { return Ok(None) };
+    let mut config: MonitorConfig = config::load(&path)?;
+    config.monitors.insert(id, address);
+    files::replace(&path, &toml::to_string(&config)?)?;
+    Ok(Some(path))
 }
 
 impl NewMonitor {

@@ -14,7 +14,7 @@ use super::plan::{self, Disk, Plan};
 use crate::api::Client;
 use crate::cluster_dir::ClusterDir;
 use crate::config::{
-    FailureDomain, GatewayConfig, LogConfig, MonitorConfig, Monitors, NodeConfig, Ports,
+    self, FailureDomain, GatewayConfig, LogConfig, MonitorConfig, Monitors, NodeConfig, Ports,
 };
 use crate::files;
 
@@ -186,6 +186,11 @@ impl Member<'_> {
     }
 
     fn monitor_config(&self) -> MonitorConfig {
+        // A monitor must not forget those that `monitor add` has told it of.
+        let earlier = config::load::<MonitorConfig>(&self.path("config", "toml"));
+        let mut monitors = earlier.map(|config| config.monitors).unwrap_or_default();
+        monitors.retain(|id, _| id.0 > u64::from(self.plan.monitors));
+        monitors.extend(self.plan.monitor_addresses());
         MonitorConfig {
             credential: self.credential(),
             listen: self.ports().cluster(),
@@ -195,7 +200,7 @@ impl Member<'_> {
             failure_domain: self.plan.racks.map_or(FailureDomain::Host, |_| FailureDomain::Rack),
             founding_nodes: self.plan.disks.len(),
             metrics: Some(self.ports().metrics()),
-            monitors: self.plan.monitor_addresses(),
+            monitors,
             log: self.log_config(),
         }
     }

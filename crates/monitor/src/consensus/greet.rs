@@ -107,7 +107,7 @@ impl Consensus {
 
     pub(super) fn try_to_rejoin(&mut self, now: Time) {
         let Some(rejoining) = &self.rejoining else { return };
-        let floor = rejoin::floor(self.id, &self.report(), &rejoining.reports, &self.founders);
+        let floor = rejoin::floor(self.id, &self.report(), &rejoining.reports, &self.configured);
         let is_patient = !rejoining.reports.is_empty() || now - rejoining.started >= LONE_WAIT;
         let Some(floor) = floor.filter(|_| is_patient) else { return };
         if !self.has_life {
@@ -118,8 +118,9 @@ impl Consensus {
                 Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started });
             return self.ask();
         }
+        let is_new = floor.last == (0, 0) && rejoining.reports.values().all(Report::is_blank);
         (self.rejoining, self.floor) = (None, floor.last);
-        if floor.last == (0, 0) && self.founders.keys().next() == Some(&self.id) {
+        if is_new && self.is_first_founder() {
             self.found();
         }
         let raft = &mut self.raft.raft;
@@ -130,10 +131,16 @@ impl Consensus {
         self.campaign_soon(now);
     }
 
+    /// Founders are numbered from one, without a gap. A configuration that names any other monitor
+    /// was written for a cluster that already exists.
+    fn is_first_founder(&self) -> bool {
+        self.id == MonitorId(1) && self.configured.keys().zip(1..).all(|(id, rank)| id.0 == rank)
+    }
+
     /// No monitor has ever had a log, so this is a new cluster. The others get it as a snapshot.
     fn found(&mut self) {
         let mut log = std::mem::take(self.raft.mut_store());
-        log.install(log::first_snapshot(self.founders.keys().copied(), self.genesis.clone()));
+        log.install(log::first_snapshot(self.configured.keys().copied(), self.genesis.clone()));
         self.committed.push_back(super::Committed::Snapshot(self.genesis.clone()));
         self.raft = start_raft(self.id, log);
         self.disk.forget_readies();

@@ -22,8 +22,16 @@ pub struct Contact {
 }
 
 impl Consensus {
-    /// Meaningful only on the leader.
+    /// Meaningful only on the leader. A monitor is a follower only once it votes.
     pub fn state_of(&self, now: Time, id: MonitorId) -> MonitorState {
+        let votes = self.raft.raft.prs().conf().voters().contains(id.0);
+        match self.progress_of(now, id) {
+            MonitorState::Follower if !votes => MonitorState::CatchingUp,
+            state => state,
+        }
+    }
+
+    fn progress_of(&self, now: Time, id: MonitorId) -> MonitorState {
         let raft = &self.raft.raft;
         let matched = raft.prs().get(id.0).map_or(0, |progress| progress.matched);
         let is_current = matched > 0 && matched + LAG >= raft.raft_log.committed;
@@ -40,12 +48,15 @@ impl Consensus {
     }
 
     /// Takes one step toward having exactly `wanted` as voters. A new monitor votes only once it
-    /// has caught up, so that adding one never costs the quorum.
+    /// has caught up, so that adding one never costs the quorum. The second voter must also be in
+    /// the configuration of the first: see [`rejoin`](super::rejoin).
     pub fn reconcile(&mut self, now: Time, wanted: &[MonitorId]) {
         let members = self.raft.raft.prs().conf().to_conf_state();
         let is_known = |id: &MonitorId| self.raft.raft.prs().get(id.0).is_some();
         let is_ready = |id: &MonitorId| {
-            members.learners.contains(&id.0) && self.state_of(now, *id) == MonitorState::Follower
+            members.learners.contains(&id.0)
+                && self.progress_of(now, *id) == MonitorState::Follower
+                && (members.voters.len() > 1 || self.configured.contains_key(id))
         };
         let mut present = members.voters.iter().chain(&members.learners).map(|id| MonitorId(*id));
         let (kind, id) = if let Some(id) = wanted.iter().find(|id| !is_known(id)) {
@@ -66,10 +77,8 @@ impl Consensus {
 
     /// Asks the next follower that has caught up to take the lead.
     pub fn hand_over(&mut self, now: Time) {
-        let voters = self.raft.raft.prs().conf().voters();
-        let followers = self.contacts.keys().filter(|id| {
-            voters.contains(id.0) && self.state_of(now, **id) == MonitorState::Follower
-        });
+        let followers =
+            self.contacts.keys().filter(|id| self.state_of(now, **id) == MonitorState::Follower);
         if let Some(id) = followers.min_by_key(|id| (**id < self.id, **id)) {
             self.raft.transfer_leader(id.0);
         }

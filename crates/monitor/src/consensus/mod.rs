@@ -80,7 +80,8 @@ pub struct Consensus {
     elected_unproved: u64,
     /// Those that an operator has given up on. Forgotten once there is a leader.
     lost: BTreeSet<MonitorId>,
-    founders: BTreeMap<MonitorId, SocketAddr>,
+    /// The monitors that the configuration names. It outlives the disk.
+    configured: BTreeMap<MonitorId, SocketAddr>,
     genesis: Bytes,
     addresses: BTreeMap<MonitorId, SocketAddr>,
     contacts: BTreeMap<MonitorId, membership::Contact>,
@@ -131,7 +132,7 @@ impl Consensus {
     ) -> Result<Self, StoredError> {
         let log = Log::load(stored)?;
         let snapshot = (log.base() > 0).then(|| Committed::Snapshot(log.state().clone()));
-        let founders: BTreeMap<_, _> =
+        let configured: BTreeMap<_, _> =
             config.monitors.iter().map(|(id, it)| (*id, it.address)).collect();
         let seed = u64::from_le_bytes(*config.seed.last_chunk().expect("the seed is long"));
         let mark = log.promises.mark(config.id);
@@ -145,8 +146,8 @@ impl Consensus {
             writing: mark,
             elected_unproved: 0,
             lost: BTreeSet::new(),
-            addresses: founders.clone(),
-            founders,
+            addresses: configured.clone(),
+            configured,
             genesis,
             contacts: BTreeMap::new(),
             rejoining: None,
@@ -196,6 +197,15 @@ impl Consensus {
 
     pub fn learn_addresses(&mut self, addresses: &BTreeMap<MonitorId, SocketAddr>) {
         self.addresses.extend(addresses);
+    }
+
+    pub fn set_configured(&mut self, monitors: BTreeMap<MonitorId, SocketAddr>) {
+        self.configured = monitors;
+    }
+
+    /// Monitors that were removed are not waited for, though the configuration may still name them.
+    pub fn learn_removed(&mut self, removed: &BTreeSet<MonitorId>) {
+        self.configured.retain(|id, _| !removed.contains(id));
     }
 
     /// A proposal may be lost without a word.

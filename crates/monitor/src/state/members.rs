@@ -119,6 +119,11 @@ impl State {
         Ok(())
     }
 
+    /// The monitors that have been removed. Their numbers are never used again.
+    pub fn retired_monitors(&self) -> &BTreeSet<MonitorId> {
+        &self.members.retired_monitors
+    }
+
     pub fn find_monitor(&self, name: &str) -> Result<MonitorId, Error> {
         let found = self.monitors.iter().find(|(_, monitor)| monitor.name == name);
         found.map(|(id, _)| *id).ok_or_else(|| Error::NotFound(format!("monitor: {name}")))

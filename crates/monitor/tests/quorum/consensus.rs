@@ -91,20 +91,60 @@ fn every_monitor_can_be_replaced() {
     assert!(matches!(quorum.ask(6, Request::Order(again)), Err(Error::Invalid(_))));
 }
 
+fn add(quorum: &mut Quorum, id: u64) {
+    let add = Order::AddMonitor { id: MonitorId(id), monitor: info(id) };
+    quorum.ask(1, Request::Order(add)).unwrap();
+    quorum.start(id);
+    quorum.run(seconds(3));
+}
+
 #[test]
 fn a_sole_founder_that_has_lost_its_disk_does_not_found_a_second_cluster() {
-    let mut quorum = Quorum::new(1, 6);
-    quorum.ask(1, create("a")).unwrap();
-    for id in [2, 3] {
-        let add = Order::AddMonitor { id: MonitorId(id), monitor: info(id) };
-        quorum.ask(1, Request::Order(add)).unwrap();
-        quorum.start(id);
+    for (is_empty, are_silent) in [(true, false), (true, true), (false, true)] {
+        let mut quorum = Quorum::new(1, 6);
+        let disk = if is_empty { Stored::default() } else { quorum.seat(1).disk.clone() };
+        quorum.ask(1, create("a")).unwrap();
+        for id in [12, 13] {
+            quorum.name(1, id);
+            add(&mut quorum, id);
+        }
+        quorum.seat(1).disk = disk;
+        quorum.seat(1).is_cut_off = are_silent;
+        quorum.start(1);
         quorum.run(seconds(3));
+        if are_silent {
+            assert_eq!(quorum.ask(1, create("ghost")), Err(Error::NoQuorum));
+            quorum.seat(1).is_cut_off = false;
+        }
+        assert_eq!(volumes(&mut quorum, 1).unwrap().len(), 1);
     }
-    quorum.seat(1).disk = Stored::default();
-    quorum.start(1);
+}
+
+#[test]
+fn a_lone_monitor_shares_its_vote_only_with_one_that_its_configuration_names() {
+    let mut quorum = Quorum::new(1, 8);
+    add(&mut quorum, 12);
+    let state = |quorum: &mut Quorum| match quorum.ask(1, Request::Query(Query::Status)) {
+        Ok(Reply::Status(status)) => status.monitors[1].state,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(state(&mut quorum), MonitorState::CatchingUp);
+    quorum.name(1, 12);
+    quorum.run(seconds(1));
+    assert_eq!(state(&mut quorum), MonitorState::Follower);
+}
+
+#[test]
+fn empty_monitors_found_nothing_once_one_has_been_added_to_their_configuration() {
+    let mut quorum = Quorum::new(1, 9);
+    quorum.name(1, 12);
+    add(&mut quorum, 12);
+    for id in [1, 12] {
+        quorum.seat(id).disk = Stored::default();
+        quorum.start(id);
+    }
     quorum.run(seconds(3));
-    assert_eq!(volumes(&mut quorum, 1).unwrap().len(), 1);
+    assert_eq!(quorum.ask(1, create("ghost")), Err(Error::NoQuorum));
 }
 
 #[test]

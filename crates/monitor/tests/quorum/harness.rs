@@ -16,6 +16,8 @@ pub struct Seat {
     pub monitor: Option<Monitor>,
     pub disk: Stored,
     pub is_cut_off: bool,
+    /// Those that its configuration names besides the founders.
+    pub also_named: Vec<u64>,
     writing: Option<Save>,
 }
 
@@ -52,7 +54,8 @@ impl Quorum {
     }
 
     pub fn config(&mut self, id: u64) -> Config {
-        let monitors = (1..=self.founders).map(|id| (MonitorId(id), info(id))).collect();
+        let named = (1..=self.founders).chain(self.seat(id).also_named.clone());
+        let monitors = named.map(|id| (MonitorId(id), info(id))).collect();
         let seed = std::array::from_fn(|_| self.random() as u8);
         Config {
             id: MonitorId(id),
@@ -73,6 +76,13 @@ impl Quorum {
         let seat = self.seat(id);
         (seat.monitor, seat.writing) =
             (Some(Monitor::new(config, seat.disk.clone(), now).unwrap()), None);
+    }
+
+    /// Adds `other` to the configuration of a running monitor.
+    pub fn name(&mut self, id: u64, other: u64) {
+        self.seat(id).also_named.push(other);
+        let named = self.config(id).monitors.into_iter().map(|(id, it)| (id, it.address));
+        self.seat(id).monitor.as_mut().unwrap().handle_configuration(named.collect());
     }
 
     pub fn kill(&mut self, id: u64) {

@@ -132,6 +132,13 @@ impl Cluster {
     pub fn add_monitor(&mut self) -> Order {
         let id = MonitorId(self.monitors().count() as u64 + 1);
         self.add(id.into());
+        // The operator brings every monitor's configuration up to date, as a later start finds it.
+        let configured = spec::monitor_addresses(self.monitors().count() as u32);
+        for process in self.processes.values_mut() {
+            if let process::Role::Monitor { machine: Some(monitor), .. } = &mut process.role {
+                monitor.handle_configuration(configured.clone());
+            }
+        }
         Order::AddMonitor { id, monitor: spec::monitor_info(id) }
     }
 

@@ -117,7 +117,7 @@ pub(super) fn monitor_info(id: MonitorId) -> MonitorInfo {
 }
 
 /// Every monitor that there has been so far.
-fn monitor_addresses(count: u32) -> BTreeMap<MonitorId, SocketAddr> {
+pub(super) fn monitor_addresses(count: u32) -> BTreeMap<MonitorId, SocketAddr> {
     (1..=count.into()).map(MonitorId).map(|id| (id, address_of(id.into()))).collect()
 }
 

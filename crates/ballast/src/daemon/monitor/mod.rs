@@ -1,9 +1,11 @@
 //! The monitor daemon: runs a monitor on real links and a state directory, beside the admin API.
 
 mod disk;
+mod reload;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
 
@@ -21,7 +23,7 @@ use tokio::sync::oneshot;
 use self::disk::StateFile;
 use super::load_keyring;
 use crate::api;
-use crate::config::{MonitorConfig, founder_name};
+use crate::config::{MonitorConfig, Monitors, founder_name};
 
 /// How long a leader that was told to stop waits for another to take over.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
@@ -30,7 +32,8 @@ const PRIORITY: i32 = -20;
 
 type Question = (Key, Request, oneshot::Sender<Answer>);
 
-pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
+/// `path` is the file that `config` was read from.
+pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     // On a machine that it shares with hundreds of nodes, a fair share of the processor is too
     // little to keep a quorum. Only a privileged process is granted this.
     rustix::process::setpriority_process(None, PRIORITY).ok();
@@ -50,12 +53,24 @@ pub fn run(config: &MonitorConfig) -> anyhow::Result<()> {
     keyring.revoke(&monitor.map().settings.revoked);
     let (done, saved) = reactor.mailbox();
     let (asker, questions) = reactor.mailbox();
+    let (reloaded, configurations) = reactor.mailbox();
+    reload::spawn(path, config.monitors.clone(), reloaded)?;
     let saves = file.spawn(done)?;
     let ask = move |key, request| Box::pin(ask(asker.clone(), key, request)) as _;
     api::serve(config, keyring.clone(), Box::new(ask))?;
     let askers = HashMap::new();
-    MonitorDaemon { monitor, reactor, keyring, marker_file, saves, saved, questions, askers }
-        .serve()
+    MonitorDaemon {
+        monitor,
+        reactor,
+        keyring,
+        marker_file,
+        saves,
+        saved,
+        questions,
+        configurations,
+        askers,
+    }
+    .serve()
 }
 
 /// Fills the empty state directory of a monitor that is not running from a backup.
@@ -131,6 +146,7 @@ struct MonitorDaemon {
     saves: mpsc::SyncSender<Save>,
     saved: Mailbox<Result<(), redb::Error>>,
     questions: Mailbox<Question>,
+    configurations: Mailbox<Monitors>,
     askers: HashMap<Key, oneshot::Sender<Answer>>,
 }
 
@@ -160,6 +176,9 @@ impl MonitorDaemon {
         while let Some((key, request, reply)) = self.questions.take() {
             self.askers.insert(key, reply);
             self.monitor.handle_admin(now, key, request);
+        }
+        while let Some(monitors) = self.configurations.take() {
+            self.monitor.handle_configuration(monitors);
         }
         self.monitor.advance(now);
         if let Some(save) = self.monitor.poll_save() {

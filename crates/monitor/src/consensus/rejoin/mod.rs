@@ -13,6 +13,9 @@
 //! a report counts only if its sender has durably noted that life. Every message carries the lives
 //! that its sender knows, and whoever learns of a new one forgets all that the old one told it.
 //! The `model` module finds the failures without lives or soundness, and none with both.
+//!
+//! A disk from the time when its monitor was the only one names nobody to ask. So a lone monitor
+//! shares its vote only with one that its configuration names, and asks those when it is in doubt.
 
 #[cfg(test)]
 mod model;
@@ -35,7 +38,7 @@ pub struct Report {
 }
 
 impl Report {
-    fn is_blank(&self) -> bool {
+    pub fn is_blank(&self) -> bool {
         self.last == (0, 0)
     }
 }
@@ -47,19 +50,19 @@ pub struct Floor {
     pub last: (u64, u64),
 }
 
-/// The floor, once `reports` suffice. If nobody has a log, all of the `founders` must say so.
+/// The floor, once `reports` suffice. If nobody has a log, all that are `configured` must say so.
 pub fn floor(
     me: MonitorId,
     own: &Report,
     reports: &BTreeMap<MonitorId, Report>,
-    founders: &BTreeMap<MonitorId, SocketAddr>,
+    configured: &BTreeMap<MonitorId, SocketAddr>,
 ) -> Option<Floor> {
     let all = || reports.values().chain([own]);
     // What only a learner holds was never committed, and a learner could not be elected to spread it.
     let votes = |id| all().any(|report| report.voters.contains_key(id));
     let of_voters = reports.iter().filter(|(id, _)| votes(id)).map(|(_, report)| report);
     let best = of_voters.chain([own]).max_by_key(|report| (report.last, report.voters.len()))?;
-    let voters = if best.is_blank() { founders } else { &best.voters };
+    let voters = if best.is_blank() { configured } else { &best.voters };
     let others = || voters.keys().filter(|id| **id != me);
     let heard = || others().filter_map(|id| reports.get(id));
     // The new life must be noted by those who will remember it, even if our own disk is sound.
@@ -67,7 +70,9 @@ pub fn floor(
     let own_vote = voters.contains_key(&me).then_some(own);
     let sound = heard().chain(own_vote).filter(|report| report.is_sound).count();
     let is_lost = |id| !best.is_blank() && all().any(|report| report.lost.contains(id));
-    let is_everyone = others().all(|id| reports.contains_key(id) || is_lost(id));
+    let is_alone = others().next().is_none() && !own.is_sound;
+    let successors = configured.keys().filter(|id| is_alone && **id != me);
+    let is_everyone = others().chain(successors).all(|id| reports.contains_key(id) || is_lost(id));
     let is_enough = telling.min(sound) >= voters.len().div_ceil(2) || is_everyone;
     let term = all().map(|report| report.term).max()?;
     is_enough.then_some(Floor { term, last: best.last })
