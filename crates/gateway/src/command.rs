@@ -4,6 +4,7 @@
 //! none of it can land later.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use ballast_map::{CHUNK_SIZE, Time};
 use bytes::Bytes;
@@ -15,6 +16,8 @@ use crate::{Answer, ClientId, Command, CommandError, Event, Extent, Gateway, MOS
 
 /// How much one answer to [`Command::Status`] covers.
 const MOST_STATUS_BYTES: u64 = 64 * CHUNK_SIZE;
+/// A fill is written this much at a time, and each part waits for the volume's limits.
+const FILL_BYTES: u64 = 4 << 20;
 /// What a command weighs against the limits below, besides its data.
 const COMMAND_BYTES: u64 = 4096;
 const MOST_CLIENT_BYTES: u64 = 32 << 20;
@@ -37,6 +40,9 @@ pub struct Job {
     pub client: ClientId,
     pub volume: VolumeSlot,
     pub kind: Kind,
+    /// All that the command covers.
+    pub whole: Range<u64>,
+    /// The part that is being done. Only a fill has more than one.
     pub range: Range<u64>,
     /// Where the next piece starts.
     pub cursor: u64,
@@ -44,6 +50,8 @@ pub struct Job {
     pub pieces: u32,
     /// Once set, no more pieces are cut.
     pub error: Option<CommandError>,
+    /// What it counts for against the bounds on what is outstanding.
+    weight: u64,
     tag: u64,
     submitted: Time,
 }
@@ -65,6 +73,14 @@ impl Client {
 impl Kind {
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Write(_) | Self::Zero)
+    }
+
+    /// As much of `range` as can be done in one go: a write is done no further than it has data.
+    fn first_part(&self, range: Range<u64>) -> Range<u64> {
+        match self {
+            Self::Write(data) => range.start..range.end.min(range.start + data.len() as u64),
+            _ => range,
+        }
     }
 
     fn into_answer(self) -> Answer {
@@ -100,9 +116,20 @@ impl Job {
         self.cursor == self.range.end
     }
 
-    fn weight(&self) -> u64 {
-        COMMAND_BYTES + self.data_len()
+    /// Moves on to the next part, and says whether there is one.
+    fn start_next_part(&mut self) -> bool {
+        let has_more = self.error.is_none() && self.range.end < self.whole.end;
+        if has_more {
+            self.range = self.kind.first_part(self.range.end..self.whole.end);
+        }
+        has_more
     }
+}
+
+/// The data of one part of a fill. The pages behind it are never written, and so cost nothing.
+fn zeroes() -> Bytes {
+    static ZEROES: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; FILL_BYTES as usize]);
+    Bytes::from_static(&ZEROES)
 }
 
 /// What `command` does, and where, in a volume of `size` bytes. A flush does nothing.
@@ -112,6 +139,7 @@ fn interpret(command: Command, size: u64) -> Result<Option<(Kind, Range<u64>)>, 
         Command::Read { offset, len } => (offset, len.into(), most, Kind::Read(SmallVec::new())),
         Command::Write { offset, data } => (offset, data.len() as u64, most, Kind::Write(data)),
         Command::Zero { offset, len } => (offset, len, u64::MAX, Kind::Zero),
+        Command::Fill { offset, len } => (offset, len, u64::MAX, Kind::Write(zeroes())),
         Command::Status { offset, len } => (offset, len, u64::MAX, Kind::Status(Vec::new())),
         Command::Flush => return Ok(None),
     };
@@ -132,29 +160,33 @@ impl Gateway {
         let Some(state) = self.clients.get_mut(&client) else { return };
         let volume = &mut self.volumes[state.volume.0];
         let size = volume.grant().expect("a volume with clients is attached").size;
-        let (kind, range) = match interpret(command, size) {
+        let (kind, whole) = match interpret(command, size) {
             Ok(Some(work)) => work,
             nothing => {
                 let result = nothing.map(|_| Answer::Done);
                 return self.events.push_back(Event::Completed { client, tag, result });
             }
         };
-        let job = Job {
+        let range = kind.first_part(whole.clone());
+        let mut job = Job {
             serial,
             client,
             volume: state.volume,
             kind,
             cursor: range.start,
+            whole,
             range,
             pieces: 0,
             error: None,
+            weight: COMMAND_BYTES,
             tag,
             submitted: now,
         };
+        job.weight += job.data_len();
         volume.jobs += 1;
         self.metronome.handle_request(now, self.jobs.is_empty());
-        state.outstanding += job.weight();
-        self.outstanding += job.weight();
+        state.outstanding += job.weight;
+        self.outstanding += job.weight;
         let slot = JobSlot(self.jobs.insert(job));
         self.enqueue_unless_held(slot);
     }
@@ -170,18 +202,22 @@ impl Gateway {
         if self.jobs[slot.0].pieces > 0 || !self.jobs[slot.0].is_cut() {
             return;
         }
+        if self.jobs[slot.0].start_next_part() {
+            return self.enqueue(slot);
+        }
         let job = self.jobs.remove(slot.0);
         self.release_held(&job);
-        self.outstanding -= job.weight();
+        self.outstanding -= job.weight;
         let volume = &mut self.volumes[job.volume.0];
         volume.jobs -= 1;
         if volume.is_unused() {
             self.attachments_due = now;
         }
         let Some(client) = self.clients.get_mut(&job.client) else { return };
-        client.outstanding -= job.weight();
+        client.outstanding -= job.weight;
         let (is_write, failed) = (job.kind.is_write(), job.error.is_some());
-        let (bytes, latency) = (job.data_len(), now - job.submitted);
+        let earlier_parts = job.range.start - job.whole.start;
+        let (bytes, latency) = (earlier_parts + job.data_len(), now - job.submitted);
         self.meter.record(now, &mut volume.meter, Completion { is_write, bytes, latency, failed });
         self.metronome.handle_answer(now, latency, is_write);
         let result = job.error.map_or_else(|| Ok(job.kind.into_answer()), Err);
@@ -202,7 +238,7 @@ impl Gateway {
         }
         self.jobs.retain(|_, job| {
             if job.volume == volume {
-                self.outstanding -= job.weight();
+                self.outstanding -= job.weight;
             }
             job.volume != volume
         });

@@ -29,18 +29,25 @@ impl Drain {
         self.guarded.iter().any(|guard| {
             guard.serial < job.serial
                 && guard.client != job.client
-                && guard.range.start < job.range.end
-                && job.range.start < guard.range.end
+                && guard.range.start < job.whole.end
+                && job.whole.start < guard.range.end
         })
     }
 }
 
 impl Gateway {
+    /// Keeps the commands of `client` behind the writes that others have submitted since it opened.
+    pub fn guard_writes_before(&mut self, client: ClientId) {
+        if let Some(client) = self.clients.get(&client) {
+            self.guard_writes(client.volume);
+        }
+    }
+
     pub(crate) fn guard_writes(&mut self, slot: VolumeSlot) {
         let jobs = self.jobs.iter().map(|(_, job)| job);
         let writes = jobs.filter(|job| job.volume == slot && job.kind.is_write());
         self.volumes[slot.0].drain.guarded = writes
-            .map(|job| Guard { serial: job.serial, client: job.client, range: job.range.clone() })
+            .map(|job| Guard { serial: job.serial, client: job.client, range: job.whole.clone() })
             .collect();
     }
 

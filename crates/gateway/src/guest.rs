@@ -32,6 +32,11 @@ pub enum Command {
         offset: u64,
         len: u64,
     },
+    /// Writes zeroes that keep their space. It may be of any length, and holds no memory.
+    Fill {
+        offset: u64,
+        len: u64,
+    },
     /// Done at once, since every write is durable before it is answered.
     Flush,
     /// Tells holes from data. The answer may cover less than was asked, but at least a byte.

@@ -13,5 +13,5 @@ mod reply;
 mod request;
 
 pub use handshake::{Handshake, HandshakeError, Refusal, Step, Tls};
-pub use reply::{Extent, Failure, Piece, Replies, zeroes};
+pub use reply::{Extent, Failure, Piece, Replies};
 pub use request::{Command, MOST_BYTES, Request, Session, StreamError, Ticket};

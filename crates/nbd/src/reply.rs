@@ -24,9 +24,14 @@ mod chunk {
 }
 
 /// Up to [`MOST_BYTES`] of zeroes. The pages behind them are never written, and so cost nothing.
-pub fn zeroes(len: usize) -> Bytes {
+fn zeroes(len: usize) -> Bytes {
     static ZEROES: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; MOST_BYTES as usize]);
     Bytes::from_static(&ZEROES[..len])
+}
+
+/// The bytes with which every reply of a session opens.
+pub(crate) fn magic(structured: bool) -> [u8; 4] {
+    if structured { CHUNK_MAGIC } else { SIMPLE_MAGIC }.to_be_bytes()
 }
 
 /// Why a request failed. A client with structured replies gets the words as well as the number.

@@ -122,6 +122,11 @@ impl Session {
         Self { size, structured, block_status, surplus: 0 }
     }
 
+    /// The bytes with which every reply opens, whichever request it answers.
+    pub fn reply_magic(&self) -> [u8; 4] {
+        crate::reply::magic(self.structured)
+    }
+
     /// How many bytes of data the next request will hold, going or coming, once its header is in
     /// `input`. This lets the driver find room before it reads a payload.
     pub fn peek(&mut self, input: &mut BytesMut) -> Result<Option<usize>, StreamError> {

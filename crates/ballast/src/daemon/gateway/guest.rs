@@ -27,8 +27,8 @@ pub trait Guest: Send {
     /// Submits a turn's worth of requests.
     fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled>;
 
-    /// Queues the reply to a request, or returns the command for its next part.
-    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) -> Option<Command>;
+    /// Queues the reply to a request.
+    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>);
 
     /// Sends a turn's worth of replies, and says whether more could be sent at once.
     fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool>;
@@ -43,6 +43,24 @@ pub trait Guest: Send {
 
     /// Whether the other end has said that it will send no more. Asks the kernel.
     fn has_hung_up(&self) -> bool;
+
+    /// Another connection to its volume has arrived, which may be its client's successor.
+    fn handle_arrival(&mut self) {}
+
+    /// Whether it has a write that waits for proof that its client is alive.
+    fn is_withholding(&self) -> bool {
+        false
+    }
+
+    /// Whether that proof has been asked for, and should be on its way.
+    fn is_probing(&self) -> bool {
+        false
+    }
+
+    /// Asks for that proof, or submits the write if it has come.
+    fn probe(&mut self, _intake: &mut Intake) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Whether it has kept memory waiting on its socket since the last call.
     fn is_hoarding(&mut self) -> bool {

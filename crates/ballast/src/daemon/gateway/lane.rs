@@ -3,7 +3,7 @@
 //! Each turn takes a bounded share of requests from every guest that has some, advances the gateway
 //! once, and sends to each node and each guest once. The busier the lane, the larger its batches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::mem;
 
@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 
 use super::budget::{self, Pressure};
 use super::guest::{Guest, Intake, Pulled, TOKENS};
+use super::probe;
 
 /// Work that another thread wants done on the lane.
 pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
@@ -51,6 +52,11 @@ pub struct Lane {
     to_flush: Vec<ClientId>,
     /// Blocked by the state of the whole lane, so that no completion of their own may come to wake them.
     starved: BTreeSet<ClientId>,
+    /// Guests whose requests are not yet taken, and until when each waits for others' probes.
+    newcomers: BTreeMap<ClientId, Time>,
+    /// Guests with a write that waits for proof that their client is alive.
+    withholding: BTreeSet<ClientId>,
+    next_probe: Time,
     was_behind: bool,
     held: usize,
     next_review: Time,
@@ -71,6 +77,9 @@ impl Lane {
             to_pull: Vec::new(),
             to_flush: Vec::new(),
             starved: BTreeSet::new(),
+            newcomers: BTreeMap::new(),
+            withholding: BTreeSet::new(),
+            next_probe: Time::NEVER,
             was_behind: false,
             held: 0,
             next_review: Time::NEVER,
@@ -82,7 +91,7 @@ impl Lane {
     pub fn run(mut self, orders: &Mailbox<Order>, keyring: &Keyring) -> io::Result<()> {
         while !(self.stopping.is_some() && self.seats.is_empty() && self.gateway.is_idle()) {
             let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
-            let deadline = if busy { Time(0) } else { self.next_review };
+            let deadline = if busy { Time(0) } else { self.next_review.min(self.next_probe) };
             let epoch = self.gateway.map().epoch;
             let now = self.reactor.wait(&mut self.gateway, deadline)?;
             if self.gateway.map().epoch != epoch {
@@ -92,6 +101,9 @@ impl Lane {
             while let Some(order) = orders.take() {
                 order(&mut self, now);
             }
+            if self.next_probe <= now {
+                self.probe_guests(now);
+            }
             self.each(now, |lane| &mut lane.to_pull, Self::pull);
             // Leases are checked here, by a time later than the arrival of every request.
             let now = ballast_runtime::now();
@@ -99,7 +111,7 @@ impl Lane {
             self.stirred = false;
             self.reactor.transmit(&mut self.gateway);
             while let Some(event) = self.gateway.poll_event() {
-                self.handle_event(now, event);
+                self.handle_event(event);
             }
             self.each(now, |lane| &mut lane.to_flush, Self::flush);
             self.review_pool(now);
@@ -145,9 +157,56 @@ impl Lane {
         self.seats
             .insert(client, Seat { guest, volume, held: 0, pulled: Pulled::All, dirty: false });
         match registered {
-            Ok(()) => self.wake(client),
+            Ok(()) => self.admit(now, client, now + probe::MAX_WAIT),
             Err(error) => self.fail(now, client, &error),
         }
+    }
+
+    /// Starts to take a newcomer's requests. From then on the volume's other connections write only
+    /// once they have shown that they are alive, and the newcomer stays behind their earlier writes.
+    ///
+    /// It first waits for probes that are under way, or a stream of newcomers would starve them.
+    fn admit(&mut self, now: Time, client: ClientId, deadline: Time) {
+        let Some(volume) = self.seats.get(&client).map(|seat| seat.volume.clone()) else { return };
+        let is_probing = |seat: &Seat| seat.volume == volume && seat.guest.is_probing();
+        let mut withholding = self.withholding.iter().filter_map(|other| self.seats.get(other));
+        if now < deadline && withholding.any(is_probing) {
+            self.newcomers.insert(client, deadline);
+            self.next_probe = self.next_probe.min(now + probe::POLL);
+            return;
+        }
+        for (&other, seat) in &mut self.seats {
+            if other != client && seat.volume == volume {
+                seat.guest.handle_arrival();
+            }
+        }
+        self.gateway.guard_writes_before(client);
+        self.wake(client);
+    }
+
+    fn probe_guests(&mut self, now: Time) {
+        self.next_probe = Time::NEVER;
+        for client in self.withholding.clone() {
+            if let Err(error) = self.probe(now, client) {
+                self.fail(now, client, &error);
+            }
+        }
+        for (client, deadline) in mem::take(&mut self.newcomers) {
+            self.admit(now, client, deadline);
+        }
+    }
+
+    fn probe(&mut self, now: Time, client: ClientId) -> io::Result<()> {
+        let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
+        let pressure = Pressure { others: self.held - seat.held, is_behind: false };
+        seat.guest.probe(&mut Intake { gateway: &mut self.gateway, now, client, pressure })?;
+        if seat.guest.is_withholding() {
+            self.next_probe = now + probe::POLL;
+        } else {
+            self.withholding.remove(&client);
+            self.wake(client);
+        }
+        Ok(())
     }
 
     pub fn close(&mut self, now: Time, client: ClientId) {
@@ -200,7 +259,13 @@ impl Lane {
         let pressure = Pressure { others: self.held - seat.held, is_behind };
         let mut intake = Intake { gateway: &mut self.gateway, now, client, pressure };
         let stopping = self.stopping.is_some();
-        seat.pulled = if stopping { Pulled::Last } else { seat.guest.pull(&mut intake)? };
+        seat.pulled = if stopping {
+            Pulled::Last
+        } else if self.newcomers.contains_key(&client) {
+            Pulled::All
+        } else {
+            seat.guest.pull(&mut intake)?
+        };
         seat.count(&mut self.held);
         seat.mark_dirty(client, &mut self.to_flush);
         if seat.pulled == Pulled::Turn {
@@ -217,6 +282,9 @@ impl Lane {
         if seat.guest.flush(&self.reactor, client.0 * TOKENS)? {
             seat.mark_dirty(client, &mut self.to_flush);
         }
+        if seat.guest.is_withholding() && self.withholding.insert(client) {
+            self.next_probe = now;
+        }
         let before = seat.count(&mut self.held);
         match seat.pulled {
             Pulled::Blocked if seat.held < before => self.wake(client),
@@ -226,14 +294,11 @@ impl Lane {
         Ok(())
     }
 
-    fn handle_event(&mut self, now: Time, event: Event) {
+    fn handle_event(&mut self, event: Event) {
         match event {
             Event::Completed { client, tag, result } => {
                 let Some(seat) = self.seats.get_mut(&client) else { return };
-                if let Some(next) = seat.guest.complete(tag, result) {
-                    self.gateway.submit(now, client, tag, next);
-                    self.stirred = true;
-                }
+                seat.guest.complete(tag, result);
                 seat.mark_dirty(client, &mut self.to_flush);
                 if seat.pulled == Pulled::Blocked {
                     self.wake(client);
@@ -310,6 +375,7 @@ impl Lane {
         };
         tracing::debug!(volume = seat.volume, client = client.0, "guest disconnected");
         seat.guest.dismiss(&self.reactor);
+        self.withholding.remove(&client);
         self.held -= seat.held;
         true
     }

@@ -12,6 +12,7 @@ mod lane;
 mod lanes;
 mod lobby;
 mod nbd;
+mod probe;
 mod stream;
 mod vhost;
 

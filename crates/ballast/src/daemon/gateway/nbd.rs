@@ -14,23 +14,21 @@ use slab::Slab;
 
 use super::budget;
 use super::guest::{Guest, Intake, Pulled, TURN_BYTES, TURN_REQUESTS};
+use super::probe::Probe;
 use super::stream::{FarEnd, Stream, far_end};
 
 const INPUT_BYTES: usize = 64 << 10;
 const LEAST_READ: usize = 8 << 10;
 const MOST_SLICES: usize = 128;
-/// Zeroes that must take up space are written this many at a time.
-const FILL_BYTES: u64 = 4 << 20;
 
 struct Pending {
     ticket: Ticket,
     cost: usize,
-    /// Where the next part of a fill starts.
-    unfilled: Option<u64>,
 }
 
 pub struct Connection {
     stream: Stream,
+    is_tcp: bool,
     session: Session,
     input: BytesMut,
     replies: Replies,
@@ -38,6 +36,9 @@ pub struct Connection {
     pending_bytes: usize,
     /// The cost of a request that has been admitted, and whose payload is still arriving.
     arriving: Option<usize>,
+    probe: Probe,
+    /// A write, with its tag, that waits for proof that the client is alive.
+    withheld: Option<(u64, Command)>,
     readable: bool,
     hung_up: bool,
     /// The socket would take no more, and the reactor is watching for room in it.
@@ -50,6 +51,7 @@ pub struct Connection {
 impl Connection {
     pub fn new(stream: Stream, session: Session) -> Self {
         Self {
+            is_tcp: stream.is_tcp(),
             stream,
             session,
             input: BytesMut::new(),
@@ -57,6 +59,8 @@ impl Connection {
             pending: Slab::new(),
             pending_bytes: 0,
             arriving: None,
+            probe: Probe::default(),
+            withheld: None,
             readable: true,
             hung_up: false,
             congested: false,
@@ -68,7 +72,7 @@ impl Connection {
     /// Starts the next request, if it is all in the buffer and there is room for it.
     fn take_request(&mut self, intake: &mut Intake) -> Result<Pulled, nbd::StreamError> {
         let Some(cost) = self.session.peek(&mut self.input)? else { return Ok(Pulled::All) };
-        if self.arriving.is_none() && !intake.admits(self.held(), cost) {
+        if self.is_withholding() || self.arriving.is_none() && !intake.admits(self.held(), cost) {
             return Ok(Pulled::Blocked);
         }
         let Some(request) = self.session.decode(&mut self.input)? else {
@@ -86,18 +90,40 @@ impl Connection {
 
     fn start(&mut self, intake: &mut Intake, Request { ticket, command }: Request, cost: usize) {
         let Ticket { offset, len, .. } = ticket;
-        let mut pending = Pending { ticket, cost, unfilled: None };
         let command = match command {
             nbd::Command::Read => Command::Read { offset, len },
             nbd::Command::Write(data) => Command::Write { offset, data },
             nbd::Command::Zero => Command::Zero { offset, len: len.into() },
-            nbd::Command::Fill => pending.fill_from(offset),
+            nbd::Command::Fill => Command::Fill { offset, len: len.into() },
             nbd::Command::BlockStatus => Command::Status { offset, len: len.into() },
             nbd::Command::Answer(result) => return self.replies.done(ticket, result),
             nbd::Command::Disconnect => return self.finished = true,
         };
         self.pending_bytes += cost;
-        intake.submit(self.pending.insert(pending) as u64, command);
+        let tag = self.pending.insert(Pending { ticket, cost }) as u64;
+        let is_read = matches!(command, Command::Read { .. } | Command::Status { .. });
+        if !is_read && self.probe.is_in_doubt() {
+            self.withheld = Some((tag, command));
+        } else {
+            intake.submit(tag, command);
+        }
+    }
+
+    /// Sends the start of the next reply, for the client's kernel to acknowledge or refuse.
+    fn send_probe(&mut self) -> io::Result<()> {
+        let early = self.probe.next_early();
+        // With none left, only the reply to an earlier request can bring the proof.
+        if early.is_empty() && self.pending.len() == 1 {
+            return Err(io::Error::other("it does not show that it is alive"));
+        }
+        for byte in self.session.reply_magic()[early].chunks(1) {
+            let sent = self.stream.send(&[IoSlice::new(byte)])?;
+            if sent == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            self.probe.handle_sent(sent);
+        }
+        Ok(())
     }
 
     fn receive(&mut self) -> io::Result<usize> {
@@ -122,6 +148,9 @@ impl Connection {
     }
 
     fn send(&mut self) -> io::Result<()> {
+        if self.replies.has_remaining() {
+            self.replies.advance(self.probe.take_early());
+        }
         let mut slices = [IoSlice::new(&[]); MOST_SLICES];
         let shown = self.replies.chunks_vectored(&mut slices);
         let mut before = 0;
@@ -134,21 +163,13 @@ impl Connection {
             let sent = self.stream.send(&slices[..count])?;
             self.replies.advance(sent);
             self.note_moved(sent);
+            self.probe.handle_sent(sent);
         }
         self.stream.flush()
     }
 
     fn note_moved(&mut self, bytes: usize) {
         self.moved = self.moved.map(|moved| moved + bytes);
-    }
-}
-
-impl Pending {
-    fn fill_from(&mut self, offset: u64) -> Command {
-        let end = self.ticket.offset + u64::from(self.ticket.len);
-        let next = (offset + 1).next_multiple_of(FILL_BYTES).min(end);
-        self.unfilled = (next < end).then_some(next);
-        Command::Write { offset, data: nbd::zeroes((next - offset) as usize) }
     }
 }
 
@@ -186,12 +207,8 @@ impl Guest for Connection {
         Ok(Pulled::Last)
     }
 
-    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) -> Option<Command> {
-        let pending = &mut self.pending[tag as usize];
-        if let (Some(offset), Ok(_)) = (pending.unfilled, &result) {
-            return Some(pending.fill_from(offset));
-        }
-        let Pending { ticket, cost, .. } = self.pending.remove(tag as usize);
+    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
+        let Pending { ticket, cost } = self.pending.remove(tag as usize);
         self.pending_bytes -= cost;
         match result {
             Ok(Answer::Done) => self.replies.done(ticket, Ok(())),
@@ -204,7 +221,6 @@ impl Guest for Connection {
             }
             Err(error) => self.replies.done(ticket, Err(failure(error))),
         }
-        None
     }
 
     fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool> {
@@ -232,6 +248,41 @@ impl Guest for Connection {
 
     fn has_hung_up(&self) -> bool {
         far_end(&self.stream) != FarEnd::Open
+    }
+
+    fn handle_arrival(&mut self) {
+        if self.is_tcp {
+            self.probe.handle_arrival();
+        }
+    }
+
+    fn is_withholding(&self) -> bool {
+        self.withheld.is_some()
+    }
+
+    fn is_probing(&self) -> bool {
+        self.is_withholding() && self.probe.is_under_way()
+    }
+
+    fn probe(&mut self, intake: &mut Intake) -> io::Result<()> {
+        if self.congested {
+            return Ok(());
+        }
+        let unacknowledged = self.stream.unacknowledged()?;
+        if far_end(&self.stream) == FarEnd::Gone {
+            return Err(ErrorKind::ConnectionReset.into());
+        }
+        self.probe.handle_unacknowledged(unacknowledged);
+        if !self.probe.is_in_doubt() {
+            if let Some((tag, command)) = self.withheld.take() {
+                intake.submit(tag, command);
+            }
+        } else if !self.probe.is_under_way() && !self.replies.has_remaining() && unacknowledged == 0
+        {
+            // The socket is empty, so it takes the probe without blocking.
+            self.send_probe()?;
+        }
+        Ok(())
     }
 
     fn is_hoarding(&mut self) -> bool {

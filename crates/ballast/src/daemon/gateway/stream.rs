@@ -1,12 +1,12 @@
 //! An NBD client's socket, with or without TLS. It never blocks.
 
 use std::io::{self, IoSlice, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use bytes::{BufMut, BytesMut};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustls::{ServerConnection, StreamOwned};
-use socket2::Socket;
+use socket2::{SockRef, Socket};
 
 /// The most that TLS yields at a time.
 const RECORD_BYTES: usize = 16 << 10;
@@ -58,6 +58,21 @@ impl Stream {
             Self::Plain(_) => Ok(()),
             Self::Tls(tls) => tls.flush(),
         }
+    }
+
+    /// Whether a hang-up can be held back behind data. On a Unix socket it is seen at once.
+    pub fn is_tcp(&self) -> bool {
+        !SockRef::from(self).local_addr().is_ok_and(|address| address.is_unix())
+    }
+
+    /// How many of the bytes that the kernel has taken the far end has yet to acknowledge.
+    pub fn unacknowledged(&self) -> io::Result<usize> {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: this request writes one `int`, to the place that it is given.
+        if unsafe { libc::ioctl(self.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        usize::try_from(bytes).map_err(io::Error::other)
     }
 }
 

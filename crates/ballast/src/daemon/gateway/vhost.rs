@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::thread;
 
-use ballast_gateway::{Answer, Command, CommandError};
+use ballast_gateway::{Answer, CommandError};
 use ballast_runtime::{Interest, Reactor, Ready};
 use ballast_vhost::{ControlError, Device, Taken, Watch};
 
@@ -83,9 +83,8 @@ impl Guest for Connection {
         Ok(Pulled::Turn)
     }
 
-    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) -> Option<Command> {
+    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
         self.device.complete(tag, result);
-        None
     }
 
     fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool> {
