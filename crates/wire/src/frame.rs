@@ -1,5 +1,6 @@
 //! Messages as bytes: two lengths, a serialized head, and a payload that is carried as it is.
 
+use ballast_map::Peer;
 use bytes::Bytes;
 
 use crate::Message;
@@ -21,6 +22,28 @@ pub enum FrameError {
     Surplus,
 }
 
+/// The longest head and payload, together, that a process such as `sender` has any reason to send.
+pub fn max_len(sender: Peer) -> usize {
+    match sender {
+        Peer::Monitor(_) => MOST_BYTES,
+        // A node passes the whole map on.
+        Peer::Node(_) => 8 << 20,
+        Peer::Gateway(_) => 1 << 20,
+    }
+}
+
+/// Like [`encode`], but a message that is too long for `sender` leaves `out` as it was.
+pub fn encode_as(sender: Peer, message: Message, out: &mut Vec<u8>) -> Result<Bytes, FrameError> {
+    let start = out.len();
+    let payload = encode(message, out);
+    let len = out.len() - start - PREFIX_LEN + payload.len();
+    if len > max_len(sender) {
+        out.truncate(start);
+        return Err(FrameError::TooLong(len));
+    }
+    Ok(payload)
+}
+
 /// Appends the prefix and head to `out`, and returns the payload that must follow them.
 pub fn encode(mut message: Message, out: &mut Vec<u8>) -> Bytes {
     let payload = message.payload_mut().map(std::mem::take).unwrap_or_default();
@@ -28,9 +51,8 @@ pub fn encode(mut message: Message, out: &mut Vec<u8>) -> Bytes {
     out.extend_from_slice(&[0; PREFIX_LEN]);
     postcard::to_io(&message, &mut *out).expect("messages serialize");
     let head_len = out.len() - start - PREFIX_LEN;
-    assert!(head_len + payload.len() <= MOST_BYTES);
-    out[start..start + 4].copy_from_slice(&(head_len as u32).to_le_bytes());
-    out[start + 4..start + 8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+    let lengths = [head_len, payload.len()].map(|len| u32::try_from(len).unwrap_or(u32::MAX));
+    out[start..start + PREFIX_LEN].copy_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
     payload
 }
 

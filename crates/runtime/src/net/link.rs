@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 
 use ballast_map::Peer;
+use ballast_transport::Assembler;
 use ballast_wire::Message;
 use ballast_wire::control::{FromGateway, FromNode};
 use ballast_wire::frame::FrameError;
 use mio::net::TcpStream;
 
-use super::assembler::Assembler;
 use super::records::{MOST_CONTENT, MOST_RECORD, Records, record_len};
 use crate::trust::Identity;
 
@@ -60,7 +60,7 @@ impl Link {
         records: Box<Records>,
         backlog: Vec<u8>,
     ) -> Self {
-        let (unopened, assembler, backlog) = (Vec::new(), Assembler::default(), backlog.into());
+        let (unopened, assembler, backlog) = (Vec::new(), Assembler::new(peer), backlog.into());
         Self { peer, identity, direction, stream, records, unopened, assembler, backlog }
     }
 
@@ -92,7 +92,7 @@ impl Link {
         frames: &[u8],
         deliver: impl FnMut(Message),
     ) -> Result<(), LinkError> {
-        unpack(&mut Assembler::default(), &self.identity, frames, deliver)
+        unpack(&mut Assembler::new(self.peer), &self.identity, frames, deliver)
     }
 
     /// Takes all of `parts`, which make whole frames, and writes as much as the socket will have.
@@ -130,6 +130,11 @@ impl Link {
         }
         self.backlog.shrink_to_fit();
         Ok(())
+    }
+
+    /// The memory that an unfinished frame takes. Monitors are few and trusted, and are not counted.
+    pub fn unfinished(&self) -> usize {
+        if matches!(self.peer, Peer::Monitor(_)) { 0 } else { self.assembler.held() }
     }
 
     /// Bytes that the socket has not yet taken.

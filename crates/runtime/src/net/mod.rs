@@ -3,7 +3,6 @@
 //! A `greeter` thread dials, accepts and shakes hands, which is slow, and passes each finished
 //! `link` to the reactor's thread. There `links` decides which of them reaches each peer.
 
-mod assembler;
 mod greeter;
 mod handshake;
 mod link;

@@ -107,10 +107,10 @@ fn a_peer_that_does_not_read_costs_bounded_memory() {
     deliver(&mut a, &mut b);
     let message = bulk(1, 1 << 20);
     (0..500).for_each(|_| a.send(&b, message.clone()));
-    run_until(&mut a, &mut b, |_, b| b.received.len() > 30);
+    run_until(&mut a, &mut b, |_, b| b.received.len() > 14);
     a.send(&b, PING);
     run_until(&mut a, &mut b, |_, b| b.received.last().unwrap().1 == PING);
-    assert!(b.notes.received.len() < 40);
+    assert!(b.notes.received.len() < 24);
 }
 
 #[test]

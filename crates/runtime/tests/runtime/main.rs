@@ -2,5 +2,6 @@
 
 mod disks;
 mod host;
+mod hostile;
 mod links;
 mod relays;

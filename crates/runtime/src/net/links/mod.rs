@@ -11,6 +11,7 @@ use std::mem;
 use std::time::Duration;
 
 use ballast_map::{Peer, Time};
+use ballast_transport::budget;
 use ballast_wire::{Machine, Message, frame};
 use mio::event::Event;
 use mio::{Interest, Registry, Token};
@@ -23,8 +24,6 @@ use super::socket;
 use crate::relay::{Postbox, Shortcut};
 use crate::{Keyring, ReactorConfig, Way, Ways, now};
 
-/// Messages for a peer that is this far behind are dropped. Their senders try again.
-const MOST_QUEUED: usize = 32 << 20;
 /// Two dials that finish this close together have crossed. Any later, and the peer dialled because
 /// it had lost the older link.
 const CROSSING: Duration = Duration::from_secs(1);
@@ -76,6 +75,8 @@ struct Route {
     other: Option<Key>,
     /// This turn's frames; or, without a link, all that wait for one.
     unsent: Vec<u8>,
+    /// What waited for the peer when that was last counted.
+    counted: usize,
     is_dialling: bool,
     /// While dialling: when there was last something to send.
     wanted: Time,
@@ -85,6 +86,11 @@ struct Route {
 }
 
 pub struct Links {
+    me: Peer,
+    /// The sum of the routes' `counted`.
+    queued: usize,
+    /// The sum of the links' unfinished frames.
+    unfinished: usize,
     registry: Registry,
     greeter: Greeter,
     keyring: Keyring,
@@ -106,6 +112,13 @@ pub struct Links {
 impl Links {
     pub fn new(config: &ReactorConfig, greeter: Greeter, ways: Ways, registry: Registry) -> Self {
         Self {
+            me: config
+                .keyring
+                .identity()
+                .peer(config.lane)
+                .unwrap_or(Peer::Node(Default::default())),
+            queued: 0,
+            unfinished: 0,
             registry,
             greeter,
             keyring: config.keyring.clone(),
@@ -143,11 +156,12 @@ impl Links {
         if (event.is_readable() || open.is_ending) && !mem::replace(&mut open.is_unread, true) {
             self.unread.push_back(key);
         }
-        if event.is_writable()
-            && !open.is_ending
-            && let Err(error) = open.link.flush()
-        {
-            self.fail(key, &error);
+        if event.is_writable() && !open.is_ending {
+            let peer = open.link.peer;
+            if let Err(error) = open.link.flush() {
+                self.fail(key, &error);
+            }
+            self.recount(peer);
         }
     }
 
@@ -167,6 +181,7 @@ impl Links {
         for _ in 0..self.unread.len() {
             if let Some(key) = self.unread.pop_front() {
                 self.read(now, key, machine);
+                self.shed_unfinished();
             }
         }
         self.report_disconnects(now, machine);
@@ -181,6 +196,7 @@ impl Links {
             if !self.send(now, peer) {
                 self.dial(peer, machine);
             }
+            self.recount(peer);
         }
         self.addressed = addressed;
         if let Some(postbox) = &mut self.postbox {
@@ -202,7 +218,10 @@ impl Links {
                 machine.handle_message(now, peer, message);
             }
         };
-        match open.link.receive(&mut self.scratch, deliver) {
+        let before = open.link.unfinished();
+        let read = open.link.receive(&mut self.scratch, deliver);
+        self.unfinished = self.unfinished - before + open.link.unfinished();
+        match read {
             // A short read has emptied the socket, which saves the call that would say so.
             Ok(len) if len < READ_AT_ONCE && !(open.is_ending && len > 0) => open.is_unread = false,
             Ok(_) => self.unread.push_back(key),
@@ -211,6 +230,30 @@ impl Links {
         if has_pong {
             machine.handle_message(now, peer, Message::Losses(self.losses(peer)));
         }
+    }
+
+    fn shed_unfinished(&mut self) {
+        if self.unfinished <= budget::MAX_UNFINISHED {
+            return;
+        }
+        let links = || self.open.iter().map(|(key, open)| (key, &open.link));
+        let peers = budget::heaviest(links().map(|(_, link)| (link.peer, link.unfinished())));
+        tracing::warn!(peer = %peers[0], "links closed: they hold too many unfinished messages");
+        let doomed =
+            links().filter(|(_, link)| link.unfinished() > 0 && peers.contains(&link.peer));
+        for key in doomed.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.close(key);
+        }
+    }
+
+    /// Brings the sum of all queues up to date with what waits for `peer`, and returns the latter.
+    fn recount(&mut self, peer: Peer) -> usize {
+        let Some(route) = self.routes.get_mut(&peer) else { return 0 };
+        let links = [route.sending, route.other].into_iter().flatten();
+        let waiting =
+            route.unsent.len() + links.map(|key| self.open[key].link.backlog()).sum::<usize>();
+        self.queued = self.queued - mem::replace(&mut route.counted, waiting) + waiting;
+        waiting
     }
 
     fn losses(&self, peer: Peer) -> u32 {
@@ -227,25 +270,29 @@ impl Links {
     }
 
     fn queue(&mut self, peer: Peer, message: Message) {
+        let waiting = self.recount(peer);
         let route = self.routes.entry(peer).or_default();
         if route.is_dialling && now() - mem::replace(&mut route.wanted, now()) >= FRESH_INTEREST {
             self.greeter.hurry(peer);
         }
-        let backlog = route.sending.map_or(0, |key| self.open[key].link.backlog());
-        if backlog + route.unsent.len() >= MOST_QUEUED {
+        if !budget::admits(self.me, waiting, self.queued) {
             return;
         }
         if route.unsent.is_empty() {
             route.unsent = self.spare_buffers.pop().unwrap_or_default();
             self.addressed.push(peer);
         }
-        let payload = frame::encode(message, &mut route.unsent);
+        let payload = match frame::encode_as(self.me, message, &mut route.unsent) {
+            Ok(payload) => payload,
+            Err(error) => return tracing::error!(%peer, %error, "a message was not sent"),
+        };
         match route.sending {
             Some(key) if payload.len() >= BULK && !self.open[key].has_long_stalled(now()) => {
                 self.send_bulk(key, peer, &payload)
             }
             _ => route.unsent.extend_from_slice(&payload),
         }
+        self.recount(peer);
     }
 
     /// Sends what waits for `peer` at once, and seals the last payload from where it lies.
@@ -298,7 +345,7 @@ impl Links {
                 (route.is_dialling, route.wanted) = (true, now());
                 self.greeter.dial(Dial { peer, address, after: route.next_dial - now() });
             }
-            None => _ = self.routes.remove(&peer),
+            None => self.queued -= self.routes.remove(&peer).map_or(0, |route| route.counted),
         }
     }
 
@@ -311,6 +358,7 @@ impl Links {
             route.unsent = Vec::new();
             self.disconnected.push(peer);
         }
+        self.recount(peer);
     }
 
     fn adopt(&mut self, now: Time, mut link: Link) {
@@ -354,6 +402,7 @@ impl Links {
             // Only a message that finds nothing waiting starts a dial.
             self.routes.entry(peer).or_default().unsent = Vec::new();
         }
+        self.recount(peer);
     }
 
     fn close_revoked(&mut self) {
@@ -379,7 +428,9 @@ impl Links {
     }
 
     fn close(&mut self, key: Key) {
-        let peer = self.open.remove(key).link.peer;
+        let link = self.open.remove(key).link;
+        let peer = link.peer;
+        self.unfinished -= link.unfinished();
         self.unread.retain(|&unread| unread != key);
         let route = self.routes.get_mut(&peer).expect("every link is on a route");
         let other = route.other.take();
@@ -387,5 +438,6 @@ impl Links {
             route.sending = other;
             self.disconnected.push(peer);
         }
+        self.recount(peer);
     }
 }

@@ -1,47 +1,70 @@
 //! Turns a stream of bytes, cut anywhere, back into messages.
 
+use std::mem::take;
+
+use ballast_map::Peer;
 use ballast_wire::Message;
 use ballast_wire::frame::{self, FrameError, PREFIX_LEN};
 use bytes::Bytes;
 
 /// A length from a peer reserves no more than this; the rest grows as the bytes arrive.
-const MOST_RESERVED: usize = 1 << 20;
+const MAX_RESERVED: usize = 1 << 20;
 
 /// Each payload gets an allocation of its own, so one that waits in a tail pins nothing else.
 /// Between frames it holds no memory.
-#[derive(Default)]
 pub struct Assembler {
+    max_len: usize,
     /// The prefix and head of a frame that has come in part.
     front: Vec<u8>,
     payload: Vec<u8>,
 }
 
 impl Assembler {
+    /// For the frames of `sender`, whose role limits their length.
+    pub fn new(sender: Peer) -> Self {
+        Self { max_len: frame::max_len(sender), front: Vec::new(), payload: Vec::new() }
+    }
+
+    /// The memory that an unfinished frame takes.
+    pub fn held(&self) -> usize {
+        self.front.capacity() + self.payload.capacity()
+    }
+
     /// Consumes `input` up to the end of the next message, or all of it.
     pub fn next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, FrameError> {
         if self.front.is_empty()
-            && let Some((head, payload)) = split_whole_frame(input)?
+            && let Some((head, payload)) = split_whole_frame(input, self.max_len)?
         {
             return frame::decode(head, Bytes::copy_from_slice(payload)).map(Some);
         }
         fill(&mut self.front, PREFIX_LEN, input);
         let Some(&prefix) = self.front.first_chunk() else { return Ok(None) };
-        let (head_len, payload_len) = frame::lengths(prefix)?;
+        let (head_len, payload_len) = lengths(prefix, self.max_len)?;
         if !fill(&mut self.front, PREFIX_LEN + head_len, input)
             || !fill(&mut self.payload, payload_len, input)
         {
             return Ok(None);
         }
-        let Self { front, payload } = std::mem::take(self);
+        let (front, payload) = (take(&mut self.front), take(&mut self.payload));
         frame::decode(&front[PREFIX_LEN..], payload.into()).map(Some)
     }
 }
 
 type HeadAndPayload<'a> = (&'a [u8], &'a [u8]);
 
-fn split_whole_frame<'a>(input: &mut &'a [u8]) -> Result<Option<HeadAndPayload<'a>>, FrameError> {
+fn lengths(prefix: [u8; PREFIX_LEN], max_len: usize) -> Result<(usize, usize), FrameError> {
+    match frame::lengths(prefix)? {
+        (head, payload) if head + payload > max_len => Err(FrameError::TooLong(head + payload)),
+        lengths => Ok(lengths),
+    }
+}
+
+fn split_whole_frame<'a>(
+    input: &mut &'a [u8],
+    max_len: usize,
+) -> Result<Option<HeadAndPayload<'a>>, FrameError> {
     let Some((&prefix, rest)) = input.split_first_chunk() else { return Ok(None) };
-    let (head_len, payload_len) = frame::lengths(prefix)?;
+    let (head_len, payload_len) = lengths(prefix, max_len)?;
     let Some((frame, rest)) = rest.split_at_checked(head_len + payload_len) else {
         return Ok(None);
     };
@@ -54,7 +77,10 @@ fn fill(buffer: &mut Vec<u8>, len: usize, input: &mut &[u8]) -> bool {
     let missing = len.saturating_sub(buffer.len());
     let (taken, rest) = input.split_at(missing.min(input.len()));
     if buffer.is_empty() && !taken.is_empty() {
-        buffer.reserve_exact(len.min(MOST_RESERVED));
+        buffer.reserve_exact(len.min(MAX_RESERVED));
+    }
+    if buffer.capacity() < buffer.len() + taken.len() {
+        buffer.reserve_exact(missing.min(buffer.len().max(taken.len())));
     }
     buffer.extend_from_slice(taken);
     *input = rest;
@@ -64,6 +90,8 @@ fn fill(buffer: &mut Vec<u8>, len: usize, input: &mut &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const SENDER: Peer = Peer::Node(ballast_map::NodeId(1));
 
     #[test]
     fn messages_survive_every_cut() {
@@ -78,7 +106,7 @@ mod tests {
             stream.extend_from_slice(&payload);
         }
         for piece in 1..=stream.len() {
-            let (mut assembler, mut received) = (Assembler::default(), Vec::new());
+            let (mut assembler, mut received) = (Assembler::new(SENDER), Vec::new());
             for mut input in stream.chunks(piece) {
                 while let Some(message) = assembler.next(&mut input).unwrap() {
                     received.push(message);
@@ -91,7 +119,7 @@ mod tests {
 
     #[test]
     fn an_absurd_length_is_refused_before_any_allocation() {
-        let result = Assembler::default().next(&mut &[0xff; PREFIX_LEN][..]);
+        let result = Assembler::new(SENDER).next(&mut &[0xff; PREFIX_LEN][..]);
         assert!(matches!(result, Err(FrameError::TooLong(_))));
     }
 }
