@@ -61,7 +61,7 @@ pub struct Group {
     pub learners: ArrayVec<Learner, COPIES>,
     /// The epoch at which `acting` last changed, a member restarted, or a promotion was answered.
     pub interval: Epoch,
-    /// It is down to one good copy, which can be copied now. Other repair waits for that.
+    /// It is down to one good copy, which can be copied now. That goes before other repair.
     pub emergency: bool,
 }
 
@@ -96,8 +96,6 @@ pub struct Learner {
 pub struct Settings {
     /// Whether slow nodes are sidelined and reads steered round them. Off only to show the difference.
     pub isolation: bool,
-    /// Some group is down to one copy and can be repaired now, so all other repair waits.
-    pub emergency: bool,
     /// Raised to ask for every copy to be verified now.
     pub scrub_round: u64,
     /// The serial numbers of certificates that every daemon refuses.
@@ -106,7 +104,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { isolation: true, emergency: false, scrub_round: 0, revoked: BTreeSet::new() }
+        Self { isolation: true, scrub_round: 0, revoked: BTreeSet::new() }
     }
 }
 

@@ -238,8 +238,7 @@ impl Context {
             }
         }
         self.space.expire(self.now);
-        let map = self.feed.map();
-        self.pacer.tick(self.now, map.settings.emergency, map.nodes.len());
+        self.pacer.tick(self.now, self.feed.map().nodes.len());
         self.repairs.scrub.tick(self.now, &mut self.store);
         if self.now - self.last_append >= CHECKPOINT_AFTER && !self.pacer.is_working(self.now) {
             self.store.checkpoint();

@@ -159,6 +159,11 @@ impl Node {
         self.groups.get(group).is_some_and(|group| group.replica.witness)
     }
 
+    /// Whether its catch-up needs a block that only a member that is down might have.
+    pub fn is_stuck(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(|group| group.replica.work.is_stuck())
+    }
+
     fn route(&mut self, from: Peer, message: Message) {
         match (from, message) {
             (Peer::Gateway(gateway), Message::Request(request)) => self.request(gateway, request),

@@ -50,8 +50,6 @@ impl State {
             let home = homes.as_ref().map(|homes| homes[id.0 as usize].clone());
             self.plan_group(id, home, commands.remove(&id).unwrap_or_default(), &fleet);
         }
-        let emergency = self.map.groups.iter().any(|group| group.emergency);
-        self.change_settings(|settings| settings.emergency = emergency);
     }
 
     /// A group that is not at rest may be waiting for any node, so any news concerns it.
@@ -189,7 +187,7 @@ impl State {
         self.map.is_alive(node) && !doubts.stale.contains(&node)
     }
 
-    /// Other repair waits only for a group whose survivor is allowed to feed a second copy.
+    /// Other repair yields only to a group whose survivor is allowed to feed a second copy.
     fn is_emergency(&self, group: &Group, doubts: &Doubts) -> bool {
         let (primary, others) = (group.primary(), &group.acting[1..]);
         let is_sound = |node: &NodeId| self.is_sound(*node, doubts);

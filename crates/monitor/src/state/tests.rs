@@ -135,7 +135,7 @@ fn a_survivor_keeps_the_dead_until_it_can_exchange_them() {
     let [a, b, _] = script.home;
     script.kill(&[a, b]);
     assert_eq!(script.layout(), "cab+x");
-    assert!(script.state.map.settings.emergency && script.group().emergency);
+    assert!(script.group().emergency);
     script.promote_first();
     assert_eq!(script.layout(), "cx");
 }

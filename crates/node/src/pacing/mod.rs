@@ -74,12 +74,15 @@ const OVER_AFTER: Duration = Duration::from_secs(10);
 const BASELINE_KEEPS: Duration = Duration::from_secs(5);
 /// How long one urgent piece keeps the rate up for the next.
 const HURRY: Duration = Duration::from_millis(20);
+/// How long other repair yields after a piece for a group with one copy.
+const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
 
 pub(crate) struct Pacer {
     tails: [Tail; 3],
     window: Window,
     courtesy: Courtesy,
-    is_emergency: bool,
+    /// When it last worked for a group with one copy.
+    last_emergency: Option<Time>,
     /// When it last worked for a group with a sick member.
     last_hurried: Option<Time>,
     /// The rate of the node that it last worked with.
@@ -98,7 +101,7 @@ impl Default for Pacer {
             tails: AIMS.map(Tail::new),
             window: Window::default(),
             courtesy: Courtesy::default(),
-            is_emergency: false,
+            last_emergency: None,
             last_hurried: None,
             partner: None,
             baseline_holds: None,
@@ -149,8 +152,7 @@ impl Pacer {
         }
     }
 
-    pub fn tick(&mut self, now: Time, is_emergency: bool, nodes: usize) {
-        self.is_emergency = is_emergency;
+    pub fn tick(&mut self, now: Time, nodes: usize) {
         self.courtesy.set_company(nodes);
         if self.is_over(now) {
             let start = if self.has_few_tenants() { BLIND_START } else { MODEST };
@@ -162,6 +164,11 @@ impl Pacer {
         is_recent(now, self.last_piece)
     }
 
+    /// A group with one copy takes no writes, so other repair yields while that one is moving.
+    pub fn admits(&self, now: Time, urgency: Urgency) -> bool {
+        urgency <= Urgency::OneCopy || !self.is_emergency(now)
+    }
+
     pub fn is_ready(&self, now: Time) -> bool {
         now >= self.next_piece
     }
@@ -169,7 +176,8 @@ impl Pacer {
     /// When to try again, if it is the pace that holds the work up.
     pub fn set_alarm(&mut self, now: Time) -> Time {
         if self.is_ready(now) {
-            return Time::NEVER;
+            let end = self.last_emergency.filter(|_| self.is_emergency(now));
+            return end.map_or(Time::NEVER, |then| then + EMERGENCY_LASTS);
         }
         self.courtesy.set_alarm(self.next_piece);
         self.next_piece
@@ -197,6 +205,9 @@ impl Pacer {
     pub fn charge(&mut self, now: Time, blocks: u16, urgency: Urgency) {
         if urgency == Urgency::SickMember {
             self.last_hurried = Some(now);
+        }
+        if urgency == Urgency::OneCopy {
+            self.last_emergency = Some(now);
         }
         let earliest = now - CREDIT;
         let (rate, rest) =
@@ -241,12 +252,16 @@ impl Pacer {
         self.last_piece.is_none_or(|then| now - then >= OVER_AFTER)
     }
 
+    fn is_emergency(&self, now: Time) -> bool {
+        self.last_emergency.is_some_and(|then| now - then < EMERGENCY_LASTS)
+    }
+
     fn has_few_tenants(&self) -> bool {
         self.window.requests_per_second < FEW_REQUESTS
     }
 
     fn is_courteous(&self, now: Time) -> bool {
-        self.has_few_tenants() && is_recent(now, self.last_request) && !self.is_emergency
+        self.has_few_tenants() && is_recent(now, self.last_request) && !self.is_emergency(now)
     }
 
     fn allowed(&self) -> f64 {
@@ -268,7 +283,7 @@ impl Pacer {
             true => self.allowed().min(partners),
             false => partners,
         };
-        if self.is_emergency {
+        if self.is_emergency(now) {
             rate.max(IN_EMERGENCY)
         } else if is_hurried {
             rate.max(FOR_SICK_MEMBER)

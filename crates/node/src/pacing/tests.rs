@@ -18,7 +18,7 @@ impl Bench {
 
     fn request(&mut self, repairs: bool, slowdown: f64) {
         self.now = self.now + Duration::from_millis(1);
-        self.pacer.tick(self.now, false, 9);
+        self.pacer.tick(self.now, 9);
         if repairs {
             self.pacer.charge(self.now, 0, Urgency::TwoCopies);
         }

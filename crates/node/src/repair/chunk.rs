@@ -76,6 +76,11 @@ pub(super) enum Ending {
     Stale,
 }
 
+/// Whether the chunk has no slot here, and repair may take none.
+pub(super) fn lacks_slot(cx: &Context, key: ChunkKey) -> bool {
+    !cx.space.can_repair(&cx.store) && cx.store.version(key) == Position::ZERO
+}
+
 impl ChunkRepair {
     pub fn new(key: ChunkKey, purpose: Purpose, since: Position) -> Self {
         Self {
@@ -105,11 +110,11 @@ impl ChunkRepair {
         self.latest = Some(entry.version_after(entry.previous));
     }
 
-    /// The sources that we are waiting for; nothing stands for our own disk.
-    pub fn awaited(&self) -> impl Iterator<Item = Option<NodeId>> {
+    /// The sources that we are waiting for, and since when; nothing stands for our own disk.
+    pub fn awaited(&self) -> impl Iterator<Item = (Option<NodeId>, Time)> {
         self.pending.iter().map(|pending| match pending.step {
-            Step::Ask(node, _) => Some(node),
-            Step::Read(..) => None,
+            Step::Ask(node, _) => (Some(node), pending.sent),
+            Step::Read(..) => (None, pending.sent),
         })
     }
 
@@ -347,10 +352,7 @@ impl ChunkRepair {
 
     /// Whether fetching would be wasted, for want of a slot to put the blocks in.
     pub fn lacks_slot(&self, cx: &Context) -> bool {
-        self.purpose == Purpose::CatchUp
-            && self.compared
-            && cx.store.version(self.key) == Position::ZERO
-            && !cx.space.can_repair(&cx.store)
+        self.purpose == Purpose::CatchUp && self.compared && lacks_slot(cx, self.key)
     }
 
     fn take(&mut self, token: u64) -> Option<Pending> {

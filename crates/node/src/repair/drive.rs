@@ -1,5 +1,7 @@
 //! Moves one group's repairs along: starts their I/O when the scheduler says, and takes the results.
 
+use std::time::Duration;
+
 use ballast_map::{COPIES, ChunkKey, Members, NodeId, NodeState};
 use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
@@ -73,6 +75,7 @@ impl Replica {
             is_stale |= ending == Some(Ending::Stale);
             ending.is_none()
         });
+        self.work.set_aside_slotless(cx);
         if is_stale {
             self.distrust(cx);
         }
@@ -101,7 +104,7 @@ impl Replica {
         }
         self.ask_for_page(cx, load, urgency)
             || self.step_chunk(cx, load, urgency)
-            || (self.begin_chunk(cx, load) && self.step_chunk(cx, load, urgency))
+            || (self.begin_chunk(cx) && self.step_chunk(cx, load, urgency))
     }
 
     fn ask_for_page(&mut self, cx: &mut Context, load: &Load, urgency: Urgency) -> bool {
@@ -126,16 +129,11 @@ impl Replica {
         true
     }
 
-    fn begin_chunk(&mut self, cx: &Context, load: &mut Load) -> bool {
-        let since = self.log(cx).commit;
-        let Some(survey) =
-            self.work.survey.as_mut().filter(|_| load.has_room_for_chunk(self.work.chunks.len()))
-        else {
-            return false;
-        };
-        let Some(key) = survey.todo.pop_front() else { return false };
+    fn begin_chunk(&mut self, cx: &Context) -> bool {
+        let (since, has_room) = (self.log(cx).commit, self.work.has_room_for_chunk());
+        let Some(survey) = self.work.survey.as_mut().filter(|_| has_room) else { return false };
+        let Some(key) = survey.next_chunk(cx) else { return false };
         self.work.chunks.push(ChunkRepair::new(key, survey.purpose, since));
-        load.chunks += 1;
         true
     }
 
@@ -147,9 +145,14 @@ impl Replica {
         let next = self.work.chunks.iter().enumerate().find_map(|(index, chunk)| {
             let in_turn = (chunk.purpose == Purpose::Mend) == (urgency == Urgency::Now)
                 && !chunk.lacks_slot(cx);
-            Some((index, in_turn.then(|| chunk.next_step(&sources, cx.pacer.piece(cx.now)))??))
+            let step = in_turn.then(|| chunk.next_step(&sources, cx.pacer.piece(cx.now)))??;
+            let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(node));
+            (!is_full).then_some((index, step))
         });
         let Some((index, step)) = next else { return false };
+        // Asking again for what no live member had is unlikely to help, so nothing yields to it.
+        let is_stuck = self.work.chunks[index].is_stuck();
+        let urgency = if is_stuck { Urgency::TwoCopies } else { urgency };
         let ChunkRepair { key, since, .. } = self.work.chunks[index];
         let (token, source, blocks) = match step {
             Step::Read(span, want) => {
@@ -165,7 +168,7 @@ impl Replica {
         };
         self.work.chunks[index].started(cx.now, token, step);
         cx.pacer.charge(cx.now, blocks, urgency);
-        load.add(source);
+        load.add(source, Duration::ZERO);
         true
     }
 

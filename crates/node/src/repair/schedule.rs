@@ -1,4 +1,9 @@
 //! Which background work a node does next: the most urgent, as far as the pacer allows.
+//!
+//! Work waits only for more urgent work that is moving. A repair may be held up without end, by a
+//! full disk, a silent source or a member that is down, and it then takes no room from the others.
+
+use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, GroupId, NodeId, Time};
 use ballast_wire::replica::Urgency;
@@ -9,9 +14,11 @@ use crate::context::Context;
 use crate::group::Groups;
 
 /// Few chunks at a time from each of several groups, so that many sources share the work.
-const CHUNKS_OF_A_GROUP: usize = 2;
-const MOST_CHUNKS: usize = 16;
-const MOST_PIECES: usize = 16;
+pub(super) const CHUNKS_OF_A_GROUP: usize = 2;
+/// In all, and from any one source.
+const MAX_PIECES: usize = 16;
+/// A piece that has been awaited for this long counts only against its own source.
+const OVERDUE: Duration = Duration::from_millis(250);
 
 /// The groups that have work, most urgent first.
 pub(super) type Queue = Vec<(Urgency, GroupId)>;
@@ -19,14 +26,16 @@ pub(super) type Queue = Vec<(Urgency, GroupId)>;
 /// What this node's repairs are waiting for.
 #[derive(Default)]
 pub(super) struct Load {
-    pub chunks: usize,
     pieces: usize,
     sources: SmallVec<[NodeId; 32]>,
 }
 
 impl Load {
-    pub fn add(&mut self, source: Option<NodeId>) {
-        self.pieces += 1;
+    /// Counts a piece that has `waited` for a source, or for our own disk.
+    pub fn add(&mut self, source: Option<NodeId>, waited: Duration) {
+        if waited < OVERDUE {
+            self.pieces += 1;
+        }
         self.sources.extend(source);
     }
 
@@ -34,8 +43,8 @@ impl Load {
         self.sources.iter().filter(|source| **source == node).count()
     }
 
-    pub fn has_room_for_chunk(&self, in_group: usize) -> bool {
-        in_group < CHUNKS_OF_A_GROUP && self.chunks < MOST_CHUNKS
+    pub fn may_ask(&self, node: NodeId) -> bool {
+        self.on(node) < MAX_PIECES
     }
 }
 
@@ -54,9 +63,7 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
             groups.stir(*id);
         }
     }
-    // Less urgent work stops where it stands, and leaves its room to the rest.
-    let least = if cx.map().settings.emergency { Urgency::OneCopy } else { Urgency::Scrub };
-    start_pieces(groups, cx, &queue[..queue.partition_point(|(urgency, _)| *urgency <= least)]);
+    start_pieces(groups, cx, &queue);
     cx.repairs.queue = Some(queue);
     true
 }
@@ -70,18 +77,19 @@ fn line_up(groups: &Groups, cx: &Context) -> Queue {
 
 fn start_pieces(groups: &mut Groups, cx: &mut Context, queue: &[(Urgency, GroupId)]) {
     let mut load = Load::default();
-    queue.iter().for_each(|(_, id)| groups.replica(*id).work.count(&mut load));
+    queue.iter().for_each(|(_, id)| groups.replica(*id).work.count(cx.now, &mut load));
 
     loop {
         let served = source::serve_one(groups, cx);
         let piece = usize::from(cx.pacer.piece(cx.now)) * BLOCK_SIZE;
         let may_start = cx.pacer.is_ready(cx.now)
-            && load.pieces < MOST_PIECES
+            && load.pieces < MAX_PIECES
             && cx.repairs.unwritten.has_room(&cx.store, piece);
         let stepped = may_start
-            && queue
-                .iter()
-                .any(|(urgency, id)| groups.replica(*id).step_survey(cx, &mut load, *urgency));
+            && queue.iter().any(|&(urgency, id)| {
+                cx.pacer.admits(cx.now, urgency)
+                    && groups.replica(id).step_survey(cx, &mut load, urgency)
+            });
         if !served && !stepped {
             break;
         }

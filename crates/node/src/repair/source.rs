@@ -80,9 +80,8 @@ fn decline(cx: &mut Context, replica: &Replica, to: NodeId, ask: Ask) {
 pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> bool {
     let errands = &mut cx.repairs.errands;
     let may_start = cx.pacer.is_ready(cx.now) && errands.reading < MOST_READING;
-    let Some(next) =
-        errands.queued.first_entry().filter(|next| may_start || next.key().0 == Urgency::Now)
-    else {
+    let is_due = |urgency| urgency == Urgency::Now || may_start && cx.pacer.admits(cx.now, urgency);
+    let Some(next) = errands.queued.first_entry().filter(|next| is_due(next.key().0)) else {
         return false;
     };
     let ((urgency, _), errand) = next.remove_entry();

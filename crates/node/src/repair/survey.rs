@@ -1,18 +1,20 @@
 //! Walking a group's chunks beside another member's, a page at a time, in both directions: a chunk
 //! that only we have was trimmed or deleted while we were away.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ballast_map::{ChunkKey, GroupId, Time};
 use ballast_wire::Position;
 
-use super::chunk::Purpose;
+use super::chunk::{Purpose, lacks_slot};
 use crate::context::Context;
 
 pub(super) struct Survey {
     pub purpose: Purpose,
     /// The chunks that need a look and have not had one.
     pub todo: VecDeque<ChunkKey>,
+    /// Those that wait until there is a slot for them.
+    pub slotless: BTreeSet<ChunkKey>,
     pub page: Page,
     /// The token of the request for the next page, and when it was sent.
     pub asked: Option<(u64, Time)>,
@@ -26,11 +28,26 @@ pub(super) enum Page {
 
 impl Survey {
     pub fn new(purpose: Purpose) -> Self {
-        Self { purpose, todo: VecDeque::new(), page: Page::After(None), asked: None }
+        Self {
+            purpose,
+            todo: VecDeque::new(),
+            slotless: BTreeSet::new(),
+            page: Page::After(None),
+            asked: None,
+        }
     }
 
     pub fn is_finished(&self) -> bool {
-        self.page == Page::End && self.todo.is_empty()
+        self.page == Page::End && self.todo.is_empty() && self.slotless.is_empty()
+    }
+
+    /// Takes the next chunk to look at.
+    pub fn next_chunk(&mut self, cx: &Context) -> Option<ChunkKey> {
+        self.todo.pop_front().or_else(|| {
+            let key = *self.slotless.first()?;
+            let may_go_on = !lacks_slot(cx, key) || cx.map().deleted.contains(key.volume);
+            may_go_on.then(|| self.slotless.pop_first())?
+        })
     }
 
     /// A version names a chunk's contents, so catch-up looks only where versions differ. Rot keeps

@@ -7,7 +7,7 @@ use ballast_wire::{Entry, Position};
 
 use super::Repairs;
 use super::chunk::{ChunkRepair, Purpose};
-use super::schedule::Load;
+use super::schedule::{CHUNKS_OF_A_GROUP, Load};
 use super::survey::Survey;
 use crate::context::Context;
 
@@ -15,6 +15,8 @@ use crate::context::Context;
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A page of the listing needs no disk and joins no queue.
 const LIST_AGAIN: Duration = Duration::from_millis(500);
+/// How many chunks of a group may wait for a member that is down before the rest wait too.
+const MAX_STUCK: usize = 16;
 
 pub(crate) struct Work {
     pub(super) survey: Option<Survey>,
@@ -100,13 +102,18 @@ impl Work {
 
     pub fn chunks_to_catch_up(&self) -> u64 {
         let survey = self.survey.as_ref().filter(|survey| survey.purpose == Purpose::CatchUp);
-        survey.map_or(0, |survey| survey.todo.len() + self.chunks.len()) as u64
+        survey.map_or(0, |survey| survey.todo.len() + survey.slotless.len() + self.chunks.len())
+            as u64
     }
 
     pub fn note_applied(&mut self, repairs: &mut Repairs, entry: &Entry) {
         let Some(span) = entry.span() else { return };
         for chunk in self.chunks.iter_mut().filter(|chunk| chunk.key == entry.key) {
             chunk.note_applied(entry, span);
+        }
+        // It may have been trimmed, and need no slot after all.
+        if let Some(survey) = &mut self.survey {
+            survey.todo.extend(survey.slotless.take(&entry.key));
         }
         if !repairs.lost.is_empty() {
             span.blocks().for_each(|block| _ = repairs.lost.remove(&(entry.key, block)));
@@ -137,8 +144,20 @@ impl Work {
         true
     }
 
-    pub(super) fn count(&self, load: &mut Load) {
-        load.chunks += self.chunks.len();
-        self.chunks.iter().flat_map(ChunkRepair::awaited).for_each(|source| load.add(source));
+    /// Sets aside the chunks that lack a slot, so that the survey goes on with the rest.
+    pub(super) fn set_aside_slotless(&mut self, cx: &Context) {
+        let Some(survey) = &mut self.survey else { return };
+        let is_slotless = |chunk: &mut ChunkRepair| chunk.lacks_slot(cx);
+        survey.slotless.extend(self.chunks.extract_if(.., is_slotless).map(|chunk| chunk.key));
+    }
+
+    pub(super) fn has_room_for_chunk(&self) -> bool {
+        let stuck = self.chunks.iter().filter(|chunk| chunk.is_stuck()).count();
+        self.chunks.len() - stuck < CHUNKS_OF_A_GROUP && stuck < MAX_STUCK
+    }
+
+    pub(super) fn count(&self, now: Time, load: &mut Load) {
+        let awaited = self.chunks.iter().flat_map(ChunkRepair::awaited);
+        awaited.for_each(|(source, sent)| load.add(source, now - sent));
     }
 }

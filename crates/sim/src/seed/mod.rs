@@ -5,6 +5,7 @@
 
 mod damage;
 mod heal;
+mod losses;
 mod mix;
 mod nemesis;
 mod operator;
@@ -53,6 +54,9 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
         heal(&mut cluster, &mut workload, &mut nemesis);
     }
     cluster.history.check();
+    if mix.room != Room::Tiny && dice.chance(0.2) {
+        losses::lose_two_nodes(&mut cluster, &mut dice);
+    }
 
     let faults = nemesis.struck.iter().map(|(fault, count)| (format!("fault {fault:?}"), *count));
     let kinds = cluster.traffic.by_kind.iter();

@@ -4,6 +4,7 @@
 mod catch_up;
 mod former;
 mod gateways;
+mod hindered;
 mod markers;
 mod membership;
 mod monitors;

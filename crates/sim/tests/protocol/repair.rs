@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use ballast_map::{GroupId, NodeId, Time};
 use ballast_monitor::admin::{Order, Setting};
@@ -17,13 +18,19 @@ fn one_copy_groups(cluster: &Cluster) -> BTreeSet<GroupId> {
 }
 
 #[test]
-fn one_copy_groups_get_a_second_before_other_repair_goes_on() {
+fn one_copy_groups_get_a_second_as_soon_as_if_there_were_no_other_repair() {
+    let (alone, among_others) = (time_on_one_copy(seconds(100)), time_on_one_copy(millis(100)));
+    assert!(among_others <= alone.mul_f64(1.1), "{among_others:?}, and {alone:?} alone");
+}
+
+/// From a second death until every group has two copies again.
+fn time_on_one_copy(rebuild_after: Duration) -> Duration {
     let disk = DiskModel { bytes_per_second: Some(20 << 20), ..DiskModel::default() };
     let mut cluster = Cluster::serving(Spec { nodes: 8, disk, ..Spec::default() });
     let profile = Profile { volumes: 4, blocks_per_chunk: 128, ..Profile::default() };
     let mut load = Load::attach(&mut cluster, Profile { requests_per_second: 200.0, ..profile });
     load.prefill(&mut cluster);
-    cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
+    cluster.order(Order::Set(Setting::RebuildAfter(rebuild_after)));
 
     let fetches = Rc::new(RefCell::new(Vec::new()));
     let record = fetches.clone();
@@ -43,25 +50,29 @@ fn one_copy_groups_get_a_second_before_other_repair_goes_on() {
     };
 
     cluster.kill(NodeId(0));
-    run_until(&mut cluster, &|_| fetches.borrow().len() > 10);
+    let first_death = cluster.now();
+    let is_rebuilding = rebuild_after < seconds(1);
+    run_until(&mut cluster, &|it| {
+        if is_rebuilding {
+            fetches.borrow().len() > 10
+        } else {
+            it.now() - first_death > millis(200)
+        }
+    });
     cluster.kill(NodeId(1));
     let endangered = one_copy_groups(&cluster);
     let known = run_until(&mut cluster, &|it| !it.map().is_alive(NodeId(1)));
     // The last moment at which some group was still seen to have one copy.
     let safe = Time(run_until(&mut cluster, &|it| one_copy_groups(it).is_empty()).0 - 1_000_000);
+    cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
     run_until(&mut cluster, &Cluster::is_clean);
 
-    // The map takes a moment to reach the nodes.
-    let emergency = known + millis(2)..safe;
     let fetches = fetches.borrow();
-    let (during, after): (Vec<_>, Vec<_>) = fetches
-        .iter()
-        .filter(|(time, _)| *time >= emergency.start)
-        .partition(|(time, _)| *time < safe);
-    let others: Vec<_> = during.iter().filter(|(_, group)| !endangered.contains(group)).collect();
-    assert!(others.is_empty(), "fetched during {emergency:?}: {others:?}");
-    assert!(during.len() > 20 && after.iter().any(|(_, group)| !endangered.contains(group)));
+    let (during, after): (Vec<_>, Vec<_>) = fetches.iter().partition(|(time, _)| *time < safe);
+    assert!(during.iter().filter(|(_, group)| endangered.contains(group)).count() > 20);
+    assert!(after.iter().any(|(_, group)| !endangered.contains(group)));
     cluster.history.check();
+    safe - known
 }
 
 /// Seeds have too few chunks in a group to need a second page of them.
