@@ -31,6 +31,8 @@ pub enum Change {
     Split,
     DeleteVolume(VolumeId),
     Settings(Settings),
+    /// The node has begun to lag, or keeps up again.
+    Lagging(NodeId, bool),
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,6 +63,8 @@ impl Map {
             Change::Monitor(id, None) => drop(self.monitors.remove(id)),
             Change::Node(id, Some(info)) => drop(self.nodes.insert(*id, info.clone())),
             Change::Node(id, None) => drop(self.nodes.remove(id)),
+            Change::Lagging(id, true) => drop(self.lagging.insert(*id)),
+            Change::Lagging(id, false) => drop(self.lagging.remove(id)),
             Change::Gateway(id, Some(incarnation)) => drop(self.gateways.insert(*id, *incarnation)),
             Change::Gateway(id, None) => drop(self.gateways.remove(id)),
             Change::Found(groups) => self.groups.clone_from(groups),

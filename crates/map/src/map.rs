@@ -17,6 +17,9 @@ pub struct Map {
     pub epoch: Epoch,
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
     pub nodes: BTreeMap<NodeId, NodeInfo>,
+    /// The nodes that are behind the others just now. Each is out of its acting sets wherever two
+    /// other members remain, until it keeps up again. A sidelined node can lag too.
+    pub lagging: BTreeSet<NodeId>,
     /// The one incarnation of each gateway that may read and write. All others have ended.
     pub gateways: BTreeMap<GatewayId, Incarnation>,
     /// Indexed by [`GroupId`]. Empty until enough nodes have joined; after that a power of two.
@@ -87,7 +90,8 @@ impl From<PackedGroup> for Group {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Learner {
     pub node: NodeId,
-    /// Whether the primary should ask to promote it once it has caught up. Not while on probation.
+    /// Whether the primary should ask to promote it once it has caught up. Not while it lags or
+    /// is on probation, unless a member is worse.
     pub wanted: bool,
 }
 
@@ -134,6 +138,11 @@ impl Map {
         self.state_of(node).is_alive()
     }
 
+    /// Whether `node` is behind the others just now. This says nothing of whether it is alive.
+    pub fn is_lagging(&self, node: NodeId) -> bool {
+        self.lagging.contains(&node)
+    }
+
     /// Three acting members, all at home and alive.
     pub fn is_clean(&self, group: &Group) -> bool {
         group.acting.is_full()
@@ -148,6 +157,11 @@ impl Group {
 
     pub fn learner(&self, node: NodeId) -> Option<Learner> {
         self.learners.iter().copied().find(|learner| learner.node == node)
+    }
+
+    /// The members, and then the learners.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.acting.iter().copied().chain(self.learners.iter().map(|learner| learner.node))
     }
 
     pub fn involves(&self, node: NodeId) -> bool {

@@ -99,8 +99,10 @@ pub struct GroupStatus {
     /// Members that peering found old or incomplete, perhaps the primary itself. A primary that is
     /// fit catches them up in place and asks to promote them; one that is not waits to be replaced.
     pub stale: Members,
-    /// Learners that have caught up and are keeping up.
-    pub caught_up: Members,
+    /// While the group is held up: the other members whose logs have passed against the primary's.
+    pub sound: Members,
+    /// The learners that need a catch-up, and have not finished it. The rest only follow the log.
+    pub copying: Members,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -218,6 +218,7 @@ fn outlook(explanation: &Explanation) -> String {
             "busy, which is not held against it".into()
         }
         (None, NodeCondition::Up) => "in good standing".into(),
+        (None, NodeCondition::Lagging) => "returns as soon as it keeps up".into(),
         (None, NodeCondition::Sidelined) => "out until its disk works, or `node readmit`".into(),
         (None, NodeCondition::Down) => "returns when it answers again".into(),
     }

@@ -48,6 +48,7 @@ fn summary(status: &Status) -> String {
             "nodes",
             tally(&[
                 (nodes(NodeCondition::Up), "up"),
+                (nodes(NodeCondition::Lagging), "lagging"),
                 (nodes(NodeCondition::Sidelined), "sidelined"),
                 (nodes(NodeCondition::Down), "down"),
                 (status.nodes.iter().filter(|node| node.draining).count(), "draining"),

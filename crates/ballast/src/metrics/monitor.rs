@@ -58,15 +58,15 @@ fn describe_data(page: &mut Page, status: &Status) {
 }
 
 fn describe_members(page: &mut Page, status: &Status) {
-    use NodeCondition::{Down, Sidelined, Up};
-    let states = [(Up, "up"), (Sidelined, "sidelined"), (Down, "down")];
+    use NodeCondition::{Down, Lagging, Sidelined, Up};
+    let states = [(Up, "up"), (Lagging, "lagging"), (Sidelined, "sidelined"), (Down, "down")];
     let nodes = |state| status.nodes.iter().filter(move |node| node.state == state);
     page.family("nodes", "Nodes by state.");
     for (state, word) in states {
         page.sample(&[("state", word)], nodes(state).count());
     }
-    page.family("node_out_seconds", "For each node that is not up, how long it has been so.");
-    for (state, word) in &states[1..] {
+    page.family("node_out_seconds", "How long each node has been sidelined or down.");
+    for (state, word) in &states[2..] {
         for node in nodes(*state) {
             let labels = [("node", &*node.name), ("rack", &node.rack), ("state", word)];
             page.sample(&labels, node.seconds_in_state);
@@ -74,6 +74,8 @@ fn describe_members(page: &mut Page, status: &Status) {
     }
     let verdicts: u64 = status.nodes.iter().map(|node| u64::from(node.times_sidelined)).sum();
     page.single("sidelinings_total", "Verdicts against the present nodes.", verdicts);
+    let lags: u64 = status.nodes.iter().map(|node| u64::from(node.times_lagging)).sum();
+    page.single("lags_total", "How often the present nodes have begun to lag.", lags);
     let missed = status.gateways.iter().filter(|gateway| gateway.is_missed());
     page.single("gateways_silent", "Gateways that went silent with volumes open.", missed.count());
     let absent = status.monitors.iter().filter(|monitor| !monitor.votes());

@@ -88,6 +88,8 @@ pub struct NodeStatus {
     pub state: NodeCondition,
     pub draining: bool,
     pub times_sidelined: u32,
+    /// How often it has been left out for a moment. Healthy nodes have such moments too.
+    pub times_lagging: u32,
     pub id: u32,
     pub host: String,
     pub rack: String,
@@ -148,6 +150,8 @@ pub struct Accuser {
 #[serde(rename_all = "snake_case")]
 pub enum NodeCondition {
     Up,
+    /// Out of its acting sets only until it keeps up again.
+    Lagging,
     Sidelined,
     Down,
 }

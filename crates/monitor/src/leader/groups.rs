@@ -27,7 +27,7 @@ pub struct Groups {
 struct Heard {
     interval: Epoch,
     active: bool,
-    caught_up: Members,
+    copying: Members,
 }
 
 /// The group, if `node` is its primary and `interval` stands.
@@ -45,7 +45,7 @@ impl Groups {
     pub fn hear(&mut self, world: &mut World, from: NodeId, statuses: Vec<GroupStatus>) {
         let state = world.state;
         self.heard.resize(state.map.groups.len(), Heard::default());
-        for GroupStatus { group, interval, active, held_up, stale, caught_up } in statuses {
+        for GroupStatus { group, interval, active, held_up, stale, sound, copying } in statuses {
             let Some(layout) = led_by(state, from, group, interval) else { continue };
             let doubts = &state.doubts[group.0 as usize];
             let active = active && stale.is_empty();
@@ -55,10 +55,14 @@ impl Groups {
                 self.news.insert(group, (interval, GroupCommand::Stale(stale)));
             } else if active && *doubts != doubts.settled() {
                 self.news.entry(group).or_insert((interval, GroupCommand::Active));
+            } else if state.is_sound(from, doubts)
+                && sound.iter().any(|it| doubts.stale.contains(it))
+            {
+                self.news.insert(group, (interval, GroupCommand::Sound(sound)));
             } else if held_up && may_shed(state, layout, doubts) {
                 self.news.insert(group, (interval, GroupCommand::HeldUp));
             }
-            self.heard[group.0 as usize] = Heard { interval, active, caught_up };
+            self.heard[group.0 as usize] = Heard { interval, active, copying };
         }
     }
 
@@ -120,11 +124,15 @@ impl Groups {
         self.heard_of(id, group).is_some_and(|heard| heard.active)
     }
 
-    /// How many nodes are copying the group, or are about to.
+    /// How many nodes are copying the group, or are about to. One that has lagged is expected to
+    /// need only the log, until its primary says otherwise.
     pub fn copiers(&self, state: &State, id: GroupId, group: &Group) -> usize {
-        let caught_up = self.heard_of(id, group).map_or(&[][..], |heard| &heard.caught_up);
-        let learners =
-            group.learners.iter().filter(|it| it.wanted || !caught_up.contains(&it.node));
+        let heard = self.heard_of(id, group);
+        let learners = group.learners.iter().filter(|learner| {
+            let has_lagged = state.nodes.get(&learner.node).is_some_and(|it| it.lagged_lately);
+            let may_need_to = !has_lagged && (learner.wanted || heard.is_none());
+            may_need_to || heard.is_some_and(|heard| heard.copying.contains(&learner.node))
+        });
         let stale = &state.doubts[id.0 as usize].stale;
         learners.count() + stale.iter().filter(|node| state.map.is_alive(**node)).count()
     }

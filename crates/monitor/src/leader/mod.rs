@@ -7,6 +7,7 @@
 mod activity;
 mod barrier;
 mod boots;
+mod calm;
 mod cuts;
 mod editions;
 mod gateways;
@@ -90,6 +91,7 @@ pub struct Leader {
     outdated_by: Option<NodeId>,
     barrier: barrier::Barrier<Deferred>,
     boots: boots::Boots,
+    calm: calm::Calm,
     cuts: cuts::Cuts,
     gateways: gateways::Gateways,
     groups: groups::Groups,
@@ -115,6 +117,7 @@ impl Leader {
             outdated_by: None,
             barrier: barrier::Barrier::new(term),
             boots: Default::default(),
+            calm: calm::Calm::new(state),
             cuts: Default::default(),
             gateways: Default::default(),
             groups: Default::default(),
@@ -271,7 +274,8 @@ impl Leader {
 
     pub fn handle_delta(&mut self, delta: &Delta) {
         self.publisher.announce(delta);
-        if delta.changes.iter().any(|it| matches!(it, Change::Node(..) | Change::Group(..))) {
+        self.calm.handle_delta(self.clock.1, delta);
+        if delta.changes.iter().any(|it| matches!(it, Change::Node(..))) {
             let counts = self.progress.counts();
             let rest = REST_FOR_EACH_UNSETTLED * (counts.total - counts.clean);
             self.rests_until = self.clock.1 + rest.saturating_sub(TICK);
@@ -335,6 +339,7 @@ impl Leader {
         if has_ticked {
             self.cuts.decide(world, &self.liveness, !lag.is_zero(), commands);
             self.rebuild.decide(world, commands);
+            commands.extend(self.calm.decide(world.now));
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
         }
         let is_uproar = self.cuts.uproar(world.now).is_some();

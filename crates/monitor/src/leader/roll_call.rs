@@ -36,7 +36,7 @@ pub fn hold_back_drops(
     commands: &mut Vec<Command>,
     is_heard: impl Fn(NodeId) -> bool,
 ) {
-    let dropped: FxHashSet<_> = commands.iter().filter_map(|it| dropped_by(state, it)).collect();
+    let dropped: FxHashSet<_> = commands.iter().flat_map(|it| dropped_by(state, it)).collect();
     if dropped.is_empty() {
         return;
     }
@@ -46,27 +46,35 @@ pub fn hold_back_drops(
             |node: &NodeId| !missing(state, group, doubts, |it| it == *node, &is_heard).is_empty();
         needed.extend(group.acting.iter().copied().filter(is_needed));
     }
-    commands
-        .retain(|command| dropped_by(state, command).is_none_or(|node| !needed.contains(&node)));
+    commands.retain_mut(|command| match command {
+        Command::Lag { lagging, keeping_up } => {
+            lagging.retain(|(node, _)| !needed.contains(node));
+            !lagging.is_empty() || !keeping_up.is_empty()
+        }
+        _ => dropped_by(state, command).iter().all(|node| !needed.contains(node)),
+    });
 }
 
-/// The live node that `command` takes out of its acting sets, if any.
-fn dropped_by(state: &State, command: &Command) -> Option<NodeId> {
+/// The live nodes that `command` takes out of their acting sets.
+fn dropped_by(state: &State, command: &Command) -> Vec<NodeId> {
     use NodeCommand::{Faulty, Leaving, Sideline};
     match command {
-        Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => Some(*node),
+        Command::Lag { lagging, .. } => lagging.iter().map(|(node, _)| *node).collect(),
+        Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => vec![*node],
         Command::Order(_, Order::Node { name, order: NodeOrder::Sideline }) => {
-            state.find_node(name).ok()
+            state.find_node(name).into_iter().collect()
         }
-        _ => None,
+        _ => Vec::new(),
     }
 }
 
+/// The groups in which any of `nodes` acts. One may come up more than once.
 fn groups_of<'a>(
     state: &'a State,
     nodes: &'a FxHashSet<NodeId>,
 ) -> impl Iterator<Item = (&'a Group, &'a Doubts)> {
-    let all = state.map.groups.iter().zip(&state.doubts);
+    let ids = nodes.iter().flat_map(|node| state.groups_of(*node));
+    let all = ids.map(|id| (&state.map.groups[id.0 as usize], &state.doubts[id.0 as usize]));
     all.filter(|(group, _)| group.acting.iter().any(|it| nodes.contains(it)))
 }
 

@@ -70,6 +70,7 @@ impl Leader {
         let state = match node.state() {
             _ if self.liveness.is_unheard(world.now, id) => NodeCondition::Down,
             _ if node.faulty => NodeCondition::Sidelined,
+            NodeState::Up if world.state.map.is_lagging(id) => NodeCondition::Lagging,
             NodeState::Up => NodeCondition::Up,
             NodeState::Sidelined => NodeCondition::Sidelined,
             NodeState::Down | NodeState::Lost => NodeCondition::Down,
@@ -79,19 +80,23 @@ impl Leader {
             _ if node.faulty => Some("its disk has failed"),
             _ if state == NodeCondition::Down => Some("the monitors cannot reach it"),
             Presence::Leaving => Some("it is about to stop"),
+            _ if state == NodeCondition::Lagging => Some("it is behind the others just now"),
             _ => node.sideline.as_ref().map(|sideline| sideline.reason.as_str()),
         };
+        let is_lagging = state == NodeCondition::Lagging;
+        let since_ms = if is_lagging { node.lagging_since_ms } else { node.since_ms };
         NodeStatus {
             name: node.name.clone(),
             state,
             draining: node.draining,
             times_sidelined: node.times_sidelined,
+            times_lagging: node.times_lagging,
             id: id.0,
             host: node.host.clone(),
             rack: node.rack.clone(),
             address: world.state.map.nodes[&id].address,
             reason: reason.map(str::to_owned),
-            seconds_in_state: world.unix_ms.saturating_sub(node.since_ms) / 1000,
+            seconds_in_state: world.unix_ms.saturating_sub(since_ms) / 1000,
             weight_percent: node.weight_percent,
             capacity_bytes: u64::from(node.capacity_chunks) * CHUNK_SIZE,
             used_bytes: u64::from(self.progress.of(world.state, id).used_chunks) * CHUNK_SIZE,

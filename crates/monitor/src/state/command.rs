@@ -22,6 +22,14 @@ pub enum Command {
     Boot(NodeId, Box<Boot>),
     /// Counts only for that incarnation.
     Node(NodeId, Incarnation, NodeCommand),
+    /// Nodes that have begun to lag, and nodes that keep up again. Each counts only for the
+    /// incarnation named, and saying it twice does nothing. None lags while isolation is off.
+    Lag {
+        lagging: Vec<(NodeId, Incarnation)>,
+        keeping_up: Vec<(NodeId, Incarnation)>,
+    },
+    /// These nodes have kept up for long enough to be primaries again.
+    Calm(Vec<NodeId>),
     /// From the group's primary. Counts only in that interval.
     Group(GroupId, Epoch, GroupCommand),
     /// `from` cannot reach `to`, though both reach the monitor; or now it can.
@@ -85,6 +93,8 @@ pub enum GroupCommand {
     /// The primary is sure of its log, and waits for a member.
     HeldUp,
     Stale(Members),
+    /// The primary is sure of its log, and these members' logs have passed against it.
+    Sound(Members),
     /// From an operator.
     Salvage(NodeId),
     Promote(Promotion),

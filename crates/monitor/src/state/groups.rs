@@ -40,16 +40,18 @@ impl State {
         }
         let mut ids = self.unsettled_groups(homes.as_deref());
         ids.extend(commands.keys());
+        ids.extend(self.step.lag_changed.iter().flat_map(|node| self.groups_of(*node)));
         ids.sort_unstable();
         ids.dedup();
-        if ids.is_empty() {
+        if ids.is_empty() && self.fleet.is_none() {
             return;
         }
-        let fleet = self.fleet();
+        let fleet = self.take_fleet();
         for id in ids {
             let home = homes.as_ref().map(|homes| homes[id.0 as usize].clone());
             self.plan_group(id, home, commands.remove(&id).unwrap_or_default(), &fleet);
         }
+        self.fleet = Some(fleet);
     }
 
     /// A group that is not at rest may be waiting for any node, so any news concerns it.
@@ -145,6 +147,11 @@ impl State {
                 let members = nodes.into_iter().filter(|node| group.acting.contains(node));
                 members.for_each(|node| add(&mut doubts.stale, node));
             }
+            GroupCommand::Sound(nodes) => {
+                if self.is_sound(group.primary(), doubts) {
+                    doubts.stale.retain(|node| !nodes.contains(node));
+                }
+            }
             GroupCommand::Salvage(node) => {
                 if !group.acting.contains(&node) {
                     group.acting.push(node);
@@ -230,6 +237,18 @@ impl State {
         former.into_iter().chain(group.acting.clone())
     }
 
+    /// The last entry's, if nothing but lagging has changed since.
+    fn take_fleet(&mut self) -> Fleet {
+        let Some(mut fleet) = self.fleet.take() else { return self.fleet() };
+        for id in &self.step.lag_changed {
+            let standing = fleet.standings.get_mut(id).expect("the fleet has every node");
+            standing.lagging = self.map.is_lagging(*id);
+            standing.lagged_lately = self.nodes[id].lagged_lately;
+        }
+        debug_assert_eq!(fleet, self.fleet());
+        fleet
+    }
+
     fn fleet(&self) -> Fleet {
         let mut fleet = Fleet { trust_disks: self.policy.trust_disks, ..Fleet::default() };
         fleet.detours.clone_from(&self.detours);
@@ -253,7 +272,9 @@ impl State {
             let shunned = shunned.contains(&id);
             let has_room = u64::from(node.progress.used_chunks) * 100
                 < u64::from(node.capacity_chunks) * FULLEST;
-            fleet.standings.insert(id, Standing { fitness, domain, shunned, has_room });
+            let (lagging, lagged_lately) = (self.map.is_lagging(id), node.lagged_lately);
+            let standing = Standing { fitness, lagging, lagged_lately, domain, shunned, has_room };
+            fleet.standings.insert(id, standing);
             if fitness == Fitness::Good && node.takes_data() && has_room && !blackout {
                 fleet.substitutes.push(id);
             }

@@ -10,6 +10,8 @@ mod command;
 mod former;
 mod groups;
 mod homes;
+mod index;
+mod lagging;
 mod members;
 mod nodes;
 mod orders;
@@ -66,6 +68,11 @@ pub struct State {
     last_incarnation: Incarnation,
     #[serde(skip)]
     step: Step,
+    /// Both follow from the rest, and are kept so that a lag costs only what it touches.
+    #[serde(skip)]
+    index: index::Index,
+    #[serde(skip)]
+    fleet: Option<plan::Fleet>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -102,6 +109,8 @@ struct Step {
     changes: Vec<Change>,
     /// Nodes whose groups must be planned again.
     nodes: BTreeSet<NodeId>,
+    /// Nodes whose lagging has changed, which concerns no groups but their own.
+    lag_changed: BTreeSet<NodeId>,
     booted: BTreeMap<NodeId, nodes::Continuity>,
     groups: Vec<(GroupId, Epoch, GroupCommand)>,
     homes_outdated: bool,
@@ -137,7 +146,12 @@ impl State {
     }
 
     fn execute(&mut self, command: Command) {
+        if !matches!(command, Command::Lag { .. } | Command::Calm(_) | Command::Group(..)) {
+            self.fleet = None;
+        }
         match command {
+            Command::Lag { lagging, keeping_up } => self.lag(&lagging, &keeping_up),
+            Command::Calm(nodes) => self.calm(&nodes),
             Command::Boot(node, boot) => self.boot_node(node, *boot),
             Command::Node(node, incarnation, command) => {
                 if self.incarnation_of(node) == Some(incarnation) {
@@ -177,6 +191,7 @@ impl State {
 
     /// The one way in which the map changes.
     fn change(&mut self, change: Change) {
+        self.index.follow(&self.map, &change);
         let map = Arc::make_mut(&mut self.map);
         map.epoch = self.step.epoch;
         map.change(&change);

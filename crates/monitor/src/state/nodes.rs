@@ -33,6 +33,11 @@ pub struct Node {
     pub faulty: bool,
     pub sideline: Option<Sideline>,
     pub times_sidelined: u32,
+    /// How often it has begun to lag, and when it last did. The map says whether it lags now.
+    pub times_lagging: u32,
+    pub lagging_since_ms: u64,
+    /// It lags, or did so within the last few seconds, and is not made a primary without need.
+    pub lagged_lately: bool,
     /// The verdicts that still lengthen its probation, and when the last was.
     pub offences: u32,
     offended_ms: u64,
@@ -85,6 +90,9 @@ impl Node {
             faulty: false,
             sideline: None,
             times_sidelined: 0,
+            times_lagging: 0,
+            lagging_since_ms: 0,
+            lagged_lately: false,
             offences: 0,
             offended_ms: 0,
             since_ms: 0,
@@ -190,6 +198,7 @@ impl State {
         };
         let info = NodeInfo { address: boot.address, incarnation, state: node.state() };
         self.change(Change::Node(id, Some(info)));
+        self.set_lagging(id, false);
         let worst = self.step.booted.entry(id).or_insert(continuity);
         *worst = continuity.max(*worst);
         self.touch(id, EventKind::Booted, detail);

@@ -175,6 +175,7 @@ impl State {
         if held > 0 {
             return Err(format!("{held} groups still rely on it; drain it first, and wait"));
         }
+        self.set_lagging(id, false);
         let node = self.nodes.remove(&id).expect("the node exists");
         self.bytes_copied_before =
             self.bytes_copied_before.saturating_add(node.progress.bytes_copied);
@@ -206,6 +207,9 @@ impl State {
                 });
                 for id in judged.map(|(id, _)| *id).collect::<Vec<_>>() {
                     self.readmit(id, "isolation is off");
+                }
+                for id in self.map.lagging.clone().into_iter().filter(|_| !on) {
+                    self.set_lagging(id, false);
                 }
                 format!("isolation {}", if on { "on" } else { "off" })
             }

@@ -5,6 +5,9 @@
 //! [`promote`], at the primary's request. What is left to get right is never to drop a copy that
 //! the group turns out to need: a member goes only while two others are alive and not stale, and
 //! unless one of those is a witness, only on an operator's word.
+//!
+//! Within that, a group leaves out its worst member. Lagging makes a node worse for the moment, and
+//! decides who acts and who leads. It has no say in who holds a copy, so it never moves data.
 
 use std::collections::BTreeSet;
 
@@ -54,16 +57,29 @@ pub enum Fitness {
     Lost,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+/// How unwelcome a node is just now. Among those that stay, one that is sidelined but keeps up is
+/// better than one that lags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Grade {
+    Prompt(Fitness),
+    Lagging(Fitness),
+    Going(Fitness),
+}
+
+const BEST: Grade = Grade::Prompt(Fitness::Good);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Standing {
     pub fitness: Fitness,
+    pub lagging: bool,
+    pub lagged_lately: bool,
     pub domain: u32,
     /// Some gateway cannot reach it.
     pub shunned: bool,
     pub has_room: bool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Fleet {
     pub standings: FxHashMap<NodeId, Standing>,
     /// Pairs that cannot talk, each in both orders.
@@ -83,6 +99,14 @@ impl Fleet {
 
     fn fitness(&self, node: NodeId) -> Fitness {
         self.standing(node).fitness
+    }
+
+    fn grade(&self, node: NodeId) -> Grade {
+        match self.standing(node) {
+            Standing { fitness, .. } if fitness >= Fitness::Leaving => Grade::Going(fitness),
+            Standing { fitness, lagging: true, .. } => Grade::Lagging(fitness),
+            Standing { fitness, .. } => Grade::Prompt(fitness),
+        }
     }
 
     pub fn is_alive(&self, node: NodeId) -> bool {
@@ -121,11 +145,12 @@ pub fn plan(
 ) -> Group {
     let mut draft = Draft { group: group.clone(), doubts, fleet };
     draft.choose_primary();
-    if let Some(member) = draft.member_to_drop(is_witnessed) {
+    let dropped = draft.member_to_drop(is_witnessed);
+    if let Some(member) = dropped {
         draft.group.acting.retain(|node| *node != member);
         draft.choose_primary();
     }
-    draft.group.learners = draft.choose_learners(id);
+    draft.group.learners = draft.choose_learners(id, dropped);
     draft.recall_former();
     draft.group
 }
@@ -137,10 +162,10 @@ pub fn promote(group: &Group, learner: NodeId, doubts: &Doubts, fleet: &Fleet) -
     if acting.is_full() {
         let unwanted = |&node: &NodeId| {
             let away = !group.home.contains(&node);
-            (!draft.is_usable(node), fleet.fitness(node), away, fleet.share_domain(node, learner))
+            (!draft.is_usable(node), fleet.grade(node), away, fleet.share_domain(node, learner))
         };
         let worst = acting.iter().copied().max_by_key(unwanted)?;
-        if matches!(unwanted(&worst), (false, Fitness::Good, false, _)) {
+        if matches!(unwanted(&worst), (false, BEST, false, _)) {
             return None;
         }
         acting.retain(|node| *node != worst);
@@ -170,15 +195,18 @@ impl Draft<'_> {
     }
 
     /// Only the primary must reach the others, so a cut between two members is cured by making the
-    /// third the primary, and all three copies stay. So is a slow path.
+    /// third the primary, and all three copies stay. So is a slow path. A node that has lagged
+    /// lately may well lag again, so it does not take the lead back from another.
     fn choose_primary(&mut self) {
         let cost = |&(_, node): &(usize, NodeId)| {
             let cuts =
                 self.members().filter(|&to| self.is_sound(to) && !self.fleet.reaches(node, to));
-            let Standing { fitness, shunned, .. } = self.fleet.standing(node);
+            let Standing { shunned, lagged_lately, .. } = self.fleet.standing(node);
+            let grade = self.fleet.grade(node);
+            let is_too_soon = lagged_lately && node != self.group.primary();
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
             let slow_paths = self.fleet.slow_paths(node, &self.group.acting);
-            (!self.is_sound(node), cuts.count(), shunned, fitness, slow_paths, rank)
+            (!self.is_sound(node), cuts.count(), shunned, grade, slow_paths, is_too_soon, rank)
         };
         let live = self.members().enumerate().filter(|&(_, node)| self.fleet.is_alive(node));
         if let Some((best, _)) = live.min_by_key(cost) {
@@ -187,7 +215,7 @@ impl Draft<'_> {
     }
 
     fn member_to_drop(&self, is_witnessed: bool) -> Option<NodeId> {
-        let badness = |&node: &NodeId| (!self.is_usable(node), self.fleet.fitness(node));
+        let badness = |&node: &NodeId| (!self.is_usable(node), self.fleet.grade(node));
         let worst = self.members().skip(1).max_by_key(badness)?;
         let rest = || self.members().filter(|&node| node != worst && self.is_usable(node));
         let witnessed = is_witnessed || rest().all(|node| !self.doubts.unproved.contains(&node));
@@ -196,18 +224,16 @@ impl Draft<'_> {
             Fitness::Missing if self.fleet.trust_disks => true,
             _ => self.doubts.stale.contains(&worst),
         };
-        let unwanted = badness(&worst) != (false, Fitness::Good);
+        let unwanted = badness(&worst) != (false, BEST);
         (unwanted && rest().count() >= 2 && (witnessed || no_use_waiting)).then_some(worst)
     }
 
-    fn choose_learners(&self, id: GroupId) -> ArrayVec<Learner, COPIES> {
+    fn choose_learners(&self, id: GroupId, dropped: Option<NodeId>) -> ArrayVec<Learner, COPIES> {
         let (group, fleet) = (&self.group, self.fleet);
-        // Slow beats stalled: a group that needs a sick node for its second copy gets it.
-        let stalled = self.members().filter(|&node| self.is_usable(node)).count() < 2;
         let at_home = group.home.iter().copied().filter(|&node| self.may_learn(node));
-        let wanted = |node| stalled || fleet.fitness(node) == Fitness::Good;
+        let nodes = self.laggard_away_from_home(dropped).into_iter().chain(at_home);
         let mut learners: ArrayVec<_, COPIES> =
-            at_home.map(|node| Learner { node, wanted: wanted(node) }).collect();
+            nodes.take(COPIES).map(|node| self.learner(node)).collect();
 
         // A member that has fallen behind for want of room may never catch up.
         let may_keep_up = |node: &NodeId| self.is_sound(*node) || fleet.standing(*node).has_room;
@@ -224,9 +250,35 @@ impl Draft<'_> {
                 learners.remove(sick.expect("fewer than two are healthy"));
             }
             healthy.push(node);
-            learners.push(Learner { node, wanted: true });
+            learners.push(self.learner(node));
         }
         learners
+    }
+
+    /// Slow beats stalled: a group that needs a sick node for its second copy gets it. So does one
+    /// that could then do without a member that lags.
+    fn learner(&self, node: NodeId) -> Learner {
+        let stalled = self.members().filter(|&node| self.is_usable(node)).count() < 2;
+        let lags = |member| matches!(self.fleet.grade(member), Grade::Lagging(_));
+        let wanted = match self.fleet.grade(node) {
+            BEST => true,
+            Grade::Prompt(_) if !self.group.acting.is_full() => stalled || self.members().any(lags),
+            _ => stalled,
+        };
+        Learner { node, wanted }
+    }
+
+    /// A member that is not at home stays on as a learner when it lags. Otherwise a hiccup would
+    /// leave the group on two copies until the home's own had been filled.
+    fn laggard_away_from_home(&self, dropped: Option<NodeId>) -> Option<NodeId> {
+        let former = self.doubts.former.map(|former| former.node);
+        let node = match dropped {
+            Some(node) => Some(node).filter(|node| self.fleet.standing(*node).lagging),
+            None => former.filter(|node| self.group.learner(*node).is_some()),
+        }?;
+        let is_needed = !self.group.acting.is_full() && !self.group.home.contains(&node);
+        let is_fit = self.fleet.fitness(node) == Fitness::Good && self.may_learn(node);
+        (is_needed && is_fit && !self.doubts.stale.contains(&node)).then_some(node)
     }
 
     /// Only an operator's word ends the wait for it.

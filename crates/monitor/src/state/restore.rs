@@ -58,6 +58,7 @@ impl State {
             return Err(RestoreError::Missing(missing.into_iter().map(|it| it.1.name).collect()));
         }
         self.leap(config, inventories);
+        self.map.lagging.clone().into_iter().for_each(|id| self.set_lagging(id, false));
         missing.into_iter().for_each(|(id, _)| self.change(Change::Node(id, None)));
         self.cuts.clear();
         self.detours.clear();

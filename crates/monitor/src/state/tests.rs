@@ -1,6 +1,6 @@
 //! Scripts of commands, and what becomes of one group. `a`, `b` and `c` are its home, in order.
 
-use ballast_map::{DiskId, GatewayId, Lineage};
+use ballast_map::{DiskId, GatewayId, Lineage, Members};
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, DiskAge, Promotion};
 
@@ -91,6 +91,12 @@ impl Script {
 
     fn sideline(&mut self, nodes: &[NodeId]) {
         self.tell(nodes, NodeCommand::Sideline { reason: String::new() });
+    }
+
+    fn lag(&mut self, lagging: &[NodeId], keeping_up: &[NodeId]) {
+        let [lagging, keeping_up] = [lagging, keeping_up]
+            .map(|nodes| nodes.iter().map(|it| (*it, self.mark_of(*it).incarnation)).collect());
+        self.apply([Command::Lag { lagging, keeping_up }]);
     }
 
     fn promotion(&self, learner: NodeId) -> Command {
@@ -273,4 +279,101 @@ fn when_half_the_fleet_goes_silent_nothing_is_copied() {
     let mut script = Script::new(20);
     script.kill(&(0..10).map(NodeId).collect::<Vec<_>>());
     assert!(script.state.map.groups.iter().all(|group| group.learners.is_empty()));
+}
+
+#[test]
+fn a_laggard_returns_at_once_and_leads_again_after_a_calm() {
+    let mut script = Script::new(6);
+    let ([a, ..], events) = (script.home, script.state.events.len());
+    script.lag(&[a], &[]);
+    assert_eq!(script.layout(), "bc~a");
+    assert_eq!(script.state.doubts[0].former.map(|it| it.node), Some(a));
+    script.lag(&[], &[a]);
+    assert_eq!(script.layout(), "bc+a");
+    script.promote_first();
+    assert_eq!(script.layout(), "bca");
+    script.apply([Command::Calm(vec![a])]);
+    assert_eq!(script.layout(), "abc");
+    assert_eq!((script.state.nodes[&a].times_lagging, script.state.events.len()), (1, events));
+}
+
+#[test]
+fn a_second_laggard_stops_leading_recruits_nobody_and_is_exchanged_for_the_first() {
+    let mut script = Script::new(6);
+    let [a, b, _] = script.home;
+    script.lag(&[a], &[]);
+    script.lag(&[b], &[]);
+    assert_eq!(script.layout(), "cb~a");
+    script.lag(&[], &[a]);
+    script.promote_first();
+    assert_eq!(script.layout(), "ca~b");
+}
+
+#[test]
+fn a_sidelined_node_that_keeps_up_is_better_than_one_that_lags() {
+    let mut script = Script::new(3);
+    let [a, b, _] = script.home;
+    script.sideline(&[a]);
+    script.lag(&[a, b], &[]);
+    assert_eq!(script.layout(), "cb~a");
+    script.lag(&[], &[a]);
+    assert_eq!(script.layout(), "cb+a");
+    script.promote_first();
+    assert_eq!(script.layout(), "ca~b");
+    script.lag(&[], &[b]);
+    script.promote_first();
+    assert_eq!(script.layout(), "cb~a");
+}
+
+#[test]
+fn a_promotion_of_a_node_that_lags_again_is_refused_with_a_new_interval() {
+    let mut script = Script::new(6);
+    let [_, _, c] = script.home;
+    script.lag(&[c], &[]);
+    script.lag(&[], &[c]);
+    let (request, interval) = (script.promotion(c), script.group().interval);
+    script.lag(&[c], &[]);
+    script.apply([request]);
+    assert!(script.layout() == "ab~c" && script.group().interval > interval);
+}
+
+#[test]
+fn a_substitute_keeps_its_place_when_it_lags() {
+    let mut script = Script::new(6);
+    let [a, b, _] = script.home;
+    script.sideline(&[a, b]);
+    let substitute = script.group().learners[1].node;
+    script.lag(&[substitute], &[]);
+    assert_eq!(script.group().learners[1].node, substitute);
+    script.lag(&[], &[substitute]);
+    script.apply([script.promotion(substitute)]);
+    assert_eq!(script.layout(), "cx~a~b");
+    script.lag(&[substitute], &[]);
+    script.promote_first();
+    assert_eq!(script.layout(), "ca~x~b");
+    assert_eq!(script.group().learners[0].node, substitute);
+}
+
+#[test]
+fn a_member_that_is_being_drained_comes_back_from_a_lag() {
+    let mut script = Script::new(4);
+    let [a, ..] = script.home;
+    script.drain(a).unwrap();
+    script.lag(&[a], &[]);
+    script.lag(&[], &[a]);
+    script.promote_first();
+    assert!(script.group().acting.is_full() && script.group().acting.contains(&a));
+}
+
+#[test]
+fn a_stale_mark_is_lifted_on_the_word_of_a_primary_that_is_held_up() {
+    let mut script = Script::new(3);
+    let [_, b, c] = script.home;
+    let (only_b, interval): (Members, _) = ([b].into_iter().collect(), script.group().interval);
+    let down =
+        Command::Node(c, script.mark_of(c).incarnation, NodeCommand::Down { reason: "".into() });
+    script.apply([down, Command::Group(GROUP, interval, GroupCommand::Stale(only_b.clone()))]);
+    assert_eq!(script.layout(), "abc");
+    script.apply([Command::Group(GROUP, interval, GroupCommand::Sound(only_b))]);
+    assert_eq!(script.layout(), "ab");
 }

@@ -60,6 +60,7 @@ fn digest(map: &Map) -> u64 {
         group.learners.iter().for_each(|it| (it.node, it.wanted).hash(&mut hasher));
     }
     map.nodes.iter().for_each(|(id, it)| (id, it.incarnation, it.state as u8).hash(&mut hasher));
+    map.lagging.hash(&mut hasher);
     map.gateways.hash(&mut hasher);
     hasher.finish()
 }

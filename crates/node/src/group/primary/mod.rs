@@ -127,18 +127,20 @@ impl Primary {
             && self.peering.has_any_report()
             && self.stale.is_empty();
         let down = replica.acting.iter().filter(|it| is_ready && !cx.map().is_alive(**it)).count();
+        let held_up = down > 0 || is_ready && self.peering.is_overdue(cx.now);
         let status = GroupStatus {
             group: replica.id,
             interval: replica.interval,
             active,
-            held_up: down > 0 || is_ready && self.peering.is_overdue(cx.now),
+            held_up,
+            sound: if held_up { self.peering.reporters() } else { Members::new() },
             stale: self.stale.clone(),
-            caught_up: self.caught_up(replica),
+            copying: self.copying(replica),
         };
         let is_news = match &self.status {
             Some(told) => *told != status || self.told_down != down,
             None => {
-                active || status.held_up || !status.stale.is_empty() || !status.caught_up.is_empty()
+                active || status.held_up || !status.stale.is_empty() || !status.copying.is_empty()
             }
         };
         if is_news {

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{NodeId, NodeState, Time};
+use ballast_map::{Members, NodeId, NodeState, Time};
 use ballast_wire::control::Trouble;
 use ballast_wire::replica::{Lead, Report};
 use ballast_wire::{CopyState, Entry, Op, Position};
@@ -65,6 +65,11 @@ impl Peering {
 
     pub fn has_any_report(&self) -> bool {
         !self.reports.is_empty()
+    }
+
+    /// The members that have reported. Once the log is settled, each is sound or else marked stale.
+    pub fn reporters(&self) -> Members {
+        self.reports.iter().map(|(node, _)| *node).collect()
     }
 
     /// Ever less often. In a cold start most groups have a member that is waiting for the map, and

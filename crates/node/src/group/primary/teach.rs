@@ -201,11 +201,11 @@ impl Primary {
         self.pupils.iter().filter(|pupil| pupil.is_joining()).map(|pupil| &pupil.stream)
     }
 
-    pub(super) fn caught_up(&self, replica: &Replica) -> Members {
+    pub(super) fn copying(&self, replica: &Replica) -> Members {
         let ready = self
             .pupils
             .iter()
-            .filter(|pupil| !matches!(pupil.stage, Stage::Resting | Stage::CatchingUp));
+            .filter(|pupil| matches!(pupil.stage, Stage::Resting | Stage::CatchingUp));
         let learners =
             ready.map(|pupil| pupil.stream.node).filter(|node| !replica.acting.contains(node));
         learners.take(COPIES).collect()

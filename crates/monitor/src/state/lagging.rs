@@ -1,0 +1,47 @@
+//! Nodes that are behind the others for the moment.
+//!
+//! A lag is a fact that the [plan](super::plan) acts on like any other, so the drop that follows is
+//! an ordinary one. A fleet has hundreds a second: they are counted, and leave no events.
+
+use ballast_map::{Change, Incarnation, NodeId};
+
+use super::State;
+
+impl State {
+    pub(super) fn lag(
+        &mut self,
+        lagging: &[(NodeId, Incarnation)],
+        keeping_up: &[(NodeId, Incarnation)],
+    ) {
+        let isolation = self.map.settings.isolation;
+        for (nodes, is_lagging) in [(keeping_up, false), (lagging, isolation)] {
+            for &(node, incarnation) in nodes {
+                if self.incarnation_of(node) == Some(incarnation) {
+                    self.set_lagging(node, is_lagging);
+                }
+            }
+        }
+    }
+
+    pub(super) fn set_lagging(&mut self, id: NodeId, is_lagging: bool) {
+        if self.map.is_lagging(id) == is_lagging {
+            return;
+        }
+        if is_lagging {
+            let unix_ms = self.step.unix_ms;
+            let node = self.node_mut(id);
+            node.times_lagging = node.times_lagging.saturating_add(1);
+            (node.lagged_lately, node.lagging_since_ms) = (true, unix_ms);
+        }
+        self.change(Change::Lagging(id, is_lagging));
+        self.step.lag_changed.insert(id);
+    }
+
+    pub(super) fn calm(&mut self, nodes: &[NodeId]) {
+        for &id in nodes.iter().filter(|id| !self.map.is_lagging(**id)) {
+            if self.nodes.get_mut(&id).is_some_and(|it| std::mem::take(&mut it.lagged_lately)) {
+                self.step.lag_changed.insert(id);
+            }
+        }
+    }
+}
