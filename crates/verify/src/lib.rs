@@ -5,10 +5,12 @@
 pub mod bench;
 pub mod check;
 pub mod cluster;
+pub mod fault_disk;
 pub mod nbd;
 pub mod pattern;
 pub mod plot;
 pub mod scenario;
+pub mod scoreboard;
 
 /// Maps over `items` on at most `threads` threads, and keeps their order.
 fn in_parallel<T: Sync, R: Send>(

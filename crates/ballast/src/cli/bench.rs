@@ -282,6 +282,7 @@ impl Load {
             burst_factor: self.bursts,
             batch: self.batch.get(),
             sequential: self.sequential,
+            trims: false,
             seed: self.seed,
         })
     }

@@ -22,10 +22,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 pub use experiment::{Experiment, Outcome, Stage};
+pub(crate) use neighbours::Census;
 pub use neighbours::Neighbours;
+pub(crate) use observe::Meter;
 pub use observe::Observed;
-use record::Sample;
-pub use record::{Figures, Holdings, Kind, LATE, REQUESTS, Record, Tally, Trace};
+pub use record::{Figures, Holdings, Kind, LATE, REQUESTS, Record, Sample, Tally, Trace};
 pub use report::{Incident, Moment, Period, Report, Worst};
 use stream::Stream;
 use worker::{Job, Worker};
@@ -34,6 +35,8 @@ pub use workload::{Pace, Workload};
 
 use crate::nbd;
 
+/// The unit of placement: all of an aligned chunk of a volume belongs to one group.
+pub const CHUNK: u64 = 4 << 20;
 const FILL_REQUEST: u32 = 1 << 20;
 /// Opening a volume is a round trip to the monitors, so many are opened at once.
 const OPENERS: usize = 32;
@@ -101,8 +104,21 @@ impl Fleet {
         Ok(Self { names, streams: opened.into_iter().collect::<Result<_, _>>()?, layout })
     }
 
+    /// Sets how many threads later runs use.
+    pub fn use_threads(&mut self, threads: usize) {
+        self.layout.threads = threads;
+    }
+
     pub fn bytes(&self) -> u64 {
         self.streams.iter().map(|stream| stream.range.end - stream.range.start).sum()
+    }
+
+    /// From now on, requests to this chunk are sent and checked as usual but timed as
+    /// [`Kind::Apart`].
+    pub fn set_apart(&mut self, volume: usize, chunk: u64) {
+        for stream in self.streams.iter_mut().filter(|stream| stream.volume == volume) {
+            stream.books.apart.insert(chunk);
+        }
     }
 
     /// Writes every byte once. `progress` is told how many bytes are done, roughly.

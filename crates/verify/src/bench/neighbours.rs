@@ -22,7 +22,7 @@ pub struct Neighbours {
 }
 
 /// Processor seconds so far.
-pub(super) struct Census {
+pub struct Census {
     at: Instant,
     busy: f64,
     stolen: f64,

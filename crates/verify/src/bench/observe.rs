@@ -51,7 +51,7 @@ impl Meter {
 }
 
 impl Observed {
-    pub(super) fn count_usage(&mut self, before: &Meter, after: &Meter, seconds: f64, rate: f64) {
+    pub(crate) fn count_usage(&mut self, before: &Meter, after: &Meter, seconds: f64, rate: f64) {
         for (pid, (role, usage)) in &after.0 {
             let earlier = before.0.get(pid).map_or(0.0, |(_, usage)| usage.cpu_seconds);
             let cores = (usage.cpu_seconds - earlier) / seconds;

@@ -16,6 +16,8 @@ pub enum Kind {
     Batch,
     /// The generator's own delay in taking up an arrival. It is part of every latency.
     Lateness,
+    /// A read or write to a chunk that [`Fleet::set_apart`](super::Fleet::set_apart) has named.
+    Apart,
 }
 
 pub const REQUESTS: &[Kind] = &[Kind::Read, Kind::Write];
@@ -35,13 +37,23 @@ fn ticks(time: Duration, tick: Duration) -> u32 {
 }
 
 impl Sample {
-    pub(super) fn new(due: Duration, done: Duration) -> Self {
+    pub(crate) fn new(due: Duration, done: Duration) -> Self {
         let latency_ticks = ticks(done.saturating_sub(due), LATENCY_TICK);
         Self { due_ticks: ticks(due, DUE_TICK), latency_ticks }
     }
 
+    /// When the request was to be sent, from the start of the run.
+    pub fn due(self) -> Duration {
+        DUE_TICK * self.due_ticks
+    }
+
+    /// From when it was due until it was answered.
+    pub fn latency(self) -> Duration {
+        LATENCY_TICK * self.latency_ticks
+    }
+
     fn done(self) -> Duration {
-        DUE_TICK * self.due_ticks + LATENCY_TICK * self.latency_ticks
+        self.due() + self.latency()
     }
 }
 
@@ -120,14 +132,14 @@ impl Tally {
 #[derive(Default)]
 pub struct Trace {
     /// By kind. In order of arrival once the run has ended.
-    samples: [Vec<Sample>; 4],
+    samples: [Vec<Sample>; 5],
     pub tally: Tally,
     /// The first thing that went wrong.
     pub complaint: Option<String>,
 }
 
 impl Trace {
-    pub(super) fn push(&mut self, kind: Kind, sample: Sample) {
+    pub(crate) fn push(&mut self, kind: Kind, sample: Sample) {
         self.samples[kind as usize].push(sample);
     }
 
@@ -149,7 +161,8 @@ impl Trace {
         Figures::of(self.due_in(kinds, window))
     }
 
-    fn due_in(&self, kinds: &[Kind], window: &Range<Duration>) -> impl Iterator<Item = Sample> {
+    /// The requests that were due in `window`, kind by kind.
+    pub fn due_in(&self, kinds: &[Kind], window: &Range<Duration>) -> impl Iterator<Item = Sample> {
         let bounds = [window.start, window.end].map(|time| ticks(time, DUE_TICK));
         kinds.iter().flat_map(move |kind| {
             let samples = &self.samples[*kind as usize];
@@ -205,7 +218,8 @@ pub struct Figures {
 }
 
 impl Figures {
-    pub(super) fn of(samples: impl Iterator<Item = Sample>) -> Self {
+    /// Exact percentiles, or zeroes if there are no samples.
+    pub fn of(samples: impl Iterator<Item = Sample>) -> Self {
         let mut latencies: Vec<_> = samples.map(|sample| sample.latency_ticks).collect();
         let count = latencies.len();
         if count == 0 {

@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashSet;
 use slab::Slab;
 
+use super::CHUNK;
 use super::ledger::{Ledger, Run, Verdict};
 use super::record::{Kind, Sample, Trace};
 use super::workload::Source;
@@ -20,7 +22,7 @@ const BACKLOG_LIMIT: usize = 4 << 20;
 
 pub struct Request {
     due: Duration,
-    kind: Kind,
+    command: Command,
     offset: u64,
     length: u32,
     batch: Option<usize>,
@@ -40,6 +42,8 @@ pub struct Books {
     ledger: Ledger,
     /// How many writes each batch still waits for.
     batches: Slab<usize>,
+    /// The chunks whose requests are timed apart from the rest.
+    pub apart: FxHashSet<u64>,
     pub trace: Trace,
 }
 
@@ -59,7 +63,12 @@ impl Stream {
         }
         let range = part * length..(part + 1) * length;
         let ledger = Ledger::new(nbd::export_name(uri), range.clone(), run);
-        let books = Books { ledger, batches: Slab::new(), trace: Trace::default() };
+        let books = Books {
+            ledger,
+            batches: Slab::new(),
+            apart: FxHashSet::default(),
+            trace: Trace::default(),
+        };
         Ok(Self { volume, range, connection: Some(connection), backlog: VecDeque::new(), books })
     }
 
@@ -77,8 +86,11 @@ impl Stream {
 
     /// Takes on one read, or one batch of writes.
     pub fn arrive(&mut self, source: &mut Source, due: Duration, batch: usize) {
-        let (kind, count) =
-            if source.next_is_write() { (Kind::Write, batch) } else { (Kind::Read, 1) };
+        let (command, count) = if source.next_is_write() {
+            (source.write_command(), batch)
+        } else {
+            (Command::Read, 1)
+        };
         if self.connection.is_none() || self.backlog.len() > BACKLOG_LIMIT {
             self.books.trace.tally.unanswered += count as u64;
             return;
@@ -87,7 +99,7 @@ impl Stream {
         for _ in 0..count {
             let (offset, length) = source.next_place();
             let floors = Box::default();
-            self.backlog.push_back(Request { due, kind, offset, length, batch, floors });
+            self.backlog.push_back(Request { due, command, offset, length, batch, floors });
         }
     }
 
@@ -97,13 +109,13 @@ impl Stream {
             while connection.unsent() < UNSENT_LIMIT
                 && let Some(mut request) = self.backlog.pop_front()
             {
-                let Request { offset, length, .. } = request;
-                if request.kind == Kind::Write {
+                let Request { command, offset, length, .. } = request;
+                if command == Command::Write {
                     let data = connection.submit(Command::Write, offset, length, request);
                     self.books.ledger.begin_write(offset, data);
                 } else {
                     request.floors = self.books.ledger.floors(offset, length);
-                    connection.submit(Command::Read, offset, length, request);
+                    connection.submit(command, offset, length, request);
                 }
             }
             connection.send()?;
@@ -136,8 +148,8 @@ impl Stream {
 
 impl Books {
     fn check(&mut self, request: &Request, reply: Reply) {
-        let Request { offset, length, kind, .. } = *request;
-        if kind == Kind::Write {
+        let Request { offset, length, command, .. } = *request;
+        if command == Command::Write {
             self.ledger.end_write(offset, length, reply.is_ok());
         }
         match reply.map(|data| self.ledger.judge(offset, &request.floors, data)) {
@@ -150,14 +162,20 @@ impl Books {
             Err(number) => {
                 self.trace.tally.errors += 1;
                 let error = std::io::Error::from_raw_os_error(number as i32);
-                self.trace.complain(|| format!("{kind:?} at offset {offset}: {error}"));
+                self.trace.complain(|| format!("{command:?} at offset {offset}: {error}"));
             }
         }
     }
 
     fn time(&mut self, request: &Request, now: Duration) -> Sample {
         let sample = Sample::new(request.due, now);
-        self.trace.push(request.kind, sample);
+        let is_apart = self.apart.contains(&(request.offset / CHUNK));
+        let kind = match request.command {
+            _ if is_apart => Kind::Apart,
+            Command::Read => Kind::Read,
+            _ => Kind::Write,
+        };
+        self.trace.push(kind, sample);
         self.trace.tally.bytes += u64::from(request.length);
         if let Some(batch) = request.batch {
             self.batches[batch] -= 1;

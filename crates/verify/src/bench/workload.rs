@@ -6,6 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
+use crate::nbd::Command;
 use crate::pattern::{BLOCK, SECTOR};
 
 /// Within a volume, popularity belongs to extents of this size.
@@ -40,6 +41,8 @@ pub struct Workload {
     /// Writes arrive in batches of this many, which are also timed as a whole, like a guest's flush.
     pub batch: usize,
     pub sequential: bool,
+    /// Trims take the place of writes. Reads of the same volumes can then no longer be checked.
+    pub trims: bool,
     pub seed: u64,
 }
 
@@ -54,6 +57,7 @@ impl Default for Workload {
             burst_factor: 1.0,
             batch: 1,
             sequential: false,
+            trims: false,
             seed: 1,
         }
     }
@@ -122,6 +126,11 @@ impl<'a> Source<'a> {
     pub fn next_is_write(&mut self) -> bool {
         let (reads, batches) = self.workload.arrivals();
         self.random.random_bool(batches / (reads + batches))
+    }
+
+    /// What is sent when a write is drawn.
+    pub fn write_command(&self) -> Command {
+        if self.workload.trims { Command::Trim } else { Command::Write }
     }
 
     /// An offset and a length.

@@ -35,6 +35,11 @@ pub struct Member {
     pub state: String,
     #[serde(default)]
     pub times_sidelined: u64,
+    #[serde(default)]
+    pub times_lagging: u64,
+    /// How many groups have their home on this node.
+    #[serde(default)]
+    pub homes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

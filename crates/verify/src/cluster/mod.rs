@@ -121,6 +121,13 @@ pub struct Process {
     pub other: serde_json::Map<String, serde_json::Value>,
 }
 
+impl Process {
+    /// One of the other fields, if it is there and is a string.
+    pub fn field(&self, name: &str) -> Option<&str> {
+        self.other.get(name)?.as_str()
+    }
+}
+
 #[derive(Deserialize)]
 struct Announcement {
     processes: Vec<Process>,
@@ -307,11 +314,17 @@ impl Cluster {
     /// Copies the logs to a folder that outlives the cluster.
     pub fn save_logs(&self) -> Result<PathBuf> {
         let kept = tempfile::Builder::new().prefix("ballast-logs-").tempdir()?.keep();
+        self.copy_logs(&kept)?;
+        Ok(kept)
+    }
+
+    /// Copies the logs into `kept`, which must exist.
+    pub fn copy_logs(&self, kept: &Path) -> Result<()> {
         for entry in fs::read_dir(self.dir.join("logs"))? {
             let entry = entry?;
             fs::copy(entry.path(), kept.join(entry.file_name()))?;
         }
-        Ok(kept)
+        Ok(())
     }
 
     fn log_path(&self, name: &str) -> PathBuf {

@@ -40,6 +40,22 @@ impl Cluster {
         self.network.drop_packets(&pairs, percent)
     }
 
+    /// Drops a share of the packets that the senders send to the receivers.
+    pub fn lose_one_way(
+        &self,
+        senders: &[String],
+        receivers: &[String],
+        percent: u8,
+    ) -> Result<()> {
+        let mut pairs = Vec::new();
+        for from in senders {
+            for to in receivers.iter().filter(|to| *to != from) {
+                pairs.push((self.process(from)?.host, self.process(to)?.host));
+            }
+        }
+        self.network.drop_packets(&pairs, percent)
+    }
+
     pub fn everyone(&self) -> Vec<String> {
         self.processes().into_iter().map(|process| process.name).collect()
     }

@@ -114,6 +114,13 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// The most memory that the process has ever had resident, in bytes.
+    pub fn peak_resident_bytes(pid: i32) -> Option<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+    }
+
     pub fn of(pid: i32) -> Option<Self> {
         let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         // proc(5) numbers the fields from 1, and the name is the second.

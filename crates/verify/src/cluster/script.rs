@@ -7,7 +7,11 @@ use std::str::FromStr;
 use super::{Cluster, Error, Result, output_of};
 
 const FORMS: &str = "write kill|stop|pause|resume|restart|isolate NAME, cut NAME NAME, \
-    lose NAME PERCENT, heal-links, disk NODE ORDER, ballast ARGUMENTS or sh COMMAND";
+    lose NAME PERCENT, drop FROM TO PERCENT, heal-links, disk NODE ORDER, ballast ARGUMENTS or \
+    sh COMMAND; a name may be several, with commas between";
+
+/// The processes that an action applies to.
+type Names = Vec<String>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Action {
@@ -17,15 +21,16 @@ pub struct Action {
 
 #[derive(Clone, Debug, PartialEq)]
 enum Kind {
-    Kill(String),
-    Stop(String),
-    Pause(String),
-    Resume(String),
-    Restart(String),
-    Lose { name: String, percent: u8 },
-    Cut(String, String),
+    Kill(Names),
+    Stop(Names),
+    Pause(Names),
+    Resume(Names),
+    Restart(Names),
+    Lose { names: Names, percent: u8 },
+    Drop { from: Names, to: Names, percent: u8 },
+    Cut(Names, Names),
     HealLinks,
-    Disk { node: String, order: String },
+    Disk { names: Names, order: String },
     Ballast(String),
     Shell(String),
 }
@@ -34,20 +39,26 @@ impl FromStr for Action {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let list = |names: &str| names.split(',').map(String::from).collect();
         let kind = match text.split_whitespace().collect::<Vec<_>>()[..] {
-            ["kill", name] => Kind::Kill(name.into()),
-            ["stop", name] => Kind::Stop(name.into()),
-            ["pause", name] => Kind::Pause(name.into()),
-            ["resume", name] => Kind::Resume(name.into()),
-            ["restart", name] => Kind::Restart(name.into()),
-            ["isolate", name] => Kind::Lose { name: name.into(), percent: 100 },
+            ["kill", name] => Kind::Kill(list(name)),
+            ["stop", name] => Kind::Stop(list(name)),
+            ["pause", name] => Kind::Pause(list(name)),
+            ["resume", name] => Kind::Resume(list(name)),
+            ["restart", name] => Kind::Restart(list(name)),
+            ["isolate", name] => Kind::Lose { names: list(name), percent: 100 },
             ["lose", name, percent] => {
-                Kind::Lose { name: name.into(), percent: percent.parse().map_err(|_| FORMS)? }
+                Kind::Lose { names: list(name), percent: percent.parse().map_err(|_| FORMS)? }
             }
-            ["cut", one, other] => Kind::Cut(one.into(), other.into()),
+            ["drop", from, to, percent] => Kind::Drop {
+                from: list(from),
+                to: list(to),
+                percent: percent.parse().map_err(|_| FORMS)?,
+            },
+            ["cut", one, other] => Kind::Cut(list(one), list(other)),
             ["heal-links"] => Kind::HealLinks,
             ["disk", node, ref order @ ..] if !order.is_empty() => {
-                Kind::Disk { node: node.into(), order: order.join(" ") }
+                Kind::Disk { names: list(node), order: order.join(" ") }
             }
             ["ballast", ref arguments @ ..] => Kind::Ballast(arguments.join(" ")),
             ["sh", ..] => Kind::Shell(text.trim_start()["sh".len()..].into()),
@@ -64,21 +75,34 @@ impl fmt::Display for Action {
 }
 
 impl Action {
+    /// Whether it ends this process on purpose.
+    pub fn ends(&self, process: &str) -> bool {
+        matches!(&self.kind, Kind::Kill(names) | Kind::Stop(names) if names.iter().any(|it| it == process))
+    }
+
     /// Only a shell command can do without a cluster. It finds one in `BALLAST_CLUSTER`.
     pub fn perform(&self, cluster: Option<&Cluster>) -> Result<()> {
         let needed = || cluster.ok_or_else(|| Error::Missing("directory: give --cluster".into()));
+        let each = |names: &Names, act: &dyn Fn(&Cluster, &str) -> Result<()>| {
+            names.iter().try_for_each(|name| act(needed()?, name))
+        };
         match &self.kind {
-            Kind::Kill(name) => needed()?.kill(name),
-            Kind::Stop(name) => needed()?.terminate(name),
-            Kind::Pause(name) => needed()?.pause(name),
-            Kind::Resume(name) => needed()?.resume(name),
-            Kind::Restart(name) => needed()?.restart(name),
-            Kind::Lose { name, percent } => {
-                needed()?.lose(&[name], &needed()?.others(name), *percent)
+            Kind::Kill(names) => each(names, &Cluster::kill),
+            Kind::Stop(names) => each(names, &Cluster::terminate),
+            Kind::Pause(names) => each(names, &Cluster::pause),
+            Kind::Resume(names) => each(names, &Cluster::resume),
+            Kind::Restart(names) => each(names, &Cluster::restart),
+            Kind::Lose { names, percent } => {
+                let mut others = needed()?.everyone();
+                others.retain(|other| !names.contains(other));
+                needed()?.lose(names, &others, *percent)
             }
-            Kind::Cut(one, other) => needed()?.cut(&[one], &[other]),
+            Kind::Drop { from, to, percent } => needed()?.lose_one_way(from, to, *percent),
+            Kind::Cut(one, other) => needed()?.cut(one, other),
             Kind::HealLinks => needed()?.heal_links(),
-            Kind::Disk { node, order } => needed()?.disk_fault(node, order),
+            Kind::Disk { names, order } => {
+                each(names, &|cluster, name| cluster.disk_fault(name, order))
+            }
             Kind::Ballast(arguments) => needed()?.run(arguments).map(drop),
             Kind::Shell(script) => {
                 let environment = cluster.map(|cluster| ("BALLAST_CLUSTER", cluster.dir()));

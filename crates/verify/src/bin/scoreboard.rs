@@ -1,0 +1,234 @@
+//! Plays incidents on any build of Ballast, and scores them. See `docs/measuring.md`.
+
+use std::fs;
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use ballast_verify::scoreboard::{
+    self, Catalogue, FIGURES, Hardware, Incident, Results, Run, Settings,
+};
+use clap::Parser;
+use humantime::parse_duration;
+
+const HEALTHY: Duration = Duration::from_secs(15);
+const QUICK_HEALTHY: Duration = Duration::from_secs(5);
+const QUICK_DURATION: Duration = Duration::from_secs(15);
+const QUICK_VOLUME_MIB: u64 = 128;
+
+/// Play incidents on real processes, with faults from outside them, and score each against its targets
+#[derive(Parser)]
+struct Arguments {
+    /// A table of incidents to use instead of the built-in one
+    #[arg(long, global = true, value_name = "FILE")]
+    incidents: Option<PathBuf>,
+    /// An older build's results, for the targets that refer to them
+    #[arg(long, global = true, value_name = "FILE")]
+    baseline: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Play incidents, one after another; needs root
+    Play(Play),
+    /// List the incidents and their targets
+    List,
+    /// Say what each figure means
+    Figures,
+    /// Add the `run` lines on standard input, as `play` prints them, to a results file
+    Import {
+        results: PathBuf,
+        #[command(flatten)]
+        labels: Labels,
+    },
+}
+
+#[derive(clap::Args)]
+struct Labels {
+    /// What to call the build in the results, such as its commit
+    #[arg(long)]
+    build: Option<String>,
+    /// What to say of the machine in the results
+    #[arg(long)]
+    machine: Option<String>,
+}
+
+#[derive(clap::Args)]
+struct Play {
+    /// Names, prefixes such as 'flood-*', or core, rest or all
+    #[arg(required = true)]
+    names: Vec<String>,
+    /// The ballast program to score [default: the one beside this program]
+    #[arg(long, value_name = "PROGRAM")]
+    binary: Option<PathBuf>,
+    /// Where results.json goes, and a folder with each run's report and logs; runs add up there
+    #[arg(long, value_name = "DIR", default_value = "target/scoreboard")]
+    output: PathBuf,
+    /// How many times to play each
+    #[arg(long, default_value_t = 1)]
+    runs: u64,
+    /// Decides the load and the random stalls of the first run; each further run adds one
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// For development: 5 s healthy, 15 s of the incident, and small volumes
+    #[arg(long)]
+    quick: bool,
+    /// The healthy time before the onset [default: 15s]
+    #[arg(long, value_parser = parse_duration)]
+    healthy: Option<Duration>,
+    /// The time from the onset, instead of the incident's own
+    #[arg(long, value_parser = parse_duration)]
+    duration: Option<Duration>,
+    /// The size of each of the 16 volumes, instead of the incident's own
+    #[arg(long, value_name = "MIB")]
+    volume_mib: Option<u64>,
+    /// The hardware, instead of the incident's own
+    #[arg(long)]
+    hardware: Option<Hardware>,
+    #[command(flatten)]
+    labels: Labels,
+}
+
+/// What results are judged by.
+struct Standard {
+    catalogue: Catalogue,
+    baseline: Option<Results>,
+}
+
+fn main() -> anyhow::Result<()> {
+    let Arguments { incidents, baseline, command } = Arguments::parse();
+    let read = |path: &Path| Catalogue::parse(&fs::read_to_string(path)?);
+    let catalogue = match incidents {
+        Some(path) => read(&path).with_context(|| format!("cannot use {}", path.display()))?,
+        None => Catalogue::built_in(),
+    };
+    let standard =
+        Standard { catalogue, baseline: baseline.as_deref().map(Results::load).transpose()? };
+    match command {
+        Command::Play(play) => play.run(&standard)?,
+        Command::List => standard.catalogue.incidents().iter().for_each(describe),
+        Command::Figures => FIGURES.iter().for_each(|(name, what)| println!("{name:<21}{what}")),
+        Command::Import { results, labels } => import(&standard, &results, &labels)?,
+    }
+    Ok(())
+}
+
+fn describe(incident: &Incident) {
+    let targets = Vec::from_iter(incident.targets.iter().map(ToString::to_string));
+    let core = if incident.core { " (core)" } else { "" };
+    println!("{}{core}\n    {}\n    {}", incident.name, incident.about, targets.join(", "));
+}
+
+fn import(standard: &Standard, path: &Path, labels: &Labels) -> anyhow::Result<()> {
+    let mut results = labels.open(path)?;
+    for line in io::read_to_string(io::stdin())?.lines().filter(|it| it.starts_with("run ")) {
+        results.runs.push(line.parse().with_context(|| format!("cannot read `{line}`"))?);
+    }
+    standard.save(&results, path)?;
+    standard.print_verdicts(&results);
+    Ok(())
+}
+
+impl Labels {
+    /// The results so far, if there are any, under these labels.
+    fn open(&self, path: &Path) -> anyhow::Result<Results> {
+        let mut results = if path.exists() { Results::load(path)? } else { Results::default() };
+        results.build = self.build.clone().unwrap_or(results.build);
+        results.machine = self.machine.clone().unwrap_or(results.machine);
+        Ok(results)
+    }
+}
+
+impl Standard {
+    fn save(&self, results: &Results, path: &Path) -> anyhow::Result<()> {
+        results.save(path, &results.judge(&self.catalogue, self.baseline.as_ref()))
+    }
+
+    fn print_verdicts(&self, results: &Results) {
+        let show = |value: Option<f64>| value.map_or("none".into(), |it| it.to_string());
+        for it in results.judge(&self.catalogue, self.baseline.as_ref()) {
+            let mut worst = show(it.worst);
+            if it.worst_without_freezes != it.worst {
+                worst += &format!(" ({} without freezes)", show(it.worst_without_freezes));
+            }
+            eprintln!("{:<11}{:<24}{:<32} {worst}", it.verdict, it.incident, it.target);
+        }
+    }
+}
+
+impl Play {
+    fn run(&self, standard: &Standard) -> anyhow::Result<()> {
+        let selections = self.names.iter().map(|word| standard.catalogue.select(word));
+        let incidents = selections.collect::<anyhow::Result<Vec<_>>>()?.concat();
+        let (settings, path) = (self.settings()?, self.output.join("results.json"));
+        fs::create_dir_all(&self.output)?;
+        let mut results = self.labels.open(&path)?;
+        if results.machine.is_empty() {
+            let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+            results.machine = format!("{cores} cores");
+        }
+        let earlier = results.runs.len();
+        for seed in (self.seed..).take(self.runs.try_into()?) {
+            for incident in &incidents {
+                let number = results.runs_of(&incident.name).count() + 1;
+                let folder = self.output.join(format!("{}.{number}", incident.name));
+                let run = self.play(incident, &Settings { seed, ..settings.clone() }, &folder);
+                println!("{run}");
+                results.runs.push(run);
+                standard.save(&results, &path)?;
+            }
+        }
+        results.runs.drain(..earlier);
+        standard.print_verdicts(&results);
+        let failed = results.runs.iter().filter(|run| run.figure("failures") != Some(0.0)).count();
+        ensure!(
+            failed == 0,
+            "{failed} runs had failures or did not finish; see {}",
+            self.output.display()
+        );
+        Ok(())
+    }
+
+    /// A run that cannot be finished is kept with no figures, so that it misses every target.
+    fn play(&self, incident: &Incident, settings: &Settings, folder: &Path) -> Run {
+        let small = incident.volume_mib.min(QUICK_VOLUME_MIB);
+        let played = Incident {
+            hardware: self.hardware.unwrap_or(incident.hardware),
+            volume_mib: self
+                .volume_mib
+                .or(self.quick.then_some(small))
+                .unwrap_or(incident.volume_mib),
+            ..incident.clone()
+        };
+        let altered = (played.hardware, played.volume_mib)
+            != (incident.hardware, incident.volume_mib)
+            || (settings.healthy, settings.duration) != (HEALTHY, None);
+        let run = scoreboard::play(&played, settings, folder).unwrap_or_else(|error| {
+            eprintln!("{} did not finish: {error:#}", incident.name);
+            Run { incident: incident.name.clone(), ..Run::default() }
+        });
+        Run { altered, ..run }
+    }
+
+    fn settings(&self) -> anyhow::Result<Settings> {
+        ensure!(rustix::process::geteuid().is_root(), "FUSE disks and cut links need root");
+        let beside = |name| anyhow::Ok(std::env::current_exe()?.with_file_name(name));
+        let find = |path: PathBuf| {
+            path.canonicalize().with_context(|| format!("cannot find {}", path.display()))
+        };
+        let healthy = self.healthy.unwrap_or(if self.quick { QUICK_HEALTHY } else { HEALTHY });
+        let duration = self.duration.or(self.quick.then_some(QUICK_DURATION));
+        ensure!(!healthy.is_zero() && duration != Some(Duration::ZERO), "a window cannot be empty");
+        Ok(Settings {
+            binary: find(self.binary.clone().unwrap_or(beside("ballast")?))?,
+            fault_disk: find(beside("fault-disk")?)?,
+            healthy,
+            duration,
+            seed: self.seed,
+        })
+    }
+}

@@ -1,0 +1,75 @@
+//! Neighbours that ask for more than the cluster has to give.
+
+use std::time::Duration;
+
+use super::figures::{MIB, Sheet};
+use super::incident::{Flood, Requests};
+use super::setup::Volumes;
+use crate::bench::{self, Fleet, Pace, REQUESTS, Record, Workload};
+
+/// Once the tenants have stopped, a closed loop gets this long to speed up, and is then timed alone.
+const SETTLING: Duration = Duration::from_secs(3);
+const ALONE: Duration = Duration::from_secs(5);
+
+impl Flood {
+    /// The volumes that it is sent to.
+    pub(super) fn volumes(&self) -> Volumes<'static> {
+        Volumes {
+            prefix: "flood",
+            count: self.volumes,
+            mib: self.volume_mib,
+            gateway: self.gateway,
+        }
+    }
+
+    /// Floods beside the tenants for `duration`. `peak` is the cluster's, if it was measured.
+    pub(super) fn run(
+        &self,
+        fleet: &mut Fleet,
+        duration: Duration,
+        peak: Option<f64>,
+    ) -> Result<Record, bench::Error> {
+        let (pace, end) = match self.peak_share.zip(peak) {
+            Some((share, peak)) => (Pace::Rate(share * peak), duration),
+            None => (Pace::Depth(self.depth), duration + SETTLING + ALONE),
+        };
+        let usual = Workload::default();
+        let workload = Workload {
+            pace,
+            write_share: match self.requests {
+                Requests::Reads => 0.0,
+                Requests::Writes | Requests::Trims => 1.0,
+                Requests::Mixed => usual.write_share,
+            },
+            trims: self.requests == Requests::Trims,
+            sizes: vec![(self.request_kib << 10, 1)],
+            volume_skew: 0.0,
+            ..usual
+        };
+        Ok(fleet.run(&workload, |control| control.sleep_until(end))?.0)
+    }
+
+    /// Enters the figures of what [`Flood::run`] returned.
+    pub(super) fn enter(
+        &self,
+        sheet: &mut Sheet,
+        record: &Record,
+        duration: Duration,
+        peak: Option<f64>,
+    ) {
+        let rate = |start, length| {
+            record.answered_in(&(start..start + length)) as f64 / length.as_secs_f64()
+        };
+        let shared = rate(Duration::ZERO, duration);
+        let alone = self.peak_share.and(peak).unwrap_or_else(|| rate(duration + SETTLING, ALONE));
+        sheet.enter("flood_per_s", shared);
+        sheet.enter("flood_mib_s", shared * f64::from(self.request_kib << 10) / MIB);
+        sheet.enter("flood_kept_pct", 100.0 * shared / alone);
+        let window = Duration::ZERO..duration;
+        sheet.enter("flood_longest_ms", record.figures(REQUESTS, &window).max_ms);
+        let counts = record.volumes.iter().map(|(_, it)| it.due_in(REQUESTS, &window).count());
+        if let (Some(least), Some(most)) = (counts.clone().min(), counts.max()) {
+            sheet.enter("flood_spread_pct", 100.0 * (most - least) as f64 / least as f64);
+        }
+    }
+}

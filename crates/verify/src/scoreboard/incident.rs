@@ -1,0 +1,258 @@
+//! What an incident is made of. The comments here are the reference for `incidents.toml`.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use serde::Deserialize;
+
+use super::Target;
+use super::script::Line;
+
+const BUILT_IN: &str = include_str!("../../incidents.toml");
+/// The keys that `like` does not pass on.
+const OWN_KEYS: [&str; 3] = ["name", "about", "core"];
+
+/// One row of the scoreboard.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Incident {
+    pub name: String,
+    /// What happens, in one sentence.
+    pub about: String,
+    /// Whether it is among the few that are played three times for every release.
+    pub core: bool,
+    /// An earlier incident, which supplies every key that this one leaves out.
+    pub like: Option<String>,
+    pub hardware: Hardware,
+    pub nodes: usize,
+    /// Deals the nodes into so many failure domains, which faults can name as `rack-N`.
+    pub racks: Option<usize>,
+    /// The size of each of the tenants' volumes, which are filled first.
+    pub volume_mib: u64,
+    /// The time from the onset to the end, or the limit on it if `ends` says otherwise.
+    pub seconds: u64,
+    pub ends: Ending,
+    pub load: Load,
+    pub flood: Option<Flood>,
+    /// Actions that are taken before the healthy window.
+    pub before: Vec<String>,
+    /// Actions with their times from the onset.
+    pub faults: Vec<Line>,
+    pub stalls: Option<Stalls>,
+    /// The nodes that deserve blame. Requests to groups with two of them are timed apart.
+    pub sick: Option<String>,
+    /// Besides these, every incident must end with no failed request.
+    pub targets: Vec<Target>,
+}
+
+/// What the cluster runs on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Hardware {
+    /// Disks in memory, and loopback
+    #[default]
+    Memory,
+    /// Disks of 200 MiB/s and 20,000 operations a second
+    Limited,
+    /// Files on this machine's own disk, in /var/tmp
+    RealDisk,
+    /// Disks that take 5 ms for every operation
+    SlowDisks,
+}
+
+/// What ends an incident.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Ending {
+    /// Its `seconds` are up.
+    #[default]
+    OnTime,
+    /// Data has been copied, and every group is clean again.
+    Repaired,
+    /// A scrub that starts at the onset has finished.
+    Scrubbed,
+}
+
+/// The tenants whose latency is scored: an open loop of 70% writes on skewed volumes.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    /// Requests a second.
+    pub rate: f64,
+    /// Takes the place of `rate`: a share of the peak, which is measured first.
+    pub peak_share: Option<f64>,
+    /// For a tenth of the time, each volume runs at this multiple of its rate when calm.
+    pub bursts: f64,
+    /// Whether sizes range from a sector to 256 KiB. Otherwise all are 4 KiB.
+    pub mixed_sizes: bool,
+}
+
+/// Neighbours that start at the onset, and go on alone for a while after the end.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Flood {
+    pub volumes: usize,
+    pub volume_mib: u64,
+    pub requests: Requests,
+    pub request_kib: u32,
+    /// How many requests each volume keeps in flight.
+    pub depth: usize,
+    /// Takes the place of `depth`: an open loop at this multiple of the peak.
+    pub peak_share: Option<f64>,
+    /// The tenants are on gateway 0.
+    pub gateway: usize,
+}
+
+/// What a flood sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Requests {
+    Reads,
+    Writes,
+    Trims,
+    /// The tenants' own mix.
+    Mixed,
+}
+
+/// Random nodes' disks or processes stall at random times, for 10 to 300 ms.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stalls {
+    pub per_second: f64,
+    /// Whether each waits for the one before it to end.
+    #[serde(default)]
+    pub one_at_a_time: bool,
+}
+
+impl Default for Incident {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            about: String::new(),
+            core: false,
+            like: None,
+            hardware: Hardware::default(),
+            nodes: 9,
+            racks: None,
+            volume_mib: 128,
+            seconds: 60,
+            ends: Ending::default(),
+            load: Load::default(),
+            flood: None,
+            before: Vec::new(),
+            faults: Vec::new(),
+            stalls: None,
+            sick: None,
+            targets: Vec::new(),
+        }
+    }
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self { rate: 4000.0, peak_share: None, bursts: 1.0, mixed_sizes: false }
+    }
+}
+
+impl Default for Flood {
+    fn default() -> Self {
+        Self {
+            volumes: 4,
+            volume_mib: 256,
+            requests: Requests::Writes,
+            request_kib: 4,
+            depth: 128,
+            peak_share: None,
+            gateway: 0,
+        }
+    }
+}
+
+impl Incident {
+    /// The time from the onset to the end, at most.
+    pub fn duration(&self) -> Duration {
+        Duration::from_secs(self.seconds)
+    }
+}
+
+/// Every incident, in the order of the table.
+pub struct Catalogue(Vec<Incident>);
+
+impl Catalogue {
+    /// The project's own table.
+    pub fn built_in() -> Self {
+        Self::parse(BUILT_IN).expect("the built-in incidents are valid")
+    }
+
+    /// Reads a table in the form of `incidents.toml`.
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        #[derive(Deserialize)]
+        struct File {
+            incident: Vec<toml::Table>,
+        }
+        let mut rows: Vec<(toml::Table, Incident)> = Vec::new();
+        for mut table in toml::from_str::<File>(text)?.incident {
+            if let Some(like) = table.get("like").and_then(toml::Value::as_str) {
+                let found = rows.iter().find(|(_, earlier)| earlier.name == like);
+                let (model, _) = found.with_context(|| format!("no earlier incident is {like}"))?;
+                for (key, value) in model.iter().filter(|it| !OWN_KEYS.contains(&it.0.as_str())) {
+                    table.entry(key).or_insert_with(|| value.clone());
+                }
+            }
+            let name = table.get("name").context("an incident has no name")?;
+            let mut incident: Incident =
+                table.clone().try_into().with_context(|| format!("in the incident {name}"))?;
+            ensure!(rows.iter().all(|it| it.1.name != incident.name), "two incidents are {name}");
+            incident.targets.push("failures <= 0".parse()?);
+            rows.push((table, incident));
+        }
+        Ok(Self(rows.into_iter().map(|(_, incident)| incident).collect()))
+    }
+
+    /// In the order of the table.
+    pub fn incidents(&self) -> &[Incident] {
+        &self.0
+    }
+
+    /// The incident of exactly this name.
+    pub fn get(&self, name: &str) -> Option<&Incident> {
+        self.0.iter().find(|incident| incident.name == name)
+    }
+
+    /// Those that a word stands for: a name, a prefix and `*`, `core`, `rest` or `all`.
+    pub fn select(&self, word: &str) -> anyhow::Result<Vec<&Incident>> {
+        let is_meant = |incident: &&Incident| match (word, word.strip_suffix('*')) {
+            ("all", _) => true,
+            ("core", _) => incident.core,
+            ("rest", _) => !incident.core,
+            (_, Some(prefix)) => incident.name.starts_with(prefix),
+            _ => incident.name == word,
+        };
+        match Vec::from_iter(self.0.iter().filter(is_meant)) {
+            none if none.is_empty() => bail!("there is no incident {word}; see `scoreboard list`"),
+            some => Ok(some),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_built_in_target_refers_to_incidents_that_exist() {
+        let catalogue = Catalogue::built_in();
+        let targets = catalogue.incidents().iter().flat_map(|incident| &incident.targets);
+        for name in targets.filter_map(Target::other_incident) {
+            assert!(catalogue.get(name).is_some(), "{name}");
+        }
+    }
+
+    #[test]
+    fn an_incident_takes_what_it_leaves_out_from_the_one_that_it_is_like() {
+        let text = "[[incident]]\nname = 'a'\ncore = true\nnodes = 24\nseconds = 5\n\
+            [[incident]]\nname = 'b'\nlike = 'a'\nseconds = 7";
+        let b = Catalogue::parse(text).unwrap().get("b").unwrap().clone();
+        assert_eq!((b.nodes, b.seconds, b.core, b.targets.len()), (24, 7, false, 1));
+    }
+}

@@ -1,0 +1,127 @@
+//! The tenants' latency from the onset on, against the same cluster while it was healthy.
+//!
+//! A p99 of few requests is mostly noise. So within each window of time, the volumes that had
+//! under [`MIN_REQUESTS`] are pooled, and each of them is given the pool's p99.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::figures::Sheet;
+use crate::bench::{Figures, Kind, REQUESTS, Record, Sample};
+
+const MIN_REQUESTS: usize = 10_000;
+const WINDOW: Duration = Duration::from_secs(10);
+
+/// The requests of a run that are counted.
+pub struct Latencies<'a> {
+    pub record: &'a Record,
+    pub counts: &'a dyn Fn(Sample) -> bool,
+}
+
+impl Latencies<'_> {
+    /// Enters every figure that depends on which requests are counted.
+    pub fn enter(&self, sheet: &mut Sheet, healthy: &Range<Duration>, sick: &Range<Duration>) {
+        let (before, during) = (self.fleet(REQUESTS, healthy), self.fleet(REQUESTS, sick));
+        if before.count == 0 || during.count == 0 {
+            return;
+        }
+        sheet.enter("healthy_p99_ms", before.p99_ms);
+        sheet.enter("p99_ms", during.p99_ms);
+        sheet.enter("p999_ms", during.p999_ms);
+        sheet.enter("p99_x", during.p99_ms / before.p99_ms);
+        sheet.enter("p999_x", during.p999_ms / before.p999_ms);
+        sheet.enter("longest_ms", during.max_ms);
+        sheet.enter("extra_wait_ms", (during.max_ms - before.max_ms).max(0.0));
+
+        let baselines = self.volumes_p99(healthy);
+        let worst_volume = |window: &Range<Duration>| {
+            let pairs = self.volumes_p99(window).into_iter().zip(&baselines);
+            pairs.map(|(during, before)| during / before).fold(0.0, f64::max)
+        };
+        sheet.enter("volume_p99_x", worst_volume(sick));
+        sheet.enter("window_p99_x", windows(sick).map(|it| worst_volume(&it)).fold(0.0, f64::max));
+
+        let is_late = |it: &Sample| it.latency().as_secs_f64() * 1000.0 > 2.0 * before.p99_ms;
+        let late = self.samples(REQUESTS, sick).filter(is_late).count();
+        sheet.enter("late_pct", 100.0 * late as f64 / during.count as f64);
+        let apart: Vec<_> = self.samples(&[Kind::Apart], sick).collect();
+        if !apart.is_empty() {
+            sheet.enter("two_sick_slow_s", slow_seconds(&apart, is_late) as f64);
+            sheet.enter("two_sick_longest_ms", Figures::of(apart.into_iter()).max_ms);
+        }
+    }
+
+    fn samples(&self, kinds: &[Kind], window: &Range<Duration>) -> impl Iterator<Item = Sample> {
+        let volumes = self.record.volumes.iter();
+        volumes.flat_map(|(_, trace)| trace.due_in(kinds, window)).filter(|it| (self.counts)(*it))
+    }
+
+    fn fleet(&self, kinds: &[Kind], window: &Range<Duration>) -> Figures {
+        Figures::of(self.samples(kinds, window))
+    }
+
+    fn volumes_p99(&self, window: &Range<Duration>) -> Vec<f64> {
+        let counted = |it: &Sample| (self.counts)(*it);
+        let traces = self.record.volumes.iter().map(|(_, trace)| trace);
+        let volumes: Vec<Vec<_>> =
+            traces.map(|it| it.due_in(REQUESTS, window).filter(counted).collect()).collect();
+        let is_small = |samples: &&Vec<Sample>| samples.len() < MIN_REQUESTS;
+        let pool = Figures::of(volumes.iter().filter(is_small).flatten().copied());
+        let figures = |it| if is_small(&it) { pool } else { Figures::of(it.iter().copied()) };
+        volumes.iter().map(|samples| figures(samples).p99_ms).collect()
+    }
+}
+
+/// Windows of 10 s that cover `whole`. The last one ends with it, and so may overlap another.
+fn windows(whole: &Range<Duration>) -> impl Iterator<Item = Range<Duration>> {
+    let last = whole.end.saturating_sub(WINDOW).max(whole.start);
+    let starts = (0..).map(|index| whole.start + WINDOW * index).take_while(move |it| *it < last);
+    starts.chain([last]).map(|start| start..whole.end.min(start + WINDOW))
+}
+
+/// In how many seconds more than a tenth of the requests were late.
+fn slow_seconds(samples: &[Sample], is_late: impl Fn(&Sample) -> bool) -> usize {
+    let mut samples = samples.to_vec();
+    samples.sort_by_key(|sample| sample.due());
+    let seconds = samples.chunk_by(|a, b| a.due().as_secs() == b.due().as_secs());
+    seconds.filter(|it| 10 * it.iter().filter(|sample| is_late(sample)).count() > it.len()).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bench::Trace;
+
+    const HEALTHY: Range<Duration> = Duration::ZERO..Duration::from_secs(20);
+    const SICK: Range<Duration> = HEALTHY.end..Duration::from_secs(40);
+
+    /// Every request takes 1 ms, but for the last `slow`, which take 50.
+    fn volume(per_second: u32, slow: u32) -> (String, Trace) {
+        let (mut trace, count) = (Trace::default(), 40 * per_second);
+        for number in 0..count {
+            let due = Duration::from_secs(1) * number / per_second;
+            let latency = Duration::from_millis(if number + slow < count { 1 } else { 50 });
+            trace.push(Kind::Write, Sample::new(due, due + latency));
+        }
+        (String::new(), trace)
+    }
+
+    fn figures(volumes: Vec<(String, Trace)>, counts: &dyn Fn(Sample) -> bool) -> [f64; 2] {
+        let (record, mut sheet) = (Record { duration: SICK.end, volumes }, Sheet::default());
+        Latencies { record: &record, counts }.enter(&mut sheet, &HEALTHY, &SICK);
+        ["volume_p99_x", "extra_wait_ms"].map(|name| sheet.get(name).unwrap())
+    }
+
+    #[test]
+    fn a_small_volume_is_judged_with_its_pool_and_a_large_one_alone() {
+        assert_eq!(figures(vec![volume(400, 0), volume(10, 10)], &|_| true), [1.0, 49.0]);
+        assert_eq!(figures(vec![volume(5000, 0), volume(500, 101)], &|_| true), [50.0, 49.0]);
+        assert_eq!(figures(vec![volume(5000, 0), volume(10, 10)], &|_| true), [50.0, 49.0]);
+    }
+
+    #[test]
+    fn requests_that_are_left_out_affect_no_figure() {
+        let counts = |sample: Sample| sample.due() < Duration::from_secs(39);
+        assert_eq!(figures(vec![volume(500, 500)], &counts), [1.0, 0.0]);
+    }
+}

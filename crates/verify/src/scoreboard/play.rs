@@ -1,0 +1,321 @@
+//! One run: a warm-up, a healthy window, the incident, and then a check of every byte.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, Scope, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use serde_json::json;
+
+use super::Run;
+use super::figures::{MIB, Sheet, increases};
+use super::freeze::Freezes;
+use super::incident::{Ending, Incident, Requests};
+use super::latency::Latencies;
+use super::script::{Names, Script};
+use super::setup::{self, Volumes};
+use super::watch::{Poll, Watch};
+use crate::bench::{Census, Control, Fleet, Meter, Observed, REQUESTS, Record, Report};
+use crate::cluster::{self, Cluster, Status, Usage};
+
+const WARM_UP: Duration = Duration::from_secs(2);
+const NAP: Duration = Duration::from_millis(20);
+/// How long the cluster is given to answer `status`, or to settle before a run.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// These undo every fault but a death, and lift the hardware's limits.
+const HEALING: [&str; 5] = [
+    "resume everyone",
+    "heal-links",
+    "disk nodes heal",
+    "disk nodes limit 0 0",
+    "disk nodes latency 0",
+];
+
+/// How an incident is played.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The `ballast` program, of any build.
+    pub binary: PathBuf,
+    /// The `fault-disk` program.
+    pub fault_disk: PathBuf,
+    /// The time before the onset that the incident is compared with.
+    pub healthy: Duration,
+    /// Takes the place of the incident's own length.
+    pub duration: Option<Duration>,
+    /// Decides the load and the random stalls.
+    pub seed: u64,
+}
+
+/// Plays the incident on a cluster of its own, and leaves its report and logs in `folder`.
+pub fn play(incident: &Incident, settings: &Settings, folder: &Path) -> anyhow::Result<Run> {
+    fs::create_dir_all(folder)?;
+    let cluster = setup::start(incident, settings)?;
+    let run = Play::prepare(&cluster, incident, settings)
+        .and_then(|(play, fleets)| play.run(fleets, folder));
+    cluster.copy_logs(folder)?;
+    run
+}
+
+struct Play<'a> {
+    cluster: &'a Cluster,
+    incident: &'a Incident,
+    names: Names,
+    script: Script,
+    sick: Vec<String>,
+    peak: Option<f64>,
+    seed: u64,
+    onset: Duration,
+    duration: Duration,
+}
+
+struct Fleets {
+    tenants: Fleet,
+    flood: Option<Fleet>,
+}
+
+/// What was seen while the tenants ran, apart from their requests.
+struct Notes {
+    polls: Vec<Poll>,
+    freezes: Option<Freezes>,
+    /// When each step of the script was taken.
+    step_times: Vec<Duration>,
+    scrub: Option<Duration>,
+    /// At the onset and at the end.
+    usage: [(Census, Meter); 2],
+}
+
+impl<'a> Play<'a> {
+    fn prepare(
+        cluster: &'a Cluster,
+        incident: &'a Incident,
+        settings: &Settings,
+    ) -> anyhow::Result<(Self, Fleets)> {
+        let volumes = Volumes::tenants(incident);
+        let mut tenants = volumes.create(cluster)?;
+        let flood = incident.flood.map(|flood| flood.volumes().create(cluster)).transpose()?;
+        cluster.wait_healthy(PATIENCE)?;
+        let names = Names::of(cluster)?;
+        let sick = incident.sick.as_ref().map_or_else(Vec::new, |list| names.resolve(list));
+        if sick.len() > 1 {
+            volumes.set_apart(cluster, &mut tenants, &sick)?;
+        }
+        let before = incident.before.iter().map(String::as_str);
+        for action in incident.hardware.actions().iter().copied().chain(before) {
+            names.action(action)?.perform(Some(cluster))?;
+        }
+        let share = incident.load.peak_share.or(incident.flood.and_then(|it| it.peak_share));
+        let peak = share.map(|_| setup::measure_peak(&mut tenants)).transpose()?;
+        tenants.use_threads(incident.load.threads());
+        let (seed, onset) = (settings.seed, WARM_UP + settings.healthy);
+        let duration = settings.duration.unwrap_or(incident.duration());
+        let script = Script::new(incident, &names, duration, seed)?;
+        let play = Self { cluster, incident, names, script, sick, peak, seed, onset, duration };
+        Ok((play, Fleets { tenants, flood }))
+    }
+
+    fn run(&self, mut fleets: Fleets, folder: &Path) -> anyhow::Result<Run> {
+        let workload = self.incident.load.workload(self.peak, self.seed);
+        let before = self.status()?;
+        let (record, notes, after, flooded) = thread::scope(|scope| {
+            let flood = self.incident.flood.zip(fleets.flood.as_mut()).map(|(flood, fleet)| {
+                scope.spawn(move || {
+                    thread::sleep(self.onset);
+                    flood.run(fleet, self.duration, self.peak)
+                })
+            });
+            let (record, seen) = fleets.tenants.run(&workload, |control| {
+                let seen = self.observe(control).and_then(|notes| Ok((notes, self.status()?)));
+                // What is still waiting can end now, but the flood keeps its hardware.
+                self.perform(&HEALING[..3]).and(seen)
+            })?;
+            let (notes, after) = seen?;
+            anyhow::Ok((record, notes, after, flood.map(join).transpose()?))
+        })?;
+
+        let mut run = self.score(&record, &notes, [&before, &after]);
+        if let Some((flood, flooded)) = self.incident.flood.zip(flooded.as_ref()) {
+            flood.enter(&mut run.figures, flooded, self.duration, self.peak);
+        }
+        let mut report = Report::new(&record, &workload, WARM_UP, Some(self.onset));
+        self.perform(&HEALING)?;
+        for check in flooded.into_iter().chain(self.read_back(&mut fleets)?) {
+            report.add_failures(&check);
+        }
+        let crashed = self.crashed()?;
+        run.figures.enter("failures", report.tally.failures() as f64 + crashed.len() as f64);
+        report.complaints.extend(crashed.iter().map(|name| format!("{name} has crashed")));
+        report.complaints.iter().for_each(|complaint| eprintln!("{complaint}"));
+        self.keep(folder, &run, &report, &notes)?;
+        Ok(run)
+    }
+
+    /// Runs the script, with the probes beside it.
+    fn observe(&self, control: &Control) -> anyhow::Result<Notes> {
+        let (watch, over) = (Watch::default(), AtomicBool::new(false));
+        let notes = thread::scope(|scope| {
+            scope.spawn(|| watch.run(self.cluster, control, &over));
+            let probe = scope.spawn(|| Freezes::probe(control, &over));
+            let notes = self.conduct(scope, control, &watch);
+            over.store(true, Relaxed);
+            anyhow::Ok(Notes { freezes: join(probe), ..notes? })
+        })?;
+        Ok(Notes { polls: watch.finish(), ..notes })
+    }
+
+    fn conduct<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        control: &Control,
+        watch: &Watch,
+    ) -> anyhow::Result<Notes> {
+        let usage = || (Census::take(self.cluster), Meter::read(self.cluster));
+        // Reading /proc takes a while, and must not delay the first step.
+        control.sleep_until(self.onset - 5 * NAP);
+        let at_onset = usage();
+        control.sleep_until(self.onset);
+        let scrub = (self.incident.ends == Ending::Scrubbed).then(|| scope.spawn(|| self.scrub()));
+        let has_ended = || match self.incident.ends {
+            Ending::OnTime => false,
+            Ending::Repaired => watch.is_repaired(self.onset),
+            Ending::Scrubbed => scrub.as_ref().is_some_and(ScopedJoinHandle::is_finished),
+        };
+        let goes_on_until = |time: Duration| {
+            while control.elapsed() < time && !has_ended() {
+                control.sleep_until(time.min(control.elapsed() + NAP));
+            }
+            !has_ended()
+        };
+        let mut step_times = Vec::new();
+        for (_, action) in
+            self.script.steps.iter().take_while(|it| goes_on_until(self.onset + it.0))
+        {
+            step_times.push(control.elapsed());
+            action.perform(Some(self.cluster)).with_context(|| format!("cannot {action}"))?;
+        }
+        goes_on_until(self.onset + self.duration);
+        control.stop();
+        let usage = [at_onset, usage()];
+        let scrub = scrub.and_then(join);
+        Ok(Notes { polls: Vec::new(), freezes: None, step_times, scrub, usage })
+    }
+
+    /// How long a scrub took, if it ended within the incident and found nothing.
+    fn scrub(&self) -> Option<Duration> {
+        let (start, limit) = (Instant::now(), self.duration.as_secs().to_string());
+        let scrub = self.cluster.command("scrub --wait --json");
+        let mut command = std::process::Command::new("timeout");
+        command.arg(limit).arg(scrub.get_program()).args(scrub.get_args());
+        let found: cluster::Scrub =
+            serde_json::from_str(&cluster::output_of(&mut command).ok()?).ok()?;
+        (found.corrupt == 0).then(|| start.elapsed())
+    }
+
+    fn score(&self, record: &Record, notes: &Notes, [before, after]: [&Status; 2]) -> Run {
+        let (healthy, sick) = (WARM_UP..self.onset, self.onset..record.duration);
+        let length = sick.end - sick.start;
+        let mut figures = Sheet::default();
+        figures.enter("seconds", length.as_secs_f64());
+        figures.enter("peak_per_s", self.peak.unwrap_or(f64::NAN));
+        let due = record.figures(REQUESTS, &sick).count;
+        figures.enter("served_pct", 100.0 * record.answered_in(&sick) as f64 / due as f64);
+        Latencies { record, counts: &|_| true }.enter(&mut figures, &healthy, &sick);
+        let mut without_freezes = Sheet::default();
+        if let Some(freezes) = &notes.freezes {
+            figures.enter("freezes", freezes.lengths().count() as f64);
+            figures.enter(
+                "freeze_ms",
+                freezes.lengths().max().unwrap_or_default().as_secs_f64() * 1e3,
+            );
+            let counts = &|sample| !freezes.explain(sample);
+            Latencies { record, counts }.enter(&mut without_freezes, &healthy, &sick);
+        }
+        figures.enter_blame(before, after, &self.sick);
+        figures.enter_polls(
+            &notes.polls,
+            &sick,
+            notes.step_times.last().copied().unwrap_or(sick.start),
+        );
+        figures.enter_stalls(&self.script.stalls, self.incident.nodes, length);
+        if self.incident.ends == Ending::Repaired {
+            figures.enter_repair(&notes.polls, self.onset);
+        }
+        figures.enter("scrub_s", notes.scrub.map_or(f64::NAN, |it| it.as_secs_f64()));
+        self.enter_usage(&mut figures, notes, &sick);
+        Run {
+            incident: self.incident.name.clone(),
+            altered: false,
+            without_freezes: without_freezes.differing_from(&figures),
+            figures,
+            lagged: increases(before, after, |node| node.times_lagging),
+            sidelined: increases(before, after, |node| node.times_sidelined),
+        }
+    }
+
+    fn enter_usage(&self, figures: &mut Sheet, notes: &Notes, sick: &Range<Duration>) {
+        let [(early_census, early_meter), (census, meter)] = &notes.usage;
+        let mut observed = Observed::default();
+        observed.count_usage(early_meter, meter, (sick.end - sick.start).as_secs_f64(), 0.0);
+        figures.enter("cores", observed.cores);
+        let others = census.since(early_census);
+        figures.enter("others_cores", others.programs + others.stolen);
+        for (role, figure) in [("node", "node_mib"), ("gateway", "gateway_mib")] {
+            let processes = self.cluster.processes().into_iter().filter(|it| it.role == role);
+            let most = processes.filter_map(|it| Usage::peak_resident_bytes(it.pid)).max();
+            figures.enter(figure, most.map_or(f64::NAN, |bytes| bytes as f64 / MIB));
+        }
+    }
+
+    /// Checks every byte of every volume, but for those that a flood has trimmed.
+    fn read_back(&self, fleets: &mut Fleets) -> anyhow::Result<Vec<Record>> {
+        let is_trimmed = self.incident.flood.is_some_and(|it| it.requests == Requests::Trims);
+        let flood = fleets.flood.as_mut().filter(|_| !is_trimmed);
+        let read_back = |fleet: &mut Fleet| {
+            fleet.use_threads(setup::MANY_THREADS);
+            Ok(fleet.read_back(drop)?)
+        };
+        [&mut fleets.tenants].into_iter().chain(flood).map(read_back).collect()
+    }
+
+    /// The daemons that are gone, though no action ended them.
+    fn crashed(&self) -> anyhow::Result<Vec<String>> {
+        let mut crashed = Vec::new();
+        for name in self.cluster.everyone() {
+            let was_ended = self.script.steps.iter().any(|(_, action)| action.ends(&name));
+            if !was_ended && !self.cluster.is_alive(&name)? {
+                crashed.push(name);
+            }
+        }
+        Ok(crashed)
+    }
+
+    fn keep(&self, folder: &Path, run: &Run, report: &Report, notes: &Notes) -> anyhow::Result<()> {
+        let steps = self.script.steps.iter().zip(&notes.step_times);
+        let steps = Vec::from_iter(steps.map(|((_, it), at)| (at.as_secs_f64(), it.to_string())));
+        let whole = json!({
+            "run": run, "seed": self.seed, "onset_s": self.onset.as_secs_f64(), "steps": steps,
+            "freezes": notes.freezes, "polls": notes.polls, "report": report,
+        });
+        fs::write(folder.join("report.json"), whole.to_string())?;
+        fs::write(folder.join("latency.svg"), report.plot().to_string())?;
+        for command in ["events", "status"] {
+            let text = self.cluster.run(command).unwrap_or_else(|error| error.to_string());
+            fs::write(folder.join(format!("{command}.txt")), text)?;
+        }
+        Ok(())
+    }
+
+    fn perform(&self, actions: &[&str]) -> anyhow::Result<()> {
+        actions.iter().try_for_each(|it| Ok(self.names.action(it)?.perform(Some(self.cluster))?))
+    }
+
+    fn status(&self) -> anyhow::Result<Status> {
+        Ok(self.cluster.wait_until("an answer to `status`", PATIENCE, |_| true)?)
+    }
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().expect("no panic")
+}

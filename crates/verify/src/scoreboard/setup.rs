@@ -1,0 +1,143 @@
+//! Brings a cluster and its volumes to the state in which an incident finds them.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+
+use super::incident::{Hardware, Incident, Load};
+use super::play::Settings;
+use crate::bench::{CHUNK, Fleet, Layout, Pace, Workload};
+use crate::cluster::{Cluster, Injector, Options};
+
+pub const TENANTS: usize = 16;
+const MIB: u64 = 1 << 20;
+const MIN_DISK_SIZE: u64 = 4 << 30;
+/// Lengths and their weights.
+const MIXED_SIZES: [(u32, u32); 6] =
+    [(512, 5), (4 << 10, 60), (8 << 10, 10), (16 << 10, 12), (64 << 10, 10), (256 << 10, 3)];
+/// The peak is taken over this window of a closed loop with so many in flight on each volume.
+const PEAK_WINDOW: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(5);
+const PEAK_DEPTH: usize = 32;
+/// The generator's threads for the usual load, and for one near the peak.
+const FEW_THREADS: usize = 2;
+pub const MANY_THREADS: usize = 8;
+
+/// Starts the incident's cluster, on disks that have no limits yet.
+pub fn start(incident: &Incident, settings: &Settings) -> anyhow::Result<Cluster> {
+    let flooded = incident.flood.map_or(0, |flood| flood.volumes as u64 * flood.volume_mib);
+    let stored = 3 * (TENANTS as u64 * incident.volume_mib + flooded) * MIB;
+    let mut options = Options {
+        nodes: incident.nodes,
+        gateways: incident.flood.map_or(0, |flood| flood.gateway) + 1,
+        disk_size: (2 * stored / incident.nodes as u64).next_multiple_of(CHUNK).max(MIN_DISK_SIZE),
+        injector: Injector::Fuse(settings.fault_disk.clone()),
+        up_args: Vec::from_iter(incident.racks.map(|racks| format!("--racks={racks}"))),
+        ..Options::new(&settings.binary)
+    };
+    if incident.hardware == Hardware::RealDisk {
+        options.scratch = "/var/tmp".into();
+    } else {
+        // A rebuild adds one node's share.
+        let (needed, free) = (stored + stored / incident.nodes as u64, available_memory()?);
+        let gib = |bytes: u64| bytes >> 30;
+        ensure!(
+            needed < free,
+            "it needs {} GiB of memory, and {} are free",
+            gib(needed),
+            gib(free)
+        );
+    }
+    Ok(options.start()?)
+}
+
+fn available_memory() -> anyhow::Result<u64> {
+    let text = fs::read_to_string("/proc/meminfo")?;
+    let line = text.lines().find_map(|line| line.strip_prefix("MemAvailable:"));
+    let kib = line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok());
+    Ok(kib.context("/proc/meminfo does not say what is available")? << 10)
+}
+
+/// Volumes of one kind, on one gateway.
+pub struct Volumes<'a> {
+    pub prefix: &'a str,
+    pub count: usize,
+    pub mib: u64,
+    pub gateway: usize,
+}
+
+impl Volumes<'_> {
+    /// Those whose latency is scored.
+    pub fn tenants(incident: &Incident) -> Self {
+        Self { prefix: "tenant", count: TENANTS, mib: incident.volume_mib, gateway: 0 }
+    }
+
+    fn name(&self, volume: usize) -> String {
+        format!("{}-{volume}", self.prefix)
+    }
+
+    /// Creates, opens and fills them.
+    pub fn create(&self, cluster: &Cluster) -> anyhow::Result<Fleet> {
+        let names: Vec<_> = (0..self.count).map(|volume| self.name(volume)).collect();
+        cluster.run(&format!("volume create {} --size {}M", names.join(" "), self.mib))?;
+        let uris: Vec<_> = names.iter().map(|name| cluster.uri(self.gateway, name)).collect();
+        let mut fleet = Fleet::open(&uris, Layout { threads: MANY_THREADS, ..Layout::default() })?;
+        fleet.fill(drop)?;
+        Ok(fleet)
+    }
+
+    /// Has `fleet` time apart its requests to groups that have two or more of `sick`.
+    pub fn set_apart(
+        &self,
+        cluster: &Cluster,
+        fleet: &mut Fleet,
+        sick: &[String],
+    ) -> anyhow::Result<()> {
+        let chunks = |volume| (0..self.mib * MIB / CHUNK).map(move |chunk| (volume, chunk));
+        let places: Vec<_> = (0..self.count).flat_map(chunks).collect();
+        let locate =
+            |(volume, chunk): &(usize, u64)| cluster.acting(&self.name(*volume), chunk * CHUNK);
+        let acting_sets = crate::in_parallel(&places, MANY_THREADS, locate);
+        for ((volume, chunk), acting) in places.into_iter().zip(acting_sets) {
+            if acting?.iter().filter(|node| sick.contains(node)).count() >= 2 {
+                fleet.set_apart(volume, chunk);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Hardware {
+    /// The actions that make it so, once the volumes have been filled.
+    pub(super) fn actions(self) -> &'static [&'static str] {
+        match self {
+            Self::Memory | Self::RealDisk => &[],
+            Self::Limited => &["disk nodes limit 200 20000"],
+            Self::SlowDisks => &["disk nodes latency 5"],
+        }
+    }
+}
+
+impl Load {
+    /// `peak` is the cluster's, if it was measured.
+    pub(super) fn workload(&self, peak: Option<f64>, seed: u64) -> Workload {
+        let rate = self.peak_share.zip(peak).map_or(self.rate, |(share, peak)| share * peak);
+        let usual = Workload::default();
+        let sizes = if self.mixed_sizes { MIXED_SIZES.into() } else { usual.sizes.clone() };
+        Workload { pace: Pace::Rate(rate), sizes, burst_factor: self.bursts, seed, ..usual }
+    }
+
+    /// How many threads the generator needs.
+    pub(super) fn threads(&self) -> usize {
+        if self.peak_share.is_some() { MANY_THREADS } else { FEW_THREADS }
+    }
+}
+
+/// The requests a second that the cluster serves in a closed loop, with the tenants' mix.
+pub fn measure_peak(fleet: &mut Fleet) -> anyhow::Result<f64> {
+    let workload = Workload { pace: Pace::Depth(PEAK_DEPTH), ..Workload::default() };
+    let (record, ()) = fleet.run(&workload, |control| control.sleep_until(PEAK_WINDOW.end))?;
+    ensure!(record.tally().failures() == 0, "at the peak: {}", record.complaints().join("; "));
+    Ok(record.answered_in(&PEAK_WINDOW) as f64
+        / (PEAK_WINDOW.end - PEAK_WINDOW.start).as_secs_f64())
+}
