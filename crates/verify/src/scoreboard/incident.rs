@@ -119,7 +119,7 @@ pub enum Requests {
 #[serde(deny_unknown_fields)]
 pub struct Stalls {
     pub per_second: f64,
-    /// Whether each waits for the one before it to end.
+    /// Whether they come at even intervals instead, so that none overlaps the next.
     #[serde(default)]
     pub one_at_a_time: bool,
 }

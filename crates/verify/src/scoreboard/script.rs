@@ -14,10 +14,8 @@ use serde::Deserialize;
 use super::incident::{Incident, Stalls};
 use crate::cluster::{Action, Cluster};
 
-/// The lengths of random stalls are spread evenly over the logarithm of this range.
+/// The lengths of random stalls are spread evenly over this range.
 const STALL_SECONDS: Range<f64> = 0.010..0.300;
-/// With `one_at_a_time`, the least time between two stalls.
-const STALL_GAP: Duration = Duration::from_millis(100);
 
 /// `TIME: ACTION`, or `every PERIOD from TIME: ACTION`.
 #[derive(Clone, Debug, Deserialize)]
@@ -133,17 +131,11 @@ impl Script {
     fn add_stalls(&mut self, stalls: Stalls, nodes: &[&String], duration: Duration, seed: u64) {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut stalled_until = vec![Duration::ZERO; nodes.len()];
-        let mut arrival = Duration::ZERO;
+        let mut start = Duration::ZERO;
         loop {
-            let gap = -(1.0 - random.random::<f64>()).ln() / stalls.per_second;
-            arrival += Duration::from_secs_f64(gap);
-            let start = match self.stalls.last() {
-                Some(last) if stalls.one_at_a_time => arrival.max(last.end + STALL_GAP),
-                _ => arrival,
-            };
-            let length =
-                random.random_range(STALL_SECONDS.start.ln()..STALL_SECONDS.end.ln()).exp();
-            let end = start + Duration::from_secs_f64(length);
+            let gap = if stalls.one_at_a_time { 1.0 } else { -(1.0 - random.random::<f64>()).ln() };
+            start += Duration::from_secs_f64(gap / stalls.per_second);
+            let end = start + Duration::from_secs_f64(random.random_range(STALL_SECONDS));
             if end >= duration {
                 return;
             }
