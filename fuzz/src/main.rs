@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 static RUN: LazyLock<fn(&[u8])> = LazyLock::new(|| match std::env::var("TARGET").as_deref() {
     Ok("cluster") => ballast_fuzz::cluster::run,
     Ok("disk") => ballast_fuzz::disk::run,
+    Ok("monitor") => ballast_fuzz::monitor::run,
     Ok("nbd") => ballast_fuzz::nbd::run,
     Ok("vhost") => ballast_fuzz::vhost::run,
     Ok("wire") => ballast_fuzz::wire::run,

@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use ballast_map::ClusterId;
+use ballast_monitor::admin::{FIRST_ADMIN, first_serial};
 use ballast_runtime::Keyring;
-use ballast_runtime::trust::{Authority, Credential, Role};
+use ballast_runtime::trust::{Authority, Credential, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::api::Client;
@@ -40,7 +41,7 @@ impl ClusterDir {
             files::replace_secret(&self.authority_path(), authority.to_pem())?;
         }
         let authority = Authority::from_pem(&files::read(&self.authority_path())?)?;
-        self.provide_credential(&authority, Role::Admin, 0, "admin")?;
+        self.provide_credential(&authority, Role::Admin, 0, FIRST_ADMIN)?;
         Ok(authority)
     }
 
@@ -54,7 +55,9 @@ impl ClusterDir {
     ) -> anyhow::Result<()> {
         let path = self.credential_path(name);
         if !path.exists() {
-            let credential = authority.issue(role, number, name, config::CREDENTIAL_LIFETIME)?;
+            let (cluster, serial) = (authority.cluster(), first_serial(name));
+            let holder = Identity { cluster, role, number, name: name.into(), serial };
+            let credential = authority.issue_to(&holder, config::CREDENTIAL_LIFETIME)?;
             files::replace_secret(&path, credential.to_pem())?;
         }
         Ok(())

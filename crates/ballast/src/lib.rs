@@ -1,5 +1,11 @@
 //! The one program: the daemons, the command line, and what an operator sees of a cluster.
 
+#![deny(
+    clippy::print_stdout,
+    clippy::print_stderr,
+    reason = "use `output`, which survives a closed pipe"
+)]
+
 pub mod api;
 pub mod cli;
 mod cluster_dir;
@@ -13,4 +19,5 @@ mod http;
 mod local;
 mod logging;
 mod metrics;
+pub mod output;
 pub mod units;

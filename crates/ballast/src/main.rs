@@ -7,7 +7,7 @@ fn main() -> ExitCode {
     match Cli::parse().run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            ballast::output::note(format!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

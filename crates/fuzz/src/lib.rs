@@ -8,6 +8,7 @@
 mod choices;
 pub mod cluster;
 pub mod disk;
+pub mod monitor;
 pub mod nbd;
 pub mod vhost;
 pub mod wire;

@@ -81,3 +81,8 @@ fn vhost() {
 fn cluster() {
     try_inputs("cluster", ballast_fuzz::cluster::run, 200, 2000);
 }
+
+#[test]
+fn monitor() {
+    try_inputs("monitor", ballast_fuzz::monitor::run, 2_000, 60);
+}

@@ -40,6 +40,9 @@ impl Desk {
             let busy = Error::Refused("the monitor has too many requests waiting".into());
             return self.answers.push_back((key, Err(busy)));
         }
+        if let Err(error) = request.check_bounds() {
+            return self.answers.push_back((key, Err(error)));
+        }
         self.waiting.insert(key, Waiting { request, deadline: now + PATIENCE, sent: None });
     }
 

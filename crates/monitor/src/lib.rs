@@ -12,6 +12,7 @@ mod health;
 mod history;
 mod leader;
 mod monitor;
+mod share;
 mod state;
 
 use std::collections::BTreeMap;

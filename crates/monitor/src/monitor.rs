@@ -12,6 +12,7 @@ use crate::desk::{Desk, Errand};
 use crate::durable::{seal, unseal};
 use crate::history::History;
 use crate::leader::{Leader, World};
+use crate::share::Shares;
 use crate::state::{Proposal, State};
 use crate::{Config, Save, Stored, StoredError};
 
@@ -23,6 +24,7 @@ pub struct Monitor {
     history: History,
     leader: Option<Leader>,
     desk: Desk,
+    shares: Shares,
     next_tick: Time,
     /// An input has come since the last [`Machine::advance`].
     has_news: bool,
@@ -55,6 +57,7 @@ impl Monitor {
             history: History::default(),
             leader: None,
             desk: Desk::default(),
+            shares: Shares::default(),
             next_tick: now,
             has_news: false,
             has_yielded: false,
@@ -244,6 +247,9 @@ impl Monitor {
 
 impl Machine for Monitor {
     fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
+        if !self.shares.admit(now, from, &message, self.state.catalogue.count()) {
+            return;
+        }
         self.has_news = true;
         let leader = self.consensus.leader();
         match (from, message) {

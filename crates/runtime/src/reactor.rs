@@ -111,6 +111,12 @@ impl Reactor {
         pollers.into_iter().zip(greeters).map(join).collect()
     }
 
+    /// Reads no faster than this from any one node or gateway. It is for a reactor without couriers.
+    pub fn ration(&mut self, bytes_per_second: u64) {
+        let Network::Links(links) = &mut self.network else { panic!("couriers have no ration") };
+        links.ration(bytes_per_second);
+    }
+
     /// Where it listens.
     pub fn address(&self) -> Option<SocketAddr> {
         self.address
@@ -163,7 +169,8 @@ impl Reactor {
         let now;
         match &mut self.network {
             Network::Links(links) => {
-                let deadline = if links.has_input() { Time(0) } else { deadline };
+                let deadline =
+                    if links.has_input() { Time(0) } else { deadline.min(links.ration_due()) };
                 now = self
                     .poller
                     .wait(deadline, tempo, |key, event| links.handle_event(key, event))?;

@@ -179,6 +179,9 @@ pub enum Rejection {
     /// The map names a later incarnation.
     #[error("another process has started as this node")]
     Superseded,
+    /// No valid name is as long as its own, its host's or its rack's.
+    #[error("its name, or that of its host or rack, is too long")]
+    NameTooLong,
 }
 
 /// What the monitor makes of a booting node's disk.

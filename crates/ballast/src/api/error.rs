@@ -8,6 +8,9 @@ use ballast_runtime::trust::TrustError;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// In bytes. An error may quote a request of any length.
+const MAX_PROBLEM: usize = 1000;
+
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
     #[error(transparent)]
@@ -39,6 +42,7 @@ impl IntoResponse for ApiError {
             Self::Monitor(BadToken) | Self::Unidentified(_) => StatusCode::UNAUTHORIZED,
             Self::Forbidden(_) => StatusCode::FORBIDDEN,
         };
-        (status, Json(Problem { error: self.to_string() })).into_response()
+        (status, Json(Problem { error: admin::abridge(&self.to_string(), MAX_PROBLEM) }))
+            .into_response()
     }
 }

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::response::IntoResponse;
 use ballast_map::MonitorId;
-use ballast_monitor::admin::{self, Certificate, Key, MonitorInfo, Order, Query, Reply, Request};
-use ballast_runtime::trust::{Authority, Identity, Role};
+use ballast_monitor::admin::{
+    self, Certificate, Enrolled, Enrolment, Join, Key, MonitorInfo, Order, Query, Reply, Request,
+};
+use ballast_runtime::trust::{Authority, Identity, Role, random_serial};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -20,12 +22,17 @@ use super::server::Api;
 use super::session::{Answer, Session};
 use crate::config::CREDENTIAL_LIFETIME;
 
+/// Room for a name and any public key.
+const MAX_JOIN_BYTES: usize = 16 << 10;
+
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    let for_strangers = OpenApiRouter::new().routes(routes!(join));
     OpenApiRouter::new()
+        .merge(for_strangers.layer(DefaultBodyLimit::max(MAX_JOIN_BYTES)))
         .routes(routes!(add_token))
-        .routes(routes!(join))
         .routes(routes!(list_credentials, issue))
         .routes(routes!(revoke))
+        .routes(routes!(revoke_holder))
         .routes(routes!(add_monitor))
         .routes(routes!(remove_monitor))
 }
@@ -77,7 +84,13 @@ async fn join(
     Path(secret): Path<String>,
     Json(application): Json<Application>,
 ) -> Answer {
-    certify(&api, Some(hash(&secret)), application).await
+    let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
+    // In a task of its own, so that a stranger who hangs up does not get another turn any sooner.
+    let join = tokio::spawn(async move {
+        let _turn = turn;
+        certify(&api, Some(hash(&secret)), application).await
+    });
+    join.await.expect("a panic ends the process")
 }
 
 /// Sign a key. A member that is known by this name keeps its number, so this also renews
@@ -86,39 +99,38 @@ async fn issue(session: Session, Json(application): Json<Application>) -> Answer
     certify(session.as_admin().await?, None, application).await
 }
 
+/// The certificate is on record before it is signed, so whatever is out there can be revoked by name.
 async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -> Answer {
-    let authority = api.authority().map_err(ApiError::NoAuthority)?;
-    let Application { role, name, public_key } = &application;
-    let role = Role::parse(role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
-    let number = match (member_role(role), token) {
-        (Some(role), _) => enrol(api, token, role, &application).await?,
-        (None, None) => 0,
-        (None, Some(_)) => return Err(admin::Error::BadToken.into()),
-    };
-    let certificates = authority.certify(public_key, role, number, name, CREDENTIAL_LIFETIME)?;
-
-    // It is on record before anyone holds it, so whatever is out there can be revoked by name.
-    let serial = Identity::from_pem(&certificates)?.serial;
-    let record = Certificate { serial, role: role.to_string(), name: name.clone(), revoked: false };
-    (api.ask)(Key(rand::random()), Request::Order(Order::Certify(record))).await?;
-    Ok(Json(Certified { certificates }).into_response())
-}
-
-async fn enrol(
-    api: &Api,
-    token: Option<[u8; 32]>,
-    role: admin::Role,
-    Application { name, public_key, .. }: &Application,
-) -> Result<u64, ApiError> {
-    Authority::vet(public_key, name)?;
-    // The key follows from the request. A stranger who could choose it could collect the answer
-    // to somebody else's.
-    let key = hash(&format!("{:?}", (token, role, name, public_key)));
-    let key = Key(u64::from_le_bytes(key[..8].try_into().expect("eight bytes")));
-    match (api.ask)(key, Request::Order(Order::Enrol { token, role, name: name.clone() })).await? {
-        Reply::Number(number) => Ok(number.into()),
-        _ => Err(admin::Error::BadToken.into()),
+    let Application { role, name, public_key } = application;
+    let role = Role::parse(&role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
+    if token.is_some() && member_role(role).is_none() {
+        return Err(admin::Error::BadToken.into());
     }
+    admin::check_name(&name)?;
+    Authority::vet(&public_key, &name)?;
+    let authority = api.authority().map_err(ApiError::NoAuthority)?;
+
+    let serial = random_serial();
+    let order = match member_role(role) {
+        Some(role) => {
+            let signers = authority.certificates_pem();
+            let fingerprint = hash(&format!("{:?}", (&name, &public_key, signers)));
+            let join = token.map(|token| Join { token, fingerprint });
+            Order::Enrol(Enrolment { join, role, name: name.clone(), serial })
+        }
+        None => {
+            let (role, name) = (role.to_string(), name.clone());
+            Order::Certify(Certificate { serial, role, name, revoked: false })
+        }
+    };
+    // Under a key that nobody else knows, or a stranger could collect the answer to another's order.
+    let (number, serial) = match (api.ask)(Key(rand::random()), Request::Order(order)).await? {
+        Reply::Enrolled(Enrolled { number, serial }) => (number.into(), serial),
+        _ => (0, serial),
+    };
+    let holder = Identity { cluster: authority.cluster(), role, number, name, serial };
+    let certificates = authority.certify(&public_key, &holder, CREDENTIAL_LIFETIME)?;
+    Ok(Json(Certified { certificates }).into_response())
 }
 
 fn member_role(role: Role) -> Option<admin::Role> {
@@ -130,7 +142,7 @@ fn member_role(role: Role) -> Option<admin::Role> {
     }
 }
 
-/// The certificates that the monitors have signed, oldest first
+/// The cluster's certificates, oldest first
 #[utoipa::path(get, path = "/v1/credentials", responses((status = OK, body = Vec<Certificate>)))]
 async fn list_credentials(session: Session) -> Answer {
     session.query(Query::Certificates).await
@@ -140,6 +152,12 @@ async fn list_credentials(session: Session) -> Answer {
 #[utoipa::path(delete, path = "/v1/credentials/{serial}", responses((status = OK)))]
 async fn revoke(session: Session, Path(serial): Path<u64>) -> Answer {
     session.order(Order::Revoke { serial }).await
+}
+
+/// Revoke every certificate that has been signed for a name
+#[utoipa::path(delete, path = "/v1/holders/{name}", responses((status = OK)))]
+async fn revoke_holder(session: Session, Path(name): Path<String>) -> Answer {
+    session.order(Order::RevokeHolder { name }).await
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

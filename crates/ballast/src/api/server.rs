@@ -9,6 +9,7 @@ use axum::extract::DefaultBodyLimit;
 use ballast_monitor::admin::{Answer, Key, Request};
 use ballast_runtime::Keyring;
 use ballast_runtime::trust::Authority;
+use tokio::sync::Semaphore;
 
 use super::routes;
 use crate::config::{MonitorConfig, Ports};
@@ -16,6 +17,9 @@ use crate::http::Server;
 use crate::{dashboard, files, metrics};
 
 const MOST_BODY_BYTES: usize = 1 << 20;
+/// How many joins a monitor has under way at once. Anybody can send one, and the rest of the
+/// monitors' queues must stay free for admins.
+const MAX_JOINS: usize = 16;
 
 /// Puts a request to this process's monitor.
 pub type Ask =
@@ -24,6 +28,7 @@ pub type Ask =
 pub struct Api {
     pub ask: Ask,
     pub keyring: Keyring,
+    pub(super) joins: Arc<Semaphore>,
     authority: Option<PathBuf>,
 }
 
@@ -38,7 +43,8 @@ impl Api {
 /// Returns once the ports are open, and serves them for as long as the process lives.
 pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Result<()> {
     let server = Server::start(&keyring, &config.credential)?;
-    let api = Arc::new(Api { ask, keyring, authority: config.authority.clone() });
+    let joins = Arc::new(Semaphore::new(MAX_JOINS));
+    let api = Arc::new(Api { ask, keyring, joins, authority: config.authority.clone() });
     if api.authority.is_some() {
         api.authority()?;
     }

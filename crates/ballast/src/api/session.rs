@@ -115,7 +115,7 @@ impl Session {
 
 fn respond(reply: Reply) -> Response {
     match reply {
-        Reply::Done | Reply::Number(_) => Json(json!({})).into_response(),
+        Reply::Done | Reply::Enrolled(_) => Json(json!({})).into_response(),
         Reply::Status(status) => {
             Json(Report { findings: diagnose(&status), status: *status }).into_response()
         }

@@ -15,6 +15,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use super::Options;
 use super::volume::CREATED_AT_ONCE;
+use crate::output::{note, print};
 use crate::units::parse_size;
 
 const MIXED_SIZES: &str = "512:5,4K:60,8K:10,16K:12,64K:10,256K:3";
@@ -163,7 +164,7 @@ impl Bench {
         if let (Some(cluster), Some(_)) = (&cluster, self.target.nodes)
             && !outcome.as_ref().is_ok_and(|it| it.report.tally.failures() == 0)
         {
-            eprintln!("the cluster's logs are in {}", cluster.save_logs()?.display());
+            note(format!("the cluster's logs are in {}", cluster.save_logs()?.display()));
         }
         self.publish(&outcome?, options)
     }
@@ -194,9 +195,9 @@ impl Bench {
     fn publish(&self, outcome: &Outcome, options: &Options) -> anyhow::Result<()> {
         let json = serde_json::to_string(outcome)? + "\n";
         if options.json {
-            print!("{json}")
+            print(&json)?;
         } else {
-            print!("{outcome}")
+            print(outcome)?;
         }
         for (path, text) in [(&self.output, json), (&self.plot, outcome.plot().to_string())] {
             if let Some(path) = path {

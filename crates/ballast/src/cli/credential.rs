@@ -1,6 +1,5 @@
 //! `ballast credential`.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
@@ -17,11 +16,12 @@ use crate::cluster_dir::ClusterDir;
 use crate::deploy::{Step, obtain, replace_authority};
 use crate::files;
 use crate::http::RENEWAL_POLL;
+use crate::output::note;
 use crate::units::count;
 
 #[derive(clap::Subcommand)]
 pub enum Credential {
-    /// List the credentials that the monitors have signed
+    /// List the cluster's credentials
     List,
     /// Make a credential for a person, or a new one for a member
     Issue {
@@ -109,28 +109,24 @@ fn revoke(
     name: Option<String>,
     serial: Option<u64>,
 ) -> anyhow::Result<()> {
-    let mut serials = BTreeSet::from_iter(serial);
     let signed: Vec<Certificate> = client.get(&["credentials"])?;
-    if let Some(serial) = serial.filter(|serial| signed.iter().all(|it| it.serial != *serial)) {
-        eprintln!("warning: {serial} is not on record. Unless `init` or `up` signed it, check it.");
-    }
-    if let Some(name) = name {
-        serials.extend(signed.iter().filter(|it| it.name == name).map(|it| it.serial));
-        // `up` and `init` sign before there is a monitor to tell, and keep what they signed.
-        let first =
-            trust::Credential::load(ClusterDir::new(options.cluster()?).credential_path(&name));
-        serials.extend(first.map(|credential| credential.identity().serial));
-        ensure!(!serials.is_empty(), "no credential is known for {name}");
-    }
-    let own = options.credential()?.identity().serial;
+    let is_meant = |holder: &str, number| name.as_deref() == Some(holder) || serial == Some(number);
+    let own = options.credential()?.identity().clone();
     ensure!(
-        !serials.contains(&own),
+        !is_meant(&own.name, own.serial),
         "that would revoke the credential in use; use another admin's"
     );
-    for serial in &serials {
+    let on_record = signed.iter().filter(|it| is_meant(&it.name, it.serial)).count();
+    if let Some(name) = &name {
+        client.delete(&["holders", name])?;
+    }
+    if let Some(serial) = serial {
+        if on_record == 0 {
+            note(format!("warning: {serial} is not on record. Check it."));
+        }
         client.delete(&["credentials", &serial.to_string()])?;
     }
-    options.done(format!("Revoked {}.", count(serials.len(), "credential")))
+    options.done(format!("Revoked {}.", count(on_record.max(1), "credential")))
 }
 
 fn list(certificates: &[Certificate]) -> String {

@@ -12,6 +12,7 @@ use ballast_verify::plot::{Axis, Plot, Series};
 use serde_json::json;
 
 use super::Options;
+use crate::output::{note, print};
 
 const NODES: usize = 9;
 const VOLUMES: usize = 16;
@@ -36,7 +37,9 @@ pub struct Demo {
 
 impl Demo {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
-        let say = |text: &str| if options.json { eprintln!("{text}") } else { println!("{text}") };
+        let say = |text: &str| {
+            if options.json { note(text) } else { _ = print(format_args!("{text}\n")) }
+        };
         say(&format!("Starting a throwaway cluster of {NODES} nodes, with {VOLUMES} volumes..."));
         let (cluster, mut fleet) = start()?;
         let off = self.act(&cluster, &mut fleet, "off", say)?;

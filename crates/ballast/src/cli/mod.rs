@@ -26,6 +26,7 @@ use crate::cluster_dir::ClusterDir;
 use crate::daemon::Daemon;
 use crate::deploy::{self, InitArgs, JoinArgs, Token, TokenArgs};
 use crate::local::{self, UpArgs};
+use crate::output::note;
 
 const EXPIRY_WARNING: Duration = Duration::from_secs(90 * 24 * 3600);
 
@@ -70,7 +71,9 @@ impl Options {
         let credential = self.credential()?;
         if credential.expiry() < SystemTime::now() + EXPIRY_WARNING {
             let date = humantime::format_rfc3339(credential.expiry());
-            eprintln!("warning: your credential ends at {date}. Renew it, and the daemons' too.");
+            note(format!(
+                "warning: your credential ends at {date}. Renew it, and the daemons' too."
+            ));
         }
         ClusterDir::new(self.cluster()?).client(credential)
     }

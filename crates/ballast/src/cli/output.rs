@@ -1,12 +1,13 @@
 //! How commands print: JSON for scripts, or words and tables for people.
 
-use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::io::{self, IsTerminal, Write};
 
 use anyhow::{bail, ensure};
 use comfy_table::{Table, presets};
 use serde::Serialize;
 
 use super::Options;
+use crate::output::{Reader, print};
 
 impl Options {
     pub fn show<T: Serialize>(
@@ -14,11 +15,17 @@ impl Options {
         value: &T,
         text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
+        self.show_part(value, text).map(drop)
+    }
+
+    /// As [`Options::show`], for a command that goes on printing until nobody reads.
+    pub fn show_part<T: Serialize>(
+        &self,
+        value: &T,
+        text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<Reader> {
         let output = if self.json { serde_json::to_string(value)? } else { text(value) };
-        match writeln!(io::stdout(), "{}", output.trim_end()) {
-            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(()),
-        }
+        Ok(print(format_args!("{}\n", output.trim_end()))?)
     }
 
     /// The outcome of a command that has nothing more to tell.
@@ -61,7 +68,7 @@ pub fn confirm(yes: bool, risk: &str, name: &str) -> anyhow::Result<()> {
     if !io::stdin().is_terminal() {
         bail!("{risk} Pass --yes to go ahead.");
     }
-    eprint!("{risk}\nType `{name}` to go ahead: ");
+    write!(io::stderr(), "{risk}\nType `{name}` to go ahead: ")?;
     let mut line = String::new();
     io::stdin().read_line(&mut line)?;
     ensure!(line.trim() == name, "nothing was changed");

@@ -10,6 +10,7 @@ use super::output::{fields, word};
 use super::wait::{self, Progress};
 use crate::api::{Client, Report, ScrubRound};
 use crate::diagnosis::Finding;
+use crate::output::Reader;
 use crate::units::{count, show_seconds, show_size};
 
 pub fn status(options: &Options, wait: bool) -> anyhow::Result<()> {
@@ -117,9 +118,10 @@ pub fn events(options: &Options, follow: bool) -> anyhow::Result<()> {
     let mut events = events_after(&client, 0)?;
     let mut last = 0;
     loop {
-        options.show(&events, |events| events.iter().map(describe_event).collect())?;
+        let reader =
+            options.show_part(&events, |events| events.iter().map(describe_event).collect())?;
         last = events.drain(..).next_back().map_or(last, |event| event.number);
-        if !follow {
+        if !follow || reader == Reader::Gone {
             return Ok(());
         }
         while events.is_empty() {

@@ -11,6 +11,7 @@ use super::Options;
 use super::output::{table, word};
 use super::status::describe_repair;
 use crate::api::Report;
+use crate::output::{Reader, print};
 use crate::units::{show_micros, show_size};
 
 #[derive(clap::Args)]
@@ -49,7 +50,10 @@ impl Top {
             let lines = screen.lines().take(usize::from(rows) - 1);
             let lines =
                 lines.map(|line| console::truncate_str(line, columns.into(), "") + "\x1b[K\n");
-            println!("\x1b[H{}\x1b[J\x1b[A", lines.collect::<String>());
+            if print(format!("\x1b[H{}\x1b[J\x1b[A\n", lines.collect::<String>()))? == Reader::Gone
+            {
+                return Ok(());
+            }
             thread::sleep(Duration::from_secs(1));
         }
     }

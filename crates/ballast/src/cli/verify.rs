@@ -13,6 +13,7 @@ use ballast_verify::scenario::{Clients, Scenario, Setting, Tolerance};
 use serde::Serialize;
 
 use super::Options;
+use crate::output::{note, print};
 
 #[derive(clap::Args)]
 pub struct Verify {
@@ -125,13 +126,15 @@ impl Verify {
             if self.gateway.is_empty() { cluster.gateways() } else { self.gateway.clone() };
         ensure!(!gateways.is_empty(), "which gateways? Pass --gateway");
         let prefix = format!("verify-{:08x}-", rand::random::<u32>());
-        eprintln!("Making the volumes {prefix}*. If anything fails, they are left for you to see.");
+        note(format!(
+            "Making the volumes {prefix}*. If anything fails, they are left for you to see."
+        ));
         let clients = Clients::start(&cluster, &gateways, &prefix, false, self.seed)?;
         clients.serves("at the start")?;
-        eprintln!(
+        note(format!(
             "Recording for {}. Do your worst, and undo it in time.",
             humantime::format_duration(duration)
-        );
+        ));
         thread::sleep(duration);
         let ended = clients.serves("at the end").and_then(|()| clients.audit("at the end"));
         let history = clients.load.finish();
@@ -169,6 +172,6 @@ impl Played {
             Verdict::Skipped(why) => ("skipped", why.to_string()),
             Verdict::Failed(why) => ("FAILED", why.clone()),
         };
-        println!("{word:<8}{:<26}{:>4.0} s  {detail}", self.scenario, self.seconds);
+        _ = print(format!("{word:<8}{:<26}{:>4.0} s  {detail}\n", self.scenario, self.seconds));
     }
 }

@@ -9,6 +9,7 @@ use ballast_wire::control::Limits;
 use super::Options;
 use super::output::{confirm, fields, names_or, table};
 use crate::api::{Client, ClientError};
+use crate::output::note;
 use crate::units::{count, parse_size, show_size};
 
 /// Each batch is one entry in the monitors' log.
@@ -122,7 +123,7 @@ impl Volume {
                 let known = client.status()?.gateways;
                 for name in gateways.iter().filter(|name| known.iter().all(|it| it.name != **name))
                 {
-                    eprintln!("warning: no gateway named {name} has started so far");
+                    note(format!("warning: no gateway named {name} has started so far"));
                 }
                 let gateways = (!all).then_some(gateways);
                 let outcome = format!("opens on {}", grantees(&gateways));

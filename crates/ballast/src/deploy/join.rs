@@ -59,6 +59,11 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
 
     // Whatever can fail here fails before the token is spent and the name taken.
     ensure!(!file("toml").exists(), "{} already exists", file("toml").display());
+    ensure!(
+        args.host.iter().chain(&args.rack).all(|it| it.len() <= admin::MAX_LOCATION),
+        "the name of a host or a rack has at most {} bytes",
+        admin::MAX_LOCATION
+    );
     fs::create_dir_all(&args.config_dir)
         .and_then(|()| tempfile::tempfile_in(&args.config_dir))
         .with_context(|| format!("cannot write in {}", args.config_dir.display()))?;

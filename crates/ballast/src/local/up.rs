@@ -18,6 +18,7 @@ use super::process::{self, Pids};
 use super::readiness::{self, Progress};
 use crate::api::Client;
 use crate::daemon::patiently;
+use crate::output::{note, print};
 
 const POLL: Duration = Duration::from_millis(50);
 
@@ -121,11 +122,11 @@ fn wait_for_groups(client: &Client, nodes: usize, founded: bool) {
             reported = Instant::now();
             let Progress { nodes_up, groups, stalled, .. } = now;
             match status {
-                Ok(_) => eprintln!(
+                Ok(_) => note(format!(
                     "waiting: {nodes_up} of {nodes} nodes up, {} of {groups} groups active",
                     groups - stalled
-                ),
-                Err(error) => eprintln!("waiting: {error}"),
+                )),
+                Err(error) => note(format!("waiting: {error}")),
             }
         }
     }
@@ -140,8 +141,8 @@ fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<
                 (serving, plan.founded) = (true, true);
                 plan.save()?;
                 process::publish(plan, pids)?;
-                // Whoever was reading may have gone, which is no reason to stop a cluster.
-                _ = write!(io::stdout(), "{}", welcome(plan));
+                // A failure to print is no reason to stop a cluster.
+                _ = print(welcome(plan));
             }
             News::ChildEnded => {
                 while let Some((pid, status)) = process::reap() {

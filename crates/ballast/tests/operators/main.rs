@@ -4,11 +4,14 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod deploy;
+mod flood;
 mod gray;
+mod joins;
 mod liar;
 mod licences;
 mod openapi;
 mod package;
+mod pipes;
 mod relay;
 mod starved;
 mod trust;

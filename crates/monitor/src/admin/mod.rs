@@ -4,6 +4,7 @@
 //! a quorum there is an error, never a stale view. These types also travel between monitors, so they
 //! keep to what postcard can carry: no serde tags, flattening or skipped fields.
 
+mod bounds;
 pub mod schema;
 mod view;
 
@@ -14,8 +15,10 @@ use ballast_map::{FailureDomain, MonitorId};
 use ballast_wire::control::Limits;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
+pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_name};
 pub use view::*;
 
 /// Drawn at random by the client. An order that is retried under the same key takes effect once,
@@ -95,18 +98,57 @@ pub enum Order {
         lifetime: Duration,
         uses: u32,
     },
-    /// Answered by [`Reply::Number`]. Without a token the caller has vouched for the member.
-    Enrol {
-        token: Option<[u8; 32]>,
-        role: Role,
-        name: String,
-    },
-    /// Notes a certificate that has been signed, so that it can be revoked by name.
+    /// Numbers a member and notes its certificate. Answered by [`Reply::Enrolled`].
+    Enrol(Enrolment),
+    /// Notes a person's certificate, so that it can be revoked by name.
     Certify(Certificate),
     /// Adds a certificate's serial number to those that every daemon refuses.
     Revoke {
         serial: u64,
     },
+    /// Revokes every certificate that has been signed for this name.
+    RevokeHolder {
+        name: String,
+    },
+}
+
+/// A member's request for a certificate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enrolment {
+    /// Without one, an admin has vouched for the member.
+    pub join: Option<Join>,
+    pub role: Role,
+    pub name: String,
+    /// For the certificate, unless this join has been given one already.
+    pub serial: u64,
+}
+
+/// What a newcomer shows in place of a credential.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Join {
+    /// The hash of the token's secret.
+    pub token: [u8; 32],
+    /// A hash of all that the certificate would say, by which a retry is recognised.
+    pub fingerprint: [u8; 32],
+}
+
+/// The numbers for a member's certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enrolled {
+    /// A node or gateway keeps its number for as long as its name.
+    pub number: u32,
+    pub serial: u64,
+}
+
+/// The name in the admin credential that a cluster is made with.
+pub const FIRST_ADMIN: &str = "admin";
+
+/// The serial number of a certificate that is signed before there is a monitor to tell. It follows
+/// from the name, so the monitors can revoke it without ever having seen it.
+pub fn first_serial(name: &str) -> u64 {
+    let hash: [u8; 32] = Sha256::digest(name).into();
+    // 53 bits survive a trip through JSON in any language.
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a number")) >> 11
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -168,6 +210,17 @@ pub enum Role {
     Gateway,
 }
 
+impl Role {
+    /// As a certificate spells it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Monitor => "monitor",
+            Self::Node => "node",
+            Self::Gateway => "gateway",
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MonitorInfo {
     pub name: String,
@@ -192,8 +245,7 @@ pub enum Reply {
     /// For [`Stored::restore`](crate::Stored::restore).
     Backup(Bytes),
     ScrubRound(u64),
-    /// For the member's certificate. A node or gateway keeps its number for as long as its name.
-    Number(u32),
+    Enrolled(Enrolled),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -1,6 +1,8 @@
 //! Holds requests until a quorum has confirmed, after they came, that this monitor still leads.
 
-const MOST_WAITING: usize = 1 << 16;
+const MAX_WAITING: usize = 1 << 16;
+/// Room beyond that for admins' requests alone.
+const RESERVED: usize = 1 << 14;
 
 /// One round is out at a time, and whatever comes meanwhile shares the next.
 pub struct Barrier<T> {
@@ -16,7 +18,14 @@ impl<T> Barrier<T> {
 
     /// A request that finds no room is dropped, and its sender repeats it.
     pub fn defer(&mut self, request: T) {
-        if self.next.len() < MOST_WAITING {
+        if self.next.len() < MAX_WAITING {
+            self.next.push(request);
+        }
+    }
+
+    /// As [`Barrier::defer`], with room that no number of other requests can take.
+    pub fn defer_reserved(&mut self, request: T) {
+        if self.next.len() < MAX_WAITING + RESERVED {
             self.next.push(request);
         }
     }

@@ -5,6 +5,7 @@
 //! quorum has confirmed the leader, and never after the gateway's end has been proposed. So when a
 //! volume is taken from a gateway, that gateway has stopped relying on it.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
 use ballast_wire::control::{AttachError, FromGateway, Listing, ToGateway};
 
 use super::World;
+use crate::admin::MAX_NAME;
 use crate::state::{Command, GatewayCommand, State, Volume};
 
 const LEASE: Duration = Duration::from_secs(3);
@@ -19,8 +21,10 @@ const LEASE_WITH_MARGIN: Duration = Duration::from_secs(5);
 /// How long a holder has to say that it has just closed the volume, before that counts as in use.
 const CLOSING: Duration = Duration::from_millis(700);
 const REMIND_EVERY: Duration = Duration::from_millis(200);
-const PAGE: usize = 1000;
-const MOST_WAITING: usize = 1 << 16;
+/// How many volumes one answer lists.
+pub const LIST_PAGE: usize = 1000;
+/// How many attaches and detaches may wait for one gateway, over all its lanes. It repeats the rest.
+const MAX_WAITING: usize = 1024;
 
 type Life = (GatewayId, Incarnation);
 
@@ -32,6 +36,8 @@ pub struct Gateways {
     boots: BTreeMap<GatewayId, (u64, String, Option<Incarnation>)>,
     /// By token.
     waiting: BTreeMap<(Life, u64), (Time, Wish)>,
+    /// How many of those each gateway has, by its number.
+    waiting_counts: BTreeMap<u32, usize>,
     heeded: BTreeMap<(Life, VolumeId), u64>,
     /// Volumes whose holders may not have heeded a change. At first, any.
     changed: Option<BTreeSet<VolumeId>>,
@@ -88,7 +94,7 @@ impl Gateways {
                 let name = state.name_of(Peer::Gateway(gateway));
                 let mut all =
                     state.catalogue.after(after.as_deref()).filter(|it| it.is_granted_to(&name));
-                let volumes = all.by_ref().take(PAGE).map(listing).collect();
+                let volumes = all.by_ref().take(LIST_PAGE).map(listing).collect();
                 ToGateway::Listed { token, volumes, more: all.next().is_some() }
             }
             FromGateway::Describe { token, name } => {
@@ -112,7 +118,7 @@ impl Gateways {
             FromGateway::Detach { incarnation, token, volume } => {
                 (incarnation, token, Wish::Detach(volume))
             }
-            FromGateway::Boot { nonce, name, replaces } => {
+            FromGateway::Boot { nonce, name, replaces } if name.len() <= MAX_NAME => {
                 self.boots.insert(gateway, (nonce, name, replaces));
                 return;
             }
@@ -122,8 +128,12 @@ impl Gateways {
             }
             _ => return,
         };
-        if self.waiting.len() < MOST_WAITING {
-            self.waiting.entry(((gateway, incarnation), token)).or_insert((now, wish));
+        let count = self.waiting_counts.entry(gateway.number).or_default();
+        if let Entry::Vacant(place) = self.waiting.entry(((gateway, incarnation), token))
+            && *count < MAX_WAITING
+        {
+            place.insert((now, wish));
+            *count += 1;
         }
     }
 
@@ -152,11 +162,14 @@ impl Gateways {
             false
         });
         for (((gateway, life), volume), revision) in std::mem::take(&mut self.heeded) {
-            commands.push(Command::Gateway(
-                gateway,
-                life,
-                GatewayCommand::Heeded { volume, revision },
-            ));
+            let latest = state.catalogue.get(volume).map_or(0, |it| it.revision);
+            let holder = state.holder(gateway, life, volume);
+            if state.is_current(gateway, life)
+                && holder.is_some_and(|it| it.is_news(revision, latest))
+            {
+                let heeded = GatewayCommand::Heeded { volume, revision };
+                commands.push(Command::Gateway(gateway, life, heeded));
+            }
         }
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|&(life, token), (since, wish)| {
@@ -175,6 +188,10 @@ impl Gateways {
             };
             reply.map(|reply| world.tell_gateway(gateway, reply)).is_none()
         });
+        self.waiting_counts.clear();
+        for ((gateway, _), _) in waiting.keys() {
+            *self.waiting_counts.entry(gateway.number).or_default() += 1;
+        }
         self.waiting = waiting;
     }
 

@@ -37,6 +37,7 @@ use crate::desk::Errand;
 use crate::health::Health;
 use crate::history::History;
 use crate::state::{Command, NodeCommand, State};
+pub use gateways::LIST_PAGE;
 
 /// The most that the leader's clock moves between two looks at it.
 const LONGEST_STEP: Duration = TICK.saturating_mul(2);
@@ -87,8 +88,7 @@ pub struct Leader {
     has_ticked: bool,
     rests_until: Time,
     last_event: u64,
-    /// The node that has shown the state to be [`outdated`].
-    outdated_by: Option<NodeId>,
+    evidence: outdated::Evidence,
     barrier: barrier::Barrier<Deferred>,
     boots: boots::Boots,
     calm: calm::Calm,
@@ -114,7 +114,7 @@ impl Leader {
             has_ticked: false,
             rests_until: Time(0),
             last_event: state.events.back().map_or(0, |event| event.number),
-            outdated_by: None,
+            evidence: Default::default(),
             barrier: barrier::Barrier::new(term),
             boots: Default::default(),
             calm: calm::Calm::new(state),
@@ -148,14 +148,13 @@ impl Leader {
     }
 
     pub fn handle_message(&mut self, world: &mut World, from: Peer, message: Message) {
-        if let (Peer::Node(node), None) = (from, self.outdated_by)
-            && outdated::is_ahead(world.state, node, &message)
+        if let Peer::Node(node) = from
+            && !self.weigh_evidence(world, node, &message)
         {
-            tracing::error!("{}", outdated::complaint(&world.state.name_of(from)));
-            self.outdated_by = Some(node);
+            return;
         }
         match (from, message) {
-            _ if self.outdated_by.is_some() => {}
+            _ if self.evidence.outdated_by().is_some() => {}
             (_, Message::Map(MapMessage::Subscribe { have, lost })) => {
                 self.publisher.subscribe(world, from, have, lost, self.term);
             }
@@ -250,7 +249,7 @@ impl Leader {
     }
 
     pub fn handle_admin(&mut self, from: MonitorId, key: Key, request: Request) {
-        self.barrier.defer(Deferred::Admin(from, key, request));
+        self.barrier.defer_reserved(Deferred::Admin(from, key, request));
     }
 
     pub fn begin_confirming(&mut self) -> Option<u64> {
@@ -260,7 +259,7 @@ impl Leader {
     pub fn handle_confirmed(&mut self, world: &mut World, round: u64) {
         for deferred in self.barrier.end(round) {
             match deferred {
-                Deferred::Gateway(..) if self.outdated_by.is_some() => {}
+                Deferred::Gateway(..) if self.evidence.outdated_by().is_some() => {}
                 Deferred::Gateway(gateway, request) => {
                     self.has_news |= self.gateways.serve(world, gateway, request);
                 }
@@ -312,7 +311,7 @@ impl Leader {
         if !std::mem::take(&mut self.has_news) && !has_ticked {
             return commands;
         }
-        if let Some(node) = self.outdated_by {
+        if let Some(node) = self.evidence.outdated_by() {
             return self.turn_operator_away(world, node);
         }
         self.log_events(world.state);

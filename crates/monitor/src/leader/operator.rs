@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{MonitorId, NodeId, Time};
+use postcard::experimental::serialized_size;
 
 use super::{Leader, World, outdated};
-use crate::admin::{Answer, Error, Key, MonitorState, Order, Query, Request};
+use crate::admin::{Answer, Error, Key, MonitorState, Order, Query, Reply, Request};
 use crate::desk::Errand;
 use crate::state::{ANSWERS_KEPT, Command};
 
@@ -14,9 +15,13 @@ use crate::state::{ANSWERS_KEPT, Command};
 const REPORTS_WAIT: Duration = Duration::from_millis(1200);
 /// And so long before it answers anything, if they might show its state to be [`outdated`].
 const EVIDENCE_WAIT: Duration = Duration::from_secs(3);
+/// Once a proposal has this many bytes of orders, the rest wait for the next.
+const MAX_ORDER_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Operator {
+    /// Of the orders in the proposal that is being made.
+    order_bytes: usize,
     waiting: BTreeMap<(Key, MonitorId), (Time, Request)>,
 }
 
@@ -57,18 +62,20 @@ impl Leader {
         witness: NodeId,
     ) -> Vec<Command> {
         let (mut commands, mut has_revoked) = (Vec::new(), false);
+        if self.evidence.is_lone() && world.now - Time(0) < EVIDENCE_WAIT {
+            return commands;
+        }
         self.answer_waiting(world, |leader, world, key, since, request| match request {
             Request::Query(
                 query @ (Query::Backup | Query::Certificates | Query::IsRevoked { .. }),
             ) => Some(leader.answer(world, query)),
-            Request::Order(order @ Order::Revoke { .. }) => leader
+            Request::Order(order @ (Order::Revoke { .. } | Order::RevokeHolder { .. })) => leader
                 .pursue(world, key, order, since, &mut commands)
                 .inspect(|_| has_revoked = true),
             _ => Some(Err(outdated::complaint(&world.state.name_of(witness.into())))),
         });
         if has_revoked {
-            let old = std::mem::replace(self, Self::new(world.real_now, self.term, world.state));
-            self.barrier = old.barrier;
+            self.start_afresh(world);
         }
         commands
     }
@@ -79,6 +86,7 @@ impl Leader {
         world: &mut World,
         mut answer: impl FnMut(&mut Self, &World, Key, Time, &Request) -> Option<Answer>,
     ) {
+        self.operator.order_bytes = 0;
         let mut waiting = std::mem::take(&mut self.operator.waiting);
         waiting.retain(|&(key, from), (since, request)| {
             let answer = answer(self, world, key, *since, request);
@@ -108,6 +116,11 @@ impl Leader {
             volume.into_iter().for_each(|((id, _), _)| self.gateways.volume_changed(id));
             return Some(answer.clone());
         }
+        if let Order::Enrol(enrolment) = order
+            && let Some(answer) = state.settled_join(world.unix_ms, enrolment)
+        {
+            return Some(answer.map(Reply::Enrolled));
+        }
         // An order that is refused for an open volume first waits to see if it really is open.
         let holders = volume.map_or(Vec::new(), |((_, it), order)| state.in_the_way(it, order));
         let user = self.gateways.contend(world.now, &holders, since, commands);
@@ -120,7 +133,10 @@ impl Leader {
         {
             return Some(Err(error));
         }
-        commands.push(Command::Order(key, order.clone()));
+        if self.operator.order_bytes < MAX_ORDER_BYTES {
+            self.operator.order_bytes += serialized_size(order).expect("orders serialize");
+            commands.push(Command::Order(key, order.clone()));
+        }
         None
     }
 }

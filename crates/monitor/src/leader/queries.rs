@@ -42,9 +42,7 @@ impl Leader {
                 state.events.iter().filter(|it| it.number > *after).cloned().collect(),
             ),
             Query::Certificates => Reply::Certificates(state.certificates()),
-            Query::IsRevoked { serial } => {
-                Reply::IsRevoked(state.map.settings.revoked.contains(serial))
-            }
+            Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
             Query::Backup => Reply::Backup(seal(state)),
         })
     }

@@ -55,6 +55,14 @@ impl Gateway {
     }
 }
 
+impl Holder {
+    /// Whether it would make any difference to hear that the gateway acts on `revision` of a volume
+    /// that is at `latest`.
+    pub fn is_news(&self, revision: u64, latest: u64) -> bool {
+        revision.min(latest) > self.heeded || !self.accepted && revision >= self.heeded
+    }
+}
+
 impl State {
     pub fn is_current(&self, gateway: GatewayId, incarnation: Incarnation) -> bool {
         self.map.gateways.get(&gateway) == Some(&incarnation)

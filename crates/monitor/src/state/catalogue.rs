@@ -8,11 +8,10 @@ use ballast_wire::control::Limits;
 use serde::{Deserialize, Serialize};
 
 use super::Holder;
-use crate::admin::{Error, NewVolume};
+use crate::admin::{Error, NewVolume, check_name};
 
 const SECTOR: u64 = 512;
 const LARGEST: u64 = 1 << 50;
-const LONGEST_NAME: usize = 128;
 /// More volumes than can have been made between a backup and its use.
 const LOST_IDS: u32 = 1 << 24;
 
@@ -107,18 +106,6 @@ impl Catalogue {
     pub(super) fn skip_lost_ids(&mut self) {
         self.last_id.0 = self.last_id.0.saturating_add(LOST_IDS);
     }
-}
-
-/// Names end up in URLs, file names and metrics.
-pub(super) fn check_name(name: &str) -> Result<(), Error> {
-    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-    if is_plain && !name.starts_with(['.', '-']) && (1..=LONGEST_NAME).contains(&name.len()) {
-        return Ok(());
-    }
-    Err(Error::Invalid(format!(
-        "{name:?} is not a valid name: use up to {LONGEST_NAME} letters, digits, '_', '.' and '-', \
-         and do not begin with '.' or '-'"
-    )))
 }
 
 pub(super) fn check_size(size: u64) -> Result<(), Error> {

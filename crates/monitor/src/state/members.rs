@@ -1,4 +1,7 @@
-//! Admitting members: join tokens, and the numbers that go in certificates.
+//! Admitting members and shutting them out: join tokens, and the numbers that go in certificates.
+//!
+//! A certificate is on record before it is signed, so revoking a name misses none. One use of a token
+//! yields one serial number, however often the join is repeated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,8 +10,10 @@ use ballast_map::{Change, MonitorId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::catalogue::check_name;
-use crate::admin::{Certificate, Error, MonitorInfo, Role};
+use crate::admin::{
+    Certificate, Enrolled, Enrolment, Error, EventKind, FIRST_ADMIN, MonitorInfo, Role, check_name,
+    first_serial,
+};
 
 /// Numbers up to here are left to whoever makes certificates without asking, as `up` does.
 const RESERVED: u32 = 100_000;
@@ -25,11 +30,17 @@ pub struct Members {
     retired_monitors: BTreeSet<MonitorId>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Token {
     role: Role,
     expires_ms: u64,
     uses: u32,
+    /// What each use was given, by the join's fingerprint.
+    joined: BTreeMap<[u8; 32], Enrolled>,
+}
+
+fn first_certificate(role: &str, name: &str) -> Certificate {
+    Certificate { serial: first_serial(name), role: role.into(), name: name.into(), revoked: false }
 }
 
 impl Members {
@@ -55,53 +66,108 @@ impl State {
         self.members.certificates.push(certificate);
     }
 
+    /// The certificates that were signed without the monitors, for the admin and present members.
+    fn first_certificates(&self) -> impl Iterator<Item = Certificate> {
+        let monitors = self.monitors.values().map(|it| (Role::Monitor, &it.name));
+        let nodes = self.nodes.values().map(|it| (Role::Node, &it.name));
+        let gateways = self.gateways.values().map(|it| (Role::Gateway, &it.name));
+        let members = BTreeSet::from_iter(monitors.chain(nodes).chain(gateways)).into_iter();
+        let founders = members
+            .filter(|&(role, name)| !self.members.enrolled.contains_key(&(role, name.clone())));
+        let founders = founders.map(|(role, name)| first_certificate(role.as_str(), name));
+        [first_certificate("admin", FIRST_ADMIN)].into_iter().chain(founders)
+    }
+
+    /// Every certificate that the monitors know of, oldest first.
     pub fn certificates(&self) -> Vec<Certificate> {
-        let revoked = |it: &Certificate| self.map.settings.revoked.contains(&it.serial);
-        self.members
-            .certificates
-            .iter()
-            .map(|it| Certificate { revoked: revoked(it), ..it.clone() })
-            .collect()
+        let all = self.first_certificates().chain(self.members.certificates.iter().cloned());
+        all.map(|it| Certificate { revoked: self.is_revoked(it.serial), ..it }).collect()
+    }
+
+    /// Whether every daemon is to refuse the certificate with this serial number.
+    pub fn is_revoked(&self, serial: u64) -> bool {
+        self.map.settings.revoked.contains(&serial)
+    }
+
+    pub(super) fn revoke(&mut self, serial: u64) {
+        self.change_settings(|settings| _ = settings.revoked.insert(serial));
+        self.record(EventKind::Ordered, String::new(), format!("certificate {serial} revoked"));
+    }
+
+    pub(super) fn revoke_holder(&mut self, name: String) -> Result<(), Error> {
+        let held = self.certificates().into_iter().filter(|it| it.name == name);
+        let mut serials: Vec<u64> = held.map(|it| it.serial).collect();
+        if serials.is_empty() {
+            return Err(Error::NotFound(format!("holder of a credential: {name}")));
+        }
+        // A member that was renewed before it ever started has a first certificate too.
+        serials.push(first_serial(&name));
+        self.change_settings(|settings| settings.revoked.extend(serials));
+        self.record(EventKind::Ordered, name, "credentials revoked");
+        Ok(())
     }
 
     pub(super) fn add_token(&mut self, hash: [u8; 32], role: Role, lifetime: Duration, uses: u32) {
         let now = self.step.unix_ms;
         let expires_ms = now.saturating_add(lifetime.as_millis().try_into().unwrap_or(u64::MAX));
-        self.members.tokens.retain(|_, token| token.expires_ms > now && token.uses > 0);
-        self.members.tokens.insert(hash, Token { role, expires_ms, uses });
+        self.members.tokens.retain(|_, token| token.expires_ms > now);
+        self.members.tokens.insert(hash, Token { role, expires_ms, uses, joined: BTreeMap::new() });
     }
 
-    /// A token admits only a new name: otherwise its bearer could pose as a member.
-    pub(super) fn enrol(
-        &mut self,
-        hash: Option<[u8; 32]>,
-        role: Role,
-        name: String,
-    ) -> Result<u32, Error> {
-        check_name(&name)?;
-        let namesake = self.number_of(role, &name);
-        if let Some(hash) = hash {
-            let token = self.members.tokens.get_mut(&hash);
-            let token = token
-                .filter(|it| it.role == role && it.uses > 0 && it.expires_ms > self.step.unix_ms)
-                .ok_or(Error::BadToken)?;
-            if namesake.is_some() {
-                return Err(Error::Refused(format!(
+    /// The answer to a join that changes nothing: a refusal, or a repeat of an earlier one. The
+    /// leader gives it without a proposal, so only the bearer of a good token reaches the log.
+    pub fn settled_join(
+        &self,
+        unix_ms: u64,
+        Enrolment { join, role, name, .. }: &Enrolment,
+    ) -> Option<Result<Enrolled, Error>> {
+        let join = join.as_ref()?;
+        let token = self.members.tokens.get(&join.token);
+        let Some(token) = token.filter(|it| it.role == *role && it.expires_ms > unix_ms) else {
+            return Some(Err(Error::BadToken));
+        };
+        let namesake = self.number_of(*role, name);
+        match token.joined.get(&join.fingerprint) {
+            Some(&first) if namesake == Some(first.number) && !self.is_revoked(first.serial) => {
+                Some(Ok(first))
+            }
+            Some(_) => Some(Err(Error::BadToken)),
+            None if token.uses == 0 => Some(Err(Error::BadToken)),
+            // A token admits only a new name: otherwise its bearer could pose as a member.
+            None => namesake.map(|_| {
+                Err(Error::Refused(format!(
                     "a member named {name} already exists. Choose another name, or if this is \
                      that member, see \"Reinstalled machine\" in the runbook"
-                )));
-            }
-            token.uses -= 1;
+                )))
+            }),
         }
-        Ok(namesake.unwrap_or_else(|| {
-            self.members.issued += 1;
-            self.members.enrolled.insert((role, name), RESERVED + self.members.issued);
-            RESERVED + self.members.issued
-        }))
     }
 
+    pub(super) fn enrol(&mut self, enrolment: Enrolment) -> Result<Enrolled, Error> {
+        if let Some(answer) = self.settled_join(self.step.unix_ms, &enrolment) {
+            return answer;
+        }
+        let Enrolment { join, role, name, serial } = enrolment;
+        let number = self.number_of(role, &name).unwrap_or_else(|| {
+            self.members.issued += 1;
+            self.members.enrolled.insert((role, name.clone()), RESERVED + self.members.issued);
+            RESERVED + self.members.issued
+        });
+        let enrolled = Enrolled { number, serial };
+        if let Some(join) = join {
+            let token = self.members.tokens.get_mut(&join.token).expect("the token is good");
+            token.uses -= 1;
+            token.joined.insert(join.fingerprint, enrolled);
+        }
+        self.certify(Certificate { serial, role: role.as_str().into(), name, revoked: false });
+        Ok(enrolled)
+    }
+
+    /// Its certificates stay on record, as they are good until they are revoked.
     pub(super) fn forget_member(&mut self, role: Role, name: &str) {
-        self.members.enrolled.remove(&(role, name.to_owned()));
+        if self.members.enrolled.remove(&(role, name.to_owned())).is_none() {
+            self.certify(first_certificate(role.as_str(), name));
+        }
     }
 
     pub(super) fn add_monitor(&mut self, id: MonitorId, monitor: MonitorInfo) -> Result<(), Error> {

@@ -32,7 +32,7 @@ use ballast_wire::client::PassKey;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
-use crate::admin::{Answer, Event, EventKind, Key, MonitorInfo};
+use crate::admin::{Answer, Error, Event, EventKind, Key, MonitorInfo};
 pub use attach::{Gateway, Holder};
 pub use catalogue::{Catalogue, Volume};
 pub use command::{Command, GatewayCommand, GroupCommand, NodeCommand, Progress, Proposal};
@@ -169,7 +169,7 @@ impl State {
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
             Command::Order(key, order) => {
                 if self.answer_to(key).is_none() {
-                    let answer = self.obey(order);
+                    let answer = self.obey(order).map_err(Error::abridged);
                     push_bounded(&mut self.answers, (key, answer), ANSWERS_KEPT);
                 }
             }

@@ -10,7 +10,7 @@ use ballast_wire::control::{Boot, DiskAge, Rejection};
 use serde::{Deserialize, Serialize};
 
 use super::{NodeCommand, Progress, State};
-use crate::admin::EventKind;
+use crate::admin::{EventKind, MAX_LOCATION, MAX_NAME};
 use crate::health::policy;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +165,9 @@ impl State {
     pub fn objection_to(&self, id: NodeId, boot: &Boot) -> Option<Rejection> {
         if self.removed.contains(&id) {
             return Some(Rejection::Removed);
+        }
+        if boot.name.len() > MAX_NAME || boot.host.len().max(boot.rack.len()) > MAX_LOCATION {
+            return Some(Rejection::NameTooLong);
         }
         let namesake =
             self.nodes.iter().any(|(other, node)| *other != id && node.name == boot.name);

@@ -32,18 +32,10 @@ impl State {
             Order::AddToken { hash, role, lifetime, uses } => {
                 self.add_token(hash, role, lifetime, uses)
             }
-            Order::Enrol { token, role, name } => {
-                return self.enrol(token, role, name).map(Reply::Number);
-            }
+            Order::Enrol(enrolment) => return self.enrol(enrolment).map(Reply::Enrolled),
             Order::Certify(certificate) => self.certify(certificate),
-            Order::Revoke { serial } => {
-                self.change_settings(|settings| _ = settings.revoked.insert(serial));
-                self.record(
-                    EventKind::Ordered,
-                    String::new(),
-                    format!("certificate {serial} revoked"),
-                );
-            }
+            Order::Revoke { serial } => self.revoke(serial),
+            Order::RevokeHolder { name } => self.revoke_holder(name)?,
         }
         Ok(Reply::Done)
     }

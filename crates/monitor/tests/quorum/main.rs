@@ -2,6 +2,7 @@
 
 mod consensus;
 mod harness;
+mod intake;
 mod leases;
 
 use std::time::Duration;

@@ -31,6 +31,11 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
+/// A serial number for a new certificate. Its 53 bits survive a trip through JSON in any language.
+pub fn random_serial() -> u64 {
+    (rand::random::<u64>() >> 11).max(1)
+}
+
 impl Authority {
     pub fn generate(cluster: ClusterId) -> Result<Self, TrustError> {
         let key = new_key()?;
@@ -59,6 +64,11 @@ impl Authority {
         self
     }
 
+    /// The certificates of the authorities that its credentials trust, its own first.
+    pub fn certificates_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
     fn own_pem(&self) -> &str {
         let second = self.certificate_pem.match_indices(CERTIFICATE_BEGINS).nth(1);
         second.map_or(&self.certificate_pem, |(at, _)| &self.certificate_pem[..at])
@@ -76,8 +86,18 @@ impl Authority {
         name: &str,
         lifetime: Duration,
     ) -> Result<Credential, TrustError> {
+        let (cluster, serial) = (self.cluster, random_serial());
+        self.issue_to(&Identity { cluster, role, number, name: name.into(), serial }, lifetime)
+    }
+
+    /// As [`Self::issue`], for a caller that chooses the serial number.
+    pub fn issue_to(
+        &self,
+        holder: &Identity,
+        lifetime: Duration,
+    ) -> Result<Credential, TrustError> {
         let request = KeyRequest::generate()?;
-        let certificates = self.certify(&request.public_key_pem(), role, number, name, lifetime)?;
+        let certificates = self.certify(&request.public_key_pem(), holder, lifetime)?;
         request.complete(&certificates)
     }
 
@@ -95,18 +115,14 @@ impl Authority {
     pub fn certify(
         &self,
         public_key_pem: &str,
-        role: Role,
-        number: u64,
-        name: &str,
+        holder: &Identity,
         lifetime: Duration,
     ) -> Result<String, TrustError> {
-        Self::vet(public_key_pem, name)?;
-        // 53 bits survive a trip through JSON in any language.
-        let serial = (rand::random::<u64>() >> 11).max(1);
-        let identity = Identity { cluster: self.cluster, role, number, name: name.into(), serial };
+        assert_eq!(holder.cluster, self.cluster, "an authority signs only for its own cluster");
+        Self::vet(public_key_pem, &holder.name)?;
         let issuer = Issuer::new(authority_params(self.cluster)?, &self.key);
         let key = SubjectPublicKeyInfo::from_pem(public_key_pem)?;
-        let certificate = holder_params(&identity, lifetime)?.signed_by(&key, &issuer)?;
+        let certificate = holder_params(holder, lifetime)?.signed_by(&key, &issuer)?;
         Ok(certificate.pem() + &self.certificate_pem)
     }
 }

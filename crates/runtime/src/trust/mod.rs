@@ -8,7 +8,7 @@ mod credential;
 mod identity;
 mod keyring;
 
-pub use authority::{Authority, KeyRequest};
+pub use authority::{Authority, KeyRequest, random_serial};
 pub use credential::Credential;
 pub(crate) use identity::server_name_of;
 pub use identity::{ANY_MONITOR, Identity, Role};

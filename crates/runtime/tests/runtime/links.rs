@@ -60,6 +60,17 @@ fn a_lane_is_answered_on_the_link_that_it_opened() {
 }
 
 #[test]
+fn a_sender_that_has_had_its_ration_waits_and_loses_nothing() {
+    let authority = authority();
+    let (mut lane, mut reader) = (holder(&authority, Role::Gateway, 3), Host::node(&authority, 1));
+    reader.reactor.ration(1 << 20);
+    let start = std::time::Instant::now();
+    (0..32).for_each(|fill| lane.send(&reader, bulk(fill, 64 << 10)));
+    run_until(&mut lane, &mut reader, |_, reader| reader.received.len() == 32);
+    assert!(start.elapsed().as_millis() >= 1500, "2 MiB came in {:?}", start.elapsed());
+}
+
+#[test]
 fn a_death_is_reported_and_the_successor_is_reached() {
     let authority = authority();
     let (mut a, mut b) = (Host::node(&authority, 1), Host::node(&authority, 2));

@@ -1,6 +1,6 @@
 //! The monitors are off the I/O path, and do not forget.
 
-use ballast_map::MonitorId;
+use ballast_map::{MonitorId, NodeId};
 use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Request, Setting};
 use ballast_sim::world::{Cluster, Cut, Image, Route, Spec, gateway, name_of, seconds};
 
@@ -189,19 +189,58 @@ fn monitors_that_have_all_forgotten_a_volume_do_not_give_its_number_to_another()
     assert!(matches!(s.answer(key), Some(Err(Error::Refused(_)))));
 }
 
-#[test]
-fn a_leader_that_one_node_has_stopped_goes_on_once_that_node_is_revoked() {
-    let mut s = Script::exclusive();
-    let [a, b, c, _, spare] = s.cast;
+/// Starts `node` on a disk from a cluster in which it has had a later incarnation.
+fn claim_to_be_ahead(s: &mut Script, node: NodeId) {
     let mut elsewhere = Script::exclusive();
-    elsewhere.restart(spare);
+    elsewhere.restart(node);
     elsewhere.run_for(seconds(1));
-    s.replace_disk(spare, Some(elsewhere.image(spare)));
-    s.start(spare);
+    s.replace_disk(node, Some(elsewhere.image(node)));
+    s.start(node);
+}
+
+#[test]
+fn one_node_that_claims_to_be_ahead_stops_no_failover() {
+    let mut s = Script::exclusive();
+    let [a, .., spare] = s.cast;
+    claim_to_be_ahead(&mut s, spare);
+    s.run_for(seconds(5));
+    s.create_volume("new", 1 << 30, false);
+    assert!(!s.map().is_alive(spare));
+
+    let leader = s.leader().unwrap();
+    s.restart(leader);
+    s.power_off(a);
+    s.write(block(0, 0));
+}
+
+#[test]
+fn unless_the_monitors_may_be_old_and_a_node_that_might_agree_is_silent() {
+    let mut s = Script::exclusive();
+    let [.., silent, spare] = s.cast;
+    let monitors: Vec<_> = s.monitors().collect();
+    monitors.iter().for_each(|id| s.power_off(*id));
+    s.pause(silent);
+    claim_to_be_ahead(&mut s, spare);
+    monitors.iter().for_each(|id| s.start(*id));
+    s.run_for(seconds(10));
+    assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
+
+    s.resume(silent);
+    s.run_for(seconds(5));
+    s.create_volume("new", 1 << 30, false);
+}
+
+#[test]
+fn a_leader_that_two_nodes_have_stopped_goes_on_once_they_are_revoked() {
+    let mut s = Script::exclusive();
+    let [a, b, c, other, spare] = s.cast;
+    claim_to_be_ahead(&mut s, other);
+    claim_to_be_ahead(&mut s, spare);
     s.run_for(seconds(60));
     assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
 
-    // The simulator has no credentials, so this stands for the closing of its links.
+    // The simulator has no credentials, so this stands for the closing of their links.
+    s.kill(other);
     s.kill(spare);
     let interval = s.group().interval;
     s.order(Order::Revoke { serial: 1 });

@@ -14,6 +14,7 @@ mod script;
 
 use std::fs;
 use std::io;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
@@ -356,7 +357,8 @@ impl Drop for Cluster {
         if thread::panicking()
             && let Ok(kept) = self.save_logs()
         {
-            eprintln!("the cluster's logs are in {}", kept.display());
+            // A closed pipe must not keep the processes from being ended.
+            _ = writeln!(std::io::stderr(), "the cluster's logs are in {}", kept.display());
         }
         self.release_disks();
         let _ = self.kill_all();

@@ -28,6 +28,9 @@ use crate::config::{MonitorConfig, Monitors, founder_name};
 /// How long a leader that was told to stop waits for another to take over.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 
+/// How fast one node or gateway is read. It is more than its share of the monitor's work can use.
+const MEMBER_BYTES_PER_SECOND: u64 = 4 << 20;
+
 const PRIORITY: i32 = -20;
 
 type Question = (Key, Request, oneshot::Sender<Answer>);
@@ -38,13 +41,14 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     // little to keep a quorum. Only a privileged process is granted this.
     rustix::process::setpriority_process(None, PRIORITY).ok();
     let keyring = load_keyring(&config.credential, Role::Monitor)?;
-    let reactor = Reactor::new(ReactorConfig {
+    let mut reactor = Reactor::new(ReactorConfig {
         keyring: keyring.clone(),
         source: Some(config.listen.ip()),
         listen: Some(config.listen),
         lane: 0,
         relay: None,
     })?;
+    reactor.ration(MEMBER_BYTES_PER_SECOND);
     let marker_file = MarkerFile::open(&keyring.identity(), &config.state);
     let machine = Config { marker: marker_file.take(), ..machine_config(config, &keyring)? };
     let (monitor, file) = recover(config, machine)

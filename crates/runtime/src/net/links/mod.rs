@@ -4,6 +4,7 @@
 //! One of the other direction may be a dial that crossed ours. Closing either could lose messages,
 //! so both stay and both are read, and each side sends on one.
 
+mod ration;
 mod relayed;
 
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::ration::Ration;
 use super::greeter::{Dial, Greeter, Outcome};
 use super::link::{Direction, Link, LinkError, READ_AT_ONCE, SCRATCH_LEN};
 use super::socket;
@@ -100,6 +102,7 @@ pub struct Links {
     open: Slab<Open>,
     routes: FxHashMap<Peer, Route>,
     unread: VecDeque<Key>,
+    ration: Option<Ration>,
     /// Messages, in the last turn.
     delivered: usize,
     disconnected: Vec<Peer>,
@@ -128,6 +131,7 @@ impl Links {
             open: Slab::new(),
             routes: FxHashMap::default(),
             unread: VecDeque::new(),
+            ration: None,
             delivered: 0,
             disconnected: Vec::new(),
             addressed: Vec::new(),
@@ -141,6 +145,16 @@ impl Links {
         !self.unread.is_empty()
             || !self.disconnected.is_empty()
             || self.postbox.as_ref().is_some_and(Postbox::has_input)
+    }
+
+    /// From now on, reads no faster than this from any one node or gateway.
+    pub fn ration(&mut self, bytes_per_second: u64) {
+        self.ration = Some(Ration::new(bytes_per_second));
+    }
+
+    /// When a link that has had its ration may be read again.
+    pub fn ration_due(&self) -> Time {
+        self.ration.as_ref().map_or(Time::NEVER, Ration::due)
     }
 
     pub fn delivered(&self) -> usize {
@@ -178,6 +192,7 @@ impl Links {
         // The loss of an old link comes before whatever its replacement brings.
         self.report_disconnects(now, machine);
         self.read_parcels(now, machine);
+        self.ration.iter_mut().for_each(|ration| ration.release(now, &mut self.unread));
         for _ in 0..self.unread.len() {
             if let Some(key) = self.unread.pop_front() {
                 self.read(now, key, machine);
@@ -207,6 +222,9 @@ impl Links {
     fn read(&mut self, now: Time, key: Key, machine: &mut impl Machine) {
         let open = &mut self.open[key];
         let peer = open.link.peer;
+        if self.ration.as_mut().is_some_and(|ration| ration.hold(now, peer, key)) {
+            return;
+        }
         open.unanswered.0 = 0;
         let mut has_pong = false;
         let deliver = |message| match (message, open.shortcut.as_mut().zip(self.postbox.as_ref())) {
@@ -221,6 +239,9 @@ impl Links {
         let before = open.link.unfinished();
         let read = open.link.receive(&mut self.scratch, deliver);
         self.unfinished = self.unfinished - before + open.link.unfinished();
+        if let (Some(ration), Ok(len)) = (&mut self.ration, &read) {
+            ration.charge(now, peer, *len);
+        }
         match read {
             // A short read has emptied the socket, which saves the call that would say so.
             Ok(len) if len < READ_AT_ONCE && !(open.is_ending && len > 0) => open.is_unread = false,
@@ -432,6 +453,7 @@ impl Links {
         let peer = link.peer;
         self.unfinished -= link.unfinished();
         self.unread.retain(|&unread| unread != key);
+        self.ration.iter_mut().for_each(|ration| ration.forget(key));
         let route = self.routes.get_mut(&peer).expect("every link is on a route");
         let other = route.other.take();
         if route.sending == Some(key) {

@@ -1,0 +1,119 @@
+//! Nothing that is asked of the monitors, or answered, can be of any size that the asker likes.
+//!
+//! Orders go in the log, and their answers stay in the state for a while. So a request is measured
+//! before it leaves the monitor that took it, and an error that quotes its input is cut short.
+
+use super::{Error, Order, Query, Request, VolumeOrder};
+
+/// In bytes, for a volume, a member or a person.
+pub const MAX_NAME: usize = 128;
+/// In bytes, for the name of a host or a rack. No DNS name is longer.
+pub const MAX_LOCATION: usize = 253;
+/// How many volumes one order may create.
+const MAX_NEW_VOLUMES: usize = 1 << 15;
+/// How many nodes or gateways one request may name.
+const MAX_MEMBERS: usize = 1 << 12;
+const MAX_ERROR: usize = 800;
+
+/// The beginning of `text`, if it has more than `max` bytes.
+pub fn abridge(text: &str, max: usize) -> String {
+    if text.len() <= max {
+        return text.to_owned();
+    }
+    format!("{}...", &text[..text.floor_char_boundary(max)])
+}
+
+/// Names end up in URLs, file names and metrics.
+pub fn check_name(name: &str) -> Result<(), Error> {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    let fits = (1..=MAX_NAME).contains(&name.len());
+    if fits && name.bytes().all(is_plain) && !name.starts_with(['.', '-']) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{:?} is not a valid name: use up to {MAX_NAME} letters, digits, '_', '.' and '-', and do \
+         not begin with '.' or '-'",
+        abridge(name, MAX_NAME)
+    )))
+}
+
+/// A short name that is not valid is left to the state, which says that it has no such thing.
+fn check_length(name: &str) -> Result<(), Error> {
+    if name.len() > MAX_NAME { check_name(name) } else { Ok(()) }
+}
+
+fn check_list<'a>(
+    mut names: impl ExactSizeIterator<Item = &'a String>,
+    max: usize,
+) -> Result<(), Error> {
+    if names.len() > max {
+        return Err(Error::Invalid(format!("one request can hold at most {max} names")));
+    }
+    names.try_for_each(|name| check_length(name))
+}
+
+impl Request {
+    /// Refuses a request with a string or a list that is too long. Every variant is named here, so
+    /// that a new one cannot be forgotten.
+    pub(crate) fn check_bounds(&self) -> Result<(), Error> {
+        match self {
+            Self::Query(query) => query.check_bounds(),
+            Self::Order(order) => order.check_bounds(),
+            Self::DeclareMonitorLost(name) => check_length(name),
+        }
+    }
+}
+
+impl Query {
+    fn check_bounds(&self) -> Result<(), Error> {
+        match self {
+            Self::Volume { name } | Self::Locate { name, .. } | Self::Explain { name } => {
+                check_length(name)
+            }
+            Self::OkToStop { nodes } => check_list(nodes.iter(), MAX_MEMBERS),
+            Self::Status
+            | Self::Volumes
+            | Self::Settings
+            | Self::Events { .. }
+            | Self::Activity
+            | Self::Certificates
+            | Self::IsRevoked { .. }
+            | Self::Backup => Ok(()),
+        }
+    }
+}
+
+impl Order {
+    fn check_bounds(&self) -> Result<(), Error> {
+        match self {
+            Self::CreateVolumes(volumes) => {
+                check_list(volumes.iter().map(|volume| &volume.name), MAX_NEW_VOLUMES)
+            }
+            Self::Volume { name, order: VolumeOrder::Grant(Some(gateways)) } => {
+                check_length(name).and(check_list(gateways.iter(), MAX_MEMBERS))
+            }
+            Self::Volume { name, .. }
+            | Self::Node { name, .. }
+            | Self::RemoveMonitor { name }
+            | Self::RevokeHolder { name } => check_length(name),
+            Self::AddMonitor { monitor, .. } => check_length(&monitor.name),
+            Self::Enrol(enrolment) => check_name(&enrolment.name),
+            Self::Certify(it) => check_name(&it.name).and(check_length(&it.role)),
+            Self::Set(_) | Self::Scrub | Self::AddToken { .. } | Self::Revoke { .. } => Ok(()),
+        }
+    }
+}
+
+impl Error {
+    /// The same error, short enough to keep in the state.
+    pub(crate) fn abridged(mut self) -> Self {
+        if let Self::NotFound(text)
+        | Self::Exists(text)
+        | Self::Invalid(text)
+        | Self::Refused(text) = &mut self
+        {
+            *text = abridge(text, MAX_ERROR);
+        }
+        self
+    }
+}

@@ -1,0 +1,111 @@
+//! Each credential has a fixed share of a monitor's work, however many lanes it speaks on.
+//!
+//! Every message has a price, in time, and a credential earns one second's worth each second. A
+//! message that it cannot pay for is dropped, which is safe because a member repeats whatever is not
+//! answered. A command in the log comes from a message, so this bounds the share of the log too.
+//! There is an account for each kind of message: a gateway that opens thousands of volumes at once
+//! must not lose its lease for that.
+
+use std::time::Duration;
+
+use ballast_map::{NodeId, Peer, Time};
+use ballast_wire::control::{FromGateway, FromNode};
+use ballast_wire::{MapMessage, Message};
+use postcard::experimental::serialized_size;
+use rustc_hash::FxHashMap;
+
+use crate::leader::LIST_PAGE;
+
+/// How much a credential can save up. No message can cost more, so this also bounds their size.
+const MAX_SAVINGS: Duration = Duration::from_secs(2);
+const PER_BYTE: Duration = Duration::from_micros(1);
+/// For each volume that a listing looks at, and for each that it may return.
+const PER_VOLUME_SCANNED: Duration = Duration::from_micros(1);
+const PER_VOLUME_LISTED: Duration = Duration::from_micros(10);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Credential {
+    Node(NodeId),
+    Gateway(u32),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kind {
+    /// What keeps a member in the cluster: heartbeats, renewals, reports and polls for the map.
+    Upkeep,
+    /// About one volume, or the catalogue.
+    Request,
+    /// A boot, which sends a new epoch to the whole fleet, or a call for the map to be sent again.
+    Start,
+}
+
+impl Kind {
+    fn of(message: &Message) -> Self {
+        match message {
+            Message::FromNode(FromNode::Boot(_))
+            | Message::FromGateway(FromGateway::Boot { .. })
+            | Message::Map(MapMessage::Subscribe { lost: true, .. }) => Self::Start,
+            Message::FromGateway(
+                FromGateway::Attach { .. }
+                | FromGateway::Detach { .. }
+                | FromGateway::Heeded { .. }
+                | FromGateway::List { .. }
+                | FromGateway::Describe { .. }
+                | FromGateway::Traffic(_),
+            ) => Self::Request,
+            _ => Self::Upkeep,
+        }
+    }
+
+    fn price(self) -> Duration {
+        match self {
+            Self::Upkeep => Duration::from_micros(100),
+            Self::Request => Duration::from_micros(200),
+            Self::Start => Duration::from_millis(10),
+        }
+    }
+}
+
+/// What each node and gateway has spent.
+#[derive(Default)]
+pub struct Shares {
+    /// When each account will have earned back all that it has spent.
+    repaid_at: FxHashMap<(Credential, Kind), Time>,
+}
+
+impl Shares {
+    /// Charges for `message`, unless its sender cannot pay. The cluster has so many `volumes`.
+    pub fn admit(&mut self, now: Time, from: Peer, message: &Message, volumes: usize) -> bool {
+        let credential = match from {
+            Peer::Monitor(_) => return true,
+            Peer::Node(id) => Credential::Node(id),
+            Peer::Gateway(id) => Credential::Gateway(id.number),
+        };
+        let kind = Kind::of(message);
+        let repaid_at = self.repaid_at.entry((credential, kind)).or_default();
+        let due = now.max(*repaid_at) + kind.price() + surcharge(message, volumes);
+        let can_pay = due - now <= MAX_SAVINGS;
+        if can_pay {
+            *repaid_at = due;
+        }
+        can_pay
+    }
+}
+
+fn surcharge(message: &Message, volumes: usize) -> Duration {
+    let times = |price: Duration, count: usize| price * count.try_into().unwrap_or(u32::MAX);
+    let listing = match message {
+        Message::FromGateway(FromGateway::List { .. }) => {
+            let work = times(PER_VOLUME_SCANNED, volumes)
+                + times(PER_VOLUME_LISTED, volumes.min(LIST_PAGE));
+            work.min(MAX_SAVINGS / 2)
+        }
+        _ => Duration::ZERO,
+    };
+    let bytes = match message {
+        Message::FromNode(message) => serialized_size(message),
+        Message::FromGateway(message) => serialized_size(message),
+        _ => Ok(0),
+    };
+    listing + times(PER_BYTE, bytes.expect("messages serialize"))
+}
