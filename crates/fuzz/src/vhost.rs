@@ -114,7 +114,7 @@ impl Rig {
         for _ in 0..MOST_TAKEN_AT_ONCE {
             match self.device.take(|cost| has_room && cost <= MOST_BYTES as usize) {
                 Taken::Command(tag, command) => self.outstanding.push((tag, command)),
-                Taken::Answered => {}
+                Taken::Answered | Taken::Refused => {}
                 Taken::Blocked if has_room => panic!("a request is too large"),
                 Taken::Blocked | Taken::Nothing => break,
             }

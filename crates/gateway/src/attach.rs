@@ -34,6 +34,8 @@ pub struct Volume {
     pub clients: Vec<ClientId>,
     /// Commands that are not finished, whether or not their client is still there.
     pub jobs: usize,
+    /// The weight of those whose client has gone.
+    pub abandoned: u64,
     pub backlog: Backlog,
     pub drain: Drain,
     pub meter: VolumeMeter,
@@ -104,7 +106,8 @@ impl Gateway {
     /// No more events come for `client`. Its writes that are under way are seen through.
     pub fn close(&mut self, now: Time, client: ClientId) {
         self.attachments_due = now;
-        if let Some(Client { volume, .. }) = self.clients.remove(&client) {
+        if let Some(Client { volume, outstanding }) = self.clients.remove(&client) {
+            self.volumes[volume.0].abandoned += outstanding;
             self.volumes[volume.0].clients.retain(|other| *other != client);
             self.abandon_jobs(client);
             self.guard_writes(volume);
@@ -210,6 +213,9 @@ impl Gateway {
             self.events.extend(resized);
         }
         volume.state = State::Attached(grant);
+        if let Some(limiter) = self.debts.take(&volume.name, id) {
+            volume.backlog.limiter = limiter;
+        }
         volume.backlog.set_limits(now, limits);
         self.wake_volume(slot);
         self.tell_monitor(FromGateway::Heeded { incarnation, volume: id, revision });
@@ -238,6 +244,7 @@ impl Gateway {
         match &volume.state {
             State::Detached if !volume.is_unused() => volume.state = State::Attaching { token },
             State::Attached(grant) if volume.is_unused() => {
+                self.debts.keep(now, &volume.name, grant.volume, &volume.backlog.limiter);
                 volume.state = State::Detaching { token, volume: grant.volume };
                 volume.offered = None;
             }

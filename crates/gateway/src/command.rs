@@ -27,7 +27,8 @@ const CLIENT_RESERVE: u64 = 256 << 10;
 
 pub struct Client {
     pub volume: VolumeSlot,
-    outstanding: u64,
+    /// The weight of its unfinished commands.
+    pub outstanding: u64,
 }
 
 /// A command's place in [`Gateway::jobs`].
@@ -197,6 +198,11 @@ impl Gateway {
         own < CLIENT_RESERVE || (own < MOST_CLIENT_BYTES && self.outstanding < MOST_LANE_BYTES)
     }
 
+    /// The bytes of memory that the volume's former clients still hold, in unfinished commands.
+    pub fn abandoned(&self, name: &str) -> u64 {
+        self.names.get(name).map_or(0, |slot| self.volumes[slot.0].abandoned)
+    }
+
     /// Reports the command if nothing of it is left to send or to wait for.
     pub(crate) fn complete_if_done(&mut self, now: Time, slot: JobSlot) {
         if self.jobs[slot.0].pieces > 0 || !self.jobs[slot.0].is_cut() {
@@ -213,7 +219,10 @@ impl Gateway {
         if volume.is_unused() {
             self.attachments_due = now;
         }
-        let Some(client) = self.clients.get_mut(&job.client) else { return };
+        let Some(client) = self.clients.get_mut(&job.client) else {
+            volume.abandoned -= job.weight;
+            return;
+        };
         client.outstanding -= job.weight;
         let (is_write, failed) = (job.kind.is_write(), job.error.is_some());
         let earlier_parts = job.range.start - job.whole.start;

@@ -46,6 +46,8 @@ pub use guest::{
     Answer, ClientId, Command, CommandError, Event, Extent, MOST_BYTES, Opened, Segment, Ticket,
 };
 use hedge::Hedging;
+use limit::Debts;
+pub use limit::Throttle;
 use liveness::Liveness;
 use paths::Paths;
 use piece::Piece;
@@ -77,6 +79,7 @@ pub struct Gateway {
 
     volumes: Slab<Volume>,
     names: BTreeMap<String, VolumeSlot>,
+    debts: Debts,
     clients: FxHashMap<ClientId, Client>,
     jobs: Slab<Job>,
     /// The memory that the jobs stand for, in bytes.
@@ -120,6 +123,7 @@ impl Gateway {
             catalogue: Catalogue::default(),
             volumes: Slab::new(),
             names: BTreeMap::new(),
+            debts: Debts::default(),
             clients: FxHashMap::default(),
             jobs: Slab::new(),
             outstanding: 0,
@@ -154,9 +158,9 @@ impl Gateway {
         self.volumes.is_empty()
     }
 
-    /// Whether the volume is attached here, or on its way in or out.
+    /// Whether the volume is attached here, on its way in or out, or in debt to its limits.
     pub fn holds(&self, name: &str) -> bool {
-        self.names.contains_key(name)
+        self.names.contains_key(name) || self.debts.contains(name)
     }
 
     pub fn volume_count(&self) -> usize {

@@ -3,15 +3,35 @@
 //! Each limit is a clock that commands push forward by what they cost. A command may start when no
 //! clock is ahead of the present. A clock that falls behind is allowance saved up.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::Time;
+use ballast_map::{Time, VolumeId};
 use ballast_wire::control::Limits;
+
+use crate::{ClientId, Gateway};
 
 /// Timers fire late. Without some allowance a volume would fall short of its limit by that much.
 const LEAST_BURST: Duration = Duration::from_millis(10);
 
+/// How a volume stands with its limits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Throttle {
+    /// It has none.
+    #[default]
+    Unlimited,
+    /// Its next command would start at once.
+    Ready,
+    /// Its next command might have to wait.
+    Waiting,
+}
+
+/// The limiters of volumes that were detached before they had saved up a whole burst again. Without
+/// them a client could shed its debt by reconnecting.
 #[derive(Default)]
+pub struct Debts(BTreeMap<String, (VolumeId, Limiter)>);
+
+#[derive(Clone, Default)]
 pub struct Limiter {
     limits: Limits,
     operations: Time,
@@ -31,9 +51,14 @@ impl Limiter {
         self.operations.max(self.bytes)
     }
 
-    pub fn charge(&mut self, now: Time, bytes: u64) {
+    /// A clock that is this far behind has saved up all that it may.
+    fn oldest(&self, now: Time) -> Time {
         let burst = self.limits.burst.max(LEAST_BURST);
-        let oldest = Time(now.0.saturating_sub((Time(0) + burst).0));
+        Time(now.0.saturating_sub((Time(0) + burst).0))
+    }
+
+    pub fn charge(&mut self, now: Time, bytes: u64) {
+        let oldest = self.oldest(now);
         let push = |clock: &mut Time, amount: u64, per_second: u64| {
             if let Some(nanos) = (amount * 1_000_000_000).checked_div(per_second) {
                 *clock = oldest.max(*clock) + Duration::from_nanos(nanos);
@@ -41,6 +66,47 @@ impl Limiter {
         };
         push(&mut self.operations, 1, self.limits.operations_per_second);
         push(&mut self.bytes, bytes, self.limits.bytes_per_second);
+    }
+}
+
+impl Debts {
+    /// Keeps the limiter of a volume that is being detached, and forgets those that owe nothing.
+    pub fn keep(&mut self, now: Time, name: &str, volume: VolumeId, limiter: &Limiter) {
+        self.0.insert(name.to_owned(), (volume, limiter.clone()));
+        self.0.retain(|_, (_, limiter)| limiter.next_start() > limiter.oldest(now));
+    }
+
+    /// The limiter that was kept, unless the name has passed to another volume since.
+    pub fn take(&mut self, name: &str, volume: VolumeId) -> Option<Limiter> {
+        self.0.remove(name).filter(|(kept, _)| *kept == volume).map(|(_, limiter)| limiter)
+    }
+
+    /// Whether a limiter is kept under this name.
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+}
+
+impl Gateway {
+    /// How the volume of `client` stands with its limits.
+    pub fn throttle(&self, now: Time, client: ClientId) -> Throttle {
+        let Some(client) = self.clients.get(&client) else { return Throttle::Unlimited };
+        let backlog = &self.volumes[client.volume.0].backlog;
+        let Limits { operations_per_second, bytes_per_second, .. } = backlog.limiter.limits;
+        if operations_per_second == 0 && bytes_per_second == 0 {
+            Throttle::Unlimited
+        } else if backlog.limited.is_empty() && backlog.limiter.next_start() <= now {
+            Throttle::Ready
+        } else {
+            Throttle::Waiting
+        }
+    }
+
+    /// Counts a request of `bytes` that was never submitted against the limits of its volume.
+    pub fn charge(&mut self, now: Time, client: ClientId, bytes: u64) {
+        if let Some(client) = self.clients.get(&client) {
+            self.volumes[client.volume.0].backlog.limiter.charge(now, bytes);
+        }
     }
 }
 

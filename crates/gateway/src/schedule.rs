@@ -26,8 +26,8 @@ const TURN_BLOCKS: u32 = 128;
 
 #[derive(Default)]
 pub struct Backlog {
-    limiter: Limiter,
-    limited: VecDeque<JobSlot>,
+    pub limiter: Limiter,
+    pub limited: VecDeque<JobSlot>,
     large: VecDeque<JobSlot>,
     pub window: Window,
     /// When a timer will wake the volume for its limits.

@@ -122,6 +122,11 @@ impl Session {
         Self { size, structured, block_status, surplus: 0 }
     }
 
+    /// How much of a refused write's payload has yet to be read and dropped.
+    pub fn surplus(&self) -> usize {
+        self.surplus
+    }
+
     /// The bytes with which every reply opens, whichever request it answers.
     pub fn reply_magic(&self) -> [u8; 4] {
         crate::reply::magic(self.structured)

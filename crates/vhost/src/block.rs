@@ -124,13 +124,24 @@ impl Request {
         }
     }
 
+    /// Refuses what could only fail in a volume of `size` bytes, before any of its data is copied.
+    pub fn check(self, size: u64) -> Result<Self, Status> {
+        let (offset, len) = match self {
+            Self::Read { offset, len }
+            | Self::Write { offset, len }
+            | Self::Fill { offset, len } => (offset, len.into()),
+            Self::Zero { offset, len } => (offset, len),
+            Self::Flush | Self::GetSerial => return Ok(self),
+        };
+        let is_within = len > 0 && offset <= size && len <= size - offset;
+        if is_within { Ok(self) } else { Err(Status::Failed) }
+    }
+
     /// Bytes of the gateway's memory that it will need.
     pub fn cost(self) -> usize {
         match self {
-            Self::Read { len, .. } | Self::Write { len, .. } | Self::Fill { len, .. } => {
-                len as usize
-            }
-            Self::Zero { .. } | Self::Flush | Self::GetSerial => 0,
+            Self::Read { len, .. } | Self::Write { len, .. } => len as usize,
+            Self::Zero { .. } | Self::Fill { .. } | Self::Flush | Self::GetSerial => 0,
         }
     }
 
@@ -142,11 +153,10 @@ impl Request {
     ) -> Result<Option<Command>, Status> {
         Ok(match self {
             Self::Read { offset, len } => Some(Command::Read { offset, len }),
-            Self::Write { offset, len } | Self::Fill { offset, len } => {
+            Self::Fill { offset, len } => Some(Command::Fill { offset, len: len.into() }),
+            Self::Write { offset, len } => {
                 let mut data = BytesMut::zeroed(len as usize);
-                if matches!(self, Self::Write { .. }) {
-                    readable.read(memory, &mut data)?;
-                }
+                readable.read(memory, &mut data)?;
                 Some(Command::Write { offset, data: data.freeze() })
             }
             Self::Zero { offset, len } => Some(Command::Zero { offset, len }),

@@ -46,8 +46,10 @@ pub enum Watch {
 pub enum Taken {
     /// To be answered through [`Device::complete`], with this tag.
     Command(u64, Command),
-    /// A request was answered on the spot, perhaps with an error.
+    /// A request was answered on the spot.
     Answered,
+    /// A request was answered with an error, and none of its data was copied.
+    Refused,
     /// The next request was not admitted, and stays in its ring.
     Blocked,
     /// The rings are empty, and the guest will kick.
@@ -87,11 +89,11 @@ impl Device {
     }
 
     /// Takes the next request, from each queue in turn, if `admits` allows its cost in bytes.
-    pub fn take(&mut self, admits: impl Fn(usize) -> bool) -> Taken {
+    pub fn take(&mut self, mut admits: impl FnMut(usize) -> bool) -> Taken {
         let _tolerant = Tolerant::begin();
         for _ in 0..self.queues.len() {
             let queue = self.next_queue % self.queues.len();
-            match self.take_from(queue, &admits) {
+            match self.take_from(queue, &mut admits) {
                 // A large request keeps its turn, or small ones on other queues would starve it.
                 Ok(Taken::Blocked) => return Taken::Blocked,
                 Ok(Taken::Nothing) => self.next_queue = queue + 1,
@@ -146,7 +148,7 @@ impl Device {
     fn take_from(
         &mut self,
         index: usize,
-        admits: impl Fn(usize) -> bool,
+        mut admits: impl FnMut(usize) -> bool,
     ) -> Result<Taken, RingError> {
         let (queue, memory) = (&mut self.queues[index], &self.memory);
         let is_open = queue.enabled && !queue.broken && self.stopping != Some(index);
@@ -159,6 +161,7 @@ impl Device {
         let status = writable.pop();
         let request = Request::parse(&mut readable, writable.len, memory);
         let request = request.and_then(|request| status.and(Some(request)).ok_or(Status::Failed));
+        let request = request.and_then(|request| request.check(self.size));
         let cost = request.map_or(0, Request::cost);
         if !admits(cost) {
             return Ok(Taken::Blocked);
@@ -178,7 +181,7 @@ impl Device {
             result => result.map(|_| ()),
         };
         self.give_back(&pending, result);
-        Ok(Taken::Answered)
+        Ok(if result.is_ok() { Taken::Answered } else { Taken::Refused })
     }
 
     fn give_back(&mut self, pending: &Pending, result: Result<(), Status>) {

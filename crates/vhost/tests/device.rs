@@ -86,8 +86,20 @@ fn a_request_that_makes_no_sense_fails_and_the_queue_goes_on() {
     ] {
         guest.prepare(0, kind, sector, DATA, len);
         guest.offer(0);
-        assert!(matches!(device.take(|_| true), Taken::Answered));
+        assert!(matches!(device.take(|_| true), Taken::Refused));
         assert_eq!(guest.status(0), status, "{kind} of {len}");
+    }
+}
+
+#[test]
+fn a_write_past_the_end_is_refused_before_it_costs_any_memory() {
+    let guest = FrontEnd::default();
+    let (_socket, mut device) = connect(&guest);
+    for sector in [(1 << 21) - 7, 1 << 40] {
+        guest.prepare(0, request::WRITE, sector, DATA, 4096);
+        guest.offer(0);
+        assert!(matches!(device.take(|cost| cost == 0), Taken::Refused));
+        assert_eq!(guest.status(0), Some(1));
     }
 }
 

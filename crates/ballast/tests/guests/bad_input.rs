@@ -125,7 +125,7 @@ fn clients_that_hoard_or_dawdle_cost_bounded_memory_and_keep_nobody_out() {
     idle.into_iter().for_each(|mut client| client.assert_holds(0, &data[..512]));
 }
 
-fn peak_memory(cluster: &Cluster) -> u64 {
+pub fn peak_memory(cluster: &Cluster) -> u64 {
     let pid = cluster.process("gateway-0").unwrap().pid;
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();

@@ -13,7 +13,7 @@ use crate::{MIB, eventually, noise, options, sh, start};
 const NO_HOLE: u16 = 1 << 1;
 
 /// Makes the kernel send slowly, as a congested network would, even after the socket is closed.
-fn slow_down(socket: &TcpStream) {
+pub fn slow_down(socket: &TcpStream) {
     let bytes_per_second: u32 = 128 << 10;
     let (option, value) = (libc::SO_MAX_PACING_RATE, (&raw const bytes_per_second).cast());
     // SAFETY: `value` points to the four bytes that the call is told of.
@@ -24,7 +24,7 @@ fn slow_down(socket: &TcpStream) {
 
 /// Closes the socket as its owner's death would. The result waits until the gateway has closed
 /// its end too.
-fn kill(socket: TcpStream) -> impl FnOnce() {
+pub fn kill(socket: TcpStream) -> impl FnOnce() {
     let ports = [socket.peer_addr(), socket.local_addr()];
     let [gateway, client] = ports.map(|address| format!(":{:04X}", address.unwrap().port()));
     let is_held = move |line: &str| {

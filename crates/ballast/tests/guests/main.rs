@@ -7,6 +7,7 @@ mod clients;
 #[path = "../common/mod.rs"]
 mod common;
 mod full;
+mod isolation;
 mod late;
 mod qemu;
 mod raw;

@@ -1,13 +1,18 @@
 //! NBD leaves loopback only with TLS, which admits only the clients that the operator has signed.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use ballast_verify::cluster::Cluster;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
-use crate::raw::Raw;
+use crate::raw::{self, Raw, header};
 use crate::{MIB, command, eventually, noise, refused, sh, start};
-use crate::{config_of, twin};
+use crate::{config_of, late, twin};
 
 /// A folder of certificates, named as QEMU and libnbd expect.
 fn make_certificates(cluster: &Cluster, folder: &str) {
@@ -29,6 +34,73 @@ fn make_certificates(cluster: &Cluster, folder: &str) {
     }
 }
 
+/// Restarts the gateway at `plain` with the certificates in the folder "ours".
+fn require_tls(cluster: &Cluster, plain: &str) {
+    let ours = cluster.scratch("ours").display().to_string();
+    let tls = format!(
+        "[nbd-tls]\ncertificate = '{ours}/server-cert.pem'\nkey = '{ours}/server-key.pem'\n\
+         client-authority = '{ours}/ca-cert.pem'\n"
+    );
+    let config = config_of(cluster, "gateway-0");
+    fs::write(&config, fs::read_to_string(&config).unwrap() + &tls).unwrap();
+    cluster.restart("gateway-0").unwrap();
+    eventually("the gateway", || Raw::connect(plain).ok());
+}
+
+/// Opens the volume "disk" with the certificates in the folder "ours".
+fn open(cluster: &Cluster, plain: &str) -> StreamOwned<ClientConnection, TcpStream> {
+    let file = |name| cluster.scratch("ours").join(name);
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(file("ca-cert.pem")).unwrap()).unwrap();
+    let certificate = CertificateDer::from_pem_file(file("client-cert.pem")).unwrap();
+    let key = PrivateKeyDer::from_pem_file(file("client-key.pem")).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_client_auth_cert(vec![certificate], key)
+        .unwrap();
+    let mut raw = Raw::connect(plain).unwrap();
+    raw.receive(18).unwrap();
+    raw.send(b"\0\0\0\x03IHAVEOPT\0\0\0\x05\0\0\0\0");
+    raw.receive(20).unwrap();
+    let connection = ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap());
+    let mut stream = StreamOwned::new(connection.unwrap(), raw.0);
+    stream.write_all(b"IHAVEOPT\0\0\0\x01\0\0\0\x04disk").unwrap();
+    stream.read_exact(&mut [0; 10]).unwrap();
+    stream
+}
+
+#[test]
+fn under_tls_a_dead_clients_write_is_dropped_and_a_live_ones_is_done() {
+    let cluster = start();
+    let plain = cluster.create_volume("disk", 64 * MIB).unwrap();
+    make_certificates(&cluster, "ours");
+    require_tls(&cluster, &plain);
+    let write =
+        |offset, data: &[u8]| [&header(raw::WRITE, 0, offset, data.len() as u32), data].concat();
+    let ask = |stream: &mut StreamOwned<_, _>, request: &[u8]| {
+        let mut reply = [0; 16];
+        stream.write_all(request).and_then(|()| stream.read_exact(&mut reply)).unwrap();
+        assert_eq!(reply[..8], *b"\x67\x44\x66\x98\0\0\0\0");
+    };
+    let (mut live, mut old) = (open(&cluster, &plain), open(&cluster, &plain));
+    ask(&mut old, &write(0, &noise(1, 8 * MIB)));
+    late::slow_down(&old.sock);
+    old.write_all(&write(0, &noise(2, 512 << 10))).and_then(|()| old.flush()).unwrap();
+    let wait_until_closed = late::kill(old.sock);
+
+    let mut new = open(&cluster, &plain);
+    ask(&mut new, &write(0, b"new "));
+    ask(&mut live, &write(4, b"live"));
+    wait_until_closed();
+    let mut found = [0; 8];
+    ask(&mut new, &header(raw::READ, 0, 0, 8));
+    new.read_exact(&mut found).unwrap();
+    assert_eq!(&found, b"new live");
+}
+
 #[test]
 fn plain_nbd_beyond_loopback_needs_a_flag() {
     let cluster = start();
@@ -41,15 +113,7 @@ fn tls_carries_data_and_keeps_out_everyone_else() {
     let plain = cluster.create_volume("disk", 64 * MIB).unwrap();
     make_certificates(&cluster, "ours");
     make_certificates(&cluster, "theirs");
-    let ours = cluster.scratch("ours").display().to_string();
-    let tls = format!(
-        "[nbd-tls]\ncertificate = '{ours}/server-cert.pem'\nkey = '{ours}/server-key.pem'\n\
-         client-authority = '{ours}/ca-cert.pem'\n"
-    );
-    let config = config_of(&cluster, "gateway-0");
-    fs::write(&config, fs::read_to_string(&config).unwrap() + &tls).unwrap();
-    cluster.restart("gateway-0").unwrap();
-    eventually("the gateway", || Raw::connect(&plain).ok());
+    require_tls(&cluster, &plain);
 
     let port = plain.split([':', '/']).nth(4).unwrap();
     let with = |folder: &str| {

@@ -6,7 +6,8 @@ use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway};
 use ballast_map::Time;
 use ballast_runtime::{Reactor, Ready};
 
-use super::budget::Pressure;
+use super::accounts::{Accounts, Holding};
+use super::budget::{Pressure, Verdict};
 
 /// What a guest may read from or write to its socket in one turn, so that a small request never
 /// waits long behind a neighbour's large one.
@@ -57,9 +58,9 @@ pub trait Guest: Send {
         false
     }
 
-    /// Asks for that proof, or submits the write if it has come.
-    fn probe(&mut self, _intake: &mut Intake) -> io::Result<()> {
-        Ok(())
+    /// Asks for that proof, or returns the write and its tag if it has come.
+    fn probe(&mut self) -> io::Result<Option<(u64, Command)>> {
+        Ok(None)
     }
 
     /// Whether it has kept memory waiting on its socket since the last call.
@@ -81,21 +82,49 @@ pub enum Pulled {
     Last,
 }
 
-/// A guest's way into the gateway.
+/// A guest's way into the gateway, for one turn.
 pub struct Intake<'a> {
     pub gateway: &'a mut Gateway,
+    pub accounts: &'a mut Accounts,
+    pub holding: &'a mut Holding,
+    /// Whether the guest's last request was refused.
+    pub was_refused: &'a mut bool,
     pub now: Time,
     pub client: ClientId,
-    pub pressure: Pressure,
+    /// Whether the lane is behind with the nodes' answers.
+    pub is_behind: bool,
+    /// What became of the last request that was offered in this turn.
+    pub verdict: Verdict,
 }
 
 impl Intake<'_> {
-    /// Whether a guest that holds `own` bytes may take a request of `more`.
-    pub fn admits(&self, own: usize, more: usize) -> bool {
-        self.pressure.admits(own, more) && self.gateway.has_room(self.client)
+    /// Whether a guest that holds `own` bytes may take a request of `more`. If so, they are counted.
+    pub fn admits(&mut self, own: usize, more: usize) -> bool {
+        self.accounts.count(self.holding, own);
+        let pressure = Pressure {
+            throttle: self.gateway.throttle(self.now, self.client),
+            was_refused: *self.was_refused,
+            is_behind: self.is_behind,
+            ..self.accounts.pressure(self.holding)
+        };
+        let has_room = self.gateway.has_room(self.client);
+        self.verdict = if has_room { pressure.judge(more) } else { Verdict::Defer };
+        if self.verdict == Verdict::Admit {
+            self.accounts.count(self.holding, own + more);
+            self.accounts.leave_line(self.holding);
+            *self.was_refused = false;
+        }
+        self.verdict == Verdict::Admit
     }
 
+    /// Hands an admitted request to the gateway.
     pub fn submit(&mut self, tag: u64, command: Command) {
         self.gateway.submit(self.now, self.client, tag, command);
+    }
+
+    /// Charges the volume for a request that was refused, and for `bytes` of data that it cost.
+    pub fn refuse(&mut self, bytes: usize) {
+        self.gateway.charge(self.now, self.client, bytes as u64);
+        *self.was_refused = true;
     }
 }

@@ -15,7 +15,8 @@ use ballast_wire::control::{AttachError, Listing};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use super::budget::{self, Pressure};
+use super::accounts::{Accounts, Holding, Pool};
+use super::budget::{self, Verdict};
 use super::guest::{Guest, Intake, Pulled, TOKENS};
 use super::probe;
 
@@ -33,8 +34,9 @@ struct Reservation {
 struct Seat {
     guest: Box<dyn Guest>,
     volume: String,
-    /// What the guest held when it was last counted.
-    held: usize,
+    holding: Holding,
+    /// Whether its last request was refused.
+    was_refused: bool,
     /// How its last turn ended. [`Pulled::Turn`] if it is in line for another.
     pulled: Pulled,
     /// Whether it is in line to be flushed.
@@ -50,15 +52,15 @@ pub struct Lane {
     descriptions: FxHashMap<Ticket, Reply<Listing>>,
     to_pull: Vec<ClientId>,
     to_flush: Vec<ClientId>,
-    /// Blocked by the state of the whole lane, so that no completion of their own may come to wake them.
+    /// Blocked while the lane was behind, so that no completion of their own may come to wake them.
     starved: BTreeSet<ClientId>,
     /// Guests whose requests are not yet taken, and until when each waits for others' probes.
     newcomers: BTreeMap<ClientId, Time>,
     /// Guests with a write that waits for proof that their client is alive.
     withholding: BTreeSet<ClientId>,
     next_probe: Time,
-    was_behind: bool,
-    held: usize,
+    accounts: Accounts,
+    next_retry: Time,
     next_review: Time,
     /// The gateway has had input since it last advanced.
     stirred: bool,
@@ -66,7 +68,7 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn new(gateway: Gateway, reactor: Reactor) -> Self {
+    pub fn new(gateway: Gateway, reactor: Reactor, pool: Pool) -> Self {
         Self {
             gateway,
             reactor,
@@ -80,8 +82,8 @@ impl Lane {
             newcomers: BTreeMap::new(),
             withholding: BTreeSet::new(),
             next_probe: Time::NEVER,
-            was_behind: false,
-            held: 0,
+            accounts: Accounts::new(pool),
+            next_retry: Time::NEVER,
             next_review: Time::NEVER,
             stirred: true,
             stopping: None,
@@ -91,7 +93,8 @@ impl Lane {
     pub fn run(mut self, orders: &Mailbox<Order>, keyring: &Keyring) -> io::Result<()> {
         while !(self.stopping.is_some() && self.seats.is_empty() && self.gateway.is_idle()) {
             let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
-            let deadline = if busy { Time(0) } else { self.next_review.min(self.next_probe) };
+            let due = self.next_review.min(self.next_probe).min(self.next_retry);
+            let deadline = if busy { Time(0) } else { due };
             let epoch = self.gateway.map().epoch;
             let now = self.reactor.wait(&mut self.gateway, deadline)?;
             if self.gateway.map().epoch != epoch {
@@ -115,7 +118,8 @@ impl Lane {
             }
             self.each(now, |lane| &mut lane.to_flush, Self::flush);
             self.review_pool(now);
-            self.wake_starved();
+            self.accounts.settle(&self.gateway);
+            self.wake_waiting(now);
         }
         Ok(())
     }
@@ -154,8 +158,10 @@ impl Lane {
         }
         let registered = guest.register(&self.reactor, client.0 * TOKENS);
         tracing::debug!(volume, client = client.0, "guest connected");
-        self.seats
-            .insert(client, Seat { guest, volume, held: 0, pulled: Pulled::All, dirty: false });
+        let holding = self.accounts.join(&volume, client);
+        let seat =
+            Seat { guest, volume, holding, was_refused: false, pulled: Pulled::All, dirty: false };
+        self.seats.insert(client, seat);
         match registered {
             Ok(()) => self.admit(now, client, now + probe::MAX_WAIT),
             Err(error) => self.fail(now, client, &error),
@@ -198,8 +204,9 @@ impl Lane {
 
     fn probe(&mut self, now: Time, client: ClientId) -> io::Result<()> {
         let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
-        let pressure = Pressure { others: self.held - seat.held, is_behind: false };
-        seat.guest.probe(&mut Intake { gateway: &mut self.gateway, now, client, pressure })?;
+        if let Some((tag, command)) = seat.guest.probe()? {
+            self.gateway.submit(now, client, tag, command);
+        }
         if seat.guest.is_withholding() {
             self.next_probe = now + probe::POLL;
         } else {
@@ -256,8 +263,16 @@ impl Lane {
     fn pull(&mut self, now: Time, client: ClientId) -> io::Result<()> {
         let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
         let is_behind = self.reactor.is_behind();
-        let pressure = Pressure { others: self.held - seat.held, is_behind };
-        let mut intake = Intake { gateway: &mut self.gateway, now, client, pressure };
+        let mut intake = Intake {
+            gateway: &mut self.gateway,
+            accounts: &mut self.accounts,
+            holding: &mut seat.holding,
+            was_refused: &mut seat.was_refused,
+            now,
+            client,
+            is_behind,
+            verdict: Verdict::Admit,
+        };
         let stopping = self.stopping.is_some();
         seat.pulled = if stopping {
             Pulled::Last
@@ -266,11 +281,16 @@ impl Lane {
         } else {
             seat.guest.pull(&mut intake)?
         };
-        seat.count(&mut self.held);
+        if intake.verdict == Verdict::Queue {
+            self.accounts.join_line(&mut seat.holding);
+        } else {
+            self.accounts.leave_line(&mut seat.holding);
+        }
+        self.accounts.count(&mut seat.holding, seat.guest.held());
         seat.mark_dirty(client, &mut self.to_flush);
         if seat.pulled == Pulled::Turn {
             self.to_pull.push(client);
-        } else if seat.pulled == Pulled::Blocked && (is_behind || budget::is_spent(self.held)) {
+        } else if seat.pulled == Pulled::Blocked && is_behind {
             self.starved.insert(client);
         }
         Ok(())
@@ -285,9 +305,10 @@ impl Lane {
         if seat.guest.is_withholding() && self.withholding.insert(client) {
             self.next_probe = now;
         }
-        let before = seat.count(&mut self.held);
+        let held = seat.guest.held();
+        let before = self.accounts.count(&mut seat.holding, held);
         match seat.pulled {
-            Pulled::Blocked if seat.held < before => self.wake(client),
+            Pulled::Blocked if held < before => self.wake(client),
             Pulled::Last if seat.guest.is_drained() => self.close(now, client),
             _ => {}
         }
@@ -328,24 +349,40 @@ impl Lane {
         }
     }
 
-    /// While the pool is spent, disconnects the guests that sit on it. They can reconnect.
+    /// Disconnects the guests that sit on memory which others want. They can reconnect.
     fn review_pool(&mut self, now: Time) {
-        if !budget::is_spent(self.held) {
+        if self.next_review <= now {
             self.next_review = Time::NEVER;
-        } else if self.next_review == Time::NEVER || self.next_review <= now {
-            let patient = self.next_review == Time::NEVER;
-            self.next_review = now + budget::PATIENCE;
-            for client in self.clients(|seat| seat.guest.is_hoarding() && !patient) {
-                self.fail(now, client, &io::Error::other("it holds memory and makes no progress"));
+            for client in self.clients(|seat| seat.guest.is_hoarding()) {
+                if self.accounts.is_wanted(&self.seats[&client].holding) {
+                    self.fail(
+                        now,
+                        client,
+                        &io::Error::other("it holds memory and makes no progress"),
+                    );
+                }
             }
+        }
+        if self.accounts.is_drawing() {
+            self.next_review = self.next_review.min(now + budget::PATIENCE);
         }
     }
 
-    fn wake_starved(&mut self) {
-        let is_behind = self.reactor.is_behind();
-        let has_caught_up = mem::replace(&mut self.was_behind, is_behind) && !is_behind;
-        if has_caught_up || !(is_behind || budget::is_spent(self.held)) {
+    /// Wakes the blocked guests that no answer of their own may come to wake.
+    fn wake_waiting(&mut self, now: Time) {
+        if !self.reactor.is_behind() {
             mem::take(&mut self.starved).into_iter().for_each(|client| self.wake(client));
+        }
+        while let Some(client) = self.accounts.poll_promoted() {
+            self.wake(client);
+        }
+        if self.next_retry <= now {
+            self.next_retry = Time::NEVER;
+            let first: Vec<_> = self.accounts.first_in_line().collect();
+            first.into_iter().for_each(|client| self.wake(client));
+        }
+        if self.accounts.first_in_line().next().is_some() {
+            self.next_retry = self.next_retry.min(now + budget::RETRY);
         }
     }
 
@@ -376,19 +413,12 @@ impl Lane {
         tracing::debug!(volume = seat.volume, client = client.0, "guest disconnected");
         seat.guest.dismiss(&self.reactor);
         self.withholding.remove(&client);
-        self.held -= seat.held;
+        self.accounts.leave(seat.holding);
         true
     }
 }
 
 impl Seat {
-    /// Brings the lane's total up to date, and returns what the guest held before.
-    fn count(&mut self, total: &mut usize) -> usize {
-        let before = mem::replace(&mut self.held, self.guest.held());
-        *total = *total + self.held - before;
-        before
-    }
-
     fn mark_dirty(&mut self, client: ClientId, line: &mut Vec<ClientId>) {
         if !mem::replace(&mut self.dirty, true) {
             line.push(client);

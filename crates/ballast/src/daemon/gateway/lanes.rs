@@ -15,6 +15,7 @@ use ballast_wire::control::{AttachError, Listing};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
+use super::accounts::Pool;
 use super::guest::Guest;
 use super::lane::{Lane, Order};
 use crate::config::GatewayConfig;
@@ -23,7 +24,7 @@ const BOOT_LIMIT: Duration = Duration::from_secs(8);
 const BOOT_POLL: Duration = Duration::from_millis(5);
 /// How long a stop waits for writes that a stalled group holds up.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
-/// Each guest has an allowance of memory, so their number needs a bound too.
+/// Each guest has a reserve of memory, so their number needs a bound too.
 const MOST_GUESTS_ON_A_LANE: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +54,8 @@ pub struct Claim {
 impl Lanes {
     pub fn start(config: &GatewayConfig, keyring: &Keyring, count: u8) -> anyhow::Result<Self> {
         ensure!(count > 0, "a gateway needs at least one lane");
-        let doors = (0..count).map(|lane| spawn(config, keyring, lane));
+        let pool = Pool::default();
+        let doors = (0..count).map(|lane| spawn(config, keyring, lane, pool.clone()));
         Ok(Self { doors: doors.collect::<anyhow::Result<_>>()?, choosing: Mutex::new(()) })
     }
 
@@ -122,7 +124,7 @@ impl Lanes {
         }
     }
 
-    /// The lane that holds the volume, or else the one with the fewest volumes.
+    /// The lane that holds the volume or its limits, or else the one with the fewest volumes.
     async fn choose(&self, volume: &str) -> Result<&Door, OpenError> {
         let volume = volume.to_owned();
         let rank = move |lane: &mut Lane, _| {
@@ -142,7 +144,7 @@ async fn answered<T>(answer: oneshot::Receiver<Result<T, AttachError>>) -> Resul
     answer.await.unwrap_or(Err(AttachError::NoQuorum))
 }
 
-fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8) -> anyhow::Result<Door> {
+fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8, pool: Pool) -> anyhow::Result<Door> {
     let gateway = Gateway::new(ballast_gateway::Config {
         name: keyring.identity().name.clone(),
         monitors: config.monitors.clone(),
@@ -161,7 +163,7 @@ fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8) -> anyhow::Result<
     }
     let (door, orders) = reactor.mailbox();
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
-        if let Err(error) = Lane::new(gateway, reactor).run(&orders, &keyring) {
+        if let Err(error) = Lane::new(gateway, reactor, pool).run(&orders, &keyring) {
             tracing::error!(lane, "cannot go on: {error}");
             process::exit(1);
         }

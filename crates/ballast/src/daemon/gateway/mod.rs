@@ -5,6 +5,7 @@
 //! volume's lane, a thread that carries each request from the guest's socket to the nodes' links
 //! and back with no hand-off.
 
+mod accounts;
 mod budget;
 pub mod exports;
 mod guest;

@@ -44,8 +44,8 @@ pub struct Connection {
     /// The socket would take no more, and the reactor is watching for room in it.
     congested: bool,
     finished: bool,
-    /// Bytes through the socket since it was first seen to hoard.
-    moved: Option<usize>,
+    /// Bytes that it must move through the socket by the next review, or it is hoarding.
+    unmoved: usize,
 }
 
 impl Connection {
@@ -65,7 +65,7 @@ impl Connection {
             hung_up: false,
             congested: false,
             finished: false,
-            moved: None,
+            unmoved: 0,
         }
     }
 
@@ -96,7 +96,12 @@ impl Connection {
             nbd::Command::Zero => Command::Zero { offset, len: len.into() },
             nbd::Command::Fill => Command::Fill { offset, len: len.into() },
             nbd::Command::BlockStatus => Command::Status { offset, len: len.into() },
-            nbd::Command::Answer(result) => return self.replies.done(ticket, result),
+            nbd::Command::Answer(result) => {
+                if result.is_err() {
+                    intake.refuse(self.session.surplus());
+                }
+                return self.replies.done(ticket, result);
+            }
             nbd::Command::Disconnect => return self.finished = true,
         };
         self.pending_bytes += cost;
@@ -169,7 +174,12 @@ impl Connection {
     }
 
     fn note_moved(&mut self, bytes: usize) {
-        self.moved = self.moved.map(|moved| moved + bytes);
+        self.unmoved = self.unmoved.saturating_sub(bytes);
+    }
+
+    /// Bytes of memory that wait for the client, and not for the cluster.
+    fn waiting_on_socket(&self) -> usize {
+        self.arriving.unwrap_or(0) + self.replies.remaining()
     }
 }
 
@@ -229,6 +239,9 @@ impl Guest for Connection {
             Err(error) if error.kind() == ErrorKind::WouldBlock => true,
             Err(error) => return Err(error),
         };
+        if self.waiting_on_socket() <= budget::RESERVE {
+            self.unmoved = 0;
+        }
         // A Unix socket that is watched for room wakes the lane each time the client reads.
         if congested != self.congested {
             let room = if congested { Interest::WRITABLE } else { Interest::READABLE };
@@ -239,7 +252,7 @@ impl Guest for Connection {
     }
 
     fn held(&self) -> usize {
-        self.pending_bytes + self.arriving.unwrap_or(0) + self.replies.remaining()
+        self.pending_bytes + self.waiting_on_socket()
     }
 
     fn is_drained(&self) -> bool {
@@ -264,9 +277,9 @@ impl Guest for Connection {
         self.is_withholding() && self.probe.is_under_way()
     }
 
-    fn probe(&mut self, intake: &mut Intake) -> io::Result<()> {
+    fn probe(&mut self) -> io::Result<Option<(u64, Command)>> {
         if self.congested {
-            return Ok(());
+            return Ok(None);
         }
         let unacknowledged = self.stream.unacknowledged()?;
         if far_end(&self.stream) == FarEnd::Gone {
@@ -274,21 +287,19 @@ impl Guest for Connection {
         }
         self.probe.handle_unacknowledged(unacknowledged);
         if !self.probe.is_in_doubt() {
-            if let Some((tag, command)) = self.withheld.take() {
-                intake.submit(tag, command);
-            }
-        } else if !self.probe.is_under_way() && !self.replies.has_remaining() && unacknowledged == 0
-        {
+            return Ok(self.withheld.take());
+        }
+        if !self.probe.is_under_way() && !self.replies.has_remaining() && unacknowledged == 0 {
             // The socket is empty, so it takes the probe without blocking.
             self.send_probe()?;
         }
-        Ok(())
+        Ok(None)
     }
 
     fn is_hoarding(&mut self) -> bool {
-        let waiting = self.held() - self.pending_bytes > budget::ALLOWANCE;
-        let moved = std::mem::replace(&mut self.moved, waiting.then_some(0));
-        waiting && moved.is_some_and(|moved| moved < budget::ALLOWANCE)
+        let waiting = self.waiting_on_socket();
+        let due = if waiting > budget::RESERVE { waiting.min(budget::ALLOWANCE) } else { 0 };
+        std::mem::replace(&mut self.unmoved, due) > 0
     }
 }
 

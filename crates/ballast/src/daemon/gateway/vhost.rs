@@ -74,6 +74,7 @@ impl Guest for Connection {
             match self.device.take(|cost| intake.admits(held, cost)) {
                 Taken::Command(tag, command) => intake.submit(tag, command),
                 Taken::Answered => {}
+                Taken::Refused => intake.refuse(0),
                 _ if self.readable || self.device.has_drained_a_queue() => break,
                 Taken::Blocked => return Ok(Pulled::Blocked),
                 Taken::Nothing if self.device.is_stopping() => return Ok(Pulled::Blocked),
