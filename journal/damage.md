@@ -26,3 +26,30 @@ checkpoint. The weekly scrub had never looked at them. They are small, so each n
 
 **A wrong guess.** The first test of that hourly scrub passed without it. With the tiny journal of the stories, the probes of an
 idle disk bring about a new image within the hour. The test now uses a disk of ordinary size.
+
+## A bad sector costs only what it held
+
+**The problem.** One unreadable sector, even in a part of the journal that had never been written, kept a disk from opening. One in
+the data cost its 63 neighbours, and one in a busy checksum page stopped the folding of all others. The simulated disk could not show
+any of this: its errors passed, never struck during recovery, and a power cut left each sector either old or new.
+
+It now has latent errors, which last until the sector is written. A power cut may leave the sectors that were being written full of
+noise, or unreadable. Seven of the store's tests failed at once.
+
+| finding | cure |
+| --- | --- |
+| recovery stopped at any read error | it reads again by halves, and takes an unreadable sector for zeroes, which then count as rot. Over 256 KiB in a row is an error still: a loose cable must not look like an empty journal |
+| a read error damaged its whole piece | the piece is read again block by block |
+| an unreadable page stopped all folding | the round passes over it |
+| both roots were in flight together | they are written in turn, and recovery writes the good one last |
+| `EAGAIN` and `EINTR` from io_uring made a disk faulty | the operation is submitted again, up to 16 times. The kernel never carried it out, so this is no retry of a failed write |
+| an inventory moved a disk on beneath its marker | it moves the marker on by as much |
+| request ids were kept for every gateway there had ever been | those of ended gateways are dropped. Live ones must stay, or a stray copy of a write could be applied twice: about 14 bytes for each lane and group |
+| `status` advised replacing a disk whose file system was full | it names the file system |
+
+**A bug that no review had found.** A large entry goes to its own extent, and only its checksums go to the journal. If it was committed
+before that write had finished, the checkpoint wrote the same bytes to the same place again. While sectors were only ever old or new,
+that was harmless. Once they could be garbled, the second write destroyed acknowledged data that nothing could replay.
+
+**Rejected: calling an unreadable end of the journal damage.** It may be a batch that was acknowledged, but it is just what a power cut
+leaves, on every node at once. It counts as a torn end. A batch that was in fact lost shows as an old disk, by the marker or in peering.

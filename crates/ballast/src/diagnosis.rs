@@ -150,10 +150,16 @@ fn down(status: &Status) -> Option<Finding> {
 }
 
 fn sidelined(status: &Status) -> Option<Finding> {
+    let lacks_space = |node: &NodeStatus| node.reason.as_deref() == Some(NodeStatus::LACKS_SPACE);
+    let advice = if status.nodes.iter().any(lacks_space) {
+        "Free some space where the disk is held, or enlarge it. A disk that only lacks space is sound."
+    } else {
+        "See why with `ballast node explain`. If it recurs, drain the node and replace its disk."
+    };
     Some(finding(
         format!("Sidelined: {}.", nodes_that_are(status, NodeCondition::Sidelined)?),
         "Tenants do not wait for it. It returns by itself once it is well.",
-        "See why with `ballast node explain`. If it recurs, drain the node and replace its disk.",
+        advice,
     ))
 }
 

@@ -26,6 +26,8 @@ use crate::space::Space;
 const PURGE_STEP: usize = 64;
 /// The store paces its checkpoints by its journal, so it needs telling when writes have ceased.
 const CHECKPOINT_AFTER: Duration = Duration::from_millis(500);
+/// Every checkpoint writes each group's request ids, so those of ended gateways must not pile up.
+const FORGET_GATEWAYS_EVERY: Duration = Duration::from_secs(600);
 /// The requests that wait for their groups may hold twice what the tails should, within these bounds.
 const WAITING_BYTES: (usize, usize) = (8 << 20, 64 << 20);
 
@@ -50,6 +52,7 @@ pub(crate) struct Context {
     /// The disk may hold chunks of deleted volumes.
     pub must_purge: bool,
     pub last_append: Time,
+    next_forgetting: Time,
     waiting_bytes: usize,
     tokens: u64,
     reading: FxHashMap<ReadId, (GroupId, Reader)>,
@@ -112,6 +115,7 @@ impl Context {
             awaited: None,
             must_purge: false,
             last_append: Time(0),
+            next_forgetting: Time(0),
             waiting_bytes: 0,
             tokens: 0,
             reading: FxHashMap::default(),
@@ -240,6 +244,15 @@ impl Context {
         self.space.expire(self.now);
         self.pacer.tick(self.now, self.feed.map().nodes.len());
         self.repairs.scrub.tick(self.now, &mut self.store);
+        if self.now >= self.next_forgetting {
+            self.next_forgetting = self.now + FORGET_GATEWAYS_EVERY;
+            let map = self.feed.map();
+            // Incarnations are issued in order, and our map may not have heard of the latest.
+            let latest = map.gateways.values().copied().max().unwrap_or_default();
+            self.store.forget_gateways(|gateway, incarnation| {
+                incarnation <= latest && map.gateways.get(&gateway) != Some(&incarnation)
+            });
+        }
         if self.now - self.last_append >= CHECKPOINT_AFTER && !self.pacer.is_working(self.now) {
             self.store.checkpoint();
         }

@@ -220,6 +220,7 @@ impl Session {
             used_chunks: cx.store.capacity_chunks() - cx.store.free_chunks(),
             latest_volume: cx.store.latest_volume(),
             faulty: cx.store.is_faulty(),
+            lacks_space: cx.store.lacks_space(),
             bytes_copied: cx.repairs.bytes_copied,
             bytes_to_copy: cx.repairs.bytes_to_copy(groups),
             scrub: cx.repairs.scrub.status(groups),

@@ -5,9 +5,16 @@ use std::io;
 use ballast_map::BLOCK_SIZE;
 use bytes::{Buf, Bytes, BytesMut};
 
+/// No disk has smaller sectors.
+pub const MIN_SECTOR_SIZE: usize = 512;
+
 /// Blocking access, for formatting and recovery only.
 pub trait Device {
     fn size(&self) -> u64;
+    /// The least that can be written without putting its neighbours at risk: 512 bytes, or a block.
+    fn sector_size(&self) -> usize {
+        BLOCK_SIZE
+    }
     /// The result is aligned in memory.
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes>;
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()>;

@@ -19,6 +19,9 @@ pub struct Block {
     pub sum: Checksum,
     /// What has yet to be written to the slot, if anything has.
     pub bytes: Option<Bytes>,
+    /// The bytes reach their extent before their record is durable. To write them again would put
+    /// them at risk, since the journal does not hold them.
+    pub is_placed: bool,
 }
 
 #[derive(Debug, Default)]

@@ -19,6 +19,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::arena::Arena;
 use crate::device::Device;
 use crate::layout::BLOCK;
+use crate::recover::salvage;
 
 /// No real counter gets here, and one read from the disk below it cannot overflow.
 pub const MOST_COUNT: u64 = 1 << 62;
@@ -216,7 +217,7 @@ impl<'a> Reader<'a> {
         let window_end = self.window_start + self.window.len() as u64 / BLOCK;
         if start < self.window_start || start + count > window_end {
             let len = count.max(Self::WINDOW_BLOCKS).min(self.region.end - start) * BLOCK;
-            self.window = self.device.read(start * BLOCK, len as usize)?;
+            self.window = salvage::read(self.device, start * BLOCK, len as usize)?;
             self.window_start = start;
         }
         let skip = ((start - self.window_start) * BLOCK) as usize;

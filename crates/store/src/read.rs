@@ -16,7 +16,7 @@ use crate::cache::Cache;
 use crate::device::IoClass;
 use crate::dirty::Block;
 use crate::layout::{BLOCK, PAGE_SUMS, Page, Slot};
-use crate::ops::Purpose;
+use crate::ops::{Ops, Purpose};
 use crate::sums::{Seal, sum_in};
 use crate::{Core, ReadId, Want};
 
@@ -99,9 +99,25 @@ impl Reads {
         }
     }
 
-    /// `bytes` is empty after an error.
-    pub fn handle_data(&mut self, number: u64, piece: usize, bytes: Bytes) {
-        self.advance(number, |read| read.pieces[piece].data = bytes);
+    /// `bytes` is empty after an error. A longer piece is then read again block by block, so that
+    /// a bad sector costs only the block that it held.
+    pub fn handle_data(&mut self, number: u64, piece: usize, bytes: Bytes, ops: &mut Ops) {
+        self.advance(number, |read| {
+            let Piece { blocks, offset, data } = &mut read.pieces[piece];
+            if !bytes.is_empty() || blocks.len() == 1 {
+                return *data = bytes;
+            }
+            for (at, offset) in std::mem::take(blocks).zip((*offset..).step_by(BLOCK_SIZE)) {
+                ops.read(
+                    Purpose::ReadData(number, read.pieces.len()),
+                    read.request.class,
+                    offset,
+                    1,
+                );
+                read.pieces.push(Piece { blocks: at..at + 1, offset, data: Bytes::new() });
+                read.in_flight += 1;
+            }
+        });
     }
 
     pub fn handle_page(&mut self, number: u64, page: Page, bytes: &[u8], cache: &mut Cache) {
@@ -158,7 +174,8 @@ impl Read {
         let loose = core.sums.loose(page);
         for (at, block) in self.unknown_in(page) {
             let found = loose.binary_search_by_key(&at, |(at, _)| *at).ok();
-            *block = found.map(|found| Block { sum: loose[found].1, bytes: None });
+            *block =
+                found.map(|found| Block { sum: loose[found].1, bytes: None, is_placed: false });
         }
         let seal = core.sums.seal(page);
         if self.unknown_in(page).next().is_none() {
@@ -188,7 +205,7 @@ impl Read {
 
     fn fill(&mut self, page: Page, sum_at: impl Fn(u16) -> Checksum) {
         for (at, block) in self.unknown_in(page) {
-            *block = Some(Block { sum: sum_at(at), bytes: None });
+            *block = Some(Block { sum: sum_at(at), bytes: None, is_placed: false });
         }
     }
 
@@ -219,7 +236,7 @@ impl Read {
 
     fn verified_sum(&self, at: usize) -> Checksum {
         let Request { key, span, want, .. } = self.request;
-        let Some(Block { sum, bytes }) = &self.blocks[at] else { return Checksum::DAMAGED };
+        let Some(Block { sum, bytes, .. }) = &self.blocks[at] else { return Checksum::DAMAGED };
         let is_sound = want == Want::Sums
             || !sum.has_bytes()
             || bytes.is_some()

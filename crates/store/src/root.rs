@@ -1,7 +1,7 @@
 //! The root: whose disk this is, and where its last checkpoint and its journal are.
 //!
-//! It fits in a sector, and is written to every sector of two blocks. So no torn write loses it,
-//! both blocks can be written at once, and any one sector of the sixteen is enough.
+//! It fits in a sector, and is written to every sector of two blocks. Any one sector of the sixteen
+//! is enough. The blocks are written in turn, since a power cut may garble one that is in flight.
 
 use ballast_map::{BLOCK_SIZE, Incarnation};
 use bytes::Bytes;
@@ -92,11 +92,9 @@ impl Root {
         }
     }
 
-    pub fn write(&self, device: &mut dyn Device) -> Result<(), OpenError> {
-        let bytes = self.encode();
-        for block in ROOTS {
-            device.write(block * BLOCK, &bytes)?;
-        }
+    /// Writes it durably to one of [`ROOTS`].
+    pub fn write(&self, device: &mut dyn Device, block: u64) -> Result<(), OpenError> {
+        device.write(block * BLOCK, &self.encode())?;
         Ok(device.flush()?)
     }
 

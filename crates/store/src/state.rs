@@ -107,7 +107,7 @@ impl State {
             Record::Patch { key, blocks } | Record::Direct { key, blocks } => {
                 if let Some(slot) = self.index.find(key) {
                     self.dirty.touch(slot, self.index.get(slot));
-                    self.write(slot, blocks);
+                    self.write(slot, blocks, false);
                 }
             }
             Record::SetIncarnation(incarnation) => {
@@ -181,11 +181,11 @@ impl State {
                         blocks.data = Bytes::new();
                     }
                 }
-                self.write(slot, blocks);
+                self.write(slot, blocks, holding.is_some());
             }
             (Some(slot), Op::Zero(span)) => {
                 let sums = span.blocks().map(|_| Checksum::HOLE).collect();
-                self.write(slot, Blocks { first: span.first, sums, data: Bytes::new() });
+                self.write(slot, Blocks { first: span.first, sums, data: Bytes::new() }, false);
             }
             _ => {}
         }
@@ -258,11 +258,11 @@ impl State {
     }
 
     /// The data is missing if it does not have to be written to the slot.
-    fn write(&mut self, slot: Slot, Blocks { first, sums, mut data }: Blocks) {
+    fn write(&mut self, slot: Slot, Blocks { first, sums, mut data }: Blocks, is_placed: bool) {
         for (sum, block) in sums.into_iter().zip(first..) {
             let bytes = (sum.has_bytes() && !data.is_empty()).then(|| data.split_to(BLOCK_SIZE));
             self.unjournalled += u64::from(bytes.is_none());
-            self.dirty.put(slot.place(block), Block { sum, bytes });
+            self.dirty.put(slot.place(block), Block { sum, bytes, is_placed });
         }
     }
 

@@ -92,9 +92,9 @@ impl Sums {
         self.ripe.pop_first()
     }
 
-    /// The first page with loose checksums from `page` on, going round.
-    pub fn next_loose(&self, page: Page) -> Option<Page> {
-        self.loose.range(page..).chain(&self.loose).next().map(|(&page, _)| page)
+    /// The pages with loose checksums from `page` on, going round once.
+    pub fn loose_from(&self, page: Page) -> impl Iterator<Item = Page> {
+        self.loose.range(page..).chain(self.loose.range(..page)).map(|(&page, _)| page)
     }
 
     pub fn weight_of(&self, page: Page) -> usize {

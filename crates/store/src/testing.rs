@@ -1,19 +1,23 @@
 //! A disk in memory that is as unkind as a real one may be.
 //!
-//! It has a volatile cache, completes operations in whatever order the test chooses, and tears
-//! them by the sector when its power is cut. It is sparse, and clones share their blocks.
+//! It has a volatile cache, and completes operations in whatever order the test chooses. A power
+//! cut tears its writes by the sector, and may garble the sectors that were being written. A sector
+//! may become unreadable, and stays so until it is written. It is sparse, and clones share blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use ballast_map::BLOCK_SIZE;
+use ballast_map::{BLOCK_SIZE, mix};
 use bytes::Bytes;
 
-use crate::device::{Device, Io, IoId, IoOp, IoResult, aligned};
+use crate::device::{Device, Io, IoId, IoOp, IoResult, MIN_SECTOR_SIZE, aligned};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
-const SECTOR_SIZE: usize = 512;
+const SECTOR: u64 = MIN_SECTOR_SIZE as u64;
 static ZEROES: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+
+/// One bit for each 512 bytes of a block.
+type Sectors = u8;
 
 /// Edits a root, or the first block of a frame, and makes its CRCs right again, as only a forger or
 /// a bug could. Returns false for any other block.
@@ -24,14 +28,17 @@ pub fn reseal(block: &mut [u8], mut edit: impl FnMut(&mut Vec<u8>)) -> bool {
 /// What becomes of a write that the disk reports as done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {
+    /// It lands nowhere.
     Lost,
     /// It lands at this offset instead.
     Misdirected(u64),
 }
 
-#[derive(Clone, Debug, Default)]
+/// The disk, with its cache and the operations in flight.
+#[derive(Clone, Debug)]
 pub struct SimDisk {
     size: u64,
+    sector_size: usize,
     /// What survives a power cut, by block number.
     medium: BTreeMap<u64, Bytes>,
     /// Completed writes that are not durable yet, oldest first for each block.
@@ -40,6 +47,7 @@ pub struct SimDisk {
     in_flight: BTreeMap<IoId, (IoOp, u64)>,
     writes: u64,
     mishap: Option<Mishap>,
+    unreadable: BTreeMap<u64, Sectors>,
     /// The blocks that a fault has ever touched.
     harmed: BTreeSet<u64>,
 }
@@ -47,12 +55,22 @@ pub struct SimDisk {
 #[derive(Clone, Debug)]
 struct Cached {
     write: u64,
+    /// A whole block, of which only `sectors` count.
     bytes: Bytes,
+    sectors: Sectors,
 }
 
 impl SimDisk {
+    /// A blank disk with sectors of 4 KiB. It still tears them by 512 bytes.
     pub fn new(size: u64) -> Self {
-        Self { size, ..Self::default() }
+        Self::with_sectors(size, BLOCK_SIZE)
+    }
+
+    /// A blank disk with sectors of this size.
+    pub fn with_sectors(size: u64, sector_size: usize) -> Self {
+        let (medium, cache, in_flight, unreadable, harmed) = Default::default();
+        let (writes, mishap) = (0, None);
+        Self { size, sector_size, medium, cache, in_flight, writes, mishap, unreadable, harmed }
     }
 
     /// Starts an operation, which has no effect until it is completed or the power is cut.
@@ -60,15 +78,17 @@ impl SimDisk {
         assert!(self.in_flight.insert(io.id, (io.op, self.writes)).is_none(), "id in use");
     }
 
+    /// In the order of their ids.
     pub fn in_flight(&self) -> impl ExactSizeIterator<Item = IoId> {
         self.in_flight.keys().copied()
     }
 
+    /// Carries out an operation that is in flight.
     pub fn complete(&mut self, id: IoId) -> IoResult {
         let (op, writes_before) = self.in_flight.remove(&id).expect("it was submitted");
         match op {
             IoOp::Read { offset, len } => return self.read(offset, len),
-            IoOp::Write { offset, parts, durable } => self.put(offset, &parts, durable),
+            IoOp::Write { offset, parts, durable } => self.put(offset, &parts.concat(), durable),
             IoOp::Flush => self.settle(writes_before),
         }
         Ok(Bytes::new())
@@ -80,22 +100,27 @@ impl SimDisk {
         Err(io::Error::other("injected error"))
     }
 
-    /// Each sector that is in flight or only in the cache is kept or undone. The seed also chooses
-    /// among keeping all, none, whole blocks and single sectors.
+    /// Each sector that is in flight or only in the cache is kept, undone or garbled. The seed also
+    /// chooses among keeping all, none, whole blocks and single sectors, and how many are garbled.
     pub fn power_cut(&mut self, seed: u64) {
         self.kill(|_| true);
         let mut dice = Dice(seed);
         let style = dice.roll() % 6;
+        let garbles_one_in = [u64::MAX, u64::MAX, 8, 1][usize::from(dice.byte() % 4)];
         for (block, versions) in std::mem::take(&mut self.cache) {
-            for Cached { bytes, .. } in versions {
+            let unsettled = versions.iter().fold(0, |all, cached| all | cached.sectors);
+            for Cached { bytes, sectors, .. } in versions {
                 let kept = match style {
                     0 => 0,
                     1 => u8::MAX,
-                    2 | 3 => u8::MAX * (dice.roll() % 2) as u8,
-                    4 => (dice.roll() | dice.roll() | dice.roll() | dice.roll()) as u8,
-                    _ => dice.roll() as u8,
+                    2 | 3 => u8::MAX * (dice.byte() % 2),
+                    4 => dice.byte() | dice.byte() | dice.byte() | dice.byte(),
+                    _ => dice.byte(),
                 };
-                self.tear(block, bytes, kept);
+                self.store(block, &bytes, kept & sectors);
+            }
+            if dice.roll().is_multiple_of(garbles_one_in) {
+                self.garble(block, unsettled, &mut dice);
             }
         }
     }
@@ -107,11 +132,12 @@ impl SimDisk {
             if let IoOp::Write { offset, parts, .. } = op
                 && lands(id)
             {
-                self.put(offset, &parts, false);
+                self.put(offset, &parts.concat(), false);
             }
         }
     }
 
+    /// The next write is reported as done, whatever becomes of it.
     pub fn mishandle_next_write(&mut self, mishap: Mishap) {
         self.mishap = Some(mishap);
     }
@@ -130,6 +156,15 @@ impl SimDisk {
         self.cache.remove(&block);
         self.medium.insert(block, bytes.into());
         self.harmed.insert(block);
+    }
+
+    /// A latent error: every read of the sector at `offset` fails, until it is written.
+    pub fn spoil_sector(&mut self, offset: u64) {
+        let first = offset - offset % self.sector_size as u64;
+        for (block, sectors) in cover(first, self.sector_size) {
+            *self.unreadable.entry(block).or_default() |= sectors;
+            self.harmed.insert(block);
+        }
     }
 
     /// Whether a fault has ever touched the block at `offset`.
@@ -151,61 +186,75 @@ impl SimDisk {
         self.written().into_iter().filter(|offset| self.block(offset / BLOCK) == bytes).collect()
     }
 
-    fn block(&self, block: u64) -> &[u8] {
-        let cached = self.cache.get(&block).and_then(|versions| versions.last());
-        let bytes = cached.map(|cached| &cached.bytes).or_else(|| self.medium.get(&block));
-        bytes.map_or(&ZEROES, |bytes| bytes)
+    /// As a read sees it.
+    fn block(&self, block: u64) -> Bytes {
+        let cached = self.cache.get(&block).into_iter().flatten();
+        cached.fold(self.on_medium(block), |old, new| overlay(&old, &new.bytes, new.sectors))
     }
 
-    fn put(&mut self, offset: u64, parts: &[Bytes], durable: bool) {
-        let len: usize = parts.iter().map(Bytes::len).sum();
-        self.check_range(offset, len);
-        let mut first = offset / BLOCK;
+    fn on_medium(&self, block: u64) -> Bytes {
+        self.medium.get(&block).cloned().unwrap_or(Bytes::from_static(&ZEROES))
+    }
+
+    fn put(&mut self, mut offset: u64, data: &[u8], durable: bool) {
+        self.check_range(offset, data.len());
         if let Some(mishap) = self.mishap.take() {
-            self.harmed.extend((first..).take(len / BLOCK_SIZE));
+            self.harmed.extend(cover(offset, data.len()).map(|(block, _)| block));
             let Mishap::Misdirected(elsewhere) = mishap else { return };
-            first = elsewhere.min(self.size - len as u64) / BLOCK;
-            self.harmed.extend((first..).take(len / BLOCK_SIZE));
+            offset = elsewhere.min(self.size - data.len() as u64);
+            self.harmed.extend(cover(offset, data.len()).map(|(block, _)| block));
         }
         self.writes += 1;
-        let blocks = parts.iter().flat_map(|part| part.chunks(BLOCK_SIZE));
-        for (bytes, block) in blocks.zip(first..) {
+        let mut padded = [&ZEROES[..(offset % BLOCK) as usize], data].concat();
+        padded.resize(padded.len().next_multiple_of(BLOCK_SIZE), 0);
+        for ((block, sectors), bytes) in cover(offset, data.len()).zip(padded.chunks(BLOCK_SIZE)) {
             let bytes = Bytes::copy_from_slice(bytes);
+            self.unreadable.entry(block).and_modify(|bad| *bad &= !sectors);
             if durable {
-                self.cache.remove(&block);
-                self.medium.insert(block, bytes);
+                let older = self.cache.get_mut(&block).into_iter().flatten();
+                older.for_each(|cached| cached.sectors &= !sectors);
+                self.store(block, &bytes, sectors);
             } else {
-                self.cache.entry(block).or_default().push(Cached { write: self.writes, bytes });
+                let cached = Cached { write: self.writes, bytes, sectors };
+                self.cache.entry(block).or_default().push(cached);
             }
         }
     }
 
     /// Makes the first `writes` writes durable.
     fn settle(&mut self, writes: u64) {
-        self.cache.retain(|&block, versions| {
-            let settled = versions.partition_point(|cached| cached.write <= writes);
-            if let Some(last) = versions.drain(..settled).next_back() {
-                self.medium.insert(block, last.bytes);
+        for (block, mut versions) in std::mem::take(&mut self.cache) {
+            for Cached { bytes, sectors, .. } in versions.extract_if(.., |it| it.write <= writes) {
+                self.store(block, &bytes, sectors);
             }
-            !versions.is_empty()
-        });
+            if !versions.is_empty() {
+                self.cache.insert(block, versions);
+            }
+        }
     }
 
-    /// Writes the sectors of `bytes` whose bit is set in `kept`.
-    fn tear(&mut self, block: u64, bytes: Bytes, kept: u8) {
-        if kept == 0 {
-            return;
+    fn store(&mut self, block: u64, bytes: &Bytes, sectors: Sectors) {
+        if sectors != 0 {
+            self.medium.insert(block, overlay(&self.on_medium(block), bytes, sectors));
         }
-        let mut torn = self.block(block).to_vec();
-        let sectors = torn.chunks_mut(SECTOR_SIZE).zip(bytes.chunks(SECTOR_SIZE));
-        for (_, (old, new)) in sectors.enumerate().filter(|(at, _)| kept >> at & 1 == 1) {
-            old.copy_from_slice(new);
+    }
+
+    /// Leaves sectors that were being written neither old nor new: full of noise, or unreadable.
+    fn garble(&mut self, block: u64, unsettled: Sectors, dice: &mut Dice) {
+        let sectors = match self.sector_size {
+            BLOCK_SIZE => unsettled,
+            _ => unsettled & (dice.byte() | dice.byte()),
+        };
+        let noise = dice.roll().to_le_bytes().repeat(BLOCK_SIZE / size_of::<u64>());
+        self.store(block, &noise.into(), sectors);
+        if dice.roll().is_multiple_of(2) {
+            *self.unreadable.entry(block).or_default() |= sectors;
         }
-        self.medium.insert(block, torn.into());
     }
 
     fn check_range(&self, offset: u64, len: usize) {
-        assert!(offset.is_multiple_of(BLOCK) && len.is_multiple_of(BLOCK_SIZE), "unaligned");
+        let is_aligned = |bytes: u64| bytes.is_multiple_of(self.sector_size as u64);
+        assert!(is_aligned(offset) && is_aligned(len as u64), "unaligned");
         assert!(offset + len as u64 <= self.size, "past the end of the disk");
     }
 }
@@ -215,17 +264,26 @@ impl Device for SimDisk {
         self.size
     }
 
+    fn sector_size(&self) -> usize {
+        self.sector_size
+    }
+
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes> {
         self.check_range(offset, len);
         let mut buffer = aligned(len);
-        for block in (offset / BLOCK..).take(len / BLOCK_SIZE) {
-            buffer.extend_from_slice(self.block(block));
+        for (block, sectors) in cover(offset, len) {
+            if self.unreadable.get(&block).is_some_and(|bad| bad & sectors != 0) {
+                return Err(io::Error::other("a sector is unreadable"));
+            }
+            let skip = sectors.trailing_zeros() as usize * MIN_SECTOR_SIZE;
+            let len = sectors.count_ones() as usize * MIN_SECTOR_SIZE;
+            buffer.extend_from_slice(&self.block(block)[skip..skip + len]);
         }
         Ok(buffer.freeze())
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.put(offset, &[Bytes::copy_from_slice(data)], false);
+        self.put(offset, data, false);
         Ok(())
     }
 
@@ -235,14 +293,36 @@ impl Device for SimDisk {
     }
 }
 
+/// The blocks that a range touches, and which of their sectors.
+fn cover(offset: u64, len: usize) -> impl Iterator<Item = (u64, Sectors)> {
+    let end = offset + len as u64;
+    (offset / BLOCK..end.div_ceil(BLOCK)).map(move |block| {
+        let before = offset.saturating_sub(block * BLOCK) / SECTOR;
+        let after = ((block + 1) * BLOCK).saturating_sub(end) / SECTOR;
+        (block, Sectors::MAX << before & Sectors::MAX >> after)
+    })
+}
+
+/// The block `old`, with these sectors taken from `new`.
+fn overlay(old: &[u8], new: &Bytes, sectors: Sectors) -> Bytes {
+    if sectors == Sectors::MAX {
+        return new.clone();
+    }
+    let pairs = old.chunks(MIN_SECTOR_SIZE).zip(new.chunks(MIN_SECTOR_SIZE)).enumerate();
+    let chosen = pairs.map(|(at, (old, new))| if sectors >> at & 1 == 1 { new } else { old });
+    chosen.collect::<Vec<_>>().concat().into()
+}
+
 /// SplitMix64: enough randomness to tear sectors, with no dependency.
 struct Dice(u64);
 
 impl Dice {
     fn roll(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let x = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        x ^ (x >> 31)
+        mix(self.0)
+    }
+
+    fn byte(&mut self) -> u8 {
+        self.roll().to_le_bytes()[0]
     }
 }

@@ -67,6 +67,8 @@ pub struct Heartbeat {
     pub latest_volume: VolumeId,
     /// The disk has failed a write or a flush, and the node takes no more part until restarted.
     pub faulty: bool,
+    /// It failed because the file system or pool beneath the disk is full.
+    pub lacks_space: bool,
     /// Received by catch-up and repair in this incarnation.
     pub bytes_copied: u64,
     /// What the catch-ups under way here have yet to fetch, as an estimate.

@@ -123,6 +123,11 @@ impl Requests {
         }
     }
 
+    /// Forgets the gateways that `has_ended`. Their requests are refused before anyone looks here.
+    pub fn forget(&mut self, has_ended: impl Fn(GatewayId, Incarnation) -> bool) {
+        self.0.retain(|&gateway, window| !has_ended(gateway, window.incarnation));
+    }
+
     /// Whether `id` has been applied, or is a stray copy of one that the gateway is done with.
     pub fn contains(&self, id: RequestId) -> bool {
         self.0.get(&id.gateway).is_some_and(|window| {

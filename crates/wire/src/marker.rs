@@ -24,4 +24,23 @@ impl Marker {
     pub fn vouches_for(self, found: Mark) -> Option<Lineage> {
         (found >= self.mark).then_some(self.lineage)
     }
+
+    /// The marker that gives the same verdict, once opening has moved a disk from `found` to `now`.
+    pub fn moved_on(self, found: Mark, now: Mark) -> Self {
+        let records = self.mark.records + now.records.saturating_sub(found.records);
+        Self { mark: Mark { records, ..self.mark }, ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn opening_a_disk_neither_proves_an_old_one_nor_doubts_a_good_one() {
+        let mark = |records| Mark { records, ..Mark::default() };
+        let marker = Marker { lineage: Lineage(1), mark: mark(10) };
+        assert!(marker.moved_on(mark(9), mark(11)).vouches_for(mark(11)).is_none());
+        assert!(marker.moved_on(mark(10), mark(12)).vouches_for(mark(12)).is_some());
+    }
 }

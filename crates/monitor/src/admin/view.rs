@@ -319,3 +319,8 @@ pub struct VolumeActivity {
     pub p50_us: u32,
     pub p99_us: u32,
 }
+
+impl NodeStatus {
+    /// The reason of a node whose sparse disk cannot be given the space that it was promised.
+    pub const LACKS_SPACE: &str = "the file system or pool that holds its disk is full";
+}

@@ -75,8 +75,10 @@ impl Leader {
             NodeState::Sidelined => NodeCondition::Sidelined,
             NodeState::Down | NodeState::Lost => NodeCondition::Down,
         };
+        let lacks_space = self.progress.heartbeat(world.state, id).is_some_and(|it| it.lacks_space);
         let reason = match node.presence {
             Presence::Lost => Some("an operator has declared it lost"),
+            _ if lacks_space => Some(NodeStatus::LACKS_SPACE),
             _ if node.faulty => Some("its disk has failed"),
             _ if state == NodeCondition::Down => Some("the monitors cannot reach it"),
             Presence::Leaving => Some("it is about to stop"),

@@ -69,7 +69,9 @@ impl Operation {
             }
             Self::Write { parts, .. } if transferred == total_len(&parts) => Ok(Bytes::new()),
             Self::Flush => Ok(Bytes::new()),
-            _ => {
+            // The kernel reports no error for a file that ran out of space part of the way.
+            Self::Write { .. } => Err(ErrorKind::StorageFull.into()),
+            Self::Read { .. } => {
                 Err(io::Error::new(ErrorKind::UnexpectedEof, "the disk transferred too few bytes"))
             }
         }

@@ -21,6 +21,9 @@ use super::vigil::Vigil;
 use super::{AMPLE_PROCESSORS, Engine};
 use crate::Reactor;
 
+/// How often an operation is tried again when the kernel says that it did not carry it out.
+const MAX_RETRIES: u8 = 16;
+
 pub struct Ring {
     ring: IoUring,
     file: File,
@@ -39,6 +42,7 @@ struct InFlight {
     started: Time,
     operation: Operation,
     vectors: Vec<libc::iovec>,
+    retries: u8,
 }
 
 // SAFETY: `vectors` points only into the buffers that `operation` owns.
@@ -86,9 +90,15 @@ impl Ring {
             vigil.handle_start(now);
         }
         let operation = Operation::new(op, self.is_direct);
-        let mut flight = InFlight { id, class, started: now, operation, vectors: Vec::new() };
-        let entry = flight.entry(Fd(self.file.as_raw_fd())).flags(flags);
-        let entry = entry.user_data(self.in_flight.insert(flight) as u64);
+        let flight =
+            InFlight { id, class, started: now, operation, vectors: Vec::new(), retries: 0 };
+        let key = self.in_flight.insert(flight);
+        self.submit(key, flags);
+    }
+
+    fn submit(&mut self, key: usize, flags: Flags) {
+        let entry = self.in_flight[key].entry(Fd(self.file.as_raw_fd()));
+        let entry = entry.flags(flags).user_data(key as u64);
         // SAFETY: the entry points to heap memory that `in_flight` keeps until the completion.
         unsafe { self.ring.submission().push(&entry) }.expect("there is an entry for each flight");
         self.is_unsubmitted = true;
@@ -96,6 +106,13 @@ impl Ring {
 }
 
 impl InFlight {
+    /// Whether to try again after this result. An operation that was interrupted, or found no free
+    /// request in the kernel, says nothing about the disk.
+    fn should_retry(&mut self, result: i32) -> bool {
+        self.retries += 1;
+        matches!(-result, libc::EAGAIN | libc::EINTR) && self.retries <= MAX_RETRIES
+    }
+
     fn entry(&mut self, fd: Fd) -> Entry {
         match &mut self.operation {
             Operation::Read { offset, len, buffer } => {
@@ -103,6 +120,7 @@ impl InFlight {
                 opcode::Read::new(fd, room, *len as u32).offset(*offset).build()
             }
             Operation::Write { offset, parts, flags } => {
+                self.vectors.clear();
                 self.vectors.extend(parts.iter().map(|part| libc::iovec {
                     iov_base: part.as_ptr().cast_mut().cast(),
                     iov_len: part.len(),
@@ -137,8 +155,12 @@ impl Engine for Ring {
 
     fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
         let completion = self.ring.completion().next()?;
-        let InFlight { id, class, started, operation, .. } =
-            self.in_flight.remove(completion.user_data() as usize);
+        let key = completion.user_data() as usize;
+        if self.in_flight[key].should_retry(completion.result()) {
+            self.submit(key, Flags::ASYNC);
+            return self.poll_completion();
+        }
+        let InFlight { id, class, started, operation, .. } = self.in_flight.remove(key);
         if let (Some(vigil), IoClass::Journal) = (&mut self.vigil, class) {
             vigil.handle_end(crate::now(), started);
         }
@@ -166,5 +188,19 @@ impl Drop for Ring {
     /// The kernel may yet write to the buffers, and a hung disk must not hold up our exit.
     fn drop(&mut self) {
         self.in_flight.drain().for_each(mem::forget);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_the_kernel_never_carried_out_is_tried_again_and_not_for_ever() {
+        let (id, class, started, operation) = (IoId(0), IoClass::Apply, Time(0), Operation::Flush);
+        let mut flight = InFlight { id, class, started, operation, vectors: vec![], retries: 0 };
+        let results = [0, -libc::EIO, -libc::ENOSPC, -libc::EAGAIN, -libc::EINTR];
+        assert_eq!(results.map(|it| flight.should_retry(it)), [false, false, false, true, true]);
+        assert!((0..MAX_RETRIES).any(|_| !flight.should_retry(-libc::EAGAIN)));
     }
 }

@@ -26,6 +26,8 @@ pub(super) enum Damage {
     LostWrite,
     MisdirectedWrite,
     ReadErrors,
+    /// Sectors that cannot be read until they are written again, not even by recovery.
+    BadSectors,
 }
 
 struct Victim {
@@ -52,7 +54,7 @@ pub(super) struct TwoImages {
 }
 
 impl Damage {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::OldDisk,
         Self::SlightlyOldDisk,
         Self::EmptyDisk,
@@ -62,6 +64,7 @@ impl Damage {
         Self::LostWrite,
         Self::MisdirectedWrite,
         Self::ReadErrors,
+        Self::BadSectors,
     ];
 }
 
@@ -139,6 +142,15 @@ impl Saboteur {
                     let bit = self.dice.among(0..=reach * 8 - 1);
                     cluster.note(format_args!("flip bit {bit} at {offset} on node {node}"));
                     cluster.tamper(node).flip_bit(offset, bit);
+                }
+            }
+            Damage::BadSectors => {
+                for _ in 0..self.dice.pick(&[1, 4, 30]) {
+                    // Sometimes just past what was written, as at the end of the journal.
+                    let beyond = self.dice.among(0..=BLOCK_SIZE as u64 * 3 / 2);
+                    let offset = self.written_block(cluster, node)? + beyond;
+                    cluster.note(format_args!("the sector at {offset} on node {node} goes bad"));
+                    cluster.tamper(node).spoil_sector(offset);
                 }
             }
             Damage::LostWrite => mishandle(cluster, node, Mishap::Lost),

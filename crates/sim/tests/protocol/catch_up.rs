@@ -205,7 +205,7 @@ fn after_damage_to_its_index_a_copy_is_complete_only_once_its_bytes_are_verified
     let [a, b, c, ..] = s.cast;
     let disk = s.tamper(c);
     let mut blocks = disk.written();
-    blocks.retain(|&at| is_metadata(&disk.read(at, BLOCK_SIZE).expect("it is readable")));
+    blocks.retain(|&at| disk.read(at, BLOCK_SIZE).is_ok_and(|it| is_metadata(&it)));
     for offset in blocks {
         let mut s = filled();
         s.kill(c);

@@ -43,7 +43,7 @@ impl Drain {
         let run = blocks.take(pacing::drain_blocks(depth).min(first.left_in_segment())).enumerate();
         let parts: Vec<_> = run
             .map_while(|(at, (&place, block))| {
-                block.bytes.as_ref().filter(|_| place == first.plus(at))
+                block.bytes.as_ref().filter(|_| place == first.plus(at) && !block.is_placed)
             })
             .cloned()
             .collect();

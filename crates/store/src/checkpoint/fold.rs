@@ -80,10 +80,9 @@ impl Fold {
         if core.sums.weight() - self.leaving <= core.most_loose_sums {
             return None;
         }
-        let page = core.sums.next_loose(self.cursor)?;
-        if self.in_flight.contains_key(&page) || self.unreadable.contains(&page) {
-            return None;
-        }
+        let is_free =
+            |page: &Page| !self.in_flight.contains_key(page) && !self.unreadable.contains(page);
+        let page = core.sums.loose_from(self.cursor).find(is_free)?;
         self.cursor = Page(page.0 + 1);
         Some(page)
     }

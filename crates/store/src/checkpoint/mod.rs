@@ -54,7 +54,8 @@ enum Phase {
     Imaging(Writer),
     Imaged(Image),
     Flushing(Image),
-    Rooting(Image),
+    /// With how many of the roots have been started.
+    Rooting(Image, usize),
 }
 
 #[derive(Debug)]
@@ -176,8 +177,10 @@ impl Checkpoints {
                     (self.write_image(writer, core)?, false)
                 }
                 Phase::Imaged(image) if is_idle => (self.flush(image, core), false),
-                Phase::Flushing(image) if is_idle => (self.write_root(image, core), false),
-                Phase::Rooting(image) if is_idle => (self.finish(image, core), false),
+                Phase::Flushing(image) if is_idle => (self.write_root(image, 0, core), false),
+                Phase::Rooting(image, next) if is_idle => {
+                    (self.write_root(image, next, core), false)
+                }
                 phase => (phase, true),
             };
             self.phase = phase;
@@ -308,14 +311,12 @@ impl Checkpoints {
         Root { number, point, image: image.root, ..self.root }
     }
 
-    fn write_root(&mut self, image: Image, core: &mut Core) -> Phase {
-        let bytes = self.next_root(&image).encode();
-        for block in ROOTS {
-            let parts = vec![bytes.clone()];
-            core.ops.write_durably(Purpose::Checkpoint(1), IoClass::Apply, block * BLOCK, parts);
-        }
-        self.in_flight = ROOTS.len();
-        Phase::Rooting(image)
+    fn write_root(&mut self, image: Image, next: usize, core: &mut Core) -> Phase {
+        let Some(block) = ROOTS.get(next) else { return self.finish(image, core) };
+        let parts = vec![self.next_root(&image).encode()];
+        core.ops.write_durably(Purpose::Checkpoint(1), IoClass::Apply, block * BLOCK, parts);
+        self.in_flight = 1;
+        Phase::Rooting(image, next + 1)
     }
 
     fn finish(&mut self, image: Image, core: &mut Core) -> Phase {

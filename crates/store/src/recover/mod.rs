@@ -6,8 +6,10 @@
 mod load;
 mod outside;
 mod replay;
+pub mod salvage;
 
 use std::collections::VecDeque;
+use std::slice::from_ref;
 
 use ballast_map::BLOCK_SIZE;
 use ballast_wire::Mark;
@@ -20,7 +22,7 @@ use crate::checkpoint::Checkpoints;
 use crate::device::{Device, IoOp, IoResult};
 use crate::frame::crc;
 use crate::journal::Journal;
-use crate::layout::{BLOCK, HEAD_BLOCKS, Layout};
+use crate::layout::{BLOCK, HEAD_BLOCKS, Layout, ROOTS};
 use crate::ops::Ops;
 use crate::record::Record;
 use crate::root::{FORMAT_VERSION, ImageRoot, Point, Root};
@@ -52,7 +54,7 @@ impl Store {
             return Ok(Contents::Store(root.label));
         }
         for block in [0, device.size() / BLOCK - HEAD_BLOCKS] {
-            let bytes = device.read(block * BLOCK, HEAD_BLOCKS as usize * BLOCK_SIZE)?;
+            let bytes = salvage::read(device, block * BLOCK, HEAD_BLOCKS as usize * BLOCK_SIZE)?;
             if bytes.chunks(BLOCK_SIZE).any(|block| block != [0; BLOCK_SIZE]) {
                 return Ok(Contents::Foreign);
             }
@@ -70,7 +72,8 @@ impl Store {
         let journal = layout.journal();
         device.prepare(journal.start * BLOCK, (journal.end - journal.start) * BLOCK)?;
         let (point, image) = (Point::default(), ImageRoot::default());
-        Root { label, layout, salt, number: 0, point, image }.write(device)
+        let root = Root { label, layout, salt, number: 0, point, image };
+        ROOTS.into_iter().try_for_each(|at| root.write(device, at))
     }
 
     /// Recovers. Everything that it returns is durable.
@@ -120,6 +123,7 @@ impl Store {
             arena,
             changed: found.last,
             is_faulty: false,
+            lacks_space: false,
         };
         store.settle(device, is_intact, findings)?;
         store.core.ops.stats = Stats::default();
@@ -151,7 +155,11 @@ impl Store {
     ) -> Result<(), OpenError> {
         while !is_done(self) {
             match self.poll_io() {
-                Some(io) => self.handle_io(io.id, Ok(perform(device, io.op)?)),
+                Some(io) => {
+                    let is_read = matches!(io.op, IoOp::Read { .. });
+                    let result = perform(device, io.op);
+                    self.handle_io(io.id, if is_read { result } else { Ok(result?) });
+                }
                 None if is_done(self) => break,
                 None => return Err(OpenError::Overflow),
             }
@@ -175,8 +183,11 @@ fn open_root(device: &mut dyn Device) -> Result<Root, OpenError> {
     if size < needed {
         return Err(OpenError::Shrunk { size, needed });
     }
-    if !blocks.iter().all(|block| root.fills(block)) {
-        root.write(device)?;
+    // The block that has the root is put at risk last.
+    let mut copies: Vec<_> = ROOTS.into_iter().zip(blocks).collect();
+    copies.sort_by_key(|(_, block)| Root::newest(from_ref(block)).ok().flatten() == Some(root));
+    for (at, _) in copies.into_iter().filter(|(_, block)| !root.fills(block)) {
+        root.write(device, at)?;
     }
     Ok(root)
 }

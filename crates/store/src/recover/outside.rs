@@ -7,6 +7,7 @@ use std::sync::Arc;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
 use ballast_wire::{Blocks, Checksum, CopyState, Position};
 
+use super::salvage;
 use crate::device::Device;
 use crate::extents::name_of;
 use crate::layout::{Layout, SEGMENT_BLOCKS, Slot};
@@ -31,7 +32,8 @@ pub fn load_tails(
             else {
                 continue;
             };
-            blocks.data = device.read(layout.offset_of_extent(holding.extent), SEGMENT_BYTES)?;
+            blocks.data =
+                salvage::read(device, layout.offset_of_extent(holding.extent), SEGMENT_BYTES)?;
             if !blocks.verify(key) {
                 records
                     .extend([Record::Damaged, Record::Truncate { group, sequence: sequence - 1 }]);
@@ -81,7 +83,7 @@ fn missing_blocks(
     let mut missing = Vec::new();
     for run in outside.collect::<Vec<_>>().chunk_by(|a, b| a.0.segment() == b.0.segment()) {
         let extent = state.extents.of(run[0].0.segment());
-        let data = device.read(layout.offset_of_extent(extent), SEGMENT_BYTES)?;
+        let data = salvage::read(device, layout.offset_of_extent(extent), SEGMENT_BYTES)?;
         for (place, block) in run {
             let number = (place.0 - slot.place(0).0) as u16;
             let bytes = &data[usize::from(number % SEGMENT_BLOCKS) * BLOCK_SIZE..][..BLOCK_SIZE];

@@ -1,6 +1,8 @@
 //! Changes. Each becomes a record, which is journalled and applied.
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, VolumeSet};
+use std::sync::Arc;
+
+use ballast_map::{BLOCK_SIZE, ChunkKey, GatewayId, GroupId, Incarnation, VolumeSet};
 use ballast_wire::{Blocks, CopyState, Entry, MOST_BLOCKS, Op, Position, Requests};
 
 use crate::direct::Order;
@@ -124,6 +126,13 @@ impl Store {
         let keys: Vec<_> = self.core.state.index.in_volumes(deleted).take(most).collect();
         self.free(&keys);
         keys.len()
+    }
+
+    /// See [`Requests::forget`]. It is not journalled, since to remember them again does no harm.
+    pub fn forget_gateways(&mut self, has_ended: impl Fn(GatewayId, Incarnation) -> bool) {
+        for log in self.core.state.logs.values_mut() {
+            Arc::make_mut(log).requests.forget(&has_ended);
+        }
     }
 
     /// Journals an empty record, and with it all that came before. Also probes an idle disk.

@@ -65,11 +65,16 @@ impl Store {
                 self.core.ops.stats.read_errors += 1;
                 Bytes::new()
             }
-            Err(error) => return self.fail(&error),
+            Err(error) => {
+                self.lacks_space |= error.kind() == std::io::ErrorKind::StorageFull;
+                return self.fail(&error);
+            }
         };
         let core = &mut self.core;
         match purpose {
-            Purpose::ReadData(read, piece) => self.reads.handle_data(read, piece, bytes),
+            Purpose::ReadData(read, piece) => {
+                self.reads.handle_data(read, piece, bytes, &mut core.ops)
+            }
             Purpose::ReadPage(read, page) => {
                 self.reads.handle_page(read, page, &bytes, &mut core.cache)
             }

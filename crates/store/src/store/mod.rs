@@ -64,6 +64,7 @@ pub struct Store {
     /// Since the durable incarnation began.
     pub(crate) was_damaged: bool,
     pub(crate) is_faulty: bool,
+    pub(crate) lacks_space: bool,
 }
 
 impl Store {
@@ -85,6 +86,11 @@ impl Store {
     /// A write or flush has failed. No later ticket will become durable.
     pub fn is_faulty(&self) -> bool {
         self.is_faulty
+    }
+
+    /// The store is faulty because the file system or pool beneath its disk is full.
+    pub fn lacks_space(&self) -> bool {
+        self.lacks_space
     }
 
     /// The durable incarnation and ticket.

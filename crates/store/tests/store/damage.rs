@@ -1,10 +1,10 @@
 //! Whatever the disk does to the store's bytes, it shows: never stale data, never a false hole.
 
-use ballast_map::{ChunkKey, Incarnation, Span};
+use ballast_map::{ChunkKey, GatewayId, Incarnation, Span};
 use ballast_store::device::{Device, IoClass, IoOp};
 use ballast_store::testing::{Mishap, SimDisk};
-use ballast_store::{Config, ReadId, Scrubbed, Store, Want};
-use ballast_wire::{Checksum, CopyState, Op, Position};
+use ballast_store::{Config, OpenError, ReadId, Scrubbed, Store, Want};
+use ballast_wire::{Checksum, CopyState, Entry, Op, Position, RequestId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -227,11 +227,113 @@ fn a_read_error_is_damage_and_a_write_error_is_final() {
     assert_eq!(rig.read(KEY, ONE, Want::Data), written);
 }
 
-/// Flips a bit now, or spoils the next write.
+#[test]
+fn no_single_unreadable_sector_keeps_the_store_from_opening() {
+    let mut rig = rig_with_pages();
+    write_through(&mut rig, 1, 0);
+    rig.store.split(1);
+    let write = Op::Write(blocks(KEY, Span { first: 64, count: 64 }, 1));
+    rig.store.append(KEY.group(1), rig.next_entry(KEY.group(1), KEY, write)).unwrap();
+    rig.settle();
+    for offset in rig.disk.written() {
+        let mut disk = rig.disk.clone();
+        disk.spoil_sector(offset);
+        let found = sum(&mut Rig::open(disk, rig.config.clone()), ONE, Want::Data);
+        assert!(found.has_bytes() || found == Checksum::DAMAGED || offset < 4 << 20);
+    }
+}
+
+#[test]
+fn an_unreadable_sector_that_held_nothing_costs_nothing() {
+    let mut rig = Rig::tiny();
+    let written = rig.write(KEY, ONE, 1);
+    rig.store.sync();
+    let batch = watch(&mut rig, IoClass::Journal, 0)[0];
+    [1, 2, 40].into_iter().for_each(|blocks| rig.disk.spoil_sector(batch + blocks * 4096));
+    let mut rig = rig.after_power_cut(0);
+    assert!(!rig.store.was_damaged());
+    assert_eq!(rig.read(KEY, ONE, Want::Data), written);
+}
+
+#[test]
+fn a_disk_that_fails_most_reads_is_refused_and_not_taken_for_empty() {
+    let mut rig = Rig::tiny();
+    rig.write(KEY, ONE, 1);
+    (1 << 20..DISK_SIZE).step_by(512).for_each(|offset| rig.disk.spoil_sector(offset));
+    assert!(matches!(Store::open(&mut rig.disk, &rig.config), Err(OpenError::Io(_))));
+}
+
+#[test]
+fn an_unreadable_sector_of_data_costs_one_block() {
+    let mut rig = Rig::tiny();
+    let written = rig.write(KEY, Span { first: 0, count: 64 }, 1);
+    rig.checkpoint();
+    rig.disk.find(&written.slice(ONE).data).into_iter().for_each(|at| rig.disk.spoil_sector(at));
+    let mut expected = written.sums.clone();
+    expected[usize::from(ONE.first)] = Checksum::DAMAGED;
+    let found = rig.read(KEY, written.span(), Want::Data);
+    assert!(found.sums == expected && found.verify(KEY));
+
+    rig.store.patch(KEY, written.slice(ONE));
+    rig.checkpoint();
+    assert_eq!(rig.read(KEY, written.span(), Want::Verified).sums, written.sums);
+}
+
+#[test]
+fn an_unreadable_page_of_a_busy_chunk_does_not_stop_the_folding_of_others() {
+    let mut rig = rig_with_pages();
+    let [_, page, ..] = write_through(&mut rig, 1, 0);
+    rig.disk.spoil_sector(page);
+    let mut rig = rig.after_power_cut(0);
+    for tag in 2..6 {
+        rig.write(KEY, Span { first: 8, count: 40 }, tag);
+        let other = ChunkKey { index: 1, ..KEY };
+        let folded = rig.write(other, Span::block(600), tag).sums[0].0.to_le_bytes();
+        rig.checkpoint();
+        let is_page = |at| rig.disk.clone().read(at, 4096).is_ok_and(|it| it[704..712] == folded);
+        assert!(rig.disk.written().into_iter().any(is_page), "write {tag}");
+    }
+}
+
+#[test]
+fn a_power_cut_that_garbles_whatever_is_in_flight_spares_one_root() {
+    let mut rig = Rig::tiny();
+    rig.write(KEY, ONE, 1);
+    rig.store.checkpoint();
+    loop {
+        rig.submit();
+        (0..64).for_each(|seed| assert!(!rig.after_power_cut(seed).store.was_damaged()));
+        let Some(id) = rig.disk.in_flight().next() else { break };
+        rig.complete(id);
+    }
+}
+
+#[test]
+fn the_requests_of_gateways_that_have_ended_are_forgotten() {
+    let mut rig = Rig::tiny();
+    let request = |number| {
+        let (gateway, incarnation) = (GatewayId { number, lane: 0 }, Incarnation(1));
+        RequestId { gateway, incarnation, number: 1, settled: 0 }
+    };
+    for number in 0..2 {
+        let entry =
+            Entry { request: Some(request(number)), ..rig.next_entry(GROUP, KEY, Op::Noop) };
+        rig.store.append(GROUP, entry).unwrap();
+    }
+    rig.store.commit(GROUP, u64::MAX);
+    rig.store.forget_gateways(|gateway, _| gateway.number == 0);
+    rig.checkpoint();
+    let store = rig.after_power_cut(0).store;
+    let requests = &store.log(GROUP).unwrap().requests;
+    assert!(!requests.contains(request(0)) && requests.contains(request(1)));
+}
+
+/// Flips a bit or spoils a sector now, or spoils the next write.
 fn harm(run: &mut Workload) {
     let somewhere = *run.rig.disk.written().choose(&mut run.rng).unwrap();
     let disk: &mut SimDisk = &mut run.rig.disk;
-    match run.rng.random_range(0..4) {
+    match run.rng.random_range(0..5) {
+        4 => disk.spoil_sector(somewhere + run.rng.random_range(0..4096)),
         0 => disk.flip_bit(somewhere, run.rng.random_range(0..8 * 100)),
         1 => disk.flip_bit(somewhere, run.rng.random_range(0..8 * 4096)),
         2 => disk.mishandle_next_write(Mishap::Lost),

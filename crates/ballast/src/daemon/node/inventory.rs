@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use ballast_map::{Lineage, NodeId};
 use ballast_monitor::Inventory;
+use ballast_runtime::MarkerFile;
 use ballast_runtime::trust::Role;
 use ballast_store::device::Device;
 use ballast_store::{Contents, Store};
@@ -19,7 +20,12 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     let mut disk = open_vetted(&config.disk, false, Some((cluster, node)), false)?;
     ensure!(Store::inspect(&mut disk)? != Contents::Blank, "{} is blank", config.disk.display());
     let sizes = ballast_store::Config::for_disk(disk.size());
+    let marker_file = MarkerFile::open(&identity, &config.disk);
+    let marker = marker_file.take();
     let store = Store::open(&mut disk, &sizes)?;
+    if let Some(marker) = marker {
+        marker_file.keep(marker.moved_on(store.mark_found(), store.mark()));
+    }
 
     let logs = store.groups().filter_map(|group| Some((group, store.log(group)?)));
     let sound = logs.filter(|(_, log)| log.state == CopyState::Complete && !store.was_damaged());
