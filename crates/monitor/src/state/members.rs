@@ -39,6 +39,12 @@ struct Token {
     joined: BTreeMap<[u8; 32], Enrolled>,
 }
 
+/// Whether a member was numbered by `init` or `up`. Having no record of it does not show that, as it
+/// may have joined after the backup that the monitors were restored from.
+fn is_founder(number: u64) -> bool {
+    number <= RESERVED.into()
+}
+
 fn first_certificate(role: &str, name: &str) -> Certificate {
     Certificate { serial: first_serial(name), role: role.into(), name: name.into(), revoked: false }
 }
@@ -68,13 +74,13 @@ impl State {
 
     /// The certificates that were signed without the monitors, for the admin and present members.
     fn first_certificates(&self) -> impl Iterator<Item = Certificate> {
-        let monitors = self.monitors.values().map(|it| (Role::Monitor, &it.name));
-        let nodes = self.nodes.values().map(|it| (Role::Node, &it.name));
-        let gateways = self.gateways.values().map(|it| (Role::Gateway, &it.name));
+        let monitors = self.monitors.iter().map(|(id, it)| (Role::Monitor, id.0, &it.name));
+        let nodes = self.nodes.iter().map(|(id, it)| (Role::Node, id.0.into(), &it.name));
+        let gateways =
+            self.gateways.iter().map(|(id, it)| (Role::Gateway, id.number.into(), &it.name));
         let members = BTreeSet::from_iter(monitors.chain(nodes).chain(gateways)).into_iter();
-        let founders = members
-            .filter(|&(role, name)| !self.members.enrolled.contains_key(&(role, name.clone())));
-        let founders = founders.map(|(role, name)| first_certificate(role.as_str(), name));
+        let founders = members.filter(|&(_, number, _)| is_founder(number));
+        let founders = founders.map(|(role, _, name)| first_certificate(role.as_str(), name));
         [first_certificate("admin", FIRST_ADMIN)].into_iter().chain(founders)
     }
 
@@ -164,8 +170,9 @@ impl State {
     }
 
     /// Its certificates stay on record, as they are good until they are revoked.
-    pub(super) fn forget_member(&mut self, role: Role, name: &str) {
-        if self.members.enrolled.remove(&(role, name.to_owned())).is_none() {
+    pub(super) fn forget_member(&mut self, role: Role, number: u64, name: &str) {
+        self.members.enrolled.remove(&(role, name.to_owned()));
+        if is_founder(number) {
             self.certify(first_certificate(role.as_str(), name));
         }
     }
@@ -202,7 +209,7 @@ impl State {
         }
         self.monitors.remove(&id);
         self.members.retired_monitors.insert(id);
-        self.forget_member(Role::Monitor, name);
+        self.forget_member(Role::Monitor, id.0, name);
         self.change(Change::Monitor(id, None));
         Ok(())
     }

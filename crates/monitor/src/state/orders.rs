@@ -175,7 +175,7 @@ impl State {
             paths.retain(|&(from, to)| from != Peer::Node(id) && to != id);
         }
         self.removed.insert(id);
-        self.forget_member(Role::Node, &node.name);
+        self.forget_member(Role::Node, id.0.into(), &node.name);
         self.change(Change::Node(id, None));
         self.record(EventKind::Ordered, node.name, "removed");
         Ok(())

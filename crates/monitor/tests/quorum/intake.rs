@@ -102,3 +102,12 @@ fn large_orders_that_come_together_do_not_make_one_large_entry() {
     }
     keys.for_each(|key| assert_eq!(quorum.answer(key), Some(Ok(Reply::Done))));
 }
+
+/// As after a restore from a backup that is older than the member.
+#[test]
+fn revoking_a_member_whose_certificate_is_not_on_record_fails() {
+    let mut quorum = Quorum::new(3, 0);
+    boot(&mut quorum, 200_000, 0);
+    let answer = quorum.ask(1, Request::Order(Order::RevokeHolder { name: "g".into() }));
+    assert!(matches!(answer, Err(Error::NotFound(_))), "{answer:?}");
+}
