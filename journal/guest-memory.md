@@ -16,6 +16,20 @@ stalled volumes on four lanes held 539 MiB.
 stays in its socket or ring. A stall cannot, so no request may take more of the pool than it leaves, as in a switch with dynamic
 thresholds. Stalled volumes then shut out the largest requests first, and the usual ones last.
 
+**After.** These are single runs on a busy machine. Beside the refused writes the neighbour's median read took 0.12 ms, against 0.11 ms alone.
+Beside the five throttled volumes the 1280 KiB read took 1 ms. The client that reconnects is pushed back, and the gateway's peak was 51 MiB.
+
+**The price.** Two alternate runs of each version, on a busy machine, with eight volumes; the new one had other changes too.
+
+| load | before | after |
+| --- | --- | --- |
+| 4 KiB at depth 32, requests a second | 130,500 and 127,200 | 127,300 and 117,100 |
+| 2 MiB at depth 8, requests a second | 397 and 364 | 407 and 371 |
+| the same, p99 of reads | 252 and 288 ms | 459 and 371 ms |
+
+The last load wants twice the half of the pool that deep queues get, and that half goes to whoever asks first. Also, the connections of one volume now
+stand in one line, so a large request waits about 4 s for each connection of its own volume that is ahead of it and hoards.
+
 **Options that were not built.**
 
 - *Disconnect a throttled guest that holds the pool.* It has done nothing wrong, and would be back at once.
@@ -24,4 +38,5 @@ thresholds. Stalled volumes then shut out the largest requests first, and the us
 - *Stream every large request through the volume's own 1 MiB.* This needs no pool, and is the better design for vhost. But a simple NBD reply
   must state its error before its data, and half a write would no longer leave the volume untouched.
 
-**A wrong guess.** We expected a write with a bad address at its very end to be a second free copy. The ring already checks every descriptor first.
+**Wrong guesses.** The first test of throttled neighbours passed on the old code, after 257 s, when their debt ran out. It now gives them one
+byte a second. We also expected a write with a bad address at its very end to be a second free copy. The ring already checks every descriptor first.

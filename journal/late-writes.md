@@ -25,4 +25,7 @@ They go as two segments of one byte, since Linux delays the acknowledgement of a
 probe, and a test with a stream of newcomers used them up: a live `qemu-io` was disconnected. A fill is now one command of the gateway
 machine, and its whole range is guarded. For the same reason a newcomer waits, for up to a second, for a probe that is under way.
 
+The first test under TLS passed on the old code. The likely reason is that TLS takes a bare hang-up for an error, which abandoned the write
+that had only just been read. With a second write behind the first it fails there, as it should.
+
 **What it cannot do.** A proxy acknowledges for a client that is dead. A client that resends on a connection that was already open is no newcomer.

@@ -88,7 +88,9 @@ fn under_tls_a_dead_clients_write_is_dropped_and_a_live_ones_is_done() {
     let (mut live, mut old) = (open(&cluster, &plain), open(&cluster, &plain));
     ask(&mut old, &write(0, &noise(1, 8 * MIB)));
     late::slow_down(&old.sock);
-    old.write_all(&write(0, &noise(2, 512 << 10))).and_then(|()| old.flush()).unwrap();
+    // The second write keeps the end of the stream, which TLS takes for an error, from the first.
+    let writes = [write(0, &noise(2, 256 << 10)), write(MIB, &noise(3, 256 << 10))].concat();
+    old.write_all(&writes).and_then(|()| old.flush()).unwrap();
     let wait_until_closed = late::kill(old.sock);
 
     let mut new = open(&cluster, &plain);
