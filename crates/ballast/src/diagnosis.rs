@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ballast_monitor::admin::{NodeCondition, NodeStatus, Status};
+use ballast_monitor::admin::{Bottleneck, NodeCondition, NodeStatus, Status};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -43,6 +43,7 @@ pub fn diagnose(status: &Status) -> Vec<Finding> {
         degraded,
         full,
         monitors,
+        slow_monitors,
     ];
     let mut findings: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
     findings
@@ -180,6 +181,21 @@ fn monitors(status: &Status) -> Option<Finding> {
         format!("Monitors that are not voting: {}.", list(absent.map(|it| it.name.clone()))?),
         "None yet. Without a majority, open volumes go on but no failed node is replaced.",
         "Restart any that is down. One that is catching up needs most of the others to be up.",
+    ))
+}
+
+fn slow_monitors(status: &Status) -> Option<Finding> {
+    let slow = status.monitors.iter().filter_map(|monitor| {
+        let part = match monitor.slow? {
+            Bottleneck::Disk => "disk",
+            Bottleneck::Processor => "processor",
+        };
+        Some(format!("{} (its {part})", monitor.name))
+    });
+    Some(finding(
+        format!("Monitors that are slow or hung: {}.", list(slow)?),
+        "None while a majority are prompt. A slow monitor leaves the lead to them.",
+        "Look at that machine. If its disk is failing, replace the monitor.",
     ))
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ballast_map::{Map, MonitorId, Peer, Time};
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
@@ -68,14 +69,19 @@ impl Monitor {
     }
 
     /// The next write. No other is offered until [`Monitor::handle_saved`].
-    pub fn poll_save(&mut self) -> Option<Save> {
-        self.consensus.poll_save()
+    pub fn poll_save(&mut self, now: Time) -> Option<Save> {
+        self.consensus.poll_save(now)
     }
 
     /// The last write is durable. After a write that fails, the monitor must not go on.
-    pub fn handle_saved(&mut self, _now: Time) {
-        self.consensus.handle_saved();
+    pub fn handle_saved(&mut self, now: Time) {
+        self.consensus.handle_saved(now);
         self.has_news = true;
+    }
+
+    /// The processor time that its thread has used so far, which tells being busy from being starved.
+    pub fn handle_cpu_time(&mut self, used: Duration) {
+        self.consensus.handle_cpu_time(used);
     }
 
     /// To be kept at the start, and after [`Monitor::handle_saved`] before anything more is sent.
@@ -216,7 +222,8 @@ impl Monitor {
     }
 
     fn tick(&mut self, now: Time) {
-        self.consensus.tick(now);
+        self.consensus.tick(self.next_tick, now);
+        self.next_tick = now + TICK;
         self.lead(now, Leader::tick);
         if self.leader.is_some() && self.consensus.is_idle() {
             self.consensus.reconcile(now, &self.state.monitors.keys().copied().collect::<Vec<_>>());
@@ -283,7 +290,6 @@ impl Machine for Monitor {
         }
         self.apply_committed(now);
         if now >= self.next_tick {
-            self.next_tick = now + TICK;
             self.tick(now);
         }
         let leader = self.consensus.leader().filter(|id| *id != self.id || self.leader.is_some());

@@ -18,6 +18,8 @@ const POLL: Duration = Duration::from_millis(520);
 const RETRY: Duration = Duration::from_millis(50);
 /// How long a monitor may say nothing before the next is tried.
 const PATIENCE: Duration = Duration::from_millis(600);
+/// After so long, the next is asked meanwhile whether another leads.
+const OVERDUE: Duration = Duration::from_millis(100);
 /// How many deltas are kept for peers that cannot reach a monitor.
 const HISTORY: usize = 32;
 /// After passing on the whole map, so that a node spends little of its time on that.
@@ -89,6 +91,8 @@ pub struct MapFeed {
     /// Since when `monitor` has owed an answer.
     asked: Option<Time>,
     last_poll: Option<Time>,
+    /// When the next monitor was last asked, because that answer was overdue.
+    last_inquiry: Time,
     allowance: Allowance,
     /// The highest epoch known to exist, and a node that has it.
     wanted: (Epoch, Option<Peer>),
@@ -112,6 +116,7 @@ impl MapFeed {
             term: None,
             asked: None,
             last_poll: None,
+            last_inquiry: Time(0),
             wanted,
             sent,
             next_whole: Time(0),
@@ -215,7 +220,13 @@ impl MapFeed {
     }
 
     pub fn advance(&mut self, now: Time, out: &mut Outbox) {
-        if now >= self.poll_timeout() {
+        if now >= self.inquiry_due() {
+            self.last_inquiry = now;
+            self.allowance.spend(now, &self.map);
+            let subscribe = MapMessage::Subscribe { have: self.map.epoch, lost: false };
+            out.push_back((self.next_monitor().into(), Message::Map(subscribe)));
+        }
+        if now >= self.poll_due() {
             if self.is_in_a_hurry() {
                 self.allowance.spend(now, &self.map);
             }
@@ -245,6 +256,20 @@ impl MapFeed {
     }
 
     pub fn poll_timeout(&self) -> Time {
+        self.poll_due().min(self.inquiry_due())
+    }
+
+    /// A leader that has been paused closes no link, and its successor cannot call first.
+    fn inquiry_due(&self) -> Time {
+        match self.asked {
+            Some(asked) if self.term.is_some() && self.next_monitor() != self.monitor => {
+                (asked + OVERDUE).max(self.last_inquiry + RETRY).max(self.allowance.next_turn())
+            }
+            _ => Time::NEVER,
+        }
+    }
+
+    fn poll_due(&self) -> Time {
         let after = |wait| self.last_poll.map_or(Time(0), |last| last + wait);
         if self.is_in_a_hurry() {
             after(RETRY).max(self.allowance.next_turn())
@@ -314,21 +339,29 @@ impl MapFeed {
 
     fn follow_redirect(&mut self, from: MonitorId, leader: Option<(MonitorId, SocketAddr)>) {
         self.leader.take_if(|believed| *believed == from);
-        match leader.filter(|(leader, _)| *leader != from) {
-            _ if from != self.monitor => {}
+        let leader = leader.filter(|(leader, _)| *leader != from);
+        let is_successor = self.asked.is_some()
+            && from == self.next_monitor()
+            && leader.is_some_and(|(id, _)| id != self.monitor && Some(id) != self.leader);
+        match leader {
+            _ if from != self.monitor && !is_successor => {}
             Some((leader, address)) => {
                 self.seeds.insert(leader, address);
                 (self.monitor, self.leader) = (leader, Some(leader));
-                (self.term, self.last_poll) = (None, None);
+                (self.term, self.asked, self.last_poll) = (None, None, None);
             }
             None => self.try_next(),
         }
     }
 
-    fn try_next(&mut self) {
+    fn next_monitor(&self) -> MonitorId {
         let known = if self.map.monitors.is_empty() { &self.seeds } else { &self.map.monitors };
         let later = known.keys().find(|id| **id > self.monitor);
-        self.monitor = *later.or(known.keys().next()).expect("there is a monitor");
+        *later.or(known.keys().next()).expect("there is a monitor")
+    }
+
+    fn try_next(&mut self) {
+        self.monitor = self.next_monitor();
         (self.term, self.asked) = (None, None);
     }
 }

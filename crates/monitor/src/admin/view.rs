@@ -65,6 +65,16 @@ pub struct MonitorStatus {
     pub id: u64,
     #[schema(value_type = String)]
     pub address: SocketAddr,
+    /// What makes it much slower than the other monitors, if anything does. It then avoids leading.
+    pub slow: Option<Bottleneck>,
+}
+
+/// The part of its machine that holds a monitor up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Bottleneck {
+    Disk,
+    Processor,
 }
 
 impl MonitorStatus {

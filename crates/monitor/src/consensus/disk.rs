@@ -1,14 +1,29 @@
 //! Holds back each promise until the write that records it is durable.
 
+use std::collections::VecDeque;
+
 use ballast_map::MonitorId;
 use bytes::Bytes;
+
+/// A disk may hang for ever. Any message may be lost, so beyond this many the oldest is.
+const MAX_HELD: usize = 1024;
 
 /// What is waiting for one write.
 #[derive(Default)]
 pub struct Waiting {
-    pub messages: Vec<(MonitorId, Bytes)>,
+    pub messages: VecDeque<(MonitorId, Bytes)>,
     /// The number of the last of Raft's batches that the write covers.
     pub ready: u64,
+}
+
+impl Waiting {
+    /// Keeps a message until the write ends.
+    pub fn hold(&mut self, message: (MonitorId, Bytes)) {
+        if self.messages.len() == MAX_HELD {
+            self.messages.pop_front();
+        }
+        self.messages.push_back(message);
+    }
 }
 
 /// One write is in flight at a time, and all that happens meanwhile goes in the next.

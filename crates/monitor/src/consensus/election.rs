@@ -9,6 +9,7 @@ use super::{Consensus, ELECTION_TICKS, TICK};
 
 /// When there is known to be no leader, the monitors stand in turn, this far apart.
 const STAGGER: Duration = Duration::from_millis(50);
+const STAGGER_TICKS: usize = STAGGER.as_millis().div_ceil(TICK.as_millis()) as usize;
 
 impl Consensus {
     /// A leader whose link has closed is most likely dead, so there is no need to wait and see.
@@ -27,8 +28,14 @@ impl Consensus {
         self.campaign_at = now + STAGGER * rank + TICK / 2;
     }
 
-    pub fn tick(&mut self, now: Time) {
+    /// The tick was `due` a moment ago.
+    pub fn tick(&mut self, due: Time, now: Time) {
         self.ticks += 1;
+        self.meter.tick(due, now);
+        if self.meter.wants_write(now) {
+            self.raft.mut_store().touch();
+        }
+        self.review_fitness(now);
         if self.rejoining.is_some() {
             if self.ticks.is_multiple_of(2) {
                 self.ask();
@@ -39,11 +46,19 @@ impl Consensus {
     }
 
     fn tick_raft(&mut self, now: Time) {
-        let may_stand = self.is_caught_up() && self.raft.raft.promotable();
-        let raft = &mut self.raft.raft;
-        // The library would draw this from the operating system, which a simulation cannot replay.
-        let jitter = mix(self.seed ^ raft.term) as usize % ELECTION_TICKS;
-        raft.set_randomized_election_timeout(ELECTION_TICKS + jitter);
+        let may_stand =
+            self.is_caught_up() && self.raft.raft.promotable() && !self.stands_back(now);
+        let (leader, raft) = (self.leader(), &mut self.raft.raft);
+        // Followers of a silent leader stand in turn. After that it is by chance, which the library
+        // would draw from the operating system, and a simulation could not replay.
+        let is_ahead = |id: &u64| *id < self.id.0 && *id != raft.leader_id;
+        let jitter = match leader {
+            Some(_) => {
+                raft.prs().conf().voters().ids().iter().filter(is_ahead).count() * STAGGER_TICKS
+            }
+            None => mix(self.seed ^ raft.term) as usize,
+        };
+        raft.set_randomized_election_timeout(ELECTION_TICKS + jitter % ELECTION_TICKS);
         if !may_stand
             && raft.state != StateRole::Leader
             && raft.election_elapsed + 1 >= ELECTION_TICKS
@@ -51,7 +66,7 @@ impl Consensus {
             return raft.become_follower(raft.term, INVALID_ID);
         }
         self.raft.tick();
-        self.resend_snapshots();
+        self.resend_snapshots(now);
         if self.campaign_at <= now {
             self.campaign_at = Time::NEVER;
             if may_stand && self.leader().is_none() {

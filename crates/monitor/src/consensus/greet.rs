@@ -142,6 +142,7 @@ impl Consensus {
         let mut log = std::mem::take(self.raft.mut_store());
         log.install(log::first_snapshot(self.configured.keys().copied(), self.genesis.clone()));
         self.committed.push_back(super::Committed::Snapshot(self.genesis.clone()));
+        self.applied = log.base();
         self.raft = start_raft(self.id, log);
         self.disk.forget_readies();
     }

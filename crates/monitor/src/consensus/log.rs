@@ -14,6 +14,8 @@ use crate::{Save, Stored, StoredError};
 
 /// The log is folded into a snapshot once it is twice the size of the last, and at least this.
 const LEAST_BYTES: usize = 16 << 10;
+/// How much longer the log may grow before the leader waits for its own disk, to fold it.
+const GRACE_BYTES: usize = 1 << 20;
 /// What an entry costs in memory and on disk, beyond its data.
 const ENTRY_OVERHEAD: usize = 128;
 
@@ -141,7 +143,26 @@ impl Log {
     }
 
     pub fn is_long(&self) -> bool {
-        self.bytes > (2 * self.snapshot.data.len()).max(LEAST_BYTES)
+        self.bytes > self.max_bytes()
+    }
+
+    /// Whether a snapshot can be put off no longer.
+    pub fn is_overlong(&self) -> bool {
+        self.bytes > self.max_bytes() + GRACE_BYTES
+    }
+
+    fn max_bytes(&self) -> usize {
+        (2 * self.snapshot.data.len()).max(LEAST_BYTES)
+    }
+
+    /// The entry at an index after the snapshot's.
+    pub fn entry(&self, index: u64) -> &Entry {
+        &self.entries[self.offset_of(index)]
+    }
+
+    /// Calls for a write though nothing has changed.
+    pub fn touch(&mut self) {
+        self.unsaved.promises = true;
     }
 
     /// Replaces the entries up to `index` with the `state` that they led to.

@@ -7,6 +7,7 @@ use raft::eraftpb::{ConfChange, ConfChangeType};
 use raft::{ProgressState, SnapshotStatus};
 
 use super::Consensus;
+use super::handover::Fitness;
 use crate::admin::MonitorState;
 
 const SILENCE: Duration = Duration::from_secs(1);
@@ -19,6 +20,7 @@ const SNAPSHOT_TICKS: u64 = 40;
 pub struct Contact {
     pub heard: Time,
     pub rejoining: bool,
+    pub fitness: Fitness,
 }
 
 impl Consensus {
@@ -75,24 +77,18 @@ impl Consensus {
         self.raft.propose_conf_change(Vec::new(), change).ok();
     }
 
-    /// Asks the next follower that has caught up to take the lead.
-    pub fn hand_over(&mut self, now: Time) {
-        let followers =
-            self.contacts.keys().filter(|id| self.state_of(now, **id) == MonitorState::Follower);
-        if let Some(id) = followers.min_by_key(|id| (**id < self.id, **id)) {
-            self.raft.transfer_leader(id.0);
-        }
-    }
-
-    /// Raft waits for word of a snapshot's fate, which links that lose messages cannot give.
-    pub(super) fn resend_snapshots(&mut self) {
+    /// Raft waits for word of a snapshot's fate, which links that lose messages cannot give. A monitor
+    /// whose disk hangs has no use for another.
+    pub(super) fn resend_snapshots(&mut self, now: Time) {
         if !self.ticks.is_multiple_of(SNAPSHOT_TICKS) {
             return;
         }
         let peers = self.raft.raft.prs().iter();
         let waiting = peers.filter(|(_, progress)| progress.state == ProgressState::Snapshot);
         for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.raft.report_snapshot(id, SnapshotStatus::Failure);
+            if !self.fitness_of(now, MonitorId(id)).is_some_and(|it| it.delays.is_hung()) {
+                self.raft.report_snapshot(id, SnapshotStatus::Failure);
+            }
         }
     }
 }

@@ -4,9 +4,11 @@
 //! Raft's messages get through; nothing inside the library is changed. Nothing here knows what the
 //! entries mean.
 
+mod delay;
 mod disk;
 mod election;
 mod greet;
+mod handover;
 mod log;
 mod membership;
 mod rejoin;
@@ -40,6 +42,7 @@ struct Envelope {
     lives: BTreeMap<MonitorId, u64>,
     /// Where the sender listens, for a monitor that has forgotten it.
     address: Option<SocketAddr>,
+    fitness: handover::Fitness,
     body: Body,
 }
 
@@ -70,7 +73,11 @@ pub enum Committed {
 pub struct Consensus {
     id: MonitorId,
     raft: RawNode<Log>,
+    /// The last entry that has been given out. A leader may be ahead of Raft's own count.
+    applied: u64,
     disk: disk::Disk,
+    meter: delay::Meter,
+    handover: handover::Handover,
     /// With the mark of the last write that is durable.
     marker: Marker,
     was_vouched_for: bool,
@@ -139,8 +146,11 @@ impl Consensus {
         let lineage = config.marker.and_then(|marker| marker.vouches_for(mark));
         let mut consensus = Self {
             id: config.id,
+            applied: log.base(),
             raft: start_raft(config.id, log),
             disk: disk::Disk::default(),
+            meter: delay::Meter::default(),
+            handover: handover::Handover::default(),
             marker: Marker { lineage: lineage.unwrap_or(Lineage(seed)), mark },
             was_vouched_for: lineage.is_some(),
             writing: mark,
@@ -184,7 +194,7 @@ impl Consensus {
     /// Whether everything that was proposed has been applied.
     pub fn is_idle(&self) -> bool {
         let raft = &self.raft.raft;
-        raft.raft_log.applied == raft.raft_log.last_index() && raft.lead_transferee.is_none()
+        self.applied == raft.raft_log.last_index() && raft.lead_transferee.is_none()
     }
 
     pub fn log_bytes(&self) -> usize {
@@ -222,7 +232,7 @@ impl Consensus {
     }
 
     pub fn handle_message(&mut self, now: Time, from: MonitorId, bytes: &[u8]) -> Option<Errand> {
-        let Envelope { lives, address, body } = unseal(bytes)
+        let Envelope { lives, address, fitness, body } = unseal(bytes)
             .inspect_err(
                 |error| tracing::warn!(%from, %error, "cannot read another monitor's message"),
             )
@@ -231,10 +241,11 @@ impl Consensus {
             self.addresses.entry(from).or_insert(address);
         }
         self.lost.remove(&from);
+        self.handover.hear(fitness);
         self.learn_lives(now, &lives);
         let is_current = |id| lives.get(&id).copied().unwrap_or(0) == self.life_of(id);
         let (knows_itself, knows_me) = (is_current(from), is_current(self.id));
-        let contact = |rejoining| membership::Contact { heard: now, rejoining };
+        let contact = |rejoining| membership::Contact { heard: now, rejoining, fitness };
         match body {
             Body::Raft(_) if self.rejoining.is_some() => {}
             Body::Raft(_) if !(knows_itself && knows_me) => self.send(from, Body::Hello),
@@ -275,6 +286,7 @@ impl Consensus {
             let mut ready = self.raft.ready();
             if !ready.snapshot().is_empty() {
                 self.committed.push_back(Committed::Snapshot(ready.snapshot().data.clone()));
+                self.applied = ready.snapshot().get_metadata().index;
                 self.raft.mut_store().install(ready.snapshot().clone());
             }
             let log = self.raft.mut_store();
@@ -297,6 +309,27 @@ impl Consensus {
                 None => self.raft.on_persist_ready(number),
             }
         }
+        self.apply_ahead();
+    }
+
+    /// Raft gives out an entry only once this monitor's own disk has it. But a committed entry is
+    /// on a majority of disks already, so the leader does not wait, except for a change of members.
+    fn apply_ahead(&mut self) {
+        let (raft, log) = (&self.raft.raft, self.raft.store());
+        // A snapshot is made only while the two counts agree.
+        if raft.state != StateRole::Leader || self.members_changed || log.is_overlong() {
+            return;
+        }
+        while self.applied < raft.raft_log.committed {
+            let entry = log.entry(self.applied + 1);
+            if entry.entry_type != EntryType::EntryNormal {
+                return;
+            }
+            self.applied = entry.index;
+            if !entry.data.is_empty() {
+                self.committed.push_back(Committed::Entry(entry.data.clone()));
+            }
+        }
     }
 
     fn commit(&mut self, entry: Entry) {
@@ -308,9 +341,10 @@ impl Consensus {
             if raft.state == StateRole::Leader && !raft.promotable() {
                 raft.become_follower(raft.term, INVALID_ID);
             }
-        } else if !entry.data.is_empty() {
+        } else if !entry.data.is_empty() && entry.index > self.applied {
             self.committed.push_back(Committed::Entry(entry.data));
         }
+        self.applied = self.applied.max(entry.index);
         self.raft.advance_apply_to(entry.index);
     }
 
@@ -325,8 +359,7 @@ impl Consensus {
             self.collect();
         }
         self.committed.pop_front().or_else(|| {
-            let applied = self.raft.raft.raft_log.applied;
-            let read = self.confirmations.pop_front_if(|read| read.index <= applied)?;
+            let read = self.confirmations.pop_front_if(|read| read.index <= self.applied)?;
             Some(Committed::Confirmed(u64::from_le_bytes(read.request_ctx.try_into().ok()?)))
         })
     }
@@ -336,24 +369,32 @@ impl Consensus {
     pub fn compact(&mut self, state: impl FnOnce() -> Bytes) {
         let (raft, log) = (&self.raft.raft, self.raft.store());
         let applied = raft.raft_log.applied;
-        if applied > log.base() && (log.is_long() || self.members_changed) {
+        let is_due = log.is_long() || self.members_changed;
+        if is_due && applied > log.base() && applied == self.applied {
             let members = raft.prs().conf().to_conf_state();
             self.raft.mut_store().compact(applied, members, state());
             self.members_changed = false;
         }
     }
 
-    pub fn poll_save(&mut self) -> Option<Save> {
+    /// The monitor's thread has used this much processor time.
+    pub fn handle_cpu_time(&mut self, used: Duration) {
+        self.meter.set_work(used);
+    }
+
+    pub fn poll_save(&mut self, now: Time) -> Option<Save> {
         if self.disk.is_busy() || self.raft.store().is_saved() {
             return None;
         }
         self.disk.begin_write();
+        self.meter.begin_write(now);
         let save = self.raft.mut_store().take_save();
         self.writing = self.raft.store().promises.mark(self.id);
         Some(save)
     }
 
-    pub fn handle_saved(&mut self) {
+    pub fn handle_saved(&mut self, now: Time) {
+        self.meter.end_write(now);
         let waiting = self.disk.end_write();
         self.marker.mark = self.writing;
         self.outbox.extend(waiting.messages);
@@ -382,13 +423,14 @@ impl Consensus {
     fn send_when_saved(&mut self, to: MonitorId, body: Body) {
         let message = (to, self.seal(body));
         match self.disk.waiting(self.raft.store().is_saved()) {
-            Some(waiting) => waiting.messages.push(message),
+            Some(waiting) => waiting.hold(message),
             None => self.outbox.push_back(message),
         }
     }
 
     fn seal(&self, body: Body) -> Bytes {
-        seal(&Envelope { lives: self.lives().clone(), address: self.address_of(self.id), body })
+        let (lives, address) = (self.lives().clone(), self.address_of(self.id));
+        seal(&Envelope { lives, address, fitness: self.handover.fitness, body })
     }
 
     fn last_entry(&self) -> (u64, u64) {

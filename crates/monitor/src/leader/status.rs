@@ -34,6 +34,7 @@ impl Leader {
             state: world.consensus.state_of(world.real_now, id),
             id: id.0,
             address: monitor.address,
+            slow: world.consensus.bottleneck_of(world.real_now, id),
         });
         let alive =
             nodes.iter().filter(|node| node.state != NodeCondition::Down).map(|it| NodeId(it.id));

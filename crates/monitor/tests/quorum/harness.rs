@@ -149,7 +149,7 @@ impl Quorum {
             monitor.handle_saved(self.now);
         }
         monitor.advance(self.now);
-        *writing = writing.take().or_else(|| monitor.poll_save());
+        *writing = writing.take().or_else(|| monitor.poll_save(self.now));
         self.answers.extend(std::iter::from_fn(|| monitor.poll_admin()));
         for (to, message) in std::iter::from_fn(|| monitor.poll_transmit()).collect::<Vec<_>>() {
             match to {

@@ -1,6 +1,6 @@
 //! Faults that may cost time but never data, and so may come in any number and combination.
 
-use ballast_map::{NodeId, Peer};
+use ballast_map::{MonitorId, NodeId, Peer};
 
 use super::nemesis::{DELICATE, busy_members};
 use crate::world::{Ailment, Cluster, Cpu, Cut, Dice, Latency, Port, Route, Weather};
@@ -43,6 +43,8 @@ pub(super) enum Outage {
     Drift,
     StarvedCpu,
     SlowDisk,
+    /// The leader's, half the time.
+    SlowMonitorDisk,
     WriteErrors,
 }
 
@@ -59,12 +61,13 @@ pub(super) enum Remedy {
     Drain(Peer),
     Cpu(Peer),
     Cure(NodeId),
+    CureMonitor(MonitorId),
     /// The node goes back to this image, and the others restart with it.
     RollBack(NodeId, Box<Image>, Vec<NodeId>),
 }
 
 impl Outage {
-    pub const ALL: [(Self, u64); 23] = [
+    pub const ALL: [(Self, u64); 24] = [
         (Self::Kill, 8),
         (Self::PowerOff, 6),
         (Self::Pause, 6),
@@ -87,6 +90,7 @@ impl Outage {
         (Self::Drift, 1),
         (Self::StarvedCpu, 1),
         (Self::SlowDisk, 4),
+        (Self::SlowMonitorDisk, 3),
         (Self::WriteErrors, 1),
     ];
 
@@ -178,6 +182,12 @@ impl Outage {
                 cluster.afflict(node?, Some(slowness(dice)));
                 Some(Remedy::Cure(node?))
             }
+            Self::SlowMonitorDisk => {
+                let leader = cluster.leader().filter(|_| dice.chance(0.5));
+                let monitor = leader.or_else(|| dice.pick_from(cluster.monitors()))?;
+                cluster.afflict_monitor(monitor, Some(slowness(dice)));
+                Some(Remedy::CureMonitor(monitor))
+            }
             Self::WriteErrors => {
                 let writes = dice.pick(&[0.02, 0.3, 1.0]);
                 cluster.afflict(node?, Some(Ailment::Errors { reads: 0.0, writes }));
@@ -213,6 +223,7 @@ impl Remedy {
                 Self::Port(peer).apply(cluster);
             }
             Self::Cpu(peer) => *cluster.cpu(peer) = cluster.spec.cpu,
+            Self::CureMonitor(monitor) => cluster.afflict_monitor(monitor, None),
             Self::Cure(node) => {
                 cluster.afflict(node, None);
                 // The daemon does this by itself, after a pause.

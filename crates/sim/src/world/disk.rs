@@ -154,7 +154,7 @@ impl Disk {
 }
 
 impl Ailment {
-    fn delay(self, age: Duration, is_read: bool, dice: &mut Dice) -> Duration {
+    pub(super) fn delay(self, age: Duration, is_read: bool, dice: &mut Dice) -> Duration {
         let phase =
             |period: Duration| Duration::from_nanos((age.as_nanos() % period.as_nanos()) as u64);
         match self {

@@ -205,7 +205,7 @@ impl Cluster {
                 disk.contents.kill(|_| dice.chance(0.5));
                 disk.forget();
             }
-            Role::Monitor { machine, stored, saving } => {
+            Role::Monitor { machine, stored, saving, .. } => {
                 *machine = None;
                 saving
                     .take()

@@ -10,7 +10,7 @@ use ballast_store::testing::SimDisk;
 use ballast_wire::{Machine, Marker, Message};
 
 use super::clock::Clock;
-use super::{Cluster, Cpu, Disk, Due, Spec};
+use super::{Ailment, Cluster, Cpu, Disk, Due, Spec};
 use crate::check;
 
 /// A machine that asks for this many turns in a row without waiting would burn a real core.
@@ -37,9 +37,28 @@ pub(super) struct Process {
 
 /// The machine is missing while the process is down. Its disk stays.
 pub(super) enum Role {
-    Node { machine: Option<Box<Node>>, disk: Box<Disk> },
-    Monitor { machine: Option<Box<Monitor>>, stored: Stored, saving: Option<Save> },
-    Gateway { machine: Option<Box<Gateway>> },
+    Node {
+        machine: Option<Box<Node>>,
+        disk: Box<Disk>,
+    },
+    Monitor {
+        machine: Option<Box<Monitor>>,
+        stored: Stored,
+        saving: Option<Save>,
+        health: Box<SaveHealth>,
+    },
+    Gateway {
+        machine: Option<Box<Gateway>>,
+    },
+}
+
+/// What ails a monitor's disk.
+#[derive(Default)]
+pub(super) struct SaveHealth {
+    /// With its onset.
+    ailment: Option<(Ailment, Time)>,
+    /// The life whose save is waiting for a cure.
+    hung: Option<u64>,
 }
 
 pub(super) enum Input {
@@ -59,9 +78,12 @@ impl Process {
                 let disk = Box::new(Disk::new(SimDisk::new(spec.disk_bytes), spec.disk));
                 Role::Node { machine: None, disk }
             }
-            Peer::Monitor(_) => {
-                Role::Monitor { machine: None, stored: Stored::default(), saving: None }
-            }
+            Peer::Monitor(_) => Role::Monitor {
+                machine: None,
+                stored: Stored::default(),
+                saving: None,
+                health: Box::default(),
+            },
             Peer::Gateway(_) => Role::Gateway { machine: None },
         };
         Self {
@@ -167,6 +189,9 @@ impl Cluster {
         let local = process.clock.read(self.now);
         let inputs = process.inbox.len() as u32;
         process.busy_until = self.now + process.cpu.each_input * inputs;
+        if let Role::Monitor { machine: Some(monitor), .. } = &mut process.role {
+            monitor.handle_cpu_time(process.cpu_time);
+        }
         process.cpu_time += process.cpu.each_input * inputs;
         if let Role::Node { machine: Some(node), .. } = &mut process.role {
             node.handle_cpu_time(process.cpu_time);
@@ -178,7 +203,7 @@ impl Cluster {
         process.role.machine().expect("it is up").advance(local);
         match peer {
             Peer::Node(id) => self.start_io(id, local),
-            Peer::Monitor(id) => self.serve_monitor(id),
+            Peer::Monitor(id) => self.serve_monitor(id, local),
             Peer::Gateway(id) => self.serve_guests(id),
         }
         self.transmit(peer);
@@ -223,14 +248,33 @@ impl Cluster {
         }
     }
 
-    fn serve_monitor(&mut self, monitor: MonitorId) {
+    /// Replaces whatever ails a monitor's disk. Only delays and hangs have an effect.
+    pub fn afflict_monitor(&mut self, monitor: MonitorId, ailment: Option<Ailment>) {
+        let now = self.now;
+        self.note(format_args!("the disk of monitor {monitor} has the ailment {ailment:?}"));
+        let Role::Monitor { health, .. } = &mut self.process(monitor).role else { return };
+        health.ailment = ailment.map(|ailment| (ailment, now));
+        if let Some(life) = health.hung.take() {
+            self.agenda.add(now, Due::Saved { monitor, life });
+        }
+    }
+
+    fn serve_monitor(&mut self, monitor: MonitorId, local: Time) {
         let Process { role, life, .. } =
             self.processes.get_mut(&monitor.into()).expect("it exists");
-        let Role::Monitor { machine: Some(machine), saving, .. } = role else { return };
-        if let Some(save) = machine.poll_save() {
+        let Role::Monitor { machine: Some(machine), saving, health, .. } = role else { return };
+        if let Some(save) = machine.poll_save(local) {
             assert!(saving.replace(save).is_none(), "one save at a time");
             let done = self.now + self.spec.save.draw(&mut self.dice);
-            self.agenda.add(done, Due::Saved { monitor, life: *life });
+            let saved = Due::Saved { monitor, life: *life };
+            match health.ailment {
+                Some((Ailment::Hang, _)) => health.hung = Some(*life),
+                Some((ailment, onset)) => {
+                    let delay = ailment.delay(self.now - onset, false, &mut self.dice);
+                    self.agenda.add(done + delay, saved);
+                }
+                None => self.agenda.add(done, saved),
+            }
         }
         self.answers.extend(std::iter::from_fn(|| machine.poll_admin()));
         check::monitor_map(self, monitor);

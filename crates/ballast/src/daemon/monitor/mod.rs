@@ -172,6 +172,7 @@ impl MonitorDaemon {
     fn turn(&mut self) -> anyhow::Result<()> {
         let epoch = self.monitor.map().epoch;
         let now = self.reactor.wait(&mut self.monitor, Time::NEVER)?;
+        self.monitor.handle_cpu_time(self.reactor.working_time());
         while let Some(outcome) = self.saved.take() {
             outcome.context("cannot write the monitor's state")?;
             self.monitor.handle_saved(now);
@@ -185,7 +186,7 @@ impl MonitorDaemon {
             self.monitor.handle_configuration(monitors);
         }
         self.monitor.advance(now);
-        if let Some(save) = self.monitor.poll_save() {
+        if let Some(save) = self.monitor.poll_save(ballast_runtime::now()) {
             self.saves.send(save).context("the thread that writes the state has ended")?;
         }
         self.reactor.transmit(&mut self.monitor);

@@ -1,0 +1,154 @@
+//! A slow monitor neither leads nor holds the others up, and the lead does not go round for nothing.
+
+use std::time::Duration;
+
+use ballast_map::{MonitorId, NodeId};
+use ballast_monitor::admin::Bottleneck;
+use ballast_sim::load::{Load, Profile};
+use ballast_sim::world::{Ailment, Cluster, Latency, Spec, millis, seconds};
+
+type Fault = fn(&mut Cluster, MonitorId);
+
+const HUNG_DISK: Fault = |cluster, id| cluster.afflict_monitor(id, Some(Ailment::Hang));
+const SLOW_DISK: Fault =
+    |cluster, id| cluster.afflict_monitor(id, Some(Ailment::Slow(millis(200))));
+const STARVED: Fault = |cluster, id| cluster.cpu(id).wake = Latency::around(millis(50));
+const PAUSED: Fault = Cluster::pause;
+
+fn cluster(seed: u64, monitors: u32) -> (Cluster, MonitorId) {
+    let mut cluster = Cluster::serving(Spec { seed, monitors, ..Spec::default() });
+    cluster.run_for(seconds(2));
+    let leader = cluster.leader().expect("there is one");
+    (cluster, leader)
+}
+
+fn slow_monitors(cluster: &mut Cluster) -> Vec<(MonitorId, Bottleneck)> {
+    let monitors = cluster.status().expect("there is a quorum").monitors;
+    monitors.into_iter().filter_map(|it| Some((MonitorId(it.id), it.slow?))).collect()
+}
+
+fn changes_of_leader(cluster: &mut Cluster, length: Duration) -> usize {
+    let (end, mut leaders) = (cluster.now() + length, Vec::from_iter(cluster.leader()));
+    while cluster.now() < end {
+        cluster.run_for(millis(20));
+        leaders.extend(cluster.leader());
+    }
+    leaders.dedup();
+    leaders.len() - 1
+}
+
+/// The longest wait of any request when a node is killed this long after the leader's fault.
+fn longest_wait(seed: u64, monitors: u32, fault: Fault, after: Duration) -> Duration {
+    let (mut cluster, leader) = cluster(seed, monitors);
+    let profile =
+        Profile { requests_per_second: 500.0, chunks_per_volume: 4, ..Profile::default() };
+    let mut load = Load::attach(&mut cluster, profile);
+    fault(&mut cluster, leader);
+    load.run(&mut cluster, after);
+    cluster.kill(NodeId(2));
+    let samples = load.run(&mut cluster, seconds(3));
+    assert_ne!(cluster.leader(), Some(leader).filter(|_| cluster.is_running(leader)));
+    load.drain(&mut cluster);
+    cluster.history.check();
+    samples.quantile(1.0)
+}
+
+#[test]
+fn a_node_that_fails_under_a_sick_leader_is_dropped_in_half_a_second() {
+    let at_any_time = [0, 300, 1000, 1200, 2000];
+    let cases = [
+        ("hung disk", HUNG_DISK, &at_any_time[..]),
+        ("slow disk", SLOW_DISK, &at_any_time),
+        ("starved", STARVED, &at_any_time),
+        // An election takes 400 ms, so a node that fails in the same instant waits for longer.
+        ("paused", PAUSED, &at_any_time[1..]),
+    ];
+    for (name, fault, moments) in cases {
+        for (seed, &after) in (0..).zip(moments) {
+            for monitors in [3, 5] {
+                let wait = longest_wait(seed, monitors, fault, millis(after));
+                assert!(
+                    wait < millis(500),
+                    "{name}, {monitors} monitors, {after} ms later: {wait:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_slow_leader_hands_over_is_named_and_does_not_stand_again() {
+    let faults = [
+        (HUNG_DISK, Bottleneck::Disk),
+        (SLOW_DISK, Bottleneck::Disk),
+        (STARVED, Bottleneck::Processor),
+    ];
+    for (fault, part) in faults {
+        let (mut cluster, slow) = cluster(0, 5);
+        fault(&mut cluster, slow);
+        assert_eq!(changes_of_leader(&mut cluster, seconds(90)), 1);
+        assert_eq!(slow_monitors(&mut cluster), [(slow, part)]);
+        let successor = cluster.leader().expect("there is one");
+        cluster.kill(successor);
+        assert!(cluster.run_until(seconds(1), |it| it.leader().is_some()));
+        assert_ne!(cluster.leader(), Some(slow));
+
+        cluster.afflict_monitor(slow, None);
+        *cluster.cpu(slow) = Spec::default().cpu;
+        cluster.run_for(seconds(2));
+        assert_eq!(slow_monitors(&mut cluster), []);
+    }
+}
+
+#[test]
+fn no_one_disk_delays_an_order() {
+    for id in (1..=3).map(MonitorId) {
+        let (mut cluster, _) = cluster(0, 3);
+        HUNG_DISK(&mut cluster, id);
+        let start = cluster.now();
+        (0..50).for_each(|count| cluster.create_volume(&format!("v{count}"), 1 << 30, false));
+        assert!(cluster.now() - start < millis(150), "{id}: {:?}", cluster.now() - start);
+    }
+}
+
+#[test]
+fn the_leader_stays_when_all_are_slow() {
+    let starved: Fault = |cluster, id| cluster.cpu(id).wake = Latency::around(millis(40));
+    for fault in [SLOW_DISK, starved] {
+        let (mut cluster, _) = cluster(0, 3);
+        (1..=3).for_each(|id| fault(&mut cluster, MonitorId(id)));
+        assert_eq!(changes_of_leader(&mut cluster, seconds(60)), 0);
+    }
+}
+
+#[test]
+fn the_leader_stays_when_it_is_only_busy() {
+    let mut cluster = Cluster::serving(Spec { nodes: 24, ..Spec::default() });
+    (1..=3).for_each(|id| cluster.cpu(MonitorId(id)).each_input = millis(3));
+    assert_eq!(changes_of_leader(&mut cluster, seconds(60)), 0);
+}
+
+#[test]
+fn the_leader_stays_through_single_stalls() {
+    let (mut cluster, leader) = cluster(0, 3);
+    for _ in 0..20 {
+        cluster.pause(leader);
+        cluster.run_for(millis(300));
+        cluster.resume(leader);
+        assert_eq!(changes_of_leader(&mut cluster, millis(1730)), 0);
+    }
+}
+
+#[test]
+fn where_whoever_leads_is_starved_each_tries_once_a_minute() {
+    let (mut cluster, mut leader) = cluster(0, 3);
+    let (end, mut changes) = (cluster.now() + seconds(55), 0);
+    while cluster.now() < end {
+        cluster.cpu(leader).wake = Latency::around(millis(50));
+        if cluster.run_until(seconds(1), |it| it.leader().is_some_and(|id| id != leader)) {
+            *cluster.cpu(leader) = Spec::default().cpu;
+            (leader, changes) = (cluster.leader().expect("there is one"), changes + 1);
+        }
+    }
+    assert_eq!(changes, 2);
+}
