@@ -63,3 +63,35 @@ From the inside, a first start and a lost state are the same, so the difference 
 The monitor follows its file while it runs, and `monitor add` brings the copies in the cluster's directory up to date. A monitor that finds itself
 the only voter on an unproved disk waits for those that its file names, unless it knows that they were removed. And a file that names an added
 monitor never founds anything. We did not ask for this at every change of members, because replacing one of three would then need files copied to the other two.
+
+## One of three dead, and another restarted
+
+The rule asked a majority of the *others* even of a monitor whose marker proved its disk, so with one of three dead a restart cost the quorum. Such a monitor has
+forgotten nothing, and Raft would let it vote at once. But a marker speaks for one host: the disk may have run elsewhere since, and an old copy come back to the host with the marker.
+So it still asks, and goes on once a sound majority, itself included, knows of no later life. A life elsewhere began unproved, so half of the monitors noted it, and the two sets meet.
+
+| how the monitor starts, in the model | three monitors | four | five |
+| --- | --- | --- | --- |
+| proved | safe (12,012 states) | safe (120,373) | safe (3,599,510) |
+| old, with a marker that was left behind | safe (4,988) | safe (205,742) | safe (4,937,477) |
+| old, with a seal that counts as a marker | both failures | | |
+
+**Why monitors have no seal.** A seal is on the disk, and goes back with it. A stops and seals. C is dead. A starts on the seal's word, and commits an entry with B. B dies, C returns,
+and A is rolled back to the sealed copy. A and C see just what they would have seen had A never run, and lose the entry. A node's seal is safe because a quorum of monitors remembers its
+latest incarnation; here only B did. A seal that counted only once a majority of the others had answered would spare five monitors one case, two rebooted beside a dead one, and
+would do nothing for three. We did not build that. So a reboot, unlike a restart, still needs `declare-lost` while one of three is dead, or `trust-disks`.
+
+## Smaller findings of the same review
+
+**A floor that nobody could reach.** A monitor took its floor from an entry that only the leader had, and the leader died. `declare-lost` said "done" and changed nothing, since the floor was
+already set. A monitor that is below its floor with no leader now goes on asking, and lowers the floor to whatever the rule would give afresh. It votes meanwhile. This replaces starting over
+whenever another monitor began a new life, which was the same problem seen once.
+
+**Down to one monitor.** Removals that arrived together were all judged against the same state. Seed 7018613 found that, and we narrowed the simulated operator instead of mending it. The leader now
+proposes one removal at a time, and refuses to leave one monitor unless the order says so. The simulated operator piles removals up again.
+
+**A detach that was overtaken.** The state remembers a gateway's last 1,024 detaches, and took any older one for done. It now also checks that the volume is released. An attach that is overtaken
+in the same way was already safe: the gateway asks again with a new token.
+
+**Snapshots in pieces.** We split any long message between monitors, not only Raft's snapshots, because a backup or a list of volumes that passes through a follower grows with the state too.
+One piece is in flight at a time. Sending them all at once would have been shorter, but one loss would cost the whole state, and heartbeats would wait behind it.

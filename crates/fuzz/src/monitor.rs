@@ -60,7 +60,7 @@ fn request(choices: &mut Choices) -> Request {
         1 => Order::CreateVolumes(vec![NewVolume { name, size: 512, shared: false }]),
         2 => Order::Volume { name, order: VolumeOrder::Grant(Some(vec![text(choices)])) },
         3 => Order::Node { name, order: NodeOrder::Drain },
-        4 => Order::RemoveMonitor { name },
+        4 => Order::RemoveMonitor { name, leave_one: true },
         5 => Order::RevokeHolder { name },
         6 => Order::Enrol(Enrolment { join: None, role: Role::Node, name, serial: 1 }),
         _ => return Request::DeclareMonitorLost(name),
@@ -89,7 +89,7 @@ impl Rig {
         for _ in 0..steps {
             self.now = self.now + STEP;
             self.monitor.advance(self.now);
-            if let Some(save) = self.monitor.poll_save() {
+            if let Some(save) = self.monitor.poll_save(self.now) {
                 assert!(save.entries.iter().all(|(_, entry)| entry.len() <= MAX_RECORD));
                 self.entries_written += save.entries.len();
                 self.monitor.handle_saved(self.now);

@@ -34,6 +34,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(revoke))
         .routes(routes!(revoke_holder))
         .routes(routes!(add_monitor))
+        .routes(routes!(remove_monitor_leaving_one))
         .routes(routes!(remove_monitor))
 }
 
@@ -174,8 +175,14 @@ async fn add_monitor(session: Session, Json(new): Json<NewMonitor>) -> Answer {
     session.order(Order::AddMonitor { id: MonitorId(new.id), monitor: new.monitor }).await
 }
 
-/// Remove a monitor
+/// Remove a monitor, unless only one would be left
 #[utoipa::path(delete, path = "/v1/monitors/{name}", responses((status = OK)))]
 async fn remove_monitor(session: Session, Path(name): Path<String>) -> Answer {
-    session.order(Order::RemoveMonitor { name }).await
+    session.order(Order::RemoveMonitor { name, leave_one: false }).await
+}
+
+/// Remove a monitor, even if only one is then left
+#[utoipa::path(delete, path = "/v1/monitors/{name}/leave-one", responses((status = OK)))]
+async fn remove_monitor_leaving_one(session: Session, Path(name): Path<String>) -> Answer {
+    session.order(Order::RemoveMonitor { name, leave_one: true }).await
 }

@@ -21,7 +21,12 @@ pub enum Monitor {
     /// Add a monitor, and write the files that it needs
     Add(NewMonitor),
     /// Remove a monitor, dead or alive
-    Remove { name: String },
+    Remove {
+        name: String,
+        /// Go ahead even if a single monitor is left, with the only copy of the cluster's state
+        #[arg(long)]
+        leave_one: bool,
+    },
     /// Have restarted monitors stop waiting for one that is down, at the risk of forgetting changes
     DeclareLost {
         #[arg(required = true, value_name = "NAME")]
@@ -79,8 +84,10 @@ impl Monitor {
             Self::Add(new) => {
                 options.done(deploy::add_monitor(options.cluster()?, &options.client()?, &new)?)
             }
-            Self::Remove { name } => {
-                options.client()?.delete(&["monitors", &name])?;
+            Self::Remove { name, leave_one } => {
+                let mut path = vec!["monitors", &name];
+                path.extend(leave_one.then_some("leave-one"));
+                options.client()?.delete(&path)?;
                 ClusterDir::new(options.cluster()?).set_monitors(options.client()?.monitors()?)?;
                 options.done(format!("{name} is removed. Stop it, and revoke its credential."))
             }

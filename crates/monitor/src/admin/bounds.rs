@@ -94,7 +94,7 @@ impl Order {
             }
             Self::Volume { name, .. }
             | Self::Node { name, .. }
-            | Self::RemoveMonitor { name }
+            | Self::RemoveMonitor { name, .. }
             | Self::RevokeHolder { name } => check_length(name),
             Self::AddMonitor { monitor, .. } => check_length(&monitor.name),
             Self::Enrol(enrolment) => check_name(&enrolment.name),

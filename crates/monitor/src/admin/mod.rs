@@ -90,6 +90,8 @@ pub enum Order {
     },
     RemoveMonitor {
         name: String,
+        /// Without this it is refused if only one monitor would be left.
+        leave_one: bool,
     },
     /// Lets `uses` members join with the token that has this hash, for so long.
     AddToken {

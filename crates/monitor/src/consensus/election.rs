@@ -36,11 +36,12 @@ impl Consensus {
             self.raft.mut_store().touch();
         }
         self.review_fitness(now);
-        if self.rejoining.is_some() {
-            if self.ticks.is_multiple_of(2) {
-                self.ask();
-            }
-        } else if self.is_caught_up() || self.leader().is_some() {
+        self.review_floor(now);
+        if self.ticks.is_multiple_of(2) {
+            self.ask();
+        }
+        self.pieces.tick(now);
+        if self.is_caught_up() || self.rejoining.is_none() && self.leader().is_some() {
             self.tick_raft(now);
         }
     }

@@ -41,10 +41,6 @@ impl Consensus {
             });
             if !is_own {
                 self.forget(id);
-                // The log that set the floor may be gone with that life, and nobody could reach it.
-                if self.rejoining.is_none() && self.last_entry() < self.floor {
-                    self.ask_afresh(now);
-                }
             } else if self.has_life {
                 // An earlier start got as far as telling someone of a higher life than this one.
                 self.begin_rejoining(now);
@@ -54,8 +50,8 @@ impl Consensus {
 
     /// Forgets what a monitor said in an earlier life.
     fn forget(&mut self, id: MonitorId) {
-        if let Some(rejoining) = &mut self.rejoining {
-            rejoining.reports.remove(&id);
+        if let Some(round) = self.round() {
+            round.reports.remove(&id);
         }
         let raft = &mut self.raft.raft;
         raft.msgs.retain(|message| message.to != id.0);
@@ -70,19 +66,36 @@ impl Consensus {
     pub(super) fn begin_rejoining(&mut self, now: Time) {
         let raft = &mut self.raft.raft;
         raft.become_follower(raft.term, INVALID_ID);
-        self.has_life = false;
-        self.ask_afresh(now);
+        (self.has_life, self.reviewing) = (false, None);
+        self.rejoining = Some(self.new_round(now));
+        self.ask();
     }
 
-    fn ask_afresh(&mut self, now: Time) {
-        self.rejoining =
-            Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started: now });
-        self.ask();
+    fn new_round(&mut self, started: Time) -> Rejoining {
+        Rejoining { nonce: self.random(), reports: BTreeMap::new(), started }
+    }
+
+    fn round(&mut self) -> Option<&mut Rejoining> {
+        self.rejoining.as_mut().or(self.reviewing.as_mut())
+    }
+
+    /// The log that set the floor may since have been lost, and then nobody could be elected. So a
+    /// monitor that is below its floor with no leader goes on asking. Any reports that would have
+    /// let it rejoin now give a floor that is as safe.
+    pub(super) fn review_floor(&mut self, now: Time) {
+        if self.rejoining.is_some() || self.leader().is_some() || self.last_entry() >= self.floor {
+            self.reviewing = None;
+            return;
+        }
+        let round = self.reviewing.take().unwrap_or_else(|| self.new_round(now));
+        let floor = rejoin::floor(self.id, &self.report(), &round.reports, &self.configured);
+        self.floor = floor.map_or(self.floor, |floor| floor.last.min(self.floor));
+        self.reviewing = Some(round);
     }
 
     /// Even those who have answered: they may since have become sound, or heard from an operator.
     pub(super) fn ask(&mut self) {
-        let Some(Rejoining { nonce, .. }) = self.rejoining else { return };
+        let Some(nonce) = self.round().map(|round| round.nonce) else { return };
         let others: Vec<_> = self.addresses.keys().copied().filter(|id| *id != self.id).collect();
         others.into_iter().for_each(|id| self.send(id, Body::Ask { nonce }));
     }
@@ -97,11 +110,11 @@ impl Consensus {
     }
 
     pub(super) fn handle_report(&mut self, from: MonitorId, nonce: u64, report: Report) {
-        if let Some(rejoining) = self.rejoining.as_mut().filter(|it| it.nonce == nonce) {
-            for (id, address) in &report.voters {
-                self.addresses.entry(*id).or_insert(*address);
-            }
-            rejoining.reports.insert(from, report);
+        let Some(round) = self.round().filter(|round| round.nonce == nonce) else { return };
+        let voters = report.voters.clone();
+        round.reports.insert(from, report);
+        for (id, address) in voters {
+            self.addresses.entry(id).or_insert(address);
         }
     }
 
@@ -114,8 +127,7 @@ impl Consensus {
             let (id, life, started) = (self.id, self.life_of(self.id) + 1, rejoining.started);
             self.raft.mut_store().promise(|promises| _ = promises.lives.insert(id, life));
             self.has_life = true;
-            self.rejoining =
-                Some(Rejoining { nonce: self.random(), reports: BTreeMap::new(), started });
+            self.rejoining = Some(self.new_round(started));
             return self.ask();
         }
         let is_new = floor.last == (0, 0) && rejoining.reports.values().all(Report::is_blank);

@@ -86,7 +86,8 @@ impl Consensus {
         let peers = self.raft.raft.prs().iter();
         let waiting = peers.filter(|(_, progress)| progress.state == ProgressState::Snapshot);
         for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
-            if !self.fitness_of(now, MonitorId(id)).is_some_and(|it| it.delays.is_hung()) {
+            let is_hung = self.fitness_of(now, MonitorId(id)).is_some_and(|it| it.delays.is_hung());
+            if !is_hung && !self.pieces.is_sending(MonitorId(id)) {
                 self.raft.report_snapshot(id, SnapshotStatus::Failure);
             }
         }

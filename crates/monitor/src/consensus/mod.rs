@@ -11,6 +11,7 @@ mod greet;
 mod handover;
 mod log;
 mod membership;
+mod pieces;
 mod rejoin;
 mod soundness;
 
@@ -59,6 +60,8 @@ enum Body {
     /// Tells a monitor that is behind on lives of the latest.
     Hello,
     Errand(Errand),
+    /// Of another envelope, which is too long to go whole.
+    Piece(pieces::Piece),
 }
 
 pub enum Committed {
@@ -94,6 +97,8 @@ pub struct Consensus {
     contacts: BTreeMap<MonitorId, membership::Contact>,
     /// Until this is over, Raft hears nothing and its clock stands still.
     rejoining: Option<greet::Rejoining>,
+    /// The asking that goes on afterwards, while the floor is out of reach.
+    reviewing: Option<greet::Rejoining>,
     has_life: bool,
     /// No log behind this one gets a vote.
     floor: (u64, u64),
@@ -104,6 +109,7 @@ pub struct Consensus {
     confirmations: VecDeque<raft::ReadState>,
     committed: VecDeque<Committed>,
     outbox: VecDeque<(MonitorId, Bytes)>,
+    pieces: pieces::Pieces,
 }
 
 fn start_raft(id: MonitorId, log: Log) -> RawNode<Log> {
@@ -111,7 +117,7 @@ fn start_raft(id: MonitorId, log: Log) -> RawNode<Log> {
         election_tick: ELECTION_TICKS,
         heartbeat_tick: HEARTBEAT_TICKS,
         applied: log.base(),
-        max_size_per_msg: 1 << 20,
+        max_size_per_msg: pieces::MAX_WHOLE as u64 / 2,
         max_inflight_msgs: IN_FLIGHT,
         check_quorum: true,
         pre_vote: true,
@@ -161,6 +167,7 @@ impl Consensus {
             genesis,
             contacts: BTreeMap::new(),
             rejoining: None,
+            reviewing: None,
             has_life: false,
             floor: (0, 0),
             campaign_at: Time::NEVER,
@@ -170,6 +177,7 @@ impl Consensus {
             confirmations: VecDeque::new(),
             committed: snapshot.into_iter().collect(),
             outbox: VecDeque::new(),
+            pieces: pieces::Pieces::default(),
         };
         consensus.begin_rejoining(now);
         Ok(consensus)
@@ -263,6 +271,10 @@ impl Consensus {
             }
             Body::Report { .. } | Body::Hello => {}
             Body::Errand(errand) => return Some(errand),
+            Body::Piece(piece) => {
+                let whole = self.pieces.handle(now, from, piece)?;
+                return self.handle_message(now, from, &whole);
+            }
         }
         None
     }
@@ -407,7 +419,15 @@ impl Consensus {
     }
 
     pub fn poll_transmit(&mut self) -> Option<(MonitorId, Bytes)> {
-        self.outbox.pop_front()
+        while let Some((to, message)) = self.outbox.pop_front() {
+            if message.len() <= pieces::MAX_WHOLE {
+                return Some((to, message));
+            }
+            let transfer = self.random();
+            self.pieces.send(to, transfer, message);
+        }
+        let (to, piece) = self.pieces.poll_transmit()?;
+        Some((to, self.seal(Body::Piece(piece))))
     }
 
     fn send_raft(&mut self, message: Message, is_promise: bool) {

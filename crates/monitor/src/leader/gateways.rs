@@ -177,7 +177,7 @@ impl Gateways {
             let reply = match wish {
                 _ if self.is_over(state, life) => Some(ToGateway::Ended { incarnation }),
                 Wish::Attach(name) => self.attach(world, life, token, name, *since, commands),
-                Wish::Detach(volume) if state.gateways[&gateway].has_detached(*volume, token) => {
+                Wish::Detach(volume) if state.is_detached(gateway, incarnation, *volume, token) => {
                     Some(ToGateway::Done { incarnation, token })
                 }
                 Wish::Detach(volume) => {

@@ -128,10 +128,17 @@ impl Leader {
         if !holders.is_empty() && (user.is_none() || !all_answer) {
             return None;
         }
-        if let Order::RemoveMonitor { name } = order
-            && let Err(error) = check_removal(world, name)
-        {
-            return Some(Err(error));
+        if let Order::RemoveMonitor { name, leave_one } = order {
+            // Each is judged by the state that the one before has left.
+            if commands
+                .iter()
+                .any(|it| matches!(it, Command::Order(_, Order::RemoveMonitor { .. })))
+            {
+                return None;
+            }
+            if let Err(error) = check_removal(world, name, *leave_one) {
+                return Some(Err(error));
+            }
         }
         if self.operator.order_bytes < MAX_ORDER_BYTES {
             self.operator.order_bytes += serialized_size(order).expect("orders serialize");
@@ -141,9 +148,15 @@ impl Leader {
     }
 }
 
-fn check_removal(world: &World, name: &str) -> Result<(), Error> {
+fn check_removal(world: &World, name: &str, leave_one: bool) -> Result<(), Error> {
     let leaving = world.state.find_monitor(name)?;
     let rest = || world.state.monitors.keys().filter(|id| **id != leaving);
+    if rest().count() == 1 && !leave_one {
+        return Err(Error::Refused(format!(
+            "without {name}, one monitor would hold the only copy of the cluster's state. \
+             Add another first, or say --leave-one"
+        )));
+    }
     let states = rest().map(|id| world.consensus.state_of(world.real_now, *id));
     let up = states.filter(|state| matches!(state, MonitorState::Leader | MonitorState::Follower));
     if up.count() * 2 > rest().count() {

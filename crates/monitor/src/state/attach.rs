@@ -74,6 +74,19 @@ impl State {
         live.map(|(id, _)| *id)
     }
 
+    /// Whether a detach with this token has nothing left to do. That later ones have overtaken it is
+    /// not enough, since they may have been for other volumes.
+    pub fn is_detached(
+        &self,
+        id: GatewayId,
+        life: Incarnation,
+        volume: VolumeId,
+        token: u64,
+    ) -> bool {
+        self.gateways[&id].has_detached(volume, token)
+            && self.holder(id, life, volume).is_none_or(|holder| holder.token > token)
+    }
+
     /// The holders that keep `gateway` from attaching `volume`.
     pub fn rivals(&self, volume: &Volume, gateway: GatewayId) -> Vec<(GatewayId, Incarnation)> {
         let rivals = volume.holders.iter().filter(|(id, holder)| {

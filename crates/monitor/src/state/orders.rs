@@ -25,7 +25,7 @@ impl State {
                 self.add_monitor(id, monitor)?;
                 self.record(EventKind::Ordered, name, "added");
             }
-            Order::RemoveMonitor { name } => {
+            Order::RemoveMonitor { name, .. } => {
                 self.remove_monitor(&name)?;
                 self.record(EventKind::Ordered, name, "removed");
             }

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ballast_map::MonitorId;
-use ballast_monitor::admin::{Error, Key, MonitorState, Order, Query, Reply, Request};
+use ballast_monitor::admin::{Error, Key, MonitorState, NewVolume, Order, Query, Reply, Request};
 use ballast_monitor::{Monitor, Stored, StoredError};
 
 use crate::harness::{Quorum, info};
@@ -69,6 +69,30 @@ fn the_log_stays_short_and_an_empty_monitor_catches_up_from_a_snapshot() {
 }
 
 #[test]
+fn a_large_state_travels_in_pieces_on_links_that_lose_some() {
+    let mut quorum = Quorum::new(3, 10);
+    for batch in 0..40 {
+        let volume = |count| NewVolume {
+            name: format!("{batch:030}-{count:030}"),
+            size: 1 << 30,
+            shared: false,
+        };
+        let order = Order::CreateVolumes((0..1000).map(volume).collect());
+        quorum.ask(1, Request::Order(order)).unwrap();
+    }
+    // A change of members makes a snapshot of the whole state.
+    quorum.mishaps = 20;
+    add(&mut quorum, 4);
+    quorum.run(seconds(30));
+    quorum.mishaps = 0;
+    quorum.run(seconds(2));
+    assert_eq!(quorum.state_of(4), Some(MonitorState::Follower));
+    let Ok(Reply::Backup(backup)) = quorum.ask(4, Request::Query(Query::Backup)) else { panic!() };
+    assert!(backup.len() > 2 << 20);
+    assert!(quorum.longest_message <= 1 << 20, "{}", quorum.longest_message);
+}
+
+#[test]
 fn every_monitor_can_be_replaced() {
     let mut quorum = Quorum::new(3, 5);
     quorum.ask(1, create("a")).unwrap();
@@ -77,7 +101,7 @@ fn every_monitor_can_be_replaced() {
         quorum.ask(3, Request::Order(add)).unwrap();
         quorum.start(new);
         quorum.run(seconds(3));
-        quorum.ask(new, Request::Order(Order::RemoveMonitor { name: info(old).name })).unwrap();
+        quorum.ask(new, remove(old)).unwrap();
         quorum.run(seconds(3));
         quorum.kill(old);
     }
@@ -89,6 +113,21 @@ fn every_monitor_can_be_replaced() {
     assert_eq!(volumes(&mut quorum, 6).unwrap().len(), 1);
     let again = Order::AddMonitor { id: MonitorId(1), monitor: info(1) };
     assert!(matches!(quorum.ask(6, Request::Order(again)), Err(Error::Invalid(_))));
+}
+
+fn remove(id: u64) -> Request {
+    Request::Order(Order::RemoveMonitor { name: info(id).name, leave_one: false })
+}
+
+#[test]
+fn removals_that_pile_up_do_not_leave_a_lone_monitor() {
+    let mut quorum = Quorum::new(4, 11);
+    (2..=4).for_each(|id| quorum.submit(1, Key(id), remove(id)));
+    quorum.run(seconds(3));
+    let answers = [2, 3, 4].map(|id| quorum.answer(Key(id)).unwrap());
+    assert!(matches!(answers, [Ok(_), Ok(_), Err(Error::Refused(_))]), "{answers:?}");
+    let knowingly = Order::RemoveMonitor { name: info(4).name, leave_one: true };
+    assert_eq!(quorum.ask(1, Request::Order(knowingly)), Ok(Reply::Done));
 }
 
 fn add(quorum: &mut Quorum, id: u64) {

@@ -27,6 +27,8 @@ pub struct Quorum {
     pub seats: BTreeMap<u64, Seat>,
     /// One message in so many is lost, and one is held for up to a second. Zero for none.
     pub mishaps: u64,
+    /// The length of the longest message between monitors.
+    pub longest_message: usize,
     /// What was sent to nodes and gateways.
     pub sent: Vec<(Peer, Message)>,
     founders: u64,
@@ -160,6 +162,9 @@ impl Quorum {
     }
 
     fn send(&mut self, from: u64, to: u64, message: Message) {
+        if let Message::Consensus(bytes) = &message {
+            self.longest_message = self.longest_message.max(bytes.len());
+        }
         let delay = match self.random().checked_rem(self.mishaps) {
             Some(0) => return,
             Some(1) => Duration::from_millis(self.random() % 1000),

@@ -73,7 +73,7 @@ fn long_names_and_lists_are_refused_before_they_reach_the_log() {
     let grant = |names| Order::Volume { name: "v".into(), order: VolumeOrder::Grant(Some(names)) };
     for request in [
         create(&long),
-        Request::Order(Order::RemoveMonitor { name: long.clone() }),
+        Request::Order(Order::RemoveMonitor { name: long.clone(), leave_one: false }),
         Request::Order(grant(vec![long.clone()])),
         Request::Order(grant(vec!["g".into(); 100_000])),
     ] {

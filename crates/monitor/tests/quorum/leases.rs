@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use ballast_map::{GatewayId, Incarnation, Peer};
-use ballast_monitor::admin::{Answer, Error, Order, Reply, Request, VolumeOrder};
+use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
+use ballast_monitor::admin::{Answer, Error, Order, Query, Reply, Request, VolumeOrder};
 use ballast_wire::Message;
 use ballast_wire::control::{AttachError, FromGateway, Grant, ToGateway};
 
@@ -165,4 +165,21 @@ fn a_stray_boot_of_a_dead_gateway_does_not_end_its_successor() {
         live.say(&mut quorum, FromGateway::Renew { incarnation: live.1, sent: 0 });
         assert!(matches!(live.last_heard(&quorum), Some(ToGateway::Renewed { .. })));
     }
+}
+
+#[test]
+fn a_detach_that_a_thousand_others_overtook_still_releases_the_volume() {
+    let mut quorum = cluster();
+    let gateway = Gateway::boot(&mut quorum, 1);
+    let volume = gateway.attach(&mut quorum, 1).unwrap().unwrap().volume;
+    let detach = |token, volume| FromGateway::Detach { incarnation: gateway.1, token, volume };
+    for token in 3..1100 {
+        let other = Message::FromGateway(detach(token, VolumeId(token.try_into().unwrap())));
+        quorum.deliver(quorum.leader().unwrap(), Peer::Gateway(gateway.0), other);
+        quorum.run(Duration::from_millis(10));
+    }
+    gateway.say(&mut quorum, detach(2, volume));
+    assert!(gateway.heard(&quorum).any(|it| matches!(it, ToGateway::Done { token: 2, .. })));
+    let Ok(Reply::Status(status)) = quorum.ask(1, Request::Query(Query::Status)) else { panic!() };
+    assert_eq!(status.gateways[0].open_volumes, 0);
 }

@@ -1,6 +1,6 @@
 //! An operator who gives orders in the thick of it, and never waits for the answer.
 
-use ballast_map::{MonitorId, NodeId};
+use ballast_map::NodeId;
 use ballast_monitor::admin::{NodeOrder, Order, Request, Setting, VolumeOrder};
 use ballast_wire::control::Limits;
 
@@ -39,8 +39,6 @@ pub(super) struct Operator {
     dice: Dice,
     /// Those that an order may have taken out of service.
     meddled_with: Vec<NodeId>,
-    /// The monitor whose removal was last ordered.
-    leaving: Option<MonitorId>,
 }
 
 impl Chore {
@@ -65,7 +63,7 @@ impl Chore {
 impl Operator {
     pub fn new(cluster: &mut Cluster, mix: &Mix, dice: Dice) -> Self {
         cluster.order(Order::Set(Setting::RebuildAfter(mix.rebuild_after)));
-        Self { dice, meddled_with: Vec::new(), leaving: None }
+        Self { dice, meddled_with: Vec::new() }
     }
 
     pub fn perform(&mut self, cluster: &mut Cluster, workload: &mut Workload, chore: Chore) {
@@ -116,11 +114,9 @@ impl Operator {
         if present.len() > cluster.spec.monitors as usize {
             // One founder stays, or a node that was away might know the address of none that is left.
             let others = present.keys().filter(|id| id.0 != u64::from(cluster.spec.monitors));
-            let drawn = *self.dice.pick_from(others)?;
-            // One at a time. Orders that piled up could leave a lone monitor, which may not be damaged.
-            let id = self.leaving.filter(|id| present.contains_key(id)).unwrap_or(drawn);
-            self.leaving = Some(id);
-            return Some(Order::RemoveMonitor { name: name_of(id) });
+            let name = name_of(*self.dice.pick_from(others)?);
+            // Only a cluster that began with one monitor is spared damage to it.
+            return Some(Order::RemoveMonitor { name, leave_one: cluster.spec.monitors == 1 });
         }
         (cluster.monitors().count() < MOST_MONITORS).then(|| cluster.add_monitor())
     }

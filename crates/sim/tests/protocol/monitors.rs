@@ -2,7 +2,7 @@
 
 use ballast_map::{MonitorId, NodeId};
 use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Request, Setting};
-use ballast_sim::world::{Cluster, Cut, Image, Route, Spec, gateway, name_of, seconds};
+use ballast_sim::world::{Cluster, Cut, Image, Route, Spec, gateway, millis, name_of, seconds};
 
 use crate::script::{Script, block, the_end};
 
@@ -34,6 +34,54 @@ fn an_empty_monitor_and_a_stale_one_make_no_majority() {
     s.start(leader);
     s.open(gateway(1), "new");
     the_end!(s);
+}
+
+/// Three monitors, of which the last is dead, and then one of the others is restarted.
+fn two_go_on(restart: impl Fn(&mut Cluster, MonitorId)) -> [bool; 2] {
+    [1, 2].map(MonitorId).map(|id| {
+        let mut cluster = Cluster::serving(Spec { nodes: 3, ..Spec::default() });
+        cluster.run_for(seconds(1));
+        cluster.kill(MonitorId(3));
+        restart(&mut cluster, id);
+        cluster.start(id);
+        cluster.run_for(seconds(2));
+        cluster.status().is_some()
+    })
+}
+
+#[test]
+fn with_one_of_three_dead_another_may_restart_only_if_its_disk_is_proved() {
+    assert_eq!(two_go_on(Cluster::kill), [true; 2]);
+    assert_eq!(two_go_on(Cluster::power_off), [false; 2]);
+    let go_back = |cluster: &mut Cluster, id: MonitorId| {
+        let image = cluster.image(id);
+        cluster.create_volume("new", 1 << 30, false);
+        cluster.replace_disk(id, Some(image));
+    };
+    assert_eq!(two_go_on(go_back), [false; 2]);
+}
+
+#[test]
+fn nobody_waits_for_an_entry_that_only_a_lost_leader_had() {
+    let mut cluster = Cluster::serving(Spec { nodes: 3, ..Spec::default() });
+    cluster.run_for(seconds(1));
+    let leader = cluster.leader().expect("there is one");
+    let others: Vec<_> = cluster.monitors().filter(|id| *id != leader).collect();
+    let [restarted, other] = others[..] else { panic!("there are three") };
+    // The leader appends an entry that reaches nobody.
+    cluster.power_off(restarted);
+    cluster.cut(Route::between(leader, other), Cut::Drops);
+    cluster.kill(NodeId(0));
+    cluster.start(NodeId(0));
+    cluster.run_for(millis(200));
+    // It reports that entry, and dies before its next heartbeat would have sent it.
+    cluster.start(restarted);
+    cluster.run_for(millis(10));
+    cluster.power_off(leader);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.leader(), None);
+    cluster.send_admin(other, Request::DeclareMonitorLost(name_of(leader)));
+    assert!(cluster.run_until(seconds(5), |it| it.leader().is_some()));
 }
 
 /// The leader comes first.

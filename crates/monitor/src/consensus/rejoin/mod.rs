@@ -14,6 +14,10 @@
 //! that its sender knows, and whoever learns of a new one forgets all that the old one told it.
 //! The `model` module finds the failures without lives or soundness, and none with both.
 //!
+//! A monitor that is itself sound has forgotten nothing, and needs only a sound majority, itself among
+//! them. It still asks, because its marker knows nothing of a life that it had on another host. Such
+//! a life began without a marker, so half of the monitors noted it, and one of those will say so.
+//!
 //! A disk from the time when its monitor was the only one names nobody to ask. So a lone monitor
 //! shares its vote only with one that its configuration names, and asks those when it is in doubt.
 
@@ -72,10 +76,11 @@ pub fn floor(
     let is_lost = |id| !best.is_blank() && all().any(|report| report.lost.contains(id));
     let is_alone = others().next().is_none() && !own.is_sound;
     let successors = configured.keys().filter(|id| is_alone && **id != me);
+    let is_proved = own_vote.is_some_and(|own| own.is_sound) && sound > voters.len() / 2;
     let is_everyone = others().chain(successors).all(|id| reports.contains_key(id) || is_lost(id));
     let is_enough = telling.min(sound) >= voters.len().div_ceil(2) || is_everyone;
     let term = all().map(|report| report.term).max()?;
-    is_enough.then_some(Floor { term, last: best.last })
+    (is_enough || is_proved).then_some(Floor { term, last: best.last })
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! reports. Monitors 1 and 2 may both stand in term 1, and 2 again in
 //! term 2; a leader writes one entry. Any request that was ever sent may arrive at any later time,
 //! and so may any answer: a candidate wins, or a leader commits, with any quorum of the answers sent.
+//! What monitor 0 finds when it starts again is a [`Start`].
 
 use std::collections::BTreeMap;
 
@@ -24,6 +25,18 @@ enum Rule {
     SoundReports,
 }
 
+/// How monitor 0 starts again.
+#[derive(Clone, Copy, PartialEq)]
+enum Start {
+    /// On an old disk, with nothing to vouch for it.
+    Unproved,
+    /// On its own disk, as its marker shows.
+    Proved,
+    /// On an old disk that passes for proved. All that has happened was in a life that the proof
+    /// knows nothing of, and that this many of the others have noted.
+    Misled { witnesses: usize },
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Monitor {
     term: u8,
@@ -31,6 +44,8 @@ struct Monitor {
     /// Bit `t` is the entry of term `t`, so a larger log is a more up-to-date one.
     log: u8,
     is_old: bool,
+    /// It can tell a [misled](Start::Misled) monitor 0 of the life that it has forgotten.
+    is_witness: bool,
     /// Its term, log and age when it reported to monitor 0, and so learned of that one's new life.
     report: Option<(u8, u8, bool)>,
 }
@@ -61,6 +76,7 @@ struct Model {
     size: usize,
     rule: Rule,
     old_disks: usize,
+    start: Start,
 }
 
 impl World {
@@ -164,8 +180,10 @@ impl Model {
     }
 
     fn crash(&self, mut world: World) -> Option<World> {
-        (world.monitors[0], world.is_rejoining) =
-            (Monitor::default(), self.rule != Rule::TrustTheDisk);
+        if self.start != Start::Proved {
+            world.monitors[0] = Monitor::default();
+        }
+        world.is_rejoining = self.rule != Rule::TrustTheDisk;
         (!std::mem::replace(&mut world.has_crashed, true)).then_some(world)
     }
 
@@ -190,10 +208,13 @@ impl Model {
         };
         let reports =
             ids().zip(world.monitors).filter_map(|(id, it)| Some((id, report(it.report?))));
-        let own = Report { is_sound: false, ..report((0, 0, true)) };
+        let is_told = world.monitors.iter().any(|it| it.is_witness && it.report.is_some());
+        let Monitor { term, log, .. } = world.monitors[0];
+        let is_sound = self.start != Start::Unproved && !is_told;
+        let own = Report { is_sound, ..report((term, log, false)) };
         let floor = floor(MonitorId(0), &own, &reports.collect(), &voters)?;
         world.monitors[0] =
-            Monitor { term: floor.term as u8, has_voted: true, ..Monitor::default() };
+            Monitor { term: floor.term as u8, has_voted: true, log, ..Monitor::default() };
         (world.is_rejoining, world.floor) = (false, floor.last.0 as u8);
         Some(world)
     }
@@ -215,10 +236,23 @@ impl Model {
             .collect()
     }
 
+    /// One for each choice of witnesses.
+    fn first_worlds(&self) -> Vec<World> {
+        let witnesses = if let Start::Misled { witnesses } = self.start { witnesses } else { 0 };
+        let choices = (0..1_usize << (self.size - 1)).map(|others| others << 1);
+        let worlds = choices.map(|chosen| {
+            let is_witness = |at: usize| chosen >> at & 1 == 1;
+            let monitor = |at| Monitor { is_witness: is_witness(at), ..Monitor::default() };
+            World { monitors: std::array::from_fn(monitor), ..World::default() }
+        });
+        let count = |world: &World| world.monitors.iter().filter(|it| it.is_witness).count();
+        worlds.filter(|world| count(world) == witnesses).collect()
+    }
+
     /// What can go wrong, in order.
     fn violations(&self) -> Vec<&'static str> {
         let (mut seen, mut stack, mut found) =
-            (FxHashSet::default(), vec![World::default()], Vec::new());
+            (FxHashSet::default(), self.first_worlds(), Vec::new());
         while let Some(world) = stack.pop().filter(|_| found.len() < 2) {
             match world.violation() {
                 Some(violation) if found.contains(&violation) => {}
@@ -238,23 +272,67 @@ const BOTH: [&str; 2] = ["a committed entry is lost", "two leaders in one term"]
 
 #[test]
 fn plain_raft_fails_with_an_old_disk() {
-    assert_eq!(Model { size: 3, rule: Rule::TrustTheDisk, old_disks: 1 }.violations(), BOTH);
+    assert_eq!(
+        Model { size: 3, rule: Rule::TrustTheDisk, old_disks: 1, start: Start::Unproved }
+            .violations(),
+        BOTH
+    );
 }
 
 #[test]
 fn reports_alone_serve_three_monitors_but_not_five() {
-    assert!(Model { size: 3, rule: Rule::Reports, old_disks: 1 }.violations().is_empty());
-    assert_eq!(Model { size: 5, rule: Rule::Reports, old_disks: 1 }.violations(), BOTH);
+    assert!(
+        Model { size: 3, rule: Rule::Reports, old_disks: 1, start: Start::Unproved }
+            .violations()
+            .is_empty()
+    );
+    assert_eq!(
+        Model { size: 5, rule: Rule::Reports, old_disks: 1, start: Start::Unproved }.violations(),
+        BOTH
+    );
 }
 
 #[test]
 fn with_two_old_disks_lives_are_not_enough() {
-    assert_eq!(Model { size: 5, rule: Rule::ReportsAndLives, old_disks: 2 }.violations(), BOTH);
+    assert_eq!(
+        Model { size: 5, rule: Rule::ReportsAndLives, old_disks: 2, start: Start::Unproved }
+            .violations(),
+        BOTH
+    );
 }
 
 #[test]
 fn sound_reports_and_lives_are_safe() {
     for size in 3..=5 {
-        assert!(Model { size, rule: Rule::SoundReports, old_disks: 2 }.violations().is_empty());
+        assert!(
+            Model { size, rule: Rule::SoundReports, old_disks: 2, start: Start::Unproved }
+                .violations()
+                .is_empty()
+        );
     }
+}
+
+fn after(size: usize, start: Start) -> Vec<&'static str> {
+    Model { size, rule: Rule::SoundReports, old_disks: 2, start }.violations()
+}
+
+#[test]
+fn a_proved_disk_needs_only_a_majority_that_it_is_part_of() {
+    for size in 3..=5 {
+        assert!(after(size, Start::Proved).is_empty());
+    }
+}
+
+/// The life on the other host began unproved, so half of the monitors have noted it.
+#[test]
+fn a_marker_that_was_left_behind_on_another_host_misleads_nobody() {
+    for size in 3..=5 {
+        assert!(after(size, Start::Misled { witnesses: size.div_ceil(2) }).is_empty());
+    }
+}
+
+/// A seal would go back with its disk, and the life after it would have begun as proved.
+#[test]
+fn a_seal_would_not_do_for_a_marker() {
+    assert_eq!(after(3, Start::Misled { witnesses: 1 }), BOTH);
 }
