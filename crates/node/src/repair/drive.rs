@@ -167,7 +167,9 @@ impl Replica {
             }
         };
         self.work.chunks[index].started(cx.now, token, step);
-        cx.pacer.charge(cx.now, blocks, urgency);
+        // Nor does anything yield to asking a source that left the last question unanswered.
+        let is_silent = source.is_some() && source == self.work.slow_source;
+        cx.pacer.charge(cx.now, blocks, if is_silent { Urgency::TwoCopies } else { urgency });
         load.add(source, Duration::ZERO);
         true
     }
