@@ -38,3 +38,19 @@ next monitor too once an answer is 100 ms overdue, and followers stand in turn f
 The 217 ms is a node that fails during the handover. We did not trace it; a new leader has seen no link close, and so gives a suspect its full 170 ms.
 The target is 500 ms, and it is missed when a node fails within about 0.2 s of a pause. An election needs 400 ms of silence, and a node may not check in for 520 ms. A shorter
 silence would make an election of every stall of 300 ms, and of every large entry that takes that long to apply.
+
+On real processes, on a busy machine, one run each, the node's failure cost a write:
+
+| the leader | 0.3 s later | 2 s later |
+| --- | --- | --- |
+| its disk hangs (before: no answer in 60 s) | | 60 ms |
+| it is stopped for 50 ms in every 55 | 97 ms | 42 ms |
+| it is paused | 347 ms | 55 ms |
+
+## What one proposal costs
+
+We timed an order against a query, which passes the same barrier and proposes nothing: 600 of each, three monitors on loopback, on a busy machine. At the median the order took
+0.8 to 1.2 ms longer with the state in memory, and 2.1 ms longer on a shared disk. Each monitor's writing thread used 0.23 ms of processor for each entry, which is redb's commit. We take the rest for
+waking four threads in turn, and the flush. Nothing waits for a tick or a batch: a command is proposed in the turn that decides it, unless another proposal is in flight.
+A log file of our own might save 0.2 ms, and was not worth a second format that must survive power cuts. A snapshot is still made on the monitor's main thread, and delays
+whatever is proposed just then; we did not measure that at full size.
