@@ -159,6 +159,13 @@ impl Group {
         self.learners.iter().copied().find(|learner| learner.node == node)
     }
 
+    /// Whether the three home nodes act, and nobody else follows the log.
+    pub fn is_whole(&self) -> bool {
+        self.acting.is_full()
+            && self.learners.is_empty()
+            && self.acting.iter().all(|node| self.home.contains(node))
+    }
+
     /// The members, and then the learners.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.acting.iter().copied().chain(self.learners.iter().map(|learner| learner.node))

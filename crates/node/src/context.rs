@@ -1,12 +1,11 @@
 //! What all of a node's groups share: the disk, the map, the clock and the way out.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ballast_map::{
-    ChunkKey, Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeState,
-    Peer, Span, Time,
+    ChunkKey, Epoch, GatewayId, Group, GroupId, Incarnation, Map, NodeId, NodeState, Peer, Span,
+    Time,
 };
 use ballast_store::{ReadId, Store, Ticket, Want};
 use ballast_wire::client::{Outcome, Refusal, Reply, Request};
@@ -14,12 +13,14 @@ use ballast_wire::control::{Complaint, GroupStatus, Promotion, Trouble};
 use ballast_wire::{Allowance, Blocks, Complaints, MapFeed, Message, Outbox};
 use rustc_hash::FxHashMap;
 
+use crate::Config;
 use crate::group::Reader;
 use crate::health::Health;
 use crate::notices::Notices;
 use crate::pacing::Pacer;
 use crate::peers::{Overdue, Peers};
 use crate::repair::Repairs;
+use crate::retained::Retained;
 use crate::space::Space;
 
 /// Chunks of deleted volumes freed in one tick: little enough not to be noticed.
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     pub health: Health,
     pub pacer: Pacer,
     pub repairs: Repairs,
+    pub retained: Retained,
     pub news: News,
     /// A request that is worth staying awake for, and until when.
     pub awaited: Option<(Receipt, Time)>,
@@ -57,6 +59,7 @@ pub(crate) struct Context {
     tokens: u64,
     reading: FxHashMap<ReadId, (GroupId, Reader)>,
     journalling: VecDeque<(Ticket, GroupId)>,
+    alarms: BTreeSet<(Time, GroupId)>,
 }
 
 /// What the monitor is to be told, as soon as the allowance lets it be.
@@ -96,14 +99,14 @@ impl Receipt {
 }
 
 impl Context {
-    pub fn new(store: Store, monitors: BTreeMap<MonitorId, SocketAddr>) -> Self {
+    pub fn new(store: Store, config: &Config) -> Self {
         Self {
             now: Time(0),
             id: store.label().node,
             incarnation: Incarnation(0),
             unbroken_since: Epoch(u64::MAX),
             store,
-            feed: MapFeed::new(monitors),
+            feed: MapFeed::new(config.monitors.clone()),
             out: Outbox::new(),
             notices: Notices::default(),
             peers: Peers::default(),
@@ -111,6 +114,7 @@ impl Context {
             health: Health::default(),
             pacer: Pacer::default(),
             repairs: Repairs::default(),
+            retained: Retained::new(config.max_retained_bytes),
             news: News::default(),
             awaited: None,
             must_purge: false,
@@ -120,6 +124,7 @@ impl Context {
             tokens: 0,
             reading: FxHashMap::default(),
             journalling: VecDeque::new(),
+            alarms: BTreeSet::new(),
         }
     }
 
@@ -207,6 +212,19 @@ impl Context {
     pub fn poll_durable(&mut self) -> Option<GroupId> {
         let durable = self.store.durable();
         self.journalling.pop_front_if(|(ticket, _)| *ticket <= durable).map(|(_, group)| group)
+    }
+
+    /// For a deadline that cannot wait for the tick.
+    pub fn stir_at(&mut self, time: Time, group: GroupId) {
+        self.alarms.insert((time, group));
+    }
+
+    pub fn next_alarm(&self) -> Time {
+        self.alarms.first().map_or(Time::NEVER, |(time, _)| *time)
+    }
+
+    pub fn poll_alarm(&mut self) -> Option<GroupId> {
+        (self.next_alarm() <= self.now).then(|| self.alarms.pop_first())?.map(|(_, group)| group)
     }
 
     /// Whether it is worth asking `node` something again.

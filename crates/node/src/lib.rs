@@ -14,6 +14,7 @@ mod notices;
 mod pacing;
 mod peers;
 mod repair;
+mod retained;
 mod session;
 mod space;
 
@@ -51,7 +52,12 @@ pub struct Config {
     pub nonce: u64,
     /// The last that [`Node::marker`] gave for this disk, if the host still has it.
     pub marker: Option<Marker>,
+    /// The most memory that applied entries may take, while they are kept for absent copies.
+    pub max_retained_bytes: usize,
 }
+
+/// Enough for seconds of small writes. None of it is used while every group is whole.
+pub const MAX_RETAINED_BYTES: usize = 64 << 20;
 
 pub struct Node {
     cx: Context,
@@ -68,7 +74,7 @@ impl Node {
         let lineage = config.marker.and_then(|marker| marker.vouches_for(store.mark_found()));
         let lineage = lineage.unwrap_or(Lineage(config.nonce));
         Self {
-            cx: Context::new(store, config.monitors.clone()),
+            cx: Context::new(store, &config),
             session: Session::new(config, lineage),
             groups: Groups::default(),
             held: Held::default(),
@@ -149,6 +155,11 @@ impl Node {
         self.cx.map()
     }
 
+    /// The memory that applied entries take, while they are kept for absent copies.
+    pub fn retained_bytes(&self) -> usize {
+        self.cx.retained.bytes()
+    }
+
     /// Whether this node is an acting member that has finished peering.
     pub fn is_active(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(|group| group.replica.is_active(&self.cx))
@@ -227,7 +238,7 @@ impl Node {
             );
         }
         // The primary may have seen that we are a learner before we did.
-        if let Body::Lead(Lead::Learn { .. }) = envelope.body {
+        if let Body::Lead(Lead::Learn(_)) = envelope.body {
             self.groups.ensure(cx, envelope.group);
         }
         if let Some(group) = self.groups.stir(envelope.group)
@@ -239,7 +250,7 @@ impl Node {
 
     /// Passes on what the disk has finished. Acting on that may finish more, from the cache.
     fn settle(&mut self) {
-        while let Some(group) = self.cx.poll_durable() {
+        while let Some(group) = self.cx.poll_durable().or_else(|| self.cx.poll_alarm()) {
             self.groups.stir(group);
         }
         loop {
@@ -302,7 +313,7 @@ impl Machine for Node {
         let health =
             if self.session.is_serving() { self.cx.health.poll_timeout() } else { Time::NEVER };
         let monitor = self.cx.feed.poll_timeout().min(self.cx.news.due());
-        self.next_tick.min(monitor).min(self.cx.repairs.due).min(health)
+        self.next_tick.min(monitor).min(self.cx.repairs.due).min(self.cx.next_alarm()).min(health)
     }
 
     fn tempo(&self) -> Tempo {

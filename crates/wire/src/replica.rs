@@ -42,17 +42,8 @@ pub enum Lead {
     Adopt {
         keep: u64,
     },
-    /// To a learner or a stale member: discard your log, follow mine from `commit`, and catch up.
-    Learn {
-        lesson: Lesson,
-        incarnation: Incarnation,
-        commit: Position,
-        /// Where my tail ends.
-        last: u64,
-        requests: Requests,
-        /// Where the primary's log went on after its last restart, and in which interval.
-        resumed: Option<(Position, Epoch)>,
-    },
+    /// To a learner or a stale member: follow my log, from as far on as yours allows.
+    Learn(Box<Learn>),
     Append {
         entry: Entry,
         commit: u64,
@@ -70,8 +61,47 @@ pub enum Lead {
     },
     /// The group is active and clean without you: delete your copy.
     Release {
-        lesson: Lesson,
+        feed: FeedId,
     },
+}
+
+/// Begins a feed. A copy whose log meets the outline resumes there. Any other discards its log,
+/// follows from `commit`, and catches up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Learn {
+    pub feed: FeedId,
+    /// The process that it is meant for.
+    pub incarnation: Incarnation,
+    /// The part of the primary's log that it can still send.
+    pub outline: Outline,
+    pub commit: Position,
+    /// The requests of the entries up to `commit`.
+    pub requests: Requests,
+    /// Where the primary's log went on after its last restart, and in which interval.
+    pub resumed: Option<(Position, Epoch)>,
+}
+
+/// The positions of a stretch of a log, in a few bytes for each interval.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outline {
+    /// The sequence just before the stretch. Its position is among those outlined.
+    pub base: u64,
+    /// The last position of each interval, in order.
+    pub ends: Vec<Position>,
+}
+
+impl Outline {
+    /// An interval has one primary, whose log only grows. So a log that has one of the interval's
+    /// entries has all that came before it.
+    pub fn contains(&self, position: Position) -> bool {
+        let end = self.ends.binary_search_by_key(&position.interval, |end| end.interval);
+        end.is_ok_and(|at| (self.base..=self.ends[at].sequence).contains(&position.sequence))
+    }
+
+    /// The sequence at which the stretch ends.
+    pub fn last(&self) -> u64 {
+        self.ends.last().map_or(self.base, |end| end.sequence)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,9 +120,9 @@ pub enum Follow {
     Stray,
 }
 
-/// Orders what a primary tells a learner within one interval. Members are at lesson zero.
+/// Orders what a primary tells a learner within one interval. Backups have number zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Lesson(pub u32);
+pub struct FeedId(pub u32);
 
 /// A member's log as it enters an interval.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,7 +136,7 @@ pub struct Report {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ack {
-    pub lesson: Lesson,
+    pub feed: FeedId,
     /// The primary's log is on this disk up to here.
     pub durable: u64,
     /// So is the fact that the copy is complete.
@@ -115,7 +145,7 @@ pub struct Ack {
     pub resend_after: Option<u64>,
     /// As in [`Message::Pong`](crate::Message::Pong).
     pub free_chunks: u32,
-    /// From a pupil: all that its node has copied in this incarnation.
+    /// From a copy that is being fed: all that its node has copied in this incarnation.
     pub bytes_copied: u64,
 }
 

@@ -203,8 +203,8 @@ impl State {
         let may_feed = !doubts.unproved.contains(&primary)
             || all_lost
             || others.iter().all(|node| self.map.is_alive(*node));
-        let has_pupil = any_alive || group.learners.iter().any(|learner| learner.wanted);
-        is_sound(&primary) && !others.iter().any(is_sound) && may_feed && has_pupil
+        let has_learner = any_alive || group.learners.iter().any(|learner| learner.wanted);
+        is_sound(&primary) && !others.iter().any(is_sound) && may_feed && has_learner
     }
 
     /// The nodes without which some group cannot go on, as none of its live members is a witness.

@@ -1,6 +1,6 @@
 //! Making sure, after a read has begun, that the interval still stands.
 //!
-//! Whoever acts in the next interval is a member now, or the pupil that the primary has asked to
+//! Whoever acts in the next interval is a member now, or the learner that the primary has asked to
 //! promote: its *nominee*. If none of those has left this interval, no later one has taken a write.
 //! Only the primary knows of a nominee, so it asks that one for itself and for the other members.
 

@@ -3,14 +3,18 @@
 //! Within an interval the primary's log only grows. So once ours is a prefix of it, by
 //! [`Lead::Adopt`] or [`Lead::Learn`], any entry with the next sequence is the right one, however
 //! often it was lost, repeated or delayed on the way.
+//!
+//! A learner finds that prefix itself, in every interval, on its log as it is at that moment. What it
+//! said earlier may be from before its disk went back, and it may have skipped a map under which its
+//! tail was discarded. So a return costs the entries that were missed, however much is stored.
 
 use std::time::Duration;
 
 use ballast_map::Time;
 use ballast_store::Ticket;
 use ballast_wire::control::Trouble;
-use ballast_wire::replica::{Ack, Follow, Lead, Lesson};
-use ballast_wire::{CopyState, Entry, Op, Position, Requests};
+use ballast_wire::replica::{Ack, FeedId, Follow, Lead, Learn};
+use ballast_wire::{CopyState, Entry, Op, Position};
 
 use super::Replica;
 use crate::context::Context;
@@ -19,12 +23,12 @@ use crate::context::Context;
 const ASK_AFTER: Duration = Duration::from_millis(250);
 /// A bystander's stands still because it has been let go, and it has enough to do.
 const BYSTANDER_ASKS_AFTER: Duration = Duration::from_secs(10);
-/// A learner whose disk is this far behind stops following, and is caught up later.
-const MOST_LEARNER_BACKLOG: usize = 16 << 20;
+/// A learner whose disk is this far behind takes no entries, and asks for them again later.
+const MAX_LEARNER_BACKLOG: usize = 16 << 20;
 
 pub(super) struct Follower {
     stage: Stage,
-    lesson: Lesson,
+    feed: FeedId,
     /// A stale member counts as soon as it is complete, with no promotion. So it first needs the
     /// primary's tail this far, where there may be writes that an earlier primary acknowledged.
     must_hold: u64,
@@ -41,9 +45,10 @@ enum Stage {
     /// Our tail may differ from the primary's. We keep it: it may be the only one left.
     Apart,
     Backup,
-    Learning,
-    /// Caught up, which the primary may be told once the ticket is durable.
-    Learned(Ticket),
+    /// Fed the log, and fetching the rest.
+    CatchingUp,
+    /// Fed the log, and in need of nothing else. The primary may be told once the ticket is durable.
+    Complete(Ticket),
     Released,
 }
 
@@ -61,13 +66,13 @@ impl Follower {
         if replica.is_member(cx) {
             replica.tell_primary(cx, Follow::Report(replica.report(cx)));
         }
-        Self::at(cx.now, Stage::Apart, Lesson(0))
+        Self::at(cx.now, Stage::Apart, FeedId(0))
     }
 
-    fn at(now: Time, stage: Stage, lesson: Lesson) -> Self {
+    fn at(now: Time, stage: Stage, feed: FeedId) -> Self {
         Self {
             stage,
-            lesson,
+            feed,
             must_hold: 0,
             told: (0, false),
             owes_ack: false,
@@ -92,15 +97,13 @@ impl Follower {
                 }
             }
             Lead::Adopt { keep } if self.stage == Stage::Apart => self.adopt(cx, replica, keep),
-            Lead::Learn { lesson, incarnation, commit, last, requests, resumed }
-                if lesson > self.lesson
-                    && incarnation == cx.incarnation
-                    && commit.is_plausible()
+            Lead::Learn(learn)
+                if learn.feed > self.feed
+                    && learn.incarnation == cx.incarnation
+                    && learn.commit.is_plausible()
                     && !cx.store.is_faulty() =>
             {
-                self.learn(cx, replica, lesson, commit, requests);
-                replica.resumed = resumed;
-                self.must_hold = if replica.is_member(cx) { last } else { 0 };
+                self.learn(cx, replica, *learn);
             }
             Lead::Append { entry, commit } if self.is_following() => {
                 self.commit(cx, replica, commit);
@@ -121,8 +124,9 @@ impl Follower {
                 let granted = cx.space.reserve(cx.now, &cx.store, key);
                 replica.tell_primary(cx, Follow::Reserved { key, granted });
             }
-            Lead::Release { lesson } if lesson > self.lesson && !replica.is_member(cx) => {
-                (self.stage, self.lesson) = (Stage::Released, lesson);
+            Lead::Release { feed } if feed > self.feed && !replica.is_member(cx) => {
+                (self.stage, self.feed) = (Stage::Released, feed);
+                replica.work.abandon();
             }
             _ => {}
         }
@@ -138,20 +142,39 @@ impl Follower {
         }
     }
 
-    fn learn(
-        &mut self,
-        cx: &mut Context,
-        replica: &mut Replica,
-        lesson: Lesson,
-        commit: Position,
-        requests: Requests,
-    ) {
-        *self = Self::at(cx.now, Stage::Learning, lesson);
-        let ticket = cx.store.reset(replica.id, CopyState::Incomplete, commit, requests);
-        replica.witness = false;
+    fn learn(&mut self, cx: &mut Context, replica: &mut Replica, learn: Learn) {
+        let (commit, last) = (learn.commit, learn.outline.last());
+        *self = Self::at(cx.now, Stage::CatchingUp, learn.feed);
+        self.must_hold = if replica.is_member(cx) { last } else { 0 };
+        replica.resumed = learn.resumed;
+        let ticket = if let Some(keep) = resume_point(cx, replica, &learn) {
+            self.resume(cx, replica, keep)
+        } else {
+            replica.witness = false;
+            replica.work.begin_catch_up(&mut cx.repairs);
+            replica.reset(cx, CopyState::Incomplete, commit, learn.requests)
+        };
+        let held = replica.last(cx).sequence;
         replica.forget_durable();
-        replica.durable_at(cx, ticket, commit.sequence);
-        replica.work.begin_catch_up(&mut cx.repairs);
+        replica.durable_at(cx, ticket, held);
+        // The primary sends from its commit point, until it is told otherwise.
+        if held < commit.sequence {
+            self.gap = Gap::Found;
+        }
+        self.commit(cx, replica, commit.sequence);
+    }
+
+    /// Cuts only what follows `keep`: the rest may be the last copy of a write that three members
+    /// acknowledged. Returns the ticket by which all that is kept is on the disk.
+    fn resume(&mut self, cx: &mut Context, replica: &mut Replica, keep: u64) -> Ticket {
+        assert!(keep >= replica.log(cx).commit.sequence, "an applied entry is never cut");
+        let ticket = cx.store.truncate(replica.id, keep);
+        if replica.is_complete(cx) {
+            assert!(!replica.is_member(cx), "a stale member does not resume as complete");
+            // This counts only once it is a member, and it is promoted only with every write.
+            (self.stage, replica.witness) = (Stage::Complete(ticket), true);
+        }
+        ticket
     }
 
     fn append(&mut self, cx: &mut Context, replica: &mut Replica, entry: Entry) {
@@ -165,6 +188,8 @@ impl Follower {
             if self.gap == Gap::None {
                 self.gap = Gap::Found;
             }
+        } else if self.is_swamped(cx) {
+            self.gap = Gap::Found;
         } else if !self.has_room(cx, replica, &entry) {
             self.gap = Gap::Deferred;
         } else if replica.append(cx, entry).is_ok() {
@@ -175,6 +200,10 @@ impl Follower {
         }
     }
 
+    fn is_swamped(&self, cx: &Context) -> bool {
+        self.stage != Stage::Backup && cx.store.backlog() >= MAX_LEARNER_BACKLOG
+    }
+
     fn has_room(&self, cx: &Context, replica: &Replica, entry: &Entry) -> bool {
         // An inherited tail commits only whole, beneath the no-op, so waiting would free no room.
         let is_peering = entry.position.interval < replica.interval || entry.op == Op::Noop;
@@ -183,12 +212,11 @@ impl Follower {
         let allocates =
             || matches!(entry.op, Op::Write(_)) && cx.store.version(entry.key) == Position::ZERO;
         cx.store.tail_bytes() + entry.data_len() <= most
-            && (self.stage == Stage::Backup || cx.store.backlog() < MOST_LEARNER_BACKLOG)
-            && (self.stage != Stage::Learning || !allocates() || cx.space.can_repair(&cx.store))
+            && (self.stage != Stage::CatchingUp || !allocates() || cx.space.can_repair(&cx.store))
     }
 
     fn commit(&mut self, cx: &mut Context, replica: &mut Replica, sequence: u64) {
-        if sequence > replica.log(cx).commit.sequence {
+        if sequence.min(replica.last(cx).sequence) > replica.log(cx).commit.sequence {
             replica.commit(cx, sequence);
             self.quiet_since = cx.now;
             if self.gap == Gap::Deferred {
@@ -198,26 +226,28 @@ impl Follower {
     }
 
     pub fn advance(&mut self, cx: &mut Context, replica: &mut Replica) {
-        if self.stage == Stage::Learning
+        if self.stage == Stage::CatchingUp
             && replica.last(cx).sequence >= self.must_hold
             && replica.work.finish_catch_up(cx, replica.id)
         {
             let ticket = cx.store.set_state(replica.id, CopyState::Complete);
             cx.stir_when_durable(ticket, replica.id);
-            (self.stage, replica.witness) = (Stage::Learned(ticket), true);
+            (self.stage, replica.witness) = (Stage::Complete(ticket), true);
         }
         let complete = match self.stage {
             Stage::Apart | Stage::Released => return,
             Stage::Backup => replica.is_complete(cx),
-            Stage::Learning => false,
-            Stage::Learned(ticket) => ticket <= cx.store.durable() && replica.is_complete(cx),
+            Stage::CatchingUp => false,
+            Stage::Complete(ticket) => ticket <= cx.store.durable() && replica.is_complete(cx),
         };
         let news = (replica.durable, complete);
-        if self.owes_ack || self.gap == Gap::Found || (news != self.told && news != (0, true)) {
-            let resend_after = (self.gap == Gap::Found).then(|| replica.last(cx).sequence);
+        let is_news = news != self.told && (replica.durable > 0 || self.stage != Stage::Backup);
+        let wants_more = self.gap == Gap::Found && !self.is_swamped(cx);
+        if self.owes_ack || wants_more || is_news {
+            let resend_after = wants_more.then(|| replica.last(cx).sequence);
             let free_chunks = cx.space.spare(&cx.store);
             let ack = Ack {
-                lesson: self.lesson,
+                feed: self.feed,
                 durable: replica.durable,
                 complete,
                 resend_after,
@@ -226,7 +256,7 @@ impl Follower {
             };
             replica.tell_primary(cx, Follow::Ack(ack));
             (self.told, self.owes_ack) = (news, false);
-            if self.gap == Gap::Found {
+            if wants_more {
                 self.gap = Gap::Reported;
             }
         }
@@ -236,7 +266,7 @@ impl Follower {
     pub fn tick(&mut self, cx: &mut Context, replica: &Replica) -> bool {
         let quiet = cx.now - self.quiet_since;
         if quiet < ASK_AFTER || quiet < BYSTANDER_ASKS_AFTER && cx.is_bystander(replica.id, cx.id) {
-            return false;
+            return self.gap == Gap::Found;
         }
         self.quiet_since = cx.now;
         let layout = cx.layout(replica.id);
@@ -251,4 +281,24 @@ impl Follower {
         }
         self.owes_ack
     }
+}
+
+/// The last sequence at which our log is the primary's, if following on from there is enough.
+fn resume_point(cx: &Context, replica: &Replica, learn: &Learn) -> Option<u64> {
+    let log = replica.log(cx);
+    // Whatever we have of this interval came from this primary, though perhaps after the outline.
+    let is_shared = |it: &Position| it.interval == replica.interval || learn.outline.contains(*it);
+    let may_resume = match log.state {
+        // A stale member counts as soon as it is complete, and this one may be far behind.
+        CopyState::Complete => !replica.is_member(cx),
+        // Blocks from a log that has since been lost must not stay.
+        CopyState::Incomplete => {
+            let horizon = replica.work.horizon();
+            replica.work.is_catching_up() && (horizon <= log.commit || is_shared(&horizon))
+        }
+        CopyState::Blank => false,
+    };
+    let positions = log.tail.iter().rev().map(|entry| entry.position);
+    let shared = positions.chain([log.commit]).find(is_shared)?;
+    (may_resume && shared.sequence >= learn.outline.base).then_some(shared.sequence)
 }

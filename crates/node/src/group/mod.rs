@@ -1,7 +1,8 @@
 //! One node's part in one group, for one interval.
 //!
 //! The invariant: every member of the acting set holds every write that the group has acknowledged.
-//! All that is kept here dies with the interval, except the log, which is in the store.
+//! All that is kept here dies with the interval, except the [`Replica`]: its log, the entries that it
+//! has retained, and its repairs.
 
 mod confirm;
 mod follower;
@@ -83,6 +84,9 @@ impl Group {
 
     /// Changes within an interval, to the learners or to who is alive, are met in `advance`.
     pub fn follow_map(&mut self, cx: &mut Context) {
+        if !replica::retains(cx, self.replica.id) {
+            cx.retained.release(self.replica.id);
+        }
         if cx.layout(self.replica.id).interval != self.replica.interval {
             self.end_interval(cx);
             self.replica.enter_interval(cx);
@@ -178,8 +182,9 @@ impl Group {
             Role::Primary(primary) => primary.tick(cx, &mut self.replica),
             Role::Follower(follower) => follower.tick(cx, &self.replica),
         };
-        let is_member = self.replica.is_member(cx);
-        role | self.reads.tick(cx) | self.replica.work.tick(cx, is_member) | self.is_released()
+        role | self.reads.tick(cx)
+            | self.replica.work.tick(cx, self.replica.id)
+            | self.is_released()
     }
 
     pub fn status(&self) -> Option<GroupStatus> {

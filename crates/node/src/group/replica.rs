@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
 use ballast_store::{Log, NoSpace, Ticket};
-use ballast_wire::replica::{Body, Envelope, Follow, Lead, Report};
-use ballast_wire::{CopyState, Entry, MOST_BLOCKS, Message, Op, Position};
+use ballast_wire::replica::{Body, Envelope, Follow, Lead, Outline, Report};
+use ballast_wire::{CopyState, Entry, MOST_BLOCKS, Message, Op, Position, Requests};
 
 use crate::context::Context;
 use crate::repair::Work;
+use crate::retained::Stretch;
 
 pub(crate) struct Replica {
     pub id: GroupId,
@@ -31,6 +32,11 @@ fn is_proved(log: &Log, unbroken_since: Epoch) -> bool {
     log.state == CopyState::Complete && log.last().interval >= unbroken_since
 }
 
+/// Whether some copy of the group may come back for the entries that this one applies.
+pub(super) fn retains(cx: &Context, group: GroupId) -> bool {
+    !cx.layout(group).is_whole()
+}
+
 impl Replica {
     pub(super) fn new(cx: &Context, id: GroupId) -> Self {
         let layout = cx.layout(id);
@@ -48,9 +54,10 @@ impl Replica {
 
     pub(super) fn enter_interval(&mut self, cx: &Context) {
         let layout = cx.layout(self.id);
+        assert!(layout.interval > self.interval, "intervals only rise");
         (self.interval, self.acting) = (layout.interval, layout.acting.clone());
         self.forget_durable();
-        self.work.interrupt(self.is_member(cx));
+        self.work.enter_interval(cx, self.id);
     }
 
     pub fn primary(&self) -> NodeId {
@@ -109,6 +116,40 @@ impl Replica {
     pub fn entries_after(&self, cx: &Context, sequence: u64) -> Vec<Entry> {
         let tail = self.log(cx).tail.iter();
         tail.filter(|entry| entry.position.sequence > sequence).cloned().collect()
+    }
+
+    /// The entry with this sequence, if it is in the tail or has been retained.
+    pub fn entry<'a>(&self, cx: &'a Context, sequence: u64) -> Option<&'a Entry> {
+        let log = self.log(cx);
+        match sequence.checked_sub(log.commit.sequence + 1) {
+            Some(index) => log.tail.get(usize::try_from(index).ok()?),
+            None => cx.retained.of(self.id)?.get(sequence),
+        }
+    }
+
+    /// The part of the log that we could send: what has been retained, and then the tail.
+    pub(super) fn outline(&self, cx: &Context) -> Outline {
+        let (log, retained) = (self.log(cx), cx.retained.of(self.id));
+        let base = retained.map_or(log.commit, |stretch| stretch.base);
+        let applied = retained.into_iter().flat_map(Stretch::interval_ends);
+        let mut ends = vec![base];
+        for position in applied.chain(log.tail.iter().map(|entry| entry.position)) {
+            ends.pop_if(|end| end.interval == position.interval);
+            ends.push(position);
+        }
+        Outline { base: base.sequence, ends }
+    }
+
+    /// Replaces the log with an empty one that goes on from `commit`. The chunks stay.
+    pub(super) fn reset(
+        &mut self,
+        cx: &mut Context,
+        state: CopyState,
+        commit: Position,
+        requests: Requests,
+    ) -> Ticket {
+        cx.retained.release(self.id);
+        cx.store.reset(self.id, state, commit, requests)
     }
 
     pub(super) fn report(&self, cx: &Context) -> Report {
@@ -202,7 +243,12 @@ impl Replica {
         if sequence <= log.commit.sequence {
             return;
         }
+        let (is_retaining, mut previous) = (retains(cx, self.id), log.commit);
         for entry in log.tail.iter().take_while(|entry| entry.position.sequence <= sequence) {
+            if is_retaining {
+                cx.retained.push(self.id, previous, entry);
+            }
+            previous = entry.position;
             self.work.note_applied(&mut cx.repairs, entry);
             cx.must_purge |= cx.feed.map().deleted.contains(entry.key.volume);
         }

@@ -29,7 +29,7 @@ impl Group {
         for (key, _) in unsynced {
             cx.store.set_version(key, commit).expect("the chunk has its slot");
         }
-        cx.store.reset(replica.id, CopyState::Complete, commit, requests);
+        replica.reset(cx, CopyState::Complete, commit, requests);
         (replica.witness, replica.resumed) = (true, None);
         self.end_interval(cx);
         self.role = Role::new(cx, &self.replica);

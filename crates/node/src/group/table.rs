@@ -6,6 +6,7 @@ use ballast_map::{GroupId, NodeId, Peer};
 
 use super::{Group, Replica};
 use crate::context::Context;
+use crate::repair::is_due_for_scrubs;
 
 /// How many of a released group's chunks are freed at a time.
 const REMOVE_STEP: usize = 1024;
@@ -56,7 +57,7 @@ impl Groups {
         }
     }
 
-    /// Whether `node` is alive decides whom a primary waits for and teaches.
+    /// Whether `node` is alive decides whom a primary waits for and feeds.
     pub fn review_node(&mut self, cx: &mut Context, node: NodeId) {
         for (id, slot) in &mut self.all {
             if cx.layout(*id).involves(node) {
@@ -67,8 +68,10 @@ impl Groups {
 
     pub fn follow_scrub_round(&mut self, cx: &mut Context) {
         if cx.repairs.scrub.begin(&mut cx.store, cx.feed.map().settings.scrub_round) {
-            for slot in self.all.values_mut().filter(|slot| slot.group.replica.is_member(cx)) {
-                slot.group.replica.work.scrub_now();
+            for slot in self.all.values_mut() {
+                if is_due_for_scrubs(cx, slot.group.replica.id) {
+                    slot.group.replica.work.scrub_now();
+                }
             }
         }
     }
@@ -92,7 +95,10 @@ impl Groups {
     }
 
     pub fn clear(&mut self, cx: &mut Context) {
-        self.all.values_mut().for_each(|slot| slot.group.end_interval(cx));
+        for (id, slot) in &mut self.all {
+            slot.group.end_interval(cx);
+            cx.retained.release(*id);
+        }
         *self = Self::default();
     }
 
@@ -105,6 +111,7 @@ impl Groups {
             slot.group.advance(cx);
             if slot.group.is_released() && cx.store.remove_gradually(id, REMOVE_STEP) {
                 self.all.remove(&id);
+                cx.retained.release(id);
             }
         }
         cx.space.groups = self.all.len();

@@ -122,6 +122,15 @@ impl ChunkRepair {
         self.pending.iter().any(|pending| pending.token == token)
     }
 
+    /// No question of the last interval will be answered, and only `members` count in this one.
+    pub fn enter_interval(&mut self, members: &Members) {
+        self.pending.retain(|pending| matches!(pending.step, Step::Read(..)));
+        self.lacks.retain(|(node, _)| members.contains(node));
+        if !self.compared {
+            self.opinions.retain(|opinion| members.contains(&opinion.from));
+        }
+    }
+
     /// Forgets questions that have gone unanswered, and returns whom they were put to.
     pub fn expire(&mut self, now: Time, patience: Patience) -> Vec<NodeId> {
         let late = |pending: &mut Pending| {

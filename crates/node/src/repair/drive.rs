@@ -80,7 +80,7 @@ impl Replica {
             self.distrust(cx);
         }
         if self.work.is_scrubbing() && !self.is_complete(cx) {
-            self.work.interrupt(false);
+            self.work.abandon();
         }
         if self.work.chunks.is_empty() {
             self.work

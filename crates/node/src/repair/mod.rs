@@ -28,7 +28,7 @@ use self::scrub::Scrub;
 use self::source::Errands;
 pub(crate) use self::source::{Errand, handle_ask};
 use self::unwritten::Unwritten;
-pub(crate) use self::work::Work;
+pub(crate) use self::work::{Work, is_due_for_scrubs};
 use crate::group::Groups;
 
 /// What the repairs of all of a node's groups share.

@@ -1,8 +1,11 @@
 //! The repairs under way in one group.
+//!
+//! Intervals may be a second apart, and a rebuild takes hours. What a repair has learnt is about
+//! committed entries, which no later interval takes back, so only its open questions end with one.
 
 use std::time::Duration;
 
-use ballast_map::{ChunkKey, GroupId, NodeId, Time, VolumeId};
+use ballast_map::{ChunkKey, GroupId, NodeId, NodeState, Time, VolumeId};
 use ballast_wire::{Entry, Position};
 
 use super::Repairs;
@@ -28,6 +31,13 @@ pub(crate) struct Work {
     next_scrub: Time,
 }
 
+/// A member is, and so is a learner that is about to be one again. Its scrub waits until then.
+pub(crate) fn is_due_for_scrubs(cx: &Context, group: GroupId) -> bool {
+    let layout = cx.layout(group);
+    layout.acting.contains(&cx.id)
+        || layout.involves(cx.id) && cx.map().state_of(cx.id) == NodeState::Up
+}
+
 impl Work {
     pub fn new(now: Time, group: GroupId) -> Self {
         let stagger = ChunkKey::new(VolumeId(group.0), 1).hash() % SCRUB_EVERY.as_secs();
@@ -41,22 +51,40 @@ impl Work {
         }
     }
 
-    /// The interval has ended. A catch-up begins again from the versions on the disk, and so loses
-    /// little. A member's scrub goes on from where it was.
-    pub fn interrupt(&mut self, is_member: bool) {
-        self.survey.take_if(|survey| survey.purpose == Purpose::CatchUp || !is_member);
-        let unfinished = self.chunks.drain(..).filter(|chunk| chunk.purpose == Purpose::Scrub);
-        if let Some(survey) = &mut self.survey {
-            unfinished.for_each(|chunk| survey.todo.push_front(chunk.key));
-            survey.asked = None;
+    /// Keeps whatever the copy is still to do, and has it ask again for what it was waiting for.
+    pub fn enter_interval(&mut self, cx: &Context, group: GroupId) {
+        let layout = cx.layout(group);
+        let goes_on = if self.is_catching_up() {
+            layout.involves(cx.id) && layout.primary() != cx.id
+        } else {
+            is_due_for_scrubs(cx, group)
+        };
+        if !goes_on {
+            return self.abandon();
         }
-        (self.horizon, self.slow_source) = (Position::ZERO, None);
+        self.chunks.iter_mut().for_each(|chunk| chunk.enter_interval(&layout.acting));
+        self.survey.iter_mut().for_each(|survey| survey.asked = None);
+        self.slow_source = None;
+    }
+
+    pub fn abandon(&mut self) {
+        self.chunks.clear();
+        (self.survey, self.horizon, self.slow_source) = (None, Position::ZERO, None);
     }
 
     pub fn begin_catch_up(&mut self, repairs: &mut Repairs) {
-        self.interrupt(false);
+        self.abandon();
         self.survey = Some(Survey::new(Purpose::CatchUp));
         repairs.reorder();
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.survey.as_ref().is_some_and(|survey| survey.purpose == Purpose::CatchUp)
+    }
+
+    /// The furthest that any block fetched so far may be from.
+    pub fn horizon(&self) -> Position {
+        self.horizon
     }
 
     /// Returns true, once, when every chunk is as the log's commit point says.
@@ -121,12 +149,15 @@ impl Work {
     }
 
     /// Returns whether anything is unfinished.
-    pub fn tick(&mut self, cx: &mut Context, is_member: bool) -> bool {
+    pub fn tick(&mut self, cx: &mut Context, group: GroupId) -> bool {
         if cx.now >= self.next_scrub {
             self.next_scrub = cx.now + SCRUB_EVERY;
-            if is_member && self.survey.is_none() {
+            if self.survey.is_none() {
                 self.scrub_now();
             }
+        }
+        if self.is_scrubbing() && !is_due_for_scrubs(cx, group) {
+            self.abandon();
         }
         if self.is_idle() {
             return false;

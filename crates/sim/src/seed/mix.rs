@@ -15,6 +15,9 @@ use crate::world::{Cpu, Dice, DiskModel, Latency, Spec, micros, millis, seconds}
 /// On each disk: the fewest of which a node holds some back, both for repair and from it.
 pub(super) const SLOTS: u32 = 64;
 
+/// Retained entries never overflow this.
+pub(super) const ROOMY: usize = usize::MAX;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Room {
     Ample,
@@ -100,6 +103,7 @@ fn draw_spec(dice: &mut Dice, slots: u32) -> Spec {
         most_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
         disk_bytes: store.disk_bytes_for(slots),
         store,
+        max_retained_bytes: dice.pick(&[0, 16 << 10, 256 << 10, ROOMY, ROOMY, ROOMY]),
         disk: DiskModel { read: service, write: service, ..DiskModel::default() },
         save: latency(dice, micros(100), millis(8)),
         link: latency(dice, micros(20), millis(2)),

@@ -23,6 +23,8 @@ pub struct Spec {
     pub most_copies_per_node: u32,
     pub disk_bytes: u64,
     pub store: ballast_store::Config,
+    /// How much each node keeps for copies that are absent.
+    pub max_retained_bytes: usize,
     pub disk: DiskModel,
     /// How long a monitor's disk takes to save.
     pub save: Latency,
@@ -52,6 +54,7 @@ impl Default for Spec {
             most_copies_per_node: 32,
             disk_bytes,
             store: ballast_store::Config::for_disk(disk_bytes),
+            max_retained_bytes: ballast_node::MAX_RETAINED_BYTES,
             disk: DiskModel::default(),
             save: Latency::around(micros(500)),
             link: Latency::around(micros(50)),
@@ -75,6 +78,7 @@ impl Spec {
             monitors: monitor_addresses(monitors),
             nonce: dice.any(),
             marker: None,
+            max_retained_bytes: self.max_retained_bytes,
         }
     }
 

@@ -74,6 +74,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         monitors: config.monitors.clone(),
         nonce: rand::random(),
         marker,
+        max_retained_bytes: ballast_node::MAX_RETAINED_BYTES,
     };
     let node = Node::new(node_config.clone(), store);
     marker_file.keep(node.marker());

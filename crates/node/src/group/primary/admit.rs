@@ -145,6 +145,10 @@ impl Primary {
             return true;
         }
         if let Some(position) = position_in_tail(cx, replica, id) {
+            // An inherited entry commits with the no-op, and is then found among the requests.
+            if position.interval < replica.interval {
+                return false;
+            }
             let first = self.in_flight.partition_point(|entry| entry.position < position);
             self.in_flight[first].receipt = Some(receipt);
             return true;
@@ -156,6 +160,8 @@ impl Primary {
         let (failed, refusal) = match proposed {
             Ok(()) => return true,
             Err(Obstacle::Wait) => return false,
+            // Until the no-op commits, an earlier try of this request may yet win a peering.
+            Err(_) if !replica.is_active(cx) => return false,
             Err(Obstacle::NoSpace) => (&mut self.admission.without_space, Refusal::NoSpace),
             Err(Obstacle::Unreadable) => (&mut self.admission.unreadable, Refusal::Unreadable),
         };

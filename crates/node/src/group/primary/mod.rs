@@ -3,25 +3,26 @@
 //! - `peer` settles which log the interval starts from;
 //! - `admit` turns requests into entries, with `merge` for parts of blocks and `room` for new chunks;
 //! - `replicate` sends entries to the members and commits them;
-//! - `teach` feeds learners, and asks to promote them, which ends the interval.
+//! - `feed` sends the log to a learner, and `promote` asks to make it a member, which ends the interval.
 
 mod admit;
+mod feed;
 mod merge;
 mod peer;
+mod promote;
 mod replicate;
 mod room;
-mod teach;
 
 use std::collections::VecDeque;
 
 use ballast_map::{Members, NodeId};
 use ballast_wire::control::GroupStatus;
-use ballast_wire::replica::{Follow, Lesson};
+use ballast_wire::replica::{FeedId, Follow};
 
 use self::admit::Admission;
 use self::peer::Peering;
+use self::promote::Learners;
 use self::replicate::{Backup, InFlight};
-use self::teach::Pupil;
 use super::Replica;
 use crate::context::Context;
 
@@ -30,8 +31,7 @@ pub(super) struct Primary {
     /// Members whose copies are old or incomplete. Nothing commits while there is one.
     stale: Members,
     backups: Vec<Backup>,
-    pupils: Vec<Pupil>,
-    lesson: Lesson,
+    learners: Learners,
     admission: Admission,
     /// One for each entry of this interval in the tail.
     in_flight: VecDeque<InFlight>,
@@ -46,8 +46,7 @@ impl Primary {
             peering: Peering::new(cx, replica),
             stale: Members::new(),
             backups: Vec::new(),
-            pupils: Vec::new(),
-            lesson: Lesson(0),
+            learners: Learners::default(),
             admission: Admission::default(),
             in_flight: VecDeque::new(),
             status: None,
@@ -67,10 +66,10 @@ impl Primary {
             Follow::Pulled(entry) => self.handle_pulled(cx, replica, from, entry),
             Follow::Ack(ack) => {
                 cx.space.heard(from, ack.free_chunks);
-                if ack.lesson == Lesson(0) {
+                if ack.feed == FeedId(0) {
                     self.handle_backup_ack(cx, replica, from, ack);
                 } else {
-                    self.handle_pupil_ack(cx, replica, from, ack);
+                    self.learners.handle_ack(cx, replica, from, ack);
                 }
             }
             Follow::WantCommit => self.handle_want_commit(cx, replica, from),
@@ -81,9 +80,10 @@ impl Primary {
 
     pub fn advance(&mut self, cx: &mut Context, replica: &mut Replica) {
         self.advance_peering(cx, replica);
-        self.advance_pupils(cx, replica);
+        self.advance_learners(cx, replica);
         self.advance_commit(cx, replica);
-        if self.is_active(cx, replica) {
+        // Entries may follow the no-op before it has committed, and share its flush.
+        if self.peering.is_done() && self.stale.is_empty() && replica.is_complete(cx) {
             self.admit_waiting(cx, replica);
         }
         self.announce(cx, replica);
@@ -93,7 +93,7 @@ impl Primary {
     pub fn tick(&mut self, cx: &mut Context, replica: &mut Replica) -> bool {
         self.tick_peering(cx, replica)
             | self.tick_backups(cx, replica)
-            | self.tick_pupils(cx, replica)
+            | self.learners.tick(cx, replica)
             | self.admission.tick(cx)
     }
 
@@ -135,7 +135,7 @@ impl Primary {
             held_up,
             sound: if held_up { self.peering.reporters() } else { Members::new() },
             stale: self.stale.clone(),
-            copying: self.copying(replica),
+            copying: self.learners.copying(replica),
         };
         let is_news = match &self.status {
             Some(told) => *told != status || self.told_down != down,

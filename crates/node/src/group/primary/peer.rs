@@ -59,6 +59,10 @@ impl Peering {
         matches!(self.stage, Stage::Settled | Stage::Done)
     }
 
+    pub fn is_done(&self) -> bool {
+        self.stage == Stage::Done
+    }
+
     pub fn is_overdue(&self, now: Time) -> bool {
         now - self.began >= ASK_AGAIN
     }

@@ -29,6 +29,8 @@ const LAZY_COMMIT_BYTES: usize = 8 << 10;
 /// Our log, flowing to one other node.
 pub(super) struct Stream {
     pub node: NodeId,
+    /// The last entry that it has been sent, and the last that it has on its disk.
+    pub sent: u64,
     pub durable: u64,
     /// Nobody waits for a [bystander](Context::is_bystander), so its silence is not looked into.
     pub is_bystander: bool,
@@ -65,9 +67,10 @@ pub(super) struct Origin {
 }
 
 impl Stream {
-    pub fn new(node: NodeId) -> Self {
+    pub fn new(node: NodeId, sent: u64) -> Self {
         Self {
             node,
+            sent,
             durable: 0,
             is_bystander: false,
             told_commit: 0,
@@ -80,6 +83,7 @@ impl Stream {
 
     pub fn send(&mut self, cx: &mut Context, replica: &Replica, entry: Entry) {
         (self.told_commit, self.untold_bytes) = (replica.log(cx).commit.sequence, 0);
+        self.sent = entry.position.sequence;
         self.owed_since.get_or_insert(cx.now);
         self.expect(cx);
         replica.lead(cx, self.node, Lead::Append { entry, commit: self.told_commit });
@@ -91,21 +95,20 @@ impl Stream {
         }
     }
 
-    pub fn send_after(&mut self, cx: &mut Context, replica: &Replica, sequence: u64) {
+    fn send_after(&mut self, cx: &mut Context, replica: &Replica, sequence: u64) {
         for entry in replica.entries_after(cx, sequence) {
             self.send(cx, replica, entry);
         }
     }
 
-    pub fn acknowledge(&mut self, cx: &mut Context, replica: &Replica, ack: Ack) {
-        let last = replica.last(cx).sequence;
-        if ack.durable > self.durable && ack.durable <= last {
-            (self.durable, self.doublings) = (ack.durable, 0);
-            self.owed_since = (self.durable < last).then_some(cx.now);
+    /// It may have more than it was sent, from before this stream began.
+    pub fn acknowledge(&mut self, now: Time, durable: u64) {
+        if durable > self.durable {
+            (self.sent, self.durable, self.doublings) = (self.sent.max(durable), durable, 0);
+        } else if self.durable < self.sent {
+            return;
         }
-        if let Some(sequence) = ack.resend_after {
-            self.send_after(cx, replica, sequence);
-        }
+        self.owed_since = (self.durable < self.sent).then_some(now);
     }
 
     fn take_commit(&mut self, cx: &Context, replica: &Replica) -> Option<Lead> {
@@ -124,7 +127,7 @@ impl Stream {
     pub fn probe(&self, cx: &mut Context, replica: &Replica) {
         if cx.may_answer(self.node) {
             self.expect(cx);
-            replica.lead(cx, self.node, Lead::Probe { last: replica.last(cx).sequence });
+            replica.lead(cx, self.node, Lead::Probe { last: self.sent });
         }
     }
 
@@ -147,7 +150,7 @@ impl Stream {
 
 impl Backup {
     pub fn new(cx: &mut Context, replica: &Replica, node: NodeId, keep: u64) -> Self {
-        let mut backup = Self { stream: Stream::new(node), keep: Some(keep) };
+        let mut backup = Self { stream: Stream::new(node, keep), keep: Some(keep) };
         backup.open(cx, replica);
         backup
     }
@@ -170,6 +173,7 @@ impl Primary {
         key: ChunkKey,
         op: Op,
     ) -> Result<(), NoSpace> {
+        assert!(self.peering.is_done(), "entries are made only once every member follows");
         let position =
             Position { interval: replica.interval, sequence: replica.last(cx).sequence + 1 };
         let previous = replica.next_version(cx, key);
@@ -186,7 +190,7 @@ impl Primary {
         });
         self.admission.merges.follow(&entry);
         self.backups.iter_mut().for_each(|backup| backup.stream.send(cx, replica, entry.clone()));
-        self.pupils.iter_mut().for_each(|pupil| pupil.send(cx, replica, &entry));
+        self.learners.feeds.iter_mut().for_each(|feed| feed.handle_proposed(cx, replica));
         Ok(())
     }
 
@@ -205,7 +209,12 @@ impl Primary {
         }
         let before = backup.stream.durable;
         backup.keep = None;
-        backup.stream.acknowledge(cx, replica, ack);
+        if ack.durable <= replica.last(cx).sequence {
+            backup.stream.acknowledge(cx.now, ack.durable);
+        }
+        if let Some(sequence) = ack.resend_after {
+            backup.stream.send_after(cx, replica, sequence);
+        }
         time_entries(cx, &self.in_flight, from, before, backup.stream.durable);
     }
 
@@ -218,7 +227,8 @@ impl Primary {
     }
 
     pub(super) fn advance_commit(&mut self, cx: &mut Context, replica: &mut Replica) {
-        let others = self.backups.iter().map(|backup| &backup.stream).chain(self.joining());
+        let others =
+            self.backups.iter().map(|backup| &backup.stream).chain(self.learners.awaited());
         let durable = others.map(|stream| stream.durable).fold(replica.durable, u64::min);
         // Entries of earlier intervals commit only beneath one of ours.
         let reached =
@@ -226,6 +236,7 @@ impl Primary {
         if !reached || !self.stale.is_empty() {
             return;
         }
+        assert_eq!(self.backups.len() + 1, replica.acting.len(), "a commit waits for every member");
         let was_active = replica.is_active(cx);
         replica.commit(cx, durable);
         let mut bytes = 0;
@@ -259,8 +270,7 @@ impl Primary {
     }
 
     fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
-        let pupils = self.pupils.iter_mut().filter_map(|pupil| pupil.stream());
-        self.backups.iter_mut().map(|backup| &mut backup.stream).chain(pupils)
+        self.backups.iter_mut().map(|backup| &mut backup.stream).chain(self.learners.streams())
     }
 }
 

@@ -44,7 +44,7 @@ impl Primary {
         key: ChunkKey,
     ) -> Result<(), Obstacle> {
         let mut others = replica.other_members(cx);
-        others.extend(self.joining().map(|stream| stream.node));
+        others.extend(self.learners.awaited().map(|stream| stream.node));
         if self.in_flight.iter().filter(|entry| entry.allocates).count() < UNANNOUNCED
             && cx.space.spare(&cx.store) > 0
             && others.iter().all(|node| cx.space.is_roomy(*node))

@@ -1,0 +1,216 @@
+//! Sending the log to one learner or stale member, which holds up no acknowledgement.
+//!
+//! A feed is a cursor over the retained entries and the tail. It runs only a window ahead of what
+//! has been acknowledged, so a node that has stalled costs no more than the entries kept for it. When
+//! those no longer reach back to the cursor, the feed ends, and the next begins with a catch-up.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ballast_map::{Incarnation, NodeId, Time};
+use ballast_wire::replica::{Ack, FeedId, Lead, Learn};
+
+use super::replicate::Stream;
+use crate::context::Context;
+use crate::group::Replica;
+use crate::retained::weight;
+
+/// How many bytes may be unacknowledged.
+const WINDOW: usize = 2 << 20;
+/// The wait between a feed that has ended and the next.
+const REST: Duration = Duration::from_millis(500);
+/// A bystander's feed ends when it is this long behind, or a host that cannot keep up would go on
+/// being sent all that it can take. Its rests double, up to so many times.
+const MAX_BYSTANDER_DELAY: Duration = Duration::from_secs(1);
+const MAX_DOUBLINGS: u8 = 4;
+/// The first and longest waits before a node that has not called itself complete is prompted.
+const PROMPT_AFTER: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
+
+pub(super) struct Feed {
+    pub stream: Stream,
+    pub incarnation: Incarnation,
+    pub id: FeedId,
+    pub state: State,
+    /// All that its node has copied in this incarnation.
+    pub bytes_copied: u64,
+    in_flight: VecDeque<Sent>,
+    bytes_in_flight: usize,
+    /// Every entry from this one on was sent as it was made.
+    live_from: Option<u64>,
+    began: Time,
+    /// When it was last heard from or prompted.
+    prompted: Time,
+    /// How many feeds in a row had ended before this one.
+    failures: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum State {
+    /// Nothing of this feed is on its disk yet, so whether it has resumed is not known.
+    Offered,
+    CatchingUp,
+    /// Its copy lacks nothing but entries.
+    Complete,
+    Ended {
+        at: Time,
+    },
+}
+
+struct Sent {
+    sequence: u64,
+    bytes: usize,
+    at: Time,
+}
+
+impl Feed {
+    /// It starts at the commit point, which is where a member that was just dropped stands.
+    pub fn begin(
+        cx: &mut Context,
+        replica: &Replica,
+        (node, incarnation): (NodeId, Incarnation),
+        id: FeedId,
+        previous: Option<Self>,
+    ) -> Self {
+        let mut feed = Self {
+            stream: Stream::new(node, replica.log(cx).commit.sequence),
+            incarnation,
+            id,
+            state: State::Offered,
+            bytes_copied: 0,
+            in_flight: VecDeque::new(),
+            bytes_in_flight: 0,
+            live_from: None,
+            began: cx.now,
+            prompted: cx.now,
+            failures: previous.map_or(0, |feed| (feed.failures + 1).min(MAX_DOUBLINGS)),
+        };
+        feed.stream.is_bystander = cx.is_bystander(replica.id, node);
+        feed.offer(cx, replica);
+        feed.advance(cx, replica);
+        feed
+    }
+
+    fn offer(&self, cx: &mut Context, replica: &Replica) {
+        let log = replica.log(cx);
+        let learn = Learn {
+            feed: self.id,
+            incarnation: self.incarnation,
+            outline: replica.outline(cx),
+            commit: log.commit,
+            requests: log.requests.clone(),
+            resumed: replica.resumed,
+        };
+        replica.lead(cx, self.node(), Lead::Learn(Box::new(learn)));
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.stream.node
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.state, State::Ended { .. })
+    }
+
+    pub fn has_rested(&self, now: Time) -> bool {
+        let doublings = if self.stream.is_bystander { self.failures } else { 0 };
+        matches!(self.state, State::Ended { at } if now - at >= REST * (1 << doublings))
+    }
+
+    /// Whether it is about as far on as a backup. One that is a little slower than the members may
+    /// never reach a commit point that keeps moving, so answering live entries is enough.
+    pub fn is_current(&self, commit: u64) -> bool {
+        let durable = self.stream.durable;
+        durable >= commit || self.live_from.is_some_and(|sequence| sequence <= durable)
+    }
+
+    /// An entry has just been added to the log.
+    pub fn handle_proposed(&mut self, cx: &mut Context, replica: &Replica) {
+        let (before, last) = (self.stream.sent, replica.last(cx).sequence);
+        self.advance(cx, replica);
+        let is_live = before + 1 == last && self.stream.sent == last;
+        self.live_from = is_live.then(|| self.live_from.unwrap_or(last));
+    }
+
+    /// Sends as much as the window allows.
+    pub fn advance(&mut self, cx: &mut Context, replica: &Replica) {
+        while !self.has_ended()
+            && self.bytes_in_flight < WINDOW
+            && self.stream.sent < replica.last(cx).sequence
+        {
+            let sequence = self.stream.sent + 1;
+            let Some(entry) = replica.entry(cx, sequence).cloned() else {
+                tracing::debug!(group = %replica.id, node = %self.node(), "too far behind to follow");
+                self.state = State::Ended { at: cx.now };
+                return;
+            };
+            let bytes = weight(&entry);
+            self.in_flight.push_back(Sent { sequence, bytes, at: cx.now });
+            self.bytes_in_flight += bytes;
+            self.stream.send(cx, replica, entry);
+        }
+    }
+
+    pub fn handle_ack(&mut self, cx: &mut Context, replica: &Replica, ack: Ack) {
+        if self.has_ended() || ack.durable > replica.last(cx).sequence {
+            return;
+        }
+        (self.prompted, self.bytes_copied) = (cx.now, self.bytes_copied.max(ack.bytes_copied));
+        let is_later = ack.durable > self.stream.durable;
+        self.state = match self.state {
+            _ if ack.complete => State::Complete,
+            // It has found its copy to be wrong after all.
+            State::Complete if is_later => State::Ended { at: cx.now },
+            State::Offered if is_later => State::CatchingUp,
+            state => state,
+        };
+        self.stream.acknowledge(cx.now, ack.durable);
+        let durable = self.stream.durable;
+        if self.stream.is_bystander
+            && self.in_flight.front().is_some_and(|it| it.sequence <= durable)
+        {
+            cx.health.waited_for_bystander(self.node(), self.delay(cx.now));
+        }
+        while let Some(sent) = self.in_flight.pop_front_if(|sent| sent.sequence <= durable) {
+            self.bytes_in_flight -= sent.bytes;
+        }
+        if let Some(held) = ack.resend_after {
+            self.rewind(held.max(durable));
+        }
+    }
+
+    fn rewind(&mut self, sequence: u64) {
+        while let Some(sent) = self.in_flight.pop_back_if(|sent| sent.sequence > sequence) {
+            self.bytes_in_flight -= sent.bytes;
+        }
+        (self.stream.sent, self.live_from) = (self.stream.sent.min(sequence), None);
+    }
+
+    /// How long it has owed its oldest acknowledgement.
+    fn delay(&self, now: Time) -> Duration {
+        self.in_flight.front().map_or(Duration::ZERO, |oldest| now - oldest.at)
+    }
+
+    /// A feed `is_awaited` while commits wait for it, and then it must go on however slow it is.
+    pub fn tick(&mut self, cx: &mut Context, replica: &Replica, is_awaited: bool) {
+        self.stream.is_bystander = !is_awaited && cx.is_bystander(replica.id, self.node());
+        if self.has_ended() {
+            return;
+        }
+        if self.stream.is_bystander && self.delay(cx.now) > MAX_BYSTANDER_DELAY {
+            cx.health.waited_for_bystander(self.node(), self.delay(cx.now));
+            self.state = State::Ended { at: cx.now };
+            return;
+        }
+        // The offer may have been lost, or the news that a catch-up is over.
+        let patience = (self.prompted - self.began).clamp(PROMPT_AFTER.0, PROMPT_AFTER.1);
+        let is_due = self.state != State::Complete && cx.now - self.prompted >= patience;
+        if is_due && cx.may_answer(self.node()) {
+            self.prompted = cx.now;
+            if self.state == State::Offered {
+                self.offer(cx, replica);
+            }
+            self.stream.probe(cx, replica);
+        }
+        self.stream.tick(cx, replica);
+    }
+}
