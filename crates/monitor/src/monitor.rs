@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Map, MonitorId, Peer, Time};
+use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
 use crate::admin::{Answer, Key, MonitorState, Reply, Request};
@@ -113,6 +113,12 @@ impl Monitor {
 
     pub fn poll_admin(&mut self) -> Option<(Key, Answer)> {
         self.desk.poll_answer()
+    }
+
+    /// For tests: if this monitor leads, it has `node` lag until told otherwise, whatever it hears.
+    pub fn order_lag(&mut self, node: NodeId, is_lagging: bool) {
+        self.leader.iter_mut().for_each(|leader| leader.order_lag(node, is_lagging));
+        self.has_news = true;
     }
 
     /// Asks another monitor to lead, if this one does, so that it can stop unnoticed.

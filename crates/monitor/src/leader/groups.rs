@@ -84,12 +84,14 @@ impl Groups {
         }
     }
 
-    /// Promotions go at once. The rest can wait for the tick, and share an entry.
-    pub fn decide(&mut self, has_ticked: bool, commands: &mut Vec<Command>) {
-        if has_ticked {
-            let news = std::mem::take(&mut self.news).into_iter();
-            commands.extend(news.map(|(id, (interval, news))| Command::Group(id, interval, news)));
-        }
+    /// This can wait for the tick, and share an entry.
+    pub fn decide(&mut self, commands: &mut Vec<Command>) {
+        let news = std::mem::take(&mut self.news).into_iter();
+        commands.extend(news.map(|(id, (interval, news))| Command::Group(id, interval, news)));
+    }
+
+    /// All that were asked for while the last entry was on its way go in the next.
+    pub fn promote(&mut self, commands: &mut Vec<Command>) {
         let promotions = std::mem::take(&mut self.promotions).into_values();
         commands.extend(
             promotions.map(|it| Command::Group(it.group, it.interval, GroupCommand::Promote(it))),

@@ -17,6 +17,7 @@ mod lag;
 mod liveness;
 mod operator;
 mod outdated;
+mod overrule;
 mod progress;
 mod publish;
 mod queries;
@@ -99,6 +100,7 @@ pub struct Leader {
     lag: lag::Lag,
     liveness: liveness::Liveness,
     operator: operator::Operator,
+    overrule: overrule::Overrule,
     progress: progress::Progress,
     publisher: publish::Publisher,
     rebuild: rebuild::Rebuild,
@@ -125,6 +127,7 @@ impl Leader {
             lag: Default::default(),
             liveness: liveness::Liveness::new(term),
             operator: Default::default(),
+            overrule: Default::default(),
             progress: Default::default(),
             publisher: Default::default(),
             rebuild: Default::default(),
@@ -252,6 +255,11 @@ impl Leader {
         self.barrier.defer_reserved(Deferred::Admin(from, key, request));
     }
 
+    pub fn order_lag(&mut self, node: NodeId, is_lagging: bool) {
+        self.overrule.order(node, is_lagging);
+        self.has_news = true;
+    }
+
     pub fn begin_confirming(&mut self) -> Option<u64> {
         self.barrier.begin()
     }
@@ -321,8 +329,10 @@ impl Leader {
         } else {
             self.progress.decide(world, false, &mut commands);
         }
+        self.groups.promote(&mut commands);
         self.gateways.decide(world, &mut commands);
         self.serve_operator(world, &mut commands);
+        self.overrule.decide(world.state, &mut commands);
         roll_call::hold_back_drops(world.state, &mut commands, |it| self.liveness.is_linked(it));
         commands
     }
@@ -343,7 +353,9 @@ impl Leader {
         }
         let is_uproar = self.cuts.uproar(world.now).is_some();
         self.health.decide(is_uproar || self.liveness.strain().is_widespread(), commands);
-        self.groups.decide(has_ticked, commands);
+        if has_ticked {
+            self.groups.decide(commands);
+        }
     }
 
     pub fn publish(&mut self, world: &mut World) {

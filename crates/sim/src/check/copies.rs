@@ -18,6 +18,7 @@ pub(crate) fn message(
     to: Peer,
     message: &Message,
 ) -> Option<()> {
+    super::returns::message(cluster, from, message);
     let ledger = &mut cluster.ledger;
     match message {
         Message::Request(request) => match &request.action {

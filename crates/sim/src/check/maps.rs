@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use ballast_map::{Group, GroupId, Map, MonitorId};
 use rustc_hash::FxBuildHasher;
 
-use super::{Ledger, copies};
+use super::{Ledger, copies, returns};
 use crate::world::{Cluster, terse};
 
 /// Called after each turn of a monitor.
@@ -36,11 +36,16 @@ fn adopt(cluster: &mut Cluster, map: Map) {
             .trace
             .note(now, format_args!("epoch {epoch}: node {id} is {state:?} as {incarnation}"));
     }
+    for node in map.lagging.symmetric_difference(&old.lagging) {
+        let verb = if map.is_lagging(*node) { "lags" } else { "keeps up" };
+        cluster.trace.note(now, format_args!("epoch {epoch}: node {node} {verb}"));
+    }
     for (id, group) in map.all_groups().filter(|(id, group)| old.group(*id) != Some(group)) {
         cluster.trace.note(now, format_args!("epoch {epoch}: group {id} is {}", Shown(group)));
         check_shape(id, group, old.group(id));
     }
     copies::after_map(cluster, &old);
+    returns::after_map(cluster, &old);
 }
 
 fn check_shape(id: GroupId, group: &Group, before: Option<&Group>) {

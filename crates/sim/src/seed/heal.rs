@@ -112,6 +112,12 @@ fn come_to_rest(cluster: &mut Cluster) {
 }
 
 fn revive(cluster: &mut Cluster) {
+    // The order to take one back may have gone to a leader that has since been replaced.
+    for node in cluster.map().lagging.clone() {
+        if cluster.ledger.ordered_to_lag.contains(&node) {
+            cluster.order_lag(node, false);
+        }
+    }
     for peer in cluster.peers().collect::<Vec<_>>() {
         if let Peer::Node(node) = peer {
             cluster.disk_mut(node).contents.forget_mishap();

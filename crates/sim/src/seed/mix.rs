@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::damage::Damage;
+use super::lags::Pattern;
 use super::nemesis::Fault;
 use super::operator::Chore;
 use super::outage::Outage;
@@ -41,6 +42,8 @@ pub struct Mix {
     pub most_at_once: usize,
     /// The share of faults that wait for some message, and strike as it leaves.
     pub ambushes: f64,
+    /// Nothing if only the real detector orders them.
+    pub lags: Option<Pattern>,
 
     pub volumes: usize,
     pub shared: f64,
@@ -81,6 +84,7 @@ impl Mix {
             burst_gap: round / dice.pick(&[100, 300, 600]) * longest_burst as u32 / 2,
             longest_burst,
             churn: dice.pick(&[0.0, 0.02, 0.2]),
+            lags: dice.chance(0.6).then(|| Pattern::draw(dice, round)),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod damage;
 mod heal;
+mod lags;
 mod losses;
 mod mix;
 mod nemesis;
@@ -43,6 +44,8 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     trace.note(Time(0), format_args!("{mix:?}"));
     let mut cluster = Cluster::new(mix.spec.clone(), trace);
     cluster.settle();
+    cluster.ledger.returns_must_be_cheap =
+        mix.room == Room::Ample && mix.spec.max_retained_bytes == mix::ROOMY;
     if mix.room == Room::Full {
         padding::fill(&mut cluster, &mut dice);
     }
@@ -59,13 +62,14 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     }
 
     let faults = nemesis.struck.iter().map(|(fault, count)| (format!("fault {fault:?}"), *count));
+    let lags = (nemesis.lags.count > 0).then(|| ("fault Lag".to_owned(), nemesis.lags.count));
     let kinds = cluster.traffic.by_kind.iter();
     let messages = kinds.map(|(kind, tally)| (format!("message {kind}"), tally.messages));
     Report {
         digest: cluster.trace.digest(),
         simulated: cluster.now() - Time(0),
         requests: cluster.history.requests().len(),
-        reached: faults.chain(messages).collect(),
+        reached: faults.chain(lags).chain(messages).collect(),
     }
 }
 

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use ballast_map::{ChunkKey, NodeId, Peer, Time};
 
 use super::damage::{Damage, Saboteur, TwoImages, rot_everywhere};
+use super::lags::Lags;
 use super::operator::{Chore, Operator};
 use super::outage::{Outage, Remedy};
 use super::workload::Workload;
@@ -63,6 +64,7 @@ pub(super) struct Nemesis {
     pub struck: BTreeMap<Fault, u64>,
     pub saboteur: Saboteur,
     pub operator: Operator,
+    pub lags: Lags,
     mix: Mix,
     dice: Dice,
     plans: Agenda<Plan>,
@@ -76,6 +78,7 @@ impl Nemesis {
             struck: BTreeMap::new(),
             saboteur: Saboteur::new(dice.fork()),
             operator: Operator::new(cluster, mix, dice.fork()),
+            lags: Lags::new(mix.lags, dice.fork()),
             mix: mix.clone(),
             dice,
             plans: Agenda::default(),
@@ -103,13 +106,15 @@ impl Nemesis {
             }
         }
         self.in_force = 0;
+        self.lags.end_round(cluster);
     }
 
     pub fn next_due(&self) -> Time {
-        self.plans.next_due()
+        self.plans.next_due().min(self.lags.next_due())
     }
 
     pub fn act(&mut self, cluster: &mut Cluster, workload: &mut Workload) {
+        self.lags.act(cluster, workload);
         while let Some((_, plan)) = self.plans.pop(cluster.now()) {
             match plan {
                 Plan::Choose => self.choose(cluster, workload),
@@ -155,6 +160,8 @@ impl Nemesis {
     }
 
     fn choose(&mut self, cluster: &mut Cluster, workload: &mut Workload) {
+        // Not before, since two disks may go back only while every group has three copies.
+        self.lags.begin(cluster.now());
         self.plans.add(cluster.now() + self.dice.exponential(self.mix.fault_gap), Plan::Choose);
         if self.dice.chance(self.mix.ambushes) {
             self.lay_ambush(cluster);

@@ -48,6 +48,16 @@ impl Cluster {
         self.order(Order::Node { name: name_of(node), order });
     }
 
+    /// Whichever monitor leads has the node lag until further notice, or takes it back.
+    pub fn order_lag(&mut self, node: NodeId, is_lagging: bool) {
+        self.ledger.ordered_to_lag.extend(is_lagging.then_some(node));
+        let verb = if is_lagging { "to lag" } else { "back" };
+        self.trace.note(self.now, format_args!("order node {node} {verb}"));
+        for monitor in self.monitors().collect::<Vec<_>>() {
+            self.give(monitor, Input::Lag(node, is_lagging));
+        }
+    }
+
     pub fn create_volume(&mut self, name: &str, size: u64, shared: bool) {
         self.order(Order::CreateVolumes(vec![NewVolume { name: name.into(), size, shared }]));
     }

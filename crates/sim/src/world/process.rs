@@ -67,6 +67,7 @@ pub(super) enum Input {
     Io(IoId, IoResult),
     Saved,
     Admin(Key, Request),
+    Lag(NodeId, bool),
     Leave,
     Seal,
 }
@@ -143,6 +144,9 @@ impl Role {
             (Self::Monitor { machine, .. }, Input::Saved) => machine.as_mut()?.handle_saved(now),
             (Self::Monitor { machine, .. }, Input::Admin(key, request)) => {
                 machine.as_mut()?.handle_admin(now, key, request);
+            }
+            (Self::Monitor { machine, .. }, Input::Lag(node, is_lagging)) => {
+                machine.as_mut()?.order_lag(node, is_lagging);
             }
             _ => unreachable!("each input goes to a role that takes it"),
         }

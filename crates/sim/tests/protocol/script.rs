@@ -46,21 +46,28 @@ macro_rules! the_end {
 pub(crate) use the_end;
 
 impl Script {
+    /// Nothing is retained, so a copy that has missed any entry needs a catch-up.
     pub fn exclusive() -> Self {
-        Self::new(false)
+        Self::new(false, 0)
+    }
+
+    /// Each node retains up to so many bytes of entries for copies that are absent.
+    pub fn retaining(bytes: usize) -> Self {
+        Self::new(false, bytes)
     }
 
     pub fn shared() -> Self {
-        Self::new(true)
+        Self::new(true, 0)
     }
 
-    fn new(shared: bool) -> Self {
+    fn new(shared: bool, max_retained_bytes: usize) -> Self {
         let fixed = |floor| Latency { floor: micros(floor), ..Latency::default() };
         let mut cluster = Cluster::serving(Spec {
             nodes: 5,
             gateways: 2,
             most_copies_per_node: 1,
             store: ballast_store::Config::tiny(),
+            max_retained_bytes,
             disk: DiskModel { read: fixed(100), write: fixed(100), ..DiskModel::default() },
             save: fixed(500),
             link: fixed(50),
