@@ -67,6 +67,10 @@ impl Node {
 
     fn review_group(&mut self, id: GroupId) {
         let cx = &mut self.cx;
+        // Other catch-ups go on through the change, and would otherwise have a start on this one.
+        if cx.layout(id).emergency && cx.layout(id).involves(cx.id) {
+            cx.pacer.expect_emergency(cx.now);
+        }
         if let Some(group) = self.groups.stir(id) {
             group.follow_map(cx);
         } else if cx.layout(id).involves(cx.id) || cx.store.log(id).is_some() {

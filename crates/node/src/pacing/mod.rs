@@ -169,6 +169,11 @@ impl Pacer {
         urgency <= Urgency::OneCopy || !self.is_emergency(now)
     }
 
+    /// One of our groups has just been left with one copy, and its repair is about to begin.
+    pub fn expect_emergency(&mut self, now: Time) {
+        self.last_emergency = Some(now);
+    }
+
     pub fn is_ready(&self, now: Time) -> bool {
         now >= self.next_piece
     }
