@@ -30,7 +30,8 @@ pub(super) fn after_map(cluster: &mut Cluster, old: &Map) {
         old.nodes.get(id).is_some_and(|before| before.incarnation == node.incarnation)
     });
     let same_holders = map.all_groups().all(|(id, group)| {
-        old.group(id).is_some_and(|before| group.nodes().all(|it| before.home.contains(&it)))
+        old.group(id).is_some_and(|before| before.home == group.home)
+            && group.nodes().all(|node| group.home.contains(&node))
     });
     cluster.ledger.returns_must_be_cheap &= same_lives && same_holders;
 }

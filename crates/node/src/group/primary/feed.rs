@@ -15,12 +15,13 @@ use crate::context::Context;
 use crate::group::Replica;
 use crate::retained::weight;
 
-/// How many bytes may be unacknowledged.
-const WINDOW: usize = 2 << 20;
+/// The most bytes that may be unacknowledged.
+const MAX_WINDOW: usize = 2 << 20;
 /// The wait between a feed that has ended and the next.
 const REST: Duration = Duration::from_millis(500);
 /// A bystander's feed ends when it is this long behind, or a host that cannot keep up would go on
-/// being sent all that it can take. Its rests double, up to so many times.
+/// being sent all that it can take. Its rests double, up to so many times, and its next feed begins
+/// with a window of one entry, which grows by what it acknowledges.
 const MAX_BYSTANDER_DELAY: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u8 = 4;
 /// The first and longest waits before a node that has not called itself complete is prompted.
@@ -35,6 +36,7 @@ pub(super) struct Feed {
     pub bytes_copied: u64,
     in_flight: VecDeque<Sent>,
     bytes_in_flight: usize,
+    window: usize,
     /// Every entry from this one on was sent as it was made.
     live_from: Option<u64>,
     began: Time,
@@ -71,6 +73,7 @@ impl Feed {
         id: FeedId,
         previous: Option<Self>,
     ) -> Self {
+        let is_bystander = cx.is_bystander(replica.id, node);
         let mut feed = Self {
             stream: Stream::new(node, replica.log(cx).commit.sequence),
             incarnation,
@@ -79,12 +82,13 @@ impl Feed {
             bytes_copied: 0,
             in_flight: VecDeque::new(),
             bytes_in_flight: 0,
+            window: if is_bystander && previous.is_some() { 1 } else { MAX_WINDOW },
             live_from: None,
             began: cx.now,
             prompted: cx.now,
             failures: previous.map_or(0, |feed| (feed.failures + 1).min(MAX_DOUBLINGS)),
         };
-        feed.stream.is_bystander = cx.is_bystander(replica.id, node);
+        feed.stream.is_bystander = is_bystander;
         feed.offer(cx, replica);
         feed.advance(cx, replica);
         feed
@@ -134,7 +138,7 @@ impl Feed {
     /// Sends as much as the window allows.
     pub fn advance(&mut self, cx: &mut Context, replica: &Replica) {
         while !self.has_ended()
-            && self.bytes_in_flight < WINDOW
+            && self.bytes_in_flight < self.window
             && self.stream.sent < replica.last(cx).sequence
         {
             let sequence = self.stream.sent + 1;
@@ -172,6 +176,7 @@ impl Feed {
         }
         while let Some(sent) = self.in_flight.pop_front_if(|sent| sent.sequence <= durable) {
             self.bytes_in_flight -= sent.bytes;
+            self.window = (self.window + sent.bytes).min(MAX_WINDOW);
         }
         if let Some(held) = ack.resend_after {
             self.rewind(held.max(durable));
