@@ -44,8 +44,9 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     come_to_rest(cluster);
     judge_answers(cluster, workload);
     cluster.ledger.may_have_lost_blocks = false;
-    if let Some(victim) = nemesis.saboteur.victim().filter(|node| cluster.ledger.is_excused(*node))
-    {
+    // No scrub reaches a node that has been removed, so its disk stays as damaged as it is.
+    let victim = nemesis.saboteur.victim().filter(|node| cluster.map().nodes.contains_key(node));
+    if let Some(victim) = victim.filter(|node| cluster.ledger.is_excused(*node)) {
         cluster.audit(victim);
         // A node that is sidelined for its read errors meanwhile does not finish its part.
         let is_scrubbed = (0..10).any(|_| {

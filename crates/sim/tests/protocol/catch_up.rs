@@ -176,14 +176,14 @@ fn a_scrub_goes_on_through_a_split() {
     s.run_for(seconds(2));
     s.rot(a, 1);
     let questions = s.lose(Route::default().only("AskChunks"));
-    let lessons = s.lose(Route::default().only("Learn"));
+    let offers = s.lose(Route::default().only("Learn"));
     s.order(Order::Scrub);
     s.add_node();
     s.until("the group splits", |it| it.map().groups.len() == 2);
     s.mend(questions);
     s.run_for(seconds(2));
     assert_eq!(s.status().expect("a quorum").scrub.repaired, 1);
-    s.mend(lessons);
+    s.mend(offers);
     the_end!(s);
 }
 

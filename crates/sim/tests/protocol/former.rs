@@ -148,3 +148,17 @@ fn as_a_learner_it_knows_of_what_the_two_wrote_without_it() {
     let read = return_old(&mut s, images);
     salvage(&mut s, read);
 }
+
+#[test]
+fn it_resumes_without_cutting_the_write_that_the_two_will_forget() {
+    let mut s = Script::retaining(1 << 20);
+    let c = s.cast[2];
+    let images = write_to_be_forgotten(&mut s);
+    let entries = s.lose(Route::towards(c).only("Append"));
+    s.lag(c);
+    s.run_for(millis(5));
+    lose_power(&mut s);
+    s.mend(entries);
+    let read = return_old(&mut s, images);
+    salvage(&mut s, read);
+}

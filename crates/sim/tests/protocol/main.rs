@@ -11,6 +11,7 @@ mod monitors;
 mod peering;
 mod reads;
 mod repair;
+mod returns;
 mod script;
 mod tails;
 mod waiting;

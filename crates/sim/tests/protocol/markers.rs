@@ -111,6 +111,20 @@ fn nor_is_a_node_sidelined_in_favour_of_two() {
 }
 
 #[test]
+fn nor_does_a_node_lag_in_favour_of_two() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    roll_back_two(&mut s);
+    start_all_but(&mut s, &[a, b]);
+    s.until("a monitor leads", |it| it.leader().is_some());
+    s.order_lag(c, true);
+    let is_left_to_them =
+        |it: &Cluster| it.map().groups[0].acting.iter().all(|it| [a, b].contains(it));
+    assert!(!s.run_until(millis(500), is_left_to_them), "it was dropped in favour of the dead");
+    s.end();
+}
+
+#[test]
 fn members_that_were_only_killed_go_on_without_the_third() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;

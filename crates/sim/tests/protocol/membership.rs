@@ -129,14 +129,14 @@ fn a_refused_promotion_frees_the_primary() {
 fn with_one_live_member_no_write_is_acknowledged() {
     let mut s = Script::exclusive();
     let [_, b, c, ..] = s.cast;
-    let lessons = s.lose(Route::default().only("Learn"));
+    let offers = s.lose(Route::default().only("Learn"));
     let acks = s.lose(Route::default().only("Append"));
     let write = s.begin_write(block(0, 0));
     [b, c].into_iter().for_each(|node| s.power_off(node));
     s.mend(acks);
     s.run_for(seconds(2));
     assert!(!s.is_answered(write), "a write was acknowledged with one copy");
-    s.mend(lessons);
+    s.mend(offers);
     s.await_answer(write);
     the_end!(s);
 }

@@ -201,7 +201,7 @@ fn two_empty_disks_do_not_outvote_the_good_one() {
 }
 
 #[test]
-fn a_copy_is_not_caught_up_until_it_holds_the_tail_that_its_teacher_inherited() {
+fn a_copy_is_not_caught_up_until_it_holds_the_tail_that_its_primary_inherited() {
     let mut s = Script::exclusive();
     let [a, b, c] = s.down_to_two();
     s.lose(Route::between(a, b).only("Commit"));

@@ -1,0 +1,263 @@
+//! A member lags, is left out, and returns for the price of what it missed.
+
+use ballast_map::NodeId;
+use ballast_monitor::admin::Order;
+use ballast_sim::check::Intent;
+use ballast_sim::world::{Ailment, Route, millis, seconds};
+
+use crate::script::{Script, block, the_end};
+
+const AMPLE: usize = 1 << 20;
+
+impl Script {
+    pub fn lag(&mut self, node: NodeId) {
+        self.order_lag(node, true);
+        self.until("it lags", |it| it.map().is_lagging(node));
+    }
+
+    pub fn take_back(&mut self, node: NodeId) {
+        self.order_lag(node, false);
+        self.until("it keeps up", |it| !it.map().is_lagging(node));
+    }
+
+    /// The third member lags, and gets no entries until the returned route is mended.
+    fn leave_third_behind(&mut self) -> Route {
+        let [a, b, c, ..] = self.cast;
+        self.write(block(0, 0));
+        let entries = self.lose(Route::towards(c).only("Append"));
+        self.lag(c);
+        self.until_active(&[a, b]);
+        entries
+    }
+
+    fn sent(&self, kind: &str) -> u64 {
+        self.traffic.by_kind.get(kind).map_or(0, |tally| tally.messages)
+    }
+
+    /// Every copy must be the same, down to its bytes.
+    fn end_alike(&mut self) {
+        self.until("all is at rest", |it| it.unrest().is_none());
+        self.check_replicas();
+        self.end();
+    }
+}
+
+#[test]
+fn a_laggard_is_sent_what_it_missed_and_leads_again_after_a_calm() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, c, ..] = s.cast;
+    s.pause(a);
+    let write = s.begin_write(block(0, 0));
+    s.lag(a);
+    s.await_answer(write);
+    s.write(block(1, 0));
+    s.resume(a);
+    s.take_back(a);
+    s.until_active(&[a, b, c]);
+    s.run_for(seconds(3));
+    assert_eq!(s.group().primary(), b);
+    s.until("it leads again", |it| it.map().groups[0].primary() == a);
+    s.read(block(1, 0));
+    assert_eq!((s.sent("AskChunks"), s.node(b).unwrap().retained_bytes()), (0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn the_first_laggard_takes_the_place_of_a_primary_that_stalls_next() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, c, ..] = s.cast;
+    let entries = s.leave_third_behind();
+    (0..3).for_each(|chunk| s.write(block(chunk, 1)));
+    s.pause(a);
+    let write = s.begin_write(block(0, 2));
+    s.lag(a);
+    s.run_for(millis(10));
+    assert!(s.group().nodes().all(|node| [a, b, c].contains(&node)), "a lag has recruited");
+    s.mend(entries);
+    s.take_back(c);
+    s.run_for(millis(10));
+    assert!(s.is_answered(write), "the write waits out the stall");
+    assert_eq!(s.sent("AskChunks"), 0, "the first laggard was copied afresh");
+    s.end();
+}
+
+#[test]
+fn a_retry_finds_its_request_among_the_entries_that_were_missed() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, c, ..] = s.cast;
+    let entries = s.leave_third_behind();
+    let answers = s.lose(Route::default().only("Written"));
+    let first = s.begin_write(block(0, 0));
+    s.read(block(0, 0));
+    s.mend(answers);
+    s.write(block(0, 0));
+    s.lose(answers);
+    s.mend(entries);
+    s.take_back(c);
+    s.until_active(&[a, b, c]);
+    [a, b].into_iter().for_each(|node| s.lag(node));
+    s.until("it leads", |it| it.map().groups[0].primary() == c);
+    s.run_for(millis(5));
+    s.mend(answers);
+    s.await_answer(first);
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn a_laggard_cuts_an_entry_that_the_group_has_discarded() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    let entries = s.lose(Route::out_of(a).only("Append"));
+    s.begin_write(block(0, 0));
+    s.lose(Route::default().only("Blocks"));
+    s.lag(a);
+    s.until_active(&[b, c]);
+    s.mend(entries);
+    s.take_back(a);
+    s.end_alike();
+    assert_eq!(s.sent("AskChunks"), 0);
+}
+
+#[test]
+fn a_laggard_that_has_missed_more_than_was_retained_catches_up() {
+    let mut s = Script::retaining(16 << 10);
+    let entries = s.leave_third_behind();
+    (0..8).for_each(|chunk| s.write(block(chunk, 1)));
+    s.mend(entries);
+    s.take_back(s.cast[2]);
+    s.end_alike();
+    assert!(s.sent("AskChunks") > 0);
+}
+
+#[test]
+fn a_laggard_is_promoted_only_on_what_its_disk_has_flushed() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, c, ..] = s.cast;
+    s.afflict(c, Some(Ailment::Hang));
+    s.lag(c);
+    s.write(block(0, 0));
+    s.pause(a);
+    s.lag(a);
+    s.take_back(c);
+    s.run_for(millis(20));
+    assert!(!s.group().acting.contains(&c), "it was promoted on entries that it has in memory");
+    s.afflict(c, None);
+    s.run_for(millis(10));
+    assert!([b, c].iter().all(|node| s.group().acting.contains(node)), "it is never promoted");
+    s.end();
+}
+
+#[test]
+fn a_joiner_that_is_late_is_let_go() {
+    let mut s = Script::retaining(AMPLE);
+    let c = s.cast[2];
+    s.lag(c);
+    s.run_for(millis(5));
+    s.lose(Route::out_of(c).only("Ack"));
+    s.write(block(0, 0));
+    s.take_back(c);
+    let (until, mut longest) = (s.now() + millis(280), millis(0));
+    while s.now() < until {
+        let began = s.now();
+        s.write(block(0, 0));
+        longest = longest.max(s.now() - began);
+    }
+    assert!(longest > millis(2) && longest < millis(20), "a write has waited {longest:?}");
+    s.end();
+}
+
+#[test]
+fn a_node_that_has_rebooted_and_returned_is_a_witness() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, c, ..] = s.cast;
+    s.power_off(c);
+    s.write(block(0, 0));
+    s.start(c);
+    s.until_sent(Route::default().only("Promote"));
+    let openings = s.lose(Route::default().only("Adopt"));
+    s.until("it is promoted", |it| it.map().groups[0].acting.contains(&c));
+    [a, b].into_iter().for_each(|node| s.power_off(node));
+    s.mend(openings);
+    let write = s.begin_write(block(0, 1));
+    s.await_answer(write);
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn a_laggard_does_not_vouch_for_a_primary_with_an_old_disk() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, ..] = s.cast;
+    let entries = s.leave_third_behind();
+    s.run_for(seconds(2));
+    let old = s.image(a);
+    s.write(block(0, 0));
+    [a, b].into_iter().for_each(|node| s.power_off(node));
+    s.replace_disk(a, Some(old));
+    s.mend(entries);
+    s.start(a);
+    s.run_for(seconds(5));
+    assert!(s.group().acting.contains(&b), "the only good copy has been exchanged");
+    s.start(b);
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn a_catch_up_goes_on_through_new_intervals_and_is_not_complete_before_its_end() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, c, ..] = s.cast;
+    (0..4).for_each(|chunk| s.write(block(chunk, 0)));
+    s.replace_disk(c, None);
+    s.until_active(&[a, b]);
+    let fetches = s.lose(Route::default().only("AskData"));
+    s.start(c);
+    s.until_sent(fetches);
+    for node in [a, b, a] {
+        s.lag(node);
+        s.write(block(0, 1));
+        s.take_back(node);
+        assert!(!s.group().acting.contains(&c), "a half-filled copy has been promoted");
+    }
+    s.mend(fetches);
+    s.end_alike();
+    assert_eq!(s.sent("AskChunks"), 1, "the catch-up began again");
+}
+
+#[test]
+fn a_scrub_goes_on_when_its_node_is_back() {
+    let mut s = Script::retaining(AMPLE);
+    let c = s.cast[2];
+    (0..4).for_each(|chunk| s.write(block(chunk, 0)));
+    let questions = s.lose(Route::out_of(c).only("AskSums"));
+    s.order(Order::Scrub);
+    s.until_sent(questions);
+    s.lag(c);
+    s.run_for(millis(100));
+    s.mend(questions);
+    s.take_back(c);
+    s.run_for(seconds(2));
+    let scrub = s.status().expect("there is a quorum").scrub;
+    assert_eq!((scrub.nodes_left, scrub.checked), (0, 12));
+    s.end();
+}
+
+#[test]
+fn a_member_that_has_caught_up_just_as_the_interval_ends_is_no_longer_stale() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.replace_disk(b, None);
+    s.kill(c);
+    let requests = s.lose(Route::default().only("Promote"));
+    s.start(b);
+    s.until_sent(requests);
+    s.restart(a);
+    s.run_for(millis(10));
+    s.mend(requests);
+    let write = s.attempt(s.guest, Intent::Write, block(0, 1));
+    s.await_answer(write);
+    s.end();
+}
