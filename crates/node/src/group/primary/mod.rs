@@ -81,7 +81,11 @@ impl Primary {
     pub fn advance(&mut self, cx: &mut Context, replica: &mut Replica) {
         self.advance_peering(cx, replica);
         self.advance_learners(cx, replica);
+        let was_active = replica.is_active(cx);
         self.advance_commit(cx, replica);
+        if !was_active && replica.is_active(cx) {
+            self.advance_learners(cx, replica);
+        }
         // Entries may follow the no-op before it has committed, and share its flush.
         if self.peering.is_done() && self.stale.is_empty() && replica.is_complete(cx) {
             self.admit_waiting(cx, replica);
