@@ -71,14 +71,9 @@ pub struct NodeConfig {
     /// Leaves the holes in a disk file unallocated.
     #[serde(default)]
     pub sparse: bool,
-    /// Further threads, which take over TCP and TLS. They help only a node that fills a core.
-    #[serde(default)]
-    pub couriers: u8,
     /// Gives up some latency at light load, so that waiting never keeps a core busy.
     #[serde(default)]
     pub never_poll: bool,
-    /// The `listen` address of this host's relay, if it runs one.
-    pub relay: Option<SocketAddr>,
     /// Memory for checksums. By default they all fit, up to 128 MiB, which covers 64 GiB of data.
     pub checksum_cache_bytes: Option<usize>,
     pub host: String,
@@ -142,30 +137,11 @@ pub struct GatewayConfig {
     /// Gives up some latency at light load, so that waiting never keeps a core busy.
     #[serde(default)]
     pub never_poll: bool,
-    /// The `listen` address of this host's relay, if it runs one.
-    pub relay: Option<SocketAddr>,
     pub metrics: Option<SocketAddr>,
     #[serde(deserialize_with = "at_least_one")]
     pub monitors: Monitors,
     #[serde(default)]
     pub log: LogConfig,
-}
-
-/// A relay has no credential: it cannot read or alter what it carries.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, rename_all = "kebab-case")]
-pub struct RelayConfig {
-    /// Other hosts' relays connect here, and this host's daemons know the relay by it.
-    pub listen: SocketAddr,
-    /// The longest that a busy relay waits between turns, in microseconds, to make them fuller.
-    #[serde(default = "default_longest_rest")]
-    pub longest_rest_us: u16,
-    #[serde(default)]
-    pub log: LogConfig,
-}
-
-fn default_longest_rest() -> u16 {
-    1000
 }
 
 /// PEM files. They are apart from the cluster's own credentials, which no guest's host should need.

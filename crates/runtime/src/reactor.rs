@@ -3,30 +3,29 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use ballast_map::Time;
+use ballast_map::{NodeId, Peer, Time};
+use ballast_transport::{Counters, Endpoint};
 use ballast_wire::{Machine, Tempo};
 use mio::Interest;
 use mio::unix::SourceFd;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::clock::cpu_time;
-use crate::courier::{self, Courier};
-use crate::net::{Greeter, Links, socket};
+use crate::clock::{cpu_time, now};
+use crate::net::{Greeter, Input, LinkInput, Links, Udp, socket};
 use crate::poller::{DISK, Poller, Ready, daemon_token};
-use crate::{Keyring, Mailbox, Sender, Waker, Ways};
+use crate::{Keyring, Mailbox, Sender, Waker};
 
 #[derive(Clone)]
 pub struct ReactorConfig {
     pub keyring: Keyring,
-    /// The address to connect from, so that a firewall can tell processes apart.
+    /// The address to send from, so that a firewall can tell processes apart.
     pub source: Option<IpAddr>,
+    /// For links and, in a node, for datagrams too.
     pub listen: Option<SocketAddr>,
     /// Zero, except in a gateway's further lanes.
     pub lane: u8,
-    /// This host's relay, if it has one.
-    pub relay: Option<SocketAddr>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -39,10 +38,16 @@ pub enum ReactorError {
 
 pub struct Reactor {
     poller: Poller,
-    network: Network,
+    endpoint: Endpoint,
+    links: Links,
+    /// A monitor has none.
+    udp: Option<Udp>,
+    keyring: Keyring,
+    revocations_seen: u64,
+    /// How many messages the last wait brought.
+    delivered: u64,
     address: Option<SocketAddr>,
     vigilance: Vigilance,
-    ways: Ways,
 }
 
 /// The daemon's say in whether a wait polls.
@@ -64,57 +69,48 @@ impl Vigilance {
     }
 }
 
-enum Network {
-    Links(Box<Links>),
-    Couriers(Vec<Courier>),
-}
-
 impl Reactor {
     pub fn new(config: ReactorConfig) -> Result<Self, ReactorError> {
-        Self::with_couriers(config, 0)
-    }
-
-    /// Leaves TCP and TLS to that many further threads.
-    pub fn with_couriers(config: ReactorConfig, couriers: usize) -> Result<Self, ReactorError> {
-        let mut linked = Self::sharing_peers(config, couriers.max(1))?;
-        if couriers == 0 {
-            return Ok(linked.remove(0));
-        }
-        let (poller, address, ways) = (Poller::new()?, linked[0].address, linked[0].ways.clone());
-        let couriers = linked.into_iter().map(|it| Courier::spawn(it, poller.waker.clone()));
-        let network = Network::Couriers(couriers.collect::<io::Result<_>>()?);
-        Ok(Self { poller, network, address, vigilance: Vigilance::AsAsked, ways })
-    }
-
-    /// Reactors behind one address, each with the links to a share of the peers.
-    fn sharing_peers(config: ReactorConfig, count: usize) -> Result<Vec<Self>, ReactorError> {
         raise_descriptor_limit();
-        let listen = |address| {
-            socket::listen(address).map_err(|cause| ReactorError::Listen { address, cause })
-        };
+        let poller = Poller::new()?;
+        // A person's credential gets no link, and so no key.
+        let me = config.keyring.identity().peer(config.lane).unwrap_or(Peer::Node(NodeId(0)));
+        let cannot_listen = |address| move |cause| ReactorError::Listen { address, cause };
+        let listen = |address| socket::listen(address).map_err(cannot_listen(address));
         let listener = config.listen.map(listen).transpose()?;
         let address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
-        let pollers = (0..count).map(|_| Poller::new()).collect::<io::Result<Vec<_>>>()?;
-        let greeters =
-            Greeter::spawn(config.clone(), listener, pollers.iter().map(|it| &it.waker))?;
-        let ways = Ways::default();
-        let join = |(poller, greeter): (Poller, _)| {
-            let links = Links::new(&config, greeter, ways.clone(), poller.registry().try_clone()?);
-            Ok(Self {
-                poller,
-                network: Network::Links(Box::new(links)),
-                address,
-                vigilance: Vigilance::AsAsked,
-                ways: ways.clone(),
-            })
+        let source =
+            config.source.filter(|ip| !ip.is_unspecified()).map(|ip| SocketAddr::new(ip, 0));
+        let udp = match (me, address.or(source)) {
+            (Peer::Monitor(_), _) => None,
+            (_, None) => Some(Udp::bind(None, poller.registry())?),
+            (_, Some(own)) => {
+                Some(Udp::bind(Some(own), poller.registry()).map_err(cannot_listen(own))?)
+            }
         };
-        pollers.into_iter().zip(greeters).map(join).collect()
+        let keyring = config.keyring.clone();
+        let greeter = Greeter::spawn(config, listener, &poller.waker)?;
+        let started = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos().try_into().unwrap_or(0);
+        Ok(Self {
+            endpoint: Endpoint::new(ballast_transport::Config {
+                me,
+                seed: rand::random(),
+                started,
+            }),
+            links: Links::new(me, keyring.clone(), greeter, poller.registry().try_clone()?),
+            udp,
+            keyring,
+            revocations_seen: 0,
+            delivered: 0,
+            poller,
+            address,
+            vigilance: Vigilance::AsAsked,
+        })
     }
 
-    /// Reads no faster than this from any one node or gateway. It is for a reactor without couriers.
+    /// From now on, reads links no faster than this from any one node or gateway.
     pub fn ration(&mut self, bytes_per_second: u64) {
-        let Network::Links(links) = &mut self.network else { panic!("couriers have no ration") };
-        links.ration(bytes_per_second);
+        self.links.ration(bytes_per_second);
     }
 
     /// Where it listens.
@@ -122,8 +118,9 @@ impl Reactor {
         self.address
     }
 
-    pub fn ways(&self) -> Ways {
-        self.ways.clone()
+    /// What the transport has done so far.
+    pub fn counters(&self) -> Counters {
+        self.endpoint.counters()
     }
 
     pub fn waker(&self) -> Waker {
@@ -162,26 +159,47 @@ impl Reactor {
     }
 
     /// Sleeps until there is an input, or until `deadline` or the machine's own timeout. Hands the
-    /// machine what its links have brought, and returns the time at which to advance it.
+    /// machine what its peers have sent, and returns the time at which to advance it.
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
-        let deadline = deadline.min(machine.poll_timeout());
+        let due =
+            machine.poll_timeout().min(self.endpoint.poll_timeout()).min(self.links.ration_due());
+        let deadline = if self.is_behind() { Time(0) } else { deadline.min(due) };
         let tempo = self.vigilance.amend(machine.tempo());
-        let now;
-        match &mut self.network {
-            Network::Links(links) => {
-                let deadline =
-                    if links.has_input() { Time(0) } else { deadline.min(links.ration_due()) };
-                now = self
-                    .poller
-                    .wait(deadline, tempo, |key, event| links.handle_event(key, event))?;
-                links.receive(now, machine);
-            }
-            Network::Couriers(couriers) => {
-                now = self.poller.wait(deadline, tempo, |_, _| {})?;
-                courier::receive(couriers, now, machine);
-            }
-        }
+        let now = self.poller.wait(deadline, tempo, |token, event| match &mut self.udp {
+            Some(udp) if token == Udp::TOKEN => udp.handle_event(event),
+            _ => self.links.handle_event(token, event),
+        })?;
+        let before = self.endpoint.counters().delivered;
+        self.follow_revocations(now, machine);
+        self.receive(now, machine);
+        self.endpoint.advance(now, machine);
+        self.delivered = self.endpoint.counters().delivered - before;
         Ok(now)
+    }
+
+    fn follow_revocations(&mut self, now: Time, machine: &mut impl Machine) {
+        let revocations = self.keyring.revocations();
+        if std::mem::replace(&mut self.revocations_seen, revocations) != revocations {
+            self.links.close_revoked();
+            self.endpoint.revoke(now, &self.keyring.revoked(), machine);
+        }
+    }
+
+    fn receive(&mut self, now: Time, machine: &mut impl Machine) {
+        let endpoint = &mut self.endpoint;
+        self.links.receive(now, |input| match input {
+            LinkInput::Message(from, message) => {
+                endpoint.handle_link_message(now, from, message, machine)
+            }
+            LinkInput::Lost(peer) => endpoint.handle_link_loss(now, peer, machine),
+        });
+        let Some(udp) = &mut self.udp else { return };
+        udp.receive(|input, sink| match input {
+            Input::Datagram(from, bytes) => {
+                endpoint.handle_datagram(now, (from, bytes), machine, sink)
+            }
+            Input::Unreachable(quoted) => endpoint.handle_unreachable(now, quoted, machine),
+        });
     }
 
     /// Has waits poll until then, whether or not the machine asks for it.
@@ -206,26 +224,31 @@ impl Reactor {
         self.poller.ready.pop_front()
     }
 
-    /// Whether the last wait left some link with more to read than one turn takes.
+    /// Whether the last wait left more to read than one turn takes.
     pub fn is_behind(&self) -> bool {
-        matches!(&self.network, Network::Links(links) if links.has_input())
+        self.links.has_input() || self.udp.as_ref().is_some_and(Udp::has_input)
     }
 
     /// Whether the last wait brought a single message, or none.
     pub fn is_quiet(&self) -> bool {
-        matches!(&self.network, Network::Links(links) if links.delivered() <= 1)
+        self.delivered <= 1
     }
 
     /// Sends all that the machine has to say.
     pub fn transmit(&mut self, machine: &mut impl Machine) {
-        match &mut self.network {
-            Network::Links(links) => links.transmit(machine),
-            Network::Couriers(couriers) => courier::transmit(couriers, machine),
+        let now = now();
+        while let Some((peer, message)) = self.endpoint.poll_link_message(now, machine) {
+            self.links.queue(peer, message);
         }
+        if let Some(udp) = &mut self.udp {
+            self.endpoint.transmit(now, &mut udp.sender);
+            udp.sender.flush();
+        }
+        self.links.transmit(now, |peer| machine.address_of(peer));
     }
 }
 
-/// A process has a link for each peer, and the usual soft limit is 1,024.
+/// A monitor has a link for each peer, and the usual soft limit is 1,024.
 pub fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {

@@ -17,12 +17,14 @@ pub struct Assembler {
     /// The prefix and head of a frame that has come in part.
     front: Vec<u8>,
     payload: Vec<u8>,
+    /// What is still to come of a frame that was discarded.
+    to_skip: usize,
 }
 
 impl Assembler {
     /// For the frames of `sender`, whose role limits their length.
     pub fn new(sender: Peer) -> Self {
-        Self { max_len: frame::max_len(sender), front: Vec::new(), payload: Vec::new() }
+        Self { max_len: frame::max_len(sender), front: Vec::new(), payload: Vec::new(), to_skip: 0 }
     }
 
     /// The memory that an unfinished frame takes.
@@ -30,8 +32,18 @@ impl Assembler {
         self.front.capacity() + self.payload.capacity()
     }
 
+    /// Gives up an unfinished frame. Those that follow it are read as usual.
+    pub fn discard(&mut self) {
+        if let Some(Ok((head, payload))) = self.front.first_chunk().copied().map(frame::lengths) {
+            let arrived = take(&mut self.front).len() + take(&mut self.payload).len();
+            self.to_skip = PREFIX_LEN + head + payload - arrived;
+        }
+    }
+
     /// Consumes `input` up to the end of the next message, or all of it.
     pub fn next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, FrameError> {
+        let skipped = self.to_skip.min(input.len());
+        (*input, self.to_skip) = (&input[skipped..], self.to_skip - skipped);
         if self.front.is_empty()
             && let Some((head, payload)) = split_whole_frame(input, self.max_len)?
         {

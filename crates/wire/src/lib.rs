@@ -10,11 +10,11 @@ mod edition;
 pub mod frame;
 mod histogram;
 mod instruments;
+pub mod keys;
 mod log;
 mod machine;
 mod map_feed;
 mod marker;
-mod offer;
 mod pings;
 pub mod replica;
 mod traffic;
@@ -32,7 +32,6 @@ pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
 pub use machine::{Machine, Outbox, Tempo};
 pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews};
 pub use marker::Marker;
-pub use offer::{Offer, Slot};
 pub use pings::Pinger;
 pub use traffic::{Traffic, VolumeTraffic};
 pub use uplink::{Allowance, Complaints};
@@ -64,10 +63,10 @@ pub enum Message {
         /// How many slots are free beyond those that unannounced first writes could take.
         free_chunks: u32,
     },
-    /// Between the two ends of a link. No machine sees it.
-    Offer(Box<Offer>),
-    /// From a link to its own machine, after each pong: a count that rises when TCP has had to recover
-    /// a packet, in either direction. A link through relays cannot tell, and says nothing.
+    /// Between the transports of two processes. No machine sees it.
+    Keys(keys::KeyMessage),
+    /// From the transport to its own machine, after each pong: a count that rises when a packet has
+    /// been lost, in either direction.
     #[serde(skip)]
     Losses(u32),
 }

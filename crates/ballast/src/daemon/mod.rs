@@ -3,7 +3,6 @@
 pub mod gateway;
 mod monitor;
 mod node;
-mod relay;
 
 use std::net::TcpListener;
 use std::path::{self, Path, PathBuf};
@@ -15,7 +14,7 @@ use ballast_runtime::trust::{Credential, Role};
 use ballast_runtime::{Keyring, raise_descriptor_limit};
 use serde::de::DeserializeOwned;
 
-use crate::config::{self, GatewayConfig, LogConfig, MonitorConfig, NodeConfig, RelayConfig};
+use crate::config::{self, GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
 use crate::logging;
 pub use monitor::restore;
 pub use node::{claim, inventory, open_vetted};
@@ -33,8 +32,6 @@ pub enum Daemon {
     },
     /// Serve volumes to the VMs of this machine
     Gateway { config: PathBuf },
-    /// Carry this machine's small messages over one connection to each other machine
-    Relay { config: PathBuf },
 }
 
 impl Daemon {
@@ -55,10 +52,6 @@ impl Daemon {
                 let config: GatewayConfig = load(&config)?;
                 _ = patiently(|| config.nbd.map(TcpListener::bind).transpose());
                 logged(&config.log, || gateway::run(&config))
-            }
-            Self::Relay { config } => {
-                let config: RelayConfig = load(&config)?;
-                logged(&config.log, || relay::run(&config))
             }
         }
     }

@@ -46,9 +46,6 @@ pub struct JoinArgs {
     /// A node's rack; required if racks are the cluster's failure domains
     #[arg(long)]
     rack: Option<String>,
-    /// The address of this machine's relay, if it runs one (`ballast daemon relay`)
-    #[arg(long, value_name = "IP:PORT")]
-    relay: Option<SocketAddr>,
 }
 
 /// Returns what to tell the operator.
@@ -149,9 +146,7 @@ impl JoinArgs {
             listen: ports.cluster(),
             disk: format!("{name}.disk").into(),
             sparse: self.sparse,
-            couriers: 0,
             never_poll: false,
-            relay: self.relay,
             checksum_cache_bytes: None,
             host: self.host.clone().map_or_else(hostname, Ok)?,
             rack: self.rack.clone().unwrap_or("default".into()),
@@ -167,7 +162,6 @@ impl JoinArgs {
         GatewayConfig {
             credential: format!("{name}.pem").into(),
             address: Some(ports.cluster().ip()),
-            relay: self.relay,
             nbd_socket: Some(sockets.join("nbd.sock")),
             vhost: Some(sockets.join("vhost")),
             metrics: Some(ports.metrics()),

@@ -211,8 +211,6 @@ impl Member<'_> {
             listen: self.ports().cluster(),
             disk: self.disk(),
             sparse: self.plan.sparse,
-            relay: None,
-            couriers: self.plan.couriers,
             never_poll: false,
             checksum_cache_bytes: self.plan.checksum_cache.map(|bytes| bytes as usize),
             host: format!("host-{}", self.index),
@@ -226,7 +224,6 @@ impl Member<'_> {
 
     fn gateway_config(&self) -> GatewayConfig {
         GatewayConfig {
-            relay: None,
             credential: self.credential(),
             address: Some(self.ports().cluster().ip()),
             nbd: Some(self.nbd()),

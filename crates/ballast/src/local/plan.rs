@@ -45,9 +45,6 @@ pub struct UpArgs {
     /// How many threads of each gateway serve volumes
     #[arg(long, value_parser = value_parser!(u8).range(1..))]
     lanes: Option<u8>,
-    /// How many further threads of each node take over TCP and TLS
-    #[arg(long)]
-    couriers: Option<u8>,
     /// The memory that each node keeps checksums in
     #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_size)]
     checksum_cache: Option<u64>,
@@ -80,7 +77,6 @@ pub struct Plan {
     pub gateways: u32,
     pub racks: Option<u32>,
     pub lanes: Option<u8>,
-    pub couriers: u8,
     pub checksum_cache: Option<u64>,
     pub sparse: bool,
     pub faults: bool,
@@ -122,7 +118,6 @@ impl Plan {
         );
         plan.gateways = plan.gateways.max(args.gateways.unwrap_or(0));
         plan.lanes = args.lanes.or(plan.lanes);
-        plan.couriers = args.couriers.unwrap_or(plan.couriers);
         plan.checksum_cache = args.checksum_cache.or(plan.checksum_cache);
         plan.sparse |= args.sparse;
         plan.faults |= args.faults;
@@ -146,7 +141,6 @@ impl Plan {
             gateways: args.gateways.unwrap_or(1),
             racks: args.racks,
             lanes: None,
-            couriers: 0,
             checksum_cache: None,
             sparse: false,
             faults: false,

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 
 use ballast_gateway::{Counters, Gateway, Latencies, VolumeStats};
-use ballast_runtime::Ways;
+use ballast_runtime::Counters as TransportCounters;
 
-use super::{Page, describe_ways};
+use super::{Page, describe_transport};
 
 /// Only so many volumes get series of their own: those that have done the most.
 const MOST_VOLUMES: usize = 500;
@@ -13,16 +13,16 @@ const MOST_VOLUMES: usize = 500;
 pub struct LaneSnapshot {
     latencies: Latencies,
     counters: Counters,
-    ways: Ways,
+    transport: TransportCounters,
     volumes: Vec<(String, VolumeStats)>,
 }
 
 impl LaneSnapshot {
-    pub fn of(gateway: &Gateway, ways: Ways) -> Self {
+    pub fn of(gateway: &Gateway, transport: TransportCounters) -> Self {
         Self {
             latencies: gateway.latencies().clone(),
             counters: gateway.counters(),
-            ways,
+            transport,
             volumes: gateway.volumes().map(|(name, stats)| (name.to_owned(), *stats)).collect(),
         }
     }
@@ -58,7 +58,7 @@ pub fn describe(lanes: Vec<LaneSnapshot>) -> Page {
     for (name, help, count) in COUNTERS {
         page.single(name, help, lanes.iter().map(|lane| count(&lane.counters)).sum::<u64>());
     }
-    describe_ways(&mut page, lanes.iter().map(|lane| &lane.ways));
+    describe_transport(&mut page, lanes.iter().map(|lane| &lane.transport));
 
     let mut volumes: Vec<_> = lanes.into_iter().flat_map(|lane| lane.volumes).collect();
     page.single("gateway_open_volumes", "Volumes attached here.", volumes.len());

@@ -17,8 +17,8 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Extension, Router};
+use ballast_runtime::Counters;
 use ballast_runtime::trust::{Credential, Role};
-use ballast_runtime::{Way, Ways};
 use ballast_wire::Histogram;
 
 use crate::http::{Caller, Server};
@@ -54,13 +54,15 @@ pub fn serve<F: Future<Output = Page> + Send + 'static>(
     }
 }
 
-fn describe_ways<'a>(page: &mut Page, threads: impl Iterator<Item = &'a Ways> + Clone) {
-    page.family("sends_total", "Batches of messages for one peer, by the way that they went.");
-    for (name, way) in
-        [("direct", Way::Direct), ("relayed", Way::Relayed), ("returned", Way::Returned)]
-    {
-        page.sample(&[("way", name)], threads.clone().map(|ways| ways.count(way)).sum::<u64>());
-    }
+fn describe_transport<'a>(page: &mut Page, threads: impl Iterator<Item = &'a Counters> + Clone) {
+    let mut add = |name, help, count: fn(&Counters) -> u64| {
+        page.single(name, help, threads.clone().map(count).sum::<u64>());
+    };
+    add("datagrams_sent_total", "Datagrams of every kind.", |it| it.sent);
+    add("datagrams_resent_total", "Datagrams that replaced lost ones.", |it| it.resent);
+    add("probes_total", "Datagrams that asked a late peer what it had received.", |it| it.probes);
+    add("messages_dropped_total", "Messages for a peer whose queue was full.", |it| it.dropped);
+    add("key_handshakes_total", "Keys asked of a node, for want of a monitor.", |it| it.handshakes);
 }
 
 fn describe_daemon(page: &mut Page, credential: &Credential) {

@@ -2,11 +2,11 @@
 
 use ballast_map::{CHUNK_SIZE, Epoch};
 use ballast_node::Node;
-use ballast_runtime::Ways;
+use ballast_runtime::Counters as TransportCounters;
 use ballast_store::Stats;
 use ballast_wire::Histogram;
 
-use super::{Page, describe_ways};
+use super::{Page, describe_transport};
 
 pub struct Snapshot {
     epoch: Epoch,
@@ -15,11 +15,11 @@ pub struct Snapshot {
     free_chunks: u32,
     stats: Stats,
     waits: [Histogram; 2],
-    ways: Ways,
+    transport: TransportCounters,
 }
 
 impl Snapshot {
-    pub fn of(node: &Node, ways: Ways) -> Self {
+    pub fn of(node: &Node, transport: TransportCounters) -> Self {
         let store = node.store();
         Self {
             epoch: node.map().epoch,
@@ -28,7 +28,7 @@ impl Snapshot {
             free_chunks: store.free_chunks(),
             stats: *store.stats(),
             waits: node.disk_waits(),
-            ways,
+            transport,
         }
     }
 
@@ -53,7 +53,7 @@ impl Snapshot {
             .sample(&[("kind", "read")], stats.bytes_read)
             .sample(&[("kind", "write")], stats.bytes_written);
         page.single("disk_read_errors_total", "Reads that the disk failed.", stats.read_errors);
-        describe_ways(&mut page, [&self.ways].into_iter());
+        describe_transport(&mut page, [&self.transport].into_iter());
         page
     }
 }

@@ -72,7 +72,7 @@ fn a_gateway_that_floods_the_monitors_holds_up_nobody_and_can_be_revoked() {
     let flood = || {
         let link = |lane| {
             let keyring = keyring.clone();
-            Reactor::new(ReactorConfig { keyring, source: None, listen: None, lane, relay: None })
+            Reactor::new(ReactorConfig { keyring, source: None, listen: None, lane })
         };
         let mut lanes: Vec<_> = (0..LANES).map(|lane| link(lane).unwrap()).collect();
         let mut flooder = Flooder { monitors: monitors.clone(), outbox: Outbox::new() };

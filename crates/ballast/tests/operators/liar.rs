@@ -68,8 +68,7 @@ fn nodes_refuse_a_gateway_that_asks_for_a_volume_it_was_not_granted() {
         config::load(&config_of(&cluster, "gateway-1")).unwrap();
     let keyring = Keyring::new(Credential::load(credential).unwrap()).unwrap();
     let mut reactor =
-        Reactor::new(ReactorConfig { keyring, source: None, listen: None, lane: 0, relay: None })
-            .unwrap();
+        Reactor::new(ReactorConfig { keyring, source: None, listen: None, lane: 0 }).unwrap();
     let gateway =
         Gateway::new(ballast_gateway::Config { name: "gateway-1".into(), monitors, nonce: 1 });
     let mut liar = Liar { gateway, victim: VolumeId(victim as u32), outcomes: Vec::new() };

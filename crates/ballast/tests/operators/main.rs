@@ -12,7 +12,6 @@ mod licences;
 mod openapi;
 mod package;
 mod pipes;
-mod relay;
 mod starved;
 mod trust;
 mod up;

@@ -15,7 +15,7 @@ fn the_package_holds_the_program_its_manuals_and_hardened_units() {
         zgrep -q 'Move all data off a node' root/usr/share/man/man1/ballast-node-drain.1.gz
         source root/usr/share/bash-completion/completions/ballast
         complete -p ballast
-        for role in monitor node gateway relay; do
+        for role in monitor node gateway; do
             units=root/lib/systemd/system
             cat $units/ballast-$role@.service $units/ballast-$role@.service.d/* |
                 sed "s,=/usr/bin/ballast,=$PWD/root/usr/bin/ballast," > $role.service

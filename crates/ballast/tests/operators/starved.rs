@@ -1,6 +1,6 @@
-//! A host that gets hardly any processor time, under deep queues and through relays.
+//! A host that gets hardly any processor time, under deep queues.
 //!
-//! Requests are then tried many times, parcels come late or twice, queues overflow and verdicts are
+//! Requests are then tried many times, datagrams come late or twice, queues overflow and verdicts are
 //! wrong. All that may cost any amount of time, but no answer.
 
 use std::thread::sleep;
@@ -11,29 +11,28 @@ use ballast_verify::cluster::{Cluster, Options};
 use ballast_verify::scenario::{Clients, Tolerance};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::relay::add_relays;
-use crate::{Background, LIMIT, options};
+use crate::{LIMIT, options};
 
-/// What shares the first relay.
+/// What shares the starved host.
 const HOST: [&str; 4] = ["node-0", "node-3", "node-6", "gateway-0"];
 /// In milliseconds: some too short for any verdict, and some too long for a lease.
 const STOPS: [u64; 11] = [30, 150, 700, 60, 250, 90, 1900, 400, 20, 4000, 120];
 const RUNS: [u64; 3] = [3, 40, 12];
 
-fn signal_host(cluster: &Cluster, relay: &Background, signal: Signal) {
+fn signal_host(cluster: &Cluster, signal: Signal) {
     let daemons = HOST.map(|name| cluster.process(name).unwrap().pid);
-    for pid in daemons.into_iter().chain([relay.0.id() as i32]) {
+    for pid in daemons {
         kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
     }
 }
 
-fn starve(cluster: &Cluster, relay: &Background, seconds: u64) {
+fn starve(cluster: &Cluster, seconds: u64) {
     let end = Instant::now() + Duration::from_secs(seconds);
     let turns = STOPS.iter().cycle().zip(RUNS.iter().cycle());
     for (stop, run) in turns.take_while(|_| Instant::now() < end) {
-        signal_host(cluster, relay, Signal::STOP);
+        signal_host(cluster, Signal::STOP);
         sleep(Duration::from_millis(*stop));
-        signal_host(cluster, relay, Signal::CONT);
+        signal_host(cluster, Signal::CONT);
         sleep(Duration::from_millis(*run));
     }
 }
@@ -41,7 +40,6 @@ fn starve(cluster: &Cluster, relay: &Background, seconds: u64) {
 #[test]
 fn a_starved_host_and_then_a_crash_cost_no_answer() {
     let cluster = Options { nodes: 9, gateways: 2, ..options() }.start().unwrap();
-    let mut relays = add_relays(&cluster);
     let clients = Clients::start(&cluster, &cluster.gateways(), "", false, 1).unwrap();
     let uris = [0, 1, 2, 3, 4, 5, 6, 7].map(|number| {
         cluster.create_volume(&format!("deep-{number}"), 16 << 20).unwrap();
@@ -52,16 +50,14 @@ fn a_starved_host_and_then_a_crash_cost_no_answer() {
 
     let sizes = vec![(512, 10), (4096, 85), (64 << 10, 4), (1 << 20, 1)];
     let workload = Workload { pace: Pace::Depth(128), sizes, ..Workload::default() };
-    let mut faults = || {
-        starve(&cluster, &relays[0], 25);
+    let faults = || {
+        starve(&cluster, 25);
         let crashed = ["node-1", "node-4", "node-7"];
         cluster.strike(&crashed).unwrap();
-        starve(&cluster, &relays[0], 5);
+        starve(&cluster, 5);
         crashed.iter().for_each(|name| cluster.restart(name).unwrap());
-        starve(&cluster, &relays[0], 5);
-        relays[1..].iter_mut().for_each(|relay| relay.0.kill().unwrap());
-        starve(&cluster, &relays[0], 5);
-        relays[0].0.kill().unwrap();
+        starve(&cluster, 5);
+        starve(&cluster, 5);
         HOST[..3].iter().for_each(|name| cluster.restart(name).unwrap());
         sleep(Duration::from_secs(3));
     };

@@ -2,7 +2,6 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
@@ -54,40 +53,26 @@ enum Order {
     Stop,
 }
 
-/// A reactor's end. Several may share the thread, and each then hears of its share of the peers.
+/// The reactor's end.
 pub struct Greeter {
-    thread: Arc<Thread>,
-    outcomes: Mailbox<Outcome>,
-}
-
-struct Thread {
     orders: Sender<Order>,
+    outcomes: Mailbox<Outcome>,
     handle: Option<thread::JoinHandle<()>>,
 }
 
-/// Which of `shares` reactors holds the links to `peer`. Neighbours go to different ones.
-pub fn share_of(peer: Peer, shares: usize) -> usize {
-    let number = match peer {
-        Peer::Monitor(id) => id.0 as usize,
-        Peer::Node(id) => id.0 as usize,
-        Peer::Gateway(id) => id.number as usize + usize::from(id.lane),
-    };
-    number % shares
-}
-
 impl Greeter {
-    pub fn spawn<'a>(
+    pub fn spawn(
         config: ReactorConfig,
         mut listener: Option<TcpListener>,
-        reactors: impl Iterator<Item = &'a Waker>,
-    ) -> io::Result<Vec<Self>> {
+        reactor: &Waker,
+    ) -> io::Result<Self> {
         let poll = Poll::new()?;
         if let Some(listener) = &mut listener {
             poll.registry().register(listener, LISTENER, Interest::READABLE)?;
         }
         let waker = Waker::new(poll.registry(), WAKER)?;
         let (orders, inbox) = waker.mailbox();
-        let (outboxes, outcomes): (_, Vec<_>) = reactors.map(Waker::mailbox).unzip();
+        let (outbox, outcomes) = reactor.mailbox();
         let attempts = Slab::new();
         let worker = Worker {
             config,
@@ -95,24 +80,23 @@ impl Greeter {
             listener,
             waker,
             inbox,
-            outboxes,
+            outbox,
             attempts,
             accept_at: None,
             warned: None,
         };
         let handle = thread::Builder::new().name("greeter".into()).spawn(|| worker.run())?;
-        let thread = Arc::new(Thread { orders, handle: Some(handle) });
-        Ok(outcomes.into_iter().map(|outcomes| Self { thread: thread.clone(), outcomes }).collect())
+        Ok(Self { orders, outcomes, handle: Some(handle) })
     }
 
     pub fn dial(&self, dial: Dial) {
-        let sent = self.thread.orders.send(Order::Dial(dial));
+        let sent = self.orders.send(Order::Dial(dial));
         assert!(sent.is_ok(), "the greeter outlives its handles");
     }
 
     /// Has a connect to `peer` that is going unanswered start afresh now.
     pub fn hurry(&self, peer: Peer) {
-        _ = self.thread.orders.send(Order::Hurry(peer));
+        _ = self.orders.send(Order::Hurry(peer));
     }
 
     pub fn poll_outcome(&self) -> Option<Outcome> {
@@ -120,7 +104,7 @@ impl Greeter {
     }
 }
 
-impl Drop for Thread {
+impl Drop for Greeter {
     /// Waits, so that the port is free afterwards.
     fn drop(&mut self) {
         _ = self.orders.send(Order::Stop);
@@ -158,7 +142,7 @@ struct Worker {
     listener: Option<TcpListener>,
     waker: Waker,
     inbox: Mailbox<Order>,
-    outboxes: Vec<Sender<Outcome>>,
+    outbox: Sender<Outcome>,
     attempts: Slab<Attempt>,
     accept_at: Option<Instant>,
     warned: Option<Instant>,
@@ -277,12 +261,8 @@ impl Worker {
             Outcome::Rejected
         };
         if let Some(peer) = wanted {
-            self.report(peer, outcome(peer));
+            _ = self.outbox.send(outcome(peer));
         }
-    }
-
-    fn report(&self, peer: Peer, outcome: Outcome) {
-        _ = self.outboxes[share_of(peer, self.outboxes.len())].send(outcome);
     }
 
     fn handle_timeout(&mut self, key: usize) -> Result<(), HandshakeError> {
@@ -314,7 +294,7 @@ impl Worker {
         {
             self.poll.registry().deregister(&mut handshake.stream)?;
             let link = handshake.into_link(greeting);
-            self.report(link.peer, Outcome::Linked(Box::new(link)));
+            _ = self.outbox.send(Outcome::Linked(Box::new(link)));
         }
         Ok(())
     }

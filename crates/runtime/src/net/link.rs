@@ -86,15 +86,6 @@ impl Link {
         Ok(len)
     }
 
-    /// Takes whole frames that the peer sent through the relays.
-    pub fn receive_relayed(
-        &self,
-        frames: &[u8],
-        deliver: impl FnMut(Message),
-    ) -> Result<(), LinkError> {
-        unpack(&mut Assembler::new(self.peer), &self.identity, frames, deliver)
-    }
-
     /// Takes all of `parts`, which make whole frames, and writes as much as the socket will have.
     pub fn send(&mut self, parts: &[&[u8]], scratch: &mut [u8]) -> Result<(), LinkError> {
         let mut filled = 0;

@@ -1,4 +1,4 @@
-//! Links to peers: TCP, mutual TLS, a hello, then frames.
+//! The sockets beneath the transport: one for datagrams, and links of TCP and mutual TLS.
 //!
 //! A `greeter` thread dials, accepts and shakes hands, which is slow, and passes each finished
 //! `link` to the reactor's thread. There `links` decides which of them reaches each peer.
@@ -10,8 +10,8 @@ mod links;
 mod negotiation;
 mod records;
 pub mod socket;
-mod ways;
+mod udp;
 
-pub use greeter::{Greeter, share_of};
-pub use links::Links;
-pub use ways::{Way, Ways};
+pub use greeter::Greeter;
+pub use links::{LinkInput, Links};
+pub use udp::{Input, Udp};

@@ -77,21 +77,6 @@ pub fn is_backing_off(stream: &TcpStream) -> bool {
     info(stream).tcpi_retransmits >= 3
 }
 
-/// Rises when a packet is lost: ours are sent again, and theirs leave a gap. A peer that is slow to
-/// acknowledge also has packets sent again, but then says that it had them already.
-pub fn losses(stream: &TcpStream) -> u32 {
-    let info = info(stream);
-    info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).wrapping_add(info.tcpi_rcv_ooopack)
-}
-
-/// Whether the path accounts for so long a `silence`: it is losing packets, or is that slow.
-pub fn is_congested(stream: &impl AsRawFd, silence: Duration) -> bool {
-    let info = info(stream);
-    info.tcpi_retransmits > 0
-        || info.tcpi_retrans > 0
-        || silence < Duration::from_micros(info.tcpi_rtt.into()) * 4
-}
-
 /// What an older kernel does not know is left at zero.
 fn info(stream: &impl AsRawFd) -> libc::tcp_info {
     // SAFETY: it consists of integers.

@@ -69,6 +69,10 @@ impl Keyring {
         lock(&self.0.revoked).contains(&serial)
     }
 
+    pub(crate) fn revoked(&self) -> BTreeSet<u64> {
+        lock(&self.0.revoked).clone()
+    }
+
     pub(crate) fn revocations(&self) -> u64 {
         self.0.revocations.load(Ordering::Acquire)
     }

@@ -67,27 +67,8 @@ impl Host {
         let me = credential.identity().peer(lane).unwrap_or(Peer::Node(Default::default()));
         let keyring = Keyring::new(credential).unwrap();
         let (source, listen) = (Some(address.ip()), Some(address));
-        let config = ReactorConfig { keyring: keyring.clone(), source, listen, lane, relay: None };
+        let config = ReactorConfig { keyring: keyring.clone(), source, listen, lane };
         Self { me, keyring, reactor: Reactor::new(config).unwrap(), notes: Notes::default() }
-    }
-
-    pub fn with_couriers(self, couriers: usize) -> Self {
-        let listen = Some("127.0.0.1:0".parse().unwrap());
-        let config = ReactorConfig {
-            keyring: self.keyring.clone(),
-            source: None,
-            listen,
-            lane: 0,
-            relay: None,
-        };
-        Self { reactor: Reactor::with_couriers(config, couriers).unwrap(), ..self }
-    }
-
-    pub fn with_relay(self, relay: SocketAddr) -> Self {
-        let (listen, relay) = (Some("127.0.0.1:0".parse().unwrap()), Some(relay));
-        let config =
-            ReactorConfig { keyring: self.keyring.clone(), source: None, listen, lane: 0, relay };
-        Self { reactor: Reactor::new(config).unwrap(), ..self }
     }
 
     pub fn address(&self) -> SocketAddr {

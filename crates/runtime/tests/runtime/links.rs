@@ -85,22 +85,6 @@ fn a_death_is_reported_and_the_successor_is_reached() {
 }
 
 #[test]
-fn couriers_carry_messages_and_losses_for_every_peer() {
-    let authority = authority();
-    let mut node = Host::node(&authority, 1).with_couriers(3);
-    for number in 2..8 {
-        let mut peer = Host::node(&authority, number);
-        if number < 5 {
-            deliver(&mut node, &mut peer);
-        }
-        deliver(&mut peer, &mut node);
-        deliver(&mut node, &mut peer);
-        let gone = std::mem::replace(&mut peer, Host::node(&authority, 9)).me;
-        run_until(&mut node, &mut peer, |node, _| node.disconnected.last() == Some(&gone));
-    }
-}
-
-#[test]
 fn a_new_link_replaces_one_that_was_never_closed() {
     let authority = authority();
     let (mut a, mut old) = (Host::node(&authority, 1), Host::node(&authority, 2));
@@ -210,8 +194,7 @@ fn strangers_disturb_nobody() {
 fn a_port_in_use_is_named() {
     let host = Host::node(&authority(), 1);
     let listen = Some(host.address());
-    let config =
-        ReactorConfig { keyring: host.keyring.clone(), source: None, listen, lane: 0, relay: None };
+    let config = ReactorConfig { keyring: host.keyring.clone(), source: None, listen, lane: 0 };
     let error = Reactor::new(config).err().unwrap().to_string();
     assert!(error.contains(&format!("cannot listen on {}", host.address())), "{error}");
 }

@@ -4,4 +4,3 @@ mod disks;
 mod host;
 mod hostile;
 mod links;
-mod relays;

@@ -150,14 +150,9 @@ fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8, pool: Pool) -> any
         monitors: config.monitors.clone(),
         nonce: rand::random(),
     });
-    let (keyring, source, relay) = (keyring.clone(), config.address, config.relay);
-    let mut reactor = Reactor::new(ReactorConfig {
-        keyring: keyring.clone(),
-        source,
-        listen: None,
-        lane,
-        relay,
-    })?;
+    let (keyring, source) = (keyring.clone(), config.address);
+    let mut reactor =
+        Reactor::new(ReactorConfig { keyring: keyring.clone(), source, listen: None, lane })?;
     if config.never_poll {
         reactor.never_poll();
     }

@@ -53,7 +53,9 @@ async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
         let lanes = scraped.clone();
         async move {
             describe(
-                lanes.ask_all(|lane, _| LaneSnapshot::of(&lane.gateway, lane.reactor.ways())).await,
+                lanes
+                    .ask_all(|lane, _| LaneSnapshot::of(&lane.gateway, lane.reactor.counters()))
+                    .await,
             )
         }
     })?;

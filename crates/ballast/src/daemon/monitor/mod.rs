@@ -46,7 +46,6 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
         source: Some(config.listen.ip()),
         listen: Some(config.listen),
         lane: 0,
-        relay: None,
     })?;
     reactor.ration(MEMBER_BYTES_PER_SECOND);
     let marker_file = MarkerFile::open(&keyring.identity(), &config.state);

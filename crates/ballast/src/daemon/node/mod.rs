@@ -100,9 +100,8 @@ fn listen(config: &NodeConfig, keyring: &Keyring) -> anyhow::Result<Reactor> {
         source: Some(config.listen.ip()),
         listen: Some(config.listen),
         lane: 0,
-        relay: config.relay,
     };
-    let mut reactor = Reactor::with_couriers(links, config.couriers.into())?;
+    let mut reactor = Reactor::new(links)?;
     if config.never_poll {
         reactor.never_poll();
     }
@@ -144,7 +143,7 @@ impl NodeDaemon {
         while !stop.is_raised() {
             self.turn(self.revival.poll_timeout())?;
             while let Some(reply) = self.scrapes.take() {
-                _ = reply.send(Snapshot::of(&self.node, self.reactor.ways()));
+                _ = reply.send(Snapshot::of(&self.node, self.reactor.counters()));
             }
             if self.node.store().is_faulty() {
                 self.revive();

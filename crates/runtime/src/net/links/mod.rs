@@ -5,15 +5,15 @@
 //! so both stay and both are read, and each side sends on one.
 
 mod ration;
-mod relayed;
 
 use std::collections::VecDeque;
 use std::mem;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_map::{Peer, Time};
-use ballast_transport::budget;
-use ballast_wire::{Machine, Message, frame};
+use ballast_transport::{Endpoint, budget};
+use ballast_wire::{Message, frame};
 use mio::event::Event;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
@@ -23,8 +23,7 @@ use self::ration::Ration;
 use super::greeter::{Dial, Greeter, Outcome};
 use super::link::{Direction, Link, LinkError, READ_AT_ONCE, SCRATCH_LEN};
 use super::socket;
-use crate::relay::{Postbox, Shortcut};
-use crate::{Keyring, ReactorConfig, Way, Ways, now};
+use crate::{Keyring, now};
 
 /// Two dials that finish this close together have crossed. Any later, and the peer dialled because
 /// it had lost the older link.
@@ -43,12 +42,23 @@ const SPARE_BUFFER_BYTES: usize = 1 << 20;
 /// Copying a payload this long costs more than a write of its own.
 const BULK: usize = 128 << 10;
 
+/// How long a link that was made to ask for a key is kept.
+const BRIEF: Duration = Duration::from_secs(3);
+
+/// Something that the links have brought.
+#[expect(clippy::large_enum_variant, reason = "it is handled at once, and never stored")]
+pub enum LinkInput {
+    /// With its sender, and the serial of the certificate that the sender showed.
+    Message((Peer, u64), Message),
+    /// The link to this peer was closed, or could not be made.
+    Lost(Peer),
+}
+
 /// A link's place in the slab, and its token.
 type Key = usize;
 
 struct Open {
     link: Link,
-    shortcut: Option<Box<Shortcut>>,
     since: Time,
     is_unread: bool,
     /// The end of the stream follows its bytes, and will cause no further event.
@@ -96,15 +106,12 @@ pub struct Links {
     registry: Registry,
     greeter: Greeter,
     keyring: Keyring,
-    postbox: Option<Postbox>,
-    ways: Ways,
-    revocations_seen: u64,
     open: Slab<Open>,
     routes: FxHashMap<Peer, Route>,
     unread: VecDeque<Key>,
     ration: Option<Ration>,
-    /// Messages, in the last turn.
-    delivered: usize,
+    /// The links that were made only to ask for a key, oldest first.
+    brief: VecDeque<Key>,
     disconnected: Vec<Peer>,
     /// Peers whose `unsent` has just ceased to be empty.
     addressed: Vec<Peer>,
@@ -113,26 +120,19 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(config: &ReactorConfig, greeter: Greeter, ways: Ways, registry: Registry) -> Self {
+    pub fn new(me: Peer, keyring: Keyring, greeter: Greeter, registry: Registry) -> Self {
         Self {
-            me: config
-                .keyring
-                .identity()
-                .peer(config.lane)
-                .unwrap_or(Peer::Node(Default::default())),
+            me,
             queued: 0,
             unfinished: 0,
             registry,
             greeter,
-            keyring: config.keyring.clone(),
-            postbox: config.relay.map(Postbox::new),
-            ways,
-            revocations_seen: 0,
+            keyring,
             open: Slab::new(),
             routes: FxHashMap::default(),
             unread: VecDeque::new(),
             ration: None,
-            delivered: 0,
+            brief: VecDeque::new(),
             disconnected: Vec::new(),
             addressed: Vec::new(),
             spare_buffers: Vec::new(),
@@ -142,9 +142,7 @@ impl Links {
 
     /// Whether [`Links::receive`] has work that no event will announce.
     pub fn has_input(&self) -> bool {
-        !self.unread.is_empty()
-            || !self.disconnected.is_empty()
-            || self.postbox.as_ref().is_some_and(Postbox::has_input)
+        !self.unread.is_empty() || !self.disconnected.is_empty()
     }
 
     /// From now on, reads no faster than this from any one node or gateway.
@@ -157,14 +155,7 @@ impl Links {
         self.ration.as_ref().map_or(Time::NEVER, Ration::due)
     }
 
-    pub fn delivered(&self) -> usize {
-        self.delivered
-    }
-
     pub fn handle_event(&mut self, key: Key, event: &Event) {
-        if let Some(postbox) = self.postbox.as_mut().filter(|_| key == Postbox::KEY) {
-            return postbox.handle_event(event);
-        }
         let Some(open) = self.open.get_mut(key) else { return };
         open.is_ending |= event.is_error() || event.is_read_closed();
         if (event.is_readable() || open.is_ending) && !mem::replace(&mut open.is_unread, true) {
@@ -179,7 +170,7 @@ impl Links {
         }
     }
 
-    pub fn receive(&mut self, now: Time, machine: &mut impl Machine) {
+    pub fn receive(&mut self, now: Time, mut handle: impl FnMut(LinkInput)) {
         while let Some(outcome) = self.greeter.poll_outcome() {
             match outcome {
                 Outcome::Linked(link) => self.adopt(now, *link),
@@ -187,55 +178,44 @@ impl Links {
                 Outcome::Rejected(peer) => self.handle_failed_dial(peer, BACKOFF_WHEN_REJECTED),
             }
         }
-        self.close_revoked();
-        self.delivered = 0;
+        while let Some(&key) =
+            self.brief.front().filter(|&&key| now - self.open[key].since >= BRIEF)
+        {
+            self.close(key);
+        }
         // The loss of an old link comes before whatever its replacement brings.
-        self.report_disconnects(now, machine);
-        self.read_parcels(now, machine);
+        self.report_disconnects(&mut handle);
         self.ration.iter_mut().for_each(|ration| ration.release(now, &mut self.unread));
         for _ in 0..self.unread.len() {
             if let Some(key) = self.unread.pop_front() {
-                self.read(now, key, machine);
+                self.read(now, key, &mut handle);
                 self.shed_unfinished();
             }
         }
-        self.report_disconnects(now, machine);
+        self.report_disconnects(&mut handle);
     }
 
-    pub fn transmit(&mut self, machine: &mut impl Machine) {
-        while let Some((peer, message)) = machine.poll_transmit() {
-            self.queue(peer, message);
-        }
-        let (now, mut addressed) = (now(), mem::take(&mut self.addressed));
+    /// Sends what has been queued, dialling where there is no link.
+    pub fn transmit(&mut self, now: Time, address_of: impl Fn(Peer) -> Option<SocketAddr>) {
+        let mut addressed = mem::take(&mut self.addressed);
         for peer in addressed.drain(..) {
             if !self.send(now, peer) {
-                self.dial(peer, machine);
+                self.dial(peer, address_of(peer));
             }
             self.recount(peer);
         }
         self.addressed = addressed;
-        if let Some(postbox) = &mut self.postbox {
-            postbox.flush(now, &self.registry);
-        }
     }
 
-    fn read(&mut self, now: Time, key: Key, machine: &mut impl Machine) {
+    fn read(&mut self, now: Time, key: Key, handle: &mut impl FnMut(LinkInput)) {
         let open = &mut self.open[key];
         let peer = open.link.peer;
         if self.ration.as_mut().is_some_and(|ration| ration.hold(now, peer, key)) {
             return;
         }
         open.unanswered.0 = 0;
-        let mut has_pong = false;
-        let deliver = |message| match (message, open.shortcut.as_mut().zip(self.postbox.as_ref())) {
-            (Message::Offer(offer), Some((shortcut, postbox))) => shortcut.accept(postbox, *offer),
-            (Message::Offer(_), None) => {}
-            (message, _) => {
-                self.delivered += 1;
-                has_pong |= matches!(message, Message::Pong { .. });
-                machine.handle_message(now, peer, message);
-            }
-        };
+        let sender = (peer, open.link.identity.serial);
+        let deliver = |message| handle(LinkInput::Message(sender, message));
         let before = open.link.unfinished();
         let read = open.link.receive(&mut self.scratch, deliver);
         self.unfinished = self.unfinished - before + open.link.unfinished();
@@ -246,10 +226,7 @@ impl Links {
             // A short read has emptied the socket, which saves the call that would say so.
             Ok(len) if len < READ_AT_ONCE && !(open.is_ending && len > 0) => open.is_unread = false,
             Ok(_) => self.unread.push_back(key),
-            Err(error) => return self.fail(key, &error),
-        }
-        if has_pong {
-            machine.handle_message(now, peer, Message::Losses(self.losses(peer)));
+            Err(error) => self.fail(key, &error),
         }
     }
 
@@ -277,20 +254,13 @@ impl Links {
         waiting
     }
 
-    fn losses(&self, peer: Peer) -> u32 {
-        let keys =
-            self.routes.get(&peer).into_iter().flat_map(|route| [route.sending, route.other]);
-        let losses = keys.flatten().map(|key| socket::losses(&self.open[key].link.stream));
-        losses.fold(0, u32::wrapping_add)
-    }
-
-    fn report_disconnects(&mut self, now: Time, machine: &mut impl Machine) {
+    fn report_disconnects(&mut self, handle: &mut impl FnMut(LinkInput)) {
         for peer in self.disconnected.drain(..) {
-            machine.handle_disconnect(now, peer);
+            handle(LinkInput::Lost(peer));
         }
     }
 
-    fn queue(&mut self, peer: Peer, message: Message) {
+    pub fn queue(&mut self, peer: Peer, message: Message) {
         let waiting = self.recount(peer);
         let route = self.routes.entry(peer).or_default();
         if route.is_dialling && now() - mem::replace(&mut route.wanted, now()) >= FRESH_INTEREST {
@@ -320,10 +290,6 @@ impl Links {
     fn send_bulk(&mut self, key: Key, peer: Peer, payload: &[u8]) {
         let frames = mem::take(&mut self.routes.entry(peer).or_default().unsent);
         let (now, open) = (now(), &mut self.open[key]);
-        if let Some(shortcut) = &mut open.shortcut {
-            shortcut.handle_bulk(now);
-        }
-        self.ways.record(Way::Direct);
         if let Err(error) = open.send(now, &[&frames, payload], &mut self.scratch) {
             self.fail(key, &error);
         }
@@ -340,8 +306,11 @@ impl Links {
             self.close(key);
             return self.send(now, peer);
         }
-        let mut frames = mem::take(unsent);
-        if let Err(error) = self.send_on(now, key, &mut frames) {
+        let frames = mem::take(unsent);
+        if frames.is_empty() {
+            return true;
+        }
+        if let Err(error) = self.open[key].send(now, &[&frames], &mut self.scratch) {
             self.fail(key, &error);
         }
         self.keep_spare(frames);
@@ -356,12 +325,12 @@ impl Links {
         }
     }
 
-    fn dial(&mut self, peer: Peer, machine: &impl Machine) {
+    fn dial(&mut self, peer: Peer, address: Option<SocketAddr>) {
         let route = self.routes.entry(peer).or_default();
         if route.is_dialling {
             return;
         }
-        match machine.address_of(peer) {
+        match address {
             Some(address) => {
                 (route.is_dialling, route.wanted) = (true, now());
                 self.greeter.dial(Dial { peer, address, after: route.next_dial - now() });
@@ -401,13 +370,15 @@ impl Links {
         let serial = link.identity.serial;
         let key = self.open.insert(Open {
             link,
-            shortcut: None,
             since: now,
             is_unread: true,
             is_ending: false,
             unanswered: (0, now),
         });
         self.unread.push_back(key);
+        if Endpoint::uses_datagrams(self.me, peer) {
+            self.brief.push_back(key);
+        }
         let route = self.routes.entry(peer).or_default();
         route.other = match route.sending {
             Some(first) if now - self.open[first].since < CROSSING => Some(key),
@@ -416,8 +387,6 @@ impl Links {
         tracing::debug!(%peer, ?direction, "linked");
         if self.keyring.is_revoked(serial) {
             self.close(key);
-        } else if let Err(error) = self.offer_shortcut(key) {
-            self.fail(key, &error);
         }
         if !self.send(now, peer) {
             // Only a message that finds nothing waiting starts a dial.
@@ -426,11 +395,7 @@ impl Links {
         self.recount(peer);
     }
 
-    fn close_revoked(&mut self) {
-        let revocations = self.keyring.revocations();
-        if mem::replace(&mut self.revocations_seen, revocations) == revocations {
-            return;
-        }
+    pub fn close_revoked(&mut self) {
         let revoked =
             self.open.iter().filter(|(_, open)| self.keyring.is_revoked(open.link.identity.serial));
         for (key, peer) in revoked.map(|(key, open)| (key, open.link.peer)).collect::<Vec<_>>() {
@@ -452,6 +417,7 @@ impl Links {
         let link = self.open.remove(key).link;
         let peer = link.peer;
         self.unfinished -= link.unfinished();
+        self.brief.retain(|&brief| brief != key);
         self.unread.retain(|&unread| unread != key);
         self.ration.iter_mut().for_each(|ration| ration.forget(key));
         let route = self.routes.get_mut(&peer).expect("every link is on a route");

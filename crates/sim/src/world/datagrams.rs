@@ -1,0 +1,171 @@
+//! Runs the real transport between a process's machine and the network, where [`Spec::datagrams`]
+//! asks for it. The network then loses, repeats and delays sealed packets, and not whole messages.
+//!
+//! [`Spec::datagrams`]: super::Spec::datagrams
+
+use std::net::SocketAddr;
+
+use ballast_map::{Peer, Time};
+use ballast_transport::{Config, Counters, Endpoint, Sink};
+use ballast_wire::{Machine, Message};
+
+use super::process::Input;
+use super::spec::{address_of, peer_at};
+use super::{Cluster, Due};
+
+/// A datagram, or word that one found nobody listening.
+#[derive(Clone)]
+pub(super) struct Packet {
+    from: Peer,
+    to: Peer,
+    bytes: Vec<u8>,
+    is_returned: bool,
+}
+
+/// A process's end of the transport, and what that has sealed in this turn.
+pub(super) struct Transport {
+    endpoint: Endpoint,
+    sealed: Sealed,
+}
+
+struct Sealed {
+    max_datagram: usize,
+    datagrams: Vec<(SocketAddr, Vec<u8>)>,
+}
+
+impl Sink for Sealed {
+    fn max_datagram(&mut self, _: SocketAddr) -> usize {
+        self.max_datagram
+    }
+
+    fn reserve(&mut self, to: SocketAddr, len: usize) -> &mut [u8] {
+        &mut self.datagrams.push_mut((to, vec![0; len])).1
+    }
+}
+
+/// Stands in for the machine, so that the simulator sees every message that passes.
+#[derive(Default)]
+struct Tap {
+    inputs: Vec<Input>,
+    output: Option<(Peer, Message)>,
+    address: Option<SocketAddr>,
+}
+
+impl Machine for Tap {
+    fn handle_message(&mut self, _: Time, from: Peer, message: Message) {
+        self.inputs.push(Input::Message(from, message));
+    }
+
+    fn handle_disconnect(&mut self, _: Time, peer: Peer) {
+        self.inputs.push(Input::Disconnect(peer));
+    }
+
+    fn advance(&mut self, _: Time) {}
+
+    fn poll_timeout(&self) -> Time {
+        Time::NEVER
+    }
+
+    fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
+        self.output.take()
+    }
+
+    fn address_of(&self, _: Peer) -> Option<SocketAddr> {
+        self.address
+    }
+}
+
+impl Transport {
+    pub fn poll_timeout(&self) -> Time {
+        self.endpoint.poll_timeout()
+    }
+
+    /// Queues a message for a peer that is reached by datagrams.
+    pub fn send(&mut self, now: Time, output: (Peer, Message), address: Option<SocketAddr>) -> Option<(Peer, Message)> {
+        self.endpoint.poll_link_message(now, &mut Tap { inputs: Vec::new(), output: Some(output), address })
+    }
+}
+
+impl Cluster {
+    /// What the process's transport has done in its present life.
+    pub fn transport_counters(&self, peer: impl Into<Peer>) -> Counters {
+        let transport = self.processes[&peer.into()].transport.as_ref();
+        transport.map(|it| it.endpoint.counters()).unwrap_or_default()
+    }
+
+    pub(super) fn start_transport(&mut self, me: Peer) {
+        let Some(max_datagram) = self.spec.datagrams else { return };
+        let seed = (u128::from(self.dice.any()) << 64 | u128::from(self.dice.any())).to_le_bytes();
+        // The host's wall clock may have been set back by up to a minute.
+        let started = self.now.0 + self.dice.among(1..=60_000_000_000);
+        let endpoint = Endpoint::new(Config { me, seed, started });
+        let sealed = Sealed { max_datagram, datagrams: Vec::new() };
+        self.process(me).transport = Some(Box::new(Transport { endpoint, sealed }));
+    }
+
+    /// Replaces what the network has brought by what the transport makes of it.
+    pub(super) fn open_inbox(&mut self, me: Peer, local: Time) {
+        let process = self.processes.get_mut(&me).expect("it exists");
+        let Some(Transport { endpoint, sealed }) = process.transport.as_deref_mut() else { return };
+        let mut tap = Tap::default();
+        for input in process.inbox.drain(..) {
+            let seen = tap.inputs.len();
+            match input {
+                Input::Packet(Packet { bytes, is_returned: true, .. }) => {
+                    endpoint.handle_unreachable(local, &bytes, &mut tap);
+                }
+                Input::Packet(Packet { from, mut bytes, .. }) => {
+                    endpoint.handle_datagram(local, (address_of(from), &mut bytes), &mut tap, sealed);
+                    for input in &tap.inputs[seen..] {
+                        if let Input::Message(from, message) = input
+                            && !matches!(message, Message::Losses(_))
+                        {
+                            self.trace.message(self.now, *from, me, message, true);
+                        }
+                    }
+                }
+                Input::Message(from, message)
+                    if !Endpoint::uses_datagrams(from, me) || matches!(message, Message::Keys(_)) =>
+                {
+                    endpoint.handle_link_message(local, (from, 0), message, &mut tap);
+                }
+                Input::Disconnect(peer) => endpoint.handle_link_loss(local, peer, &mut tap),
+                other => tap.inputs.push(other),
+            }
+        }
+        endpoint.advance(local, &mut tap);
+        process.inbox = tap.inputs;
+    }
+
+    /// Sends what the transport has to say at the end of a turn.
+    pub(super) fn send_datagrams(&mut self, me: Peer, local: Time) {
+        let Some(Transport { endpoint, sealed }) = self.process(me).transport.as_deref_mut() else { return };
+        let linked = std::iter::from_fn(|| endpoint.poll_link_message(local, &mut Tap::default()));
+        let linked: Vec<_> = linked.collect();
+        endpoint.transmit(local, sealed);
+        for (address, bytes) in std::mem::take(&mut sealed.datagrams) {
+            self.send_packet(Packet { from: me, to: peer_at(address), bytes, is_returned: false });
+        }
+        linked.into_iter().for_each(|(to, message)| self.send(me, to, message));
+    }
+
+    fn send_packet(&mut self, packet: Packet) {
+        let (ends, len) = ((packet.from, packet.to), packet.bytes.len());
+        for time in self.network.carry_datagram(self.now, ends, len, &mut self.dice) {
+            self.agenda.add(time, Due::Packet(packet.clone()));
+        }
+    }
+
+    pub(super) fn land(&mut self, packet: Packet) {
+        let Packet { from, to, is_returned, .. } = packet;
+        if self.network.cut_on(from, to, "").is_some() {
+            return;
+        }
+        let receiver = self.process(to);
+        if receiver.is_up() {
+            self.give(to, Input::Packet(packet));
+        } else if receiver.powered && !is_returned {
+            self.send_packet(Packet { from: to, to: from, is_returned: true, ..packet });
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! From a node's secret to the seal on one datagram.
+//!
+//! ```text
+//! ticket = HMAC-SHA-256(secret, holder, the serial of its certificate)
+//! cipher = HMAC-SHA-256(ticket, direction, stream, packet number / 2^22)
+//! seal   = AES-128-GCM(cipher, nonce: packet number, associated data: header)
+//! ```
+//!
+//! A node derives any holder's ticket from the header, so it needs no handshake. No holder can
+//! derive another's, so none can speak for another. No nonce is used twice: an endpoint never
+//! begins the same stream again, and numbers rise within a stream. Should a restarted process with
+//! a wrong clock hit on an old stream's number, its packet numbers still start at random.
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
+use ballast_wire::keys::{Key, Secret};
+use zerocopy::IntoBytes;
+
+use crate::packet::{HEADER_LEN, Header, KeyId, Kind, Name, TAG_LEN};
+
+/// A cipher seals 2^22 datagrams at most, which is fewer bytes than TLS 1.3 allows AES-GCM.
+const ERA_BITS: u32 = 22;
+
+fn derive(key: &Key, context: &[&[u8]]) -> Key {
+    let mut mac = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, &key.0));
+    context.iter().for_each(|part| mac.update(part));
+    Key(*mac.sign().as_ref().first_chunk().expect("a digest is longer than a key"))
+}
+
+/// The key of the ticket that `secret` gives to `holder`.
+pub(crate) fn ticket_key(secret: &Secret, holder: Name, holder_serial: u64) -> Key {
+    derive(&secret.key, &[b"ticket", holder.as_bytes(), &holder_serial.to_le_bytes()])
+}
+
+/// Unpredictable numbers from a seed, so that a simulated run can be repeated.
+pub(crate) struct Random {
+    seed: Key,
+    drawn: u64,
+}
+
+impl Random {
+    pub fn new(seed: [u8; 16]) -> Self {
+        Self { seed: Key(seed), drawn: 0 }
+    }
+
+    pub fn key(&mut self) -> Key {
+        self.drawn += 1;
+        derive(&self.seed, &[b"random", &self.drawn.to_le_bytes()])
+    }
+
+    pub fn number(&mut self) -> u64 {
+        u64::from_le_bytes(*self.key().0.first_chunk().expect("a key has 16 bytes"))
+    }
+}
+
+/// A ticket's key, as one of its two ends holds it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct PairKey {
+    pub id: KeyId,
+    /// The kind of packet that this end seals with it.
+    pub seals: Kind,
+    /// The other end's certificate.
+    pub peer_serial: u64,
+    pub key: Key,
+}
+
+/// Seals or opens the packets of one era of one stream.
+pub(crate) struct Cipher {
+    scope: Scope,
+    key: LessSafeKey,
+}
+
+type Scope = (Kind, KeyId, u64, u64);
+
+fn scope(header: &Header) -> Scope {
+    (header.kind, header.key, header.stream.get(), header.number.get() >> ERA_BITS)
+}
+
+fn nonce(header: &Header) -> Nonce {
+    let mut nonce = [0; NONCE_LEN];
+    nonce[..size_of::<u64>()].copy_from_slice(header.number.as_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+impl Cipher {
+    pub fn new(ticket: &Key, header: &Header) -> Self {
+        let scope @ (kind, _, stream, era) = scope(header);
+        let key = derive(
+            ticket,
+            &[b"cipher", kind.as_bytes(), &stream.to_le_bytes(), &era.to_le_bytes()],
+        );
+        let key = UnboundKey::new(&AES_128_GCM, &key.0).expect("the key has 128 bits");
+        Self { scope, key: LessSafeKey::new(key) }
+    }
+
+    pub fn fits(&self, header: &Header) -> bool {
+        self.scope == scope(header)
+    }
+
+    /// Encrypts what follows the header, and fills in the tag at the end.
+    pub fn seal(&self, header: &Header, datagram: &mut [u8]) {
+        let end = datagram.len() - TAG_LEN;
+        let (front, tag_place) = datagram.split_at_mut(end);
+        let (clear, body) = front.split_at_mut(HEADER_LEN);
+        let tag = self.key.seal_in_place_separate_tag(nonce(header), Aad::from(clear), body);
+        tag_place.copy_from_slice(tag.expect("a datagram is short enough").as_ref());
+    }
+
+    /// Decrypts in place. Returns nothing if the datagram was forged or damaged.
+    pub fn open<'a>(&self, header: &Header, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (clear, sealed) = datagram.split_at_mut(HEADER_LEN);
+        Some(self.key.open_in_place(nonce(header), Aad::from(clear), sealed).ok()?)
+    }
+}

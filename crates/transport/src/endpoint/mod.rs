@@ -1,0 +1,257 @@
+//! One process's, or one lane's, end of the transport.
+//!
+//! In each turn the driver hands over what its links and its socket have brought, calls
+//! [`Endpoint::advance`], and advances the machine. It then drains [`Endpoint::poll_link_message`]
+//! into its links, and calls [`Endpoint::transmit`].
+
+mod receive;
+
+use std::collections::BTreeSet;
+
+use ballast_map::{Peer, Time};
+use ballast_wire::{Machine, Message, frame};
+
+use crate::cipher::Random;
+use crate::directory::Directory;
+use crate::expectation::expectation;
+use crate::keys::Keys;
+use crate::packet::Name;
+use crate::session::{Session, Shared};
+use crate::sessions::{Index, Sessions};
+use crate::{Counters, Sink, budget};
+
+/// What an [`Endpoint`] starts from.
+pub struct Config {
+    /// Whose end it is.
+    pub me: Peer,
+    /// Secret, and drawn at random for each start.
+    pub seed: [u8; 16],
+    /// Nanoseconds since 1970. A clock that has gone back costs each peer a round trip.
+    pub started: u64,
+}
+
+/// Carries a machine's messages to its peers: once, in order, or else with word of a disconnect.
+///
+/// The exceptions are those of [`budget`], and a message that only its receiver waits for, if a cut
+/// hides its loss for over a second. A peer that restarts may be given some messages again.
+pub struct Endpoint {
+    me: Peer,
+    started: u64,
+    keys: Keys,
+    directory: Directory,
+    sessions: Sessions,
+    shared: Shared,
+    next_warning: Time,
+    /// The head of the message that is being queued.
+    head: Vec<u8>,
+}
+
+impl Endpoint {
+    /// An endpoint that knows no peer yet.
+    pub fn new(Config { me, seed, started }: Config) -> Self {
+        let mut random = Random::new(seed);
+        let keys = Keys::new(me, &mut random);
+        let (round_trip, probes, counters) = Default::default();
+        Self {
+            me,
+            started: started.max(1),
+            keys,
+            directory: Directory::default(),
+            sessions: Sessions::default(),
+            shared: Shared { random, round_trip, probes, is_short_of_room: false, counters },
+            next_warning: Time(0),
+            head: Vec::new(),
+        }
+    }
+
+    /// Whether messages between the two travel as datagrams, and not over a link.
+    pub fn uses_datagrams(one: Peer, other: Peer) -> bool {
+        Name::of(one).is_some() && Name::of(other).is_some()
+    }
+
+    /// What it has done so far.
+    pub fn counters(&self) -> Counters {
+        Counters { handshakes: self.keys.handshakes, ..self.shared.counters }
+    }
+
+    /// The bytes that it holds for its peers, and of what they have sent.
+    pub fn held(&self) -> usize {
+        self.sessions.queued + self.sessions.unfinished
+    }
+
+    /// Takes a message from a link, whose other end showed the certificate `serial`.
+    pub fn handle_link_message(
+        &mut self,
+        now: Time,
+        (from, serial): (Peer, u64),
+        message: Message,
+        machine: &mut (impl Machine + ?Sized),
+    ) {
+        if let Peer::Monitor(monitor) = from {
+            self.keys.handle_monitor(monitor, serial);
+        }
+        match message {
+            Message::Keys(message) if matches!(self.me, Peer::Monitor(_)) => {
+                let answer = self.directory.handle(from, serial, message);
+                self.keys.out.extend(answer.map(|answer| (from, Message::Keys(answer))));
+            }
+            Message::Keys(message) => {
+                for node in self.keys.handle(from, serial, message) {
+                    if let Some(index) = self.sessions.find(node.into()) {
+                        self.sessions.touch(now, index, |_| {});
+                    }
+                }
+            }
+            _ if Self::uses_datagrams(self.me, from) => {}
+            message => {
+                self.shared.counters.delivered += 1;
+                machine.handle_message(now, from, message);
+            }
+        }
+    }
+
+    /// The link to `peer` was closed, or could not be made.
+    pub fn handle_link_loss(
+        &mut self,
+        now: Time,
+        peer: Peer,
+        machine: &mut (impl Machine + ?Sized),
+    ) {
+        self.directory.handle_link_loss(peer);
+        let was_last_hope = self.keys.handle_link_loss(peer);
+        if !Self::uses_datagrams(self.me, peer) {
+            return machine.handle_disconnect(now, peer);
+        }
+        match (self.sessions.find(peer), peer) {
+            (Some(index), _) if was_last_hope && self.session(index).key.is_none() => {
+                self.disconnect(now, index, machine);
+            }
+            (_, Peer::Node(node)) if was_last_hope => self.keys.cancel(node),
+            _ => {}
+        }
+    }
+
+    /// Refuses the holders of these certificates from now on.
+    pub fn revoke(
+        &mut self,
+        now: Time,
+        serials: &BTreeSet<u64>,
+        machine: &mut (impl Machine + ?Sized),
+    ) {
+        self.directory.revoke(serials);
+        self.keys.revoke(serials, &mut self.shared.random);
+        let has_ended = |session: &Session| {
+            let keys = [session.key, session.opener.as_ref().map(|(_, key)| *key)];
+            keys.iter().flatten().any(|key| !self.keys.is_valid(key))
+        };
+        let ended = self.sessions.iter().filter(|(_, session)| has_ended(session));
+        for index in ended.map(|(index, _)| index).collect::<Vec<_>>() {
+            self.disconnect(now, index, machine);
+        }
+    }
+
+    /// Runs the timers that are due. Call it after the inputs, which may have made them needless.
+    pub fn advance(&mut self, now: Time, machine: &mut (impl Machine + ?Sized)) {
+        while let Some(index) = self.sessions.pop_due(now) {
+            if self.sessions.touch(now, index, |session| session.is_hopeless(now)) {
+                self.disconnect(now, index, machine);
+            }
+        }
+        self.sessions.sweep(now);
+    }
+
+    /// When to take a turn if no input comes first.
+    pub fn poll_timeout(&self) -> Time {
+        if self.keys.out.is_empty() {
+            self.sessions.poll_timeout().min(self.keys.poll_timeout())
+        } else {
+            Time(0)
+        }
+    }
+
+    /// Takes what the machine has to say. Returns the next message that must go over a link, and
+    /// queues the others for [`Endpoint::transmit`].
+    pub fn poll_link_message(
+        &mut self,
+        now: Time,
+        machine: &mut (impl Machine + ?Sized),
+    ) -> Option<(Peer, Message)> {
+        while let Some((to, message)) = machine.poll_transmit() {
+            if !Self::uses_datagrams(self.me, to) {
+                return Some((to, message));
+            }
+            self.queue(now, to, message, machine);
+        }
+        self.keys.advance(now);
+        self.keys.out.pop_front()
+    }
+
+    /// Seals the datagrams that are due.
+    pub fn transmit(&mut self, now: Time, sink: &mut impl Sink) {
+        self.shared.is_short_of_room = self.sessions.queued > budget::max_queued(self.me) / 8;
+        self.sessions.serve_touched(|session| {
+            if let (None, Peer::Node(node)) = (session.key, session.peer)
+                && session.is_busy()
+            {
+                session.key = self.keys.ticket(node);
+            }
+            session.transmit(now, &mut self.shared, sink);
+        });
+    }
+
+    fn queue(&mut self, now: Time, to: Peer, message: Message, machine: &(impl Machine + ?Sized)) {
+        let index = self.sessions.find(to);
+        let is_in_touch =
+            index.is_some_and(|it| self.sessions.is_active(it) && !self.session(it).is_silent());
+        let address = if is_in_touch { None } else { machine.address_of(to) };
+        // A gateway can only be answered.
+        let is_reachable = address.is_some()
+            || index.map(|it| self.session(it)).is_some_and(|session| {
+                session.address.is_some() && (session.key.is_some() || matches!(to, Peer::Node(_)))
+            });
+        if !is_reachable {
+            return;
+        }
+        let index = self.open_session(index, to);
+        if !budget::admits(self.me, self.session(index).outgoing.held(), self.sessions.queued) {
+            self.shared.counters.dropped += 1;
+            return;
+        }
+        let expectation = expectation(&message);
+        self.head.clear();
+        match frame::encode_as(self.me, message, &mut self.head) {
+            Ok(payload) => self.sessions.touch(now, index, |session| {
+                session.address = address.or(session.address);
+                session.push(now, expectation, &self.head, payload);
+            }),
+            Err(error) => tracing::error!(peer = %to, %error, "a message was not sent"),
+        }
+        self.head.shrink_to(4096);
+    }
+
+    fn session(&self, index: Index) -> &Session {
+        self.sessions.get(index).expect("sessions are never removed")
+    }
+
+    /// The session with `peer`, which is at `index` if there is one already, ready for use.
+    fn open_session(&mut self, index: Option<Index>, peer: Peer) -> Index {
+        let Some(index) = index else {
+            let name = Name::of(self.me).expect("a monitor has no sessions");
+            let make = |index| Session::new(peer, (name, index), self.started, &mut self.shared);
+            return self.sessions.insert(make);
+        };
+        if !self.sessions.is_active(index) {
+            self.sessions.update(index, |session| session.wake(&self.shared));
+        }
+        index
+    }
+
+    fn disconnect(&mut self, now: Time, index: Index, machine: &mut (impl Machine + ?Sized)) {
+        let peer = self.session(index).peer;
+        self.sessions.touch(now, index, |session| session.close(&mut self.shared));
+        if let Peer::Node(node) = peer {
+            self.keys.cancel(node);
+        }
+        machine.handle_disconnect(now, peer);
+    }
+}

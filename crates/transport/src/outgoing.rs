@@ -1,0 +1,245 @@
+//! The stream of frames to one peer. Bytes are sent again only once the peer has shown them missing.
+//!
+//! ```text
+//! floor ≤ acked ≤ sent ≤ end
+//! ```
+//!
+//! Frames are kept whole, from `floor`, so that a peer which knows nothing of the stream can join it
+//! there. Payloads are shared with their messages, and copied only into datagrams.
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::ops::Range;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::cipher::Random;
+use crate::congestion::Congestion;
+use crate::packet::{Ack, distance, length};
+
+/// What a frame takes in memory beyond its bytes.
+const FRAME_COST: usize = size_of::<Frame>();
+
+struct Frame {
+    start: u64,
+    head: SmallVec<[u8; 128]>,
+    payload: Bytes,
+}
+
+impl Frame {
+    fn end(&self) -> u64 {
+        self.start + distance(self.head.len() + self.payload.len())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Outgoing {
+    pub stream: u64,
+    first_number: u64,
+    next_number: u64,
+    frames: VecDeque<Frame>,
+    acked: u64,
+    sent: u64,
+    end: u64,
+    /// The packets that are later than the latest that the peer has seen, by number.
+    flight: VecDeque<(u64, Range<u64>)>,
+    flight_bytes: usize,
+    /// Earlier ones that the peer holds beyond a gap, or may. It is free to drop them.
+    parked: Vec<(u64, Range<u64>)>,
+    lost: VecDeque<Range<u64>>,
+    latest_seen: u64,
+    congestion: Congestion,
+}
+
+/// What an acknowledgement has shown.
+#[derive(Default)]
+pub(crate) struct Verdict {
+    pub has_advanced: bool,
+    pub lost_packets: u32,
+}
+
+/// The bytes of the next packet.
+pub(crate) struct Piece {
+    pub range: Range<u64>,
+    pub is_repeat: bool,
+}
+
+fn len_of(range: &Range<u64>) -> usize {
+    length(range.end - range.start)
+}
+
+impl Outgoing {
+    pub fn new(stream: u64, random: &mut Random) -> Self {
+        let mut outgoing = Self::default();
+        outgoing.renumber(stream, random);
+        outgoing
+    }
+
+    /// Goes on as another stream.
+    pub fn renumber(&mut self, stream: u64, random: &mut Random) {
+        self.stream = stream;
+        self.first_number = (random.number() >> 2) + 1;
+        self.next_number = self.first_number;
+    }
+
+    /// Whether such a packet was sent. Nobody who has not seen one can guess its number.
+    pub fn has_sent(&self, stream: u64, number: u64) -> bool {
+        stream == self.stream && (self.first_number..self.next_number).contains(&number)
+    }
+
+    pub fn push(&mut self, head: &[u8], payload: Bytes) {
+        let frame = Frame { start: self.end, head: head.into(), payload };
+        self.end = frame.end();
+        self.frames.push_back(frame);
+    }
+
+    pub fn floor(&self) -> u64 {
+        self.frames.front().map_or(self.end, |frame| frame.start)
+    }
+
+    pub fn acked(&self) -> u64 {
+        self.acked
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    /// The memory that the frames take.
+    pub fn held(&self) -> usize {
+        length(self.end - self.floor()) + self.frames.len() * FRAME_COST
+    }
+
+    /// The bytes that wait to be sent, for the first time or again.
+    pub fn backlog(&self) -> usize {
+        length(self.end - self.sent) + self.lost.iter().map(len_of).sum::<usize>()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.sent < self.end || !self.lost.is_empty()
+    }
+
+    /// Whether so much is unacknowledged that the window could soon run out.
+    pub fn is_half_full(&self) -> bool {
+        length(self.sent - self.acked) >= self.congestion.window() / 2
+    }
+
+    /// Whether there are bytes to send that the window has room for.
+    pub fn can_send(&self) -> bool {
+        let window = self.congestion.window();
+        if self.lost.is_empty() {
+            self.sent < self.end && length(self.sent - self.acked) < window
+        } else {
+            self.flight_bytes < window
+        }
+    }
+
+    pub fn take_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number - 1
+    }
+
+    /// Takes up to `room` bytes for the packet `number`, lost ones first.
+    pub fn take_piece(&mut self, number: u64, room: usize) -> Piece {
+        let is_repeat = !self.lost.is_empty();
+        let all = self.lost.pop_front().unwrap_or(self.sent..self.end);
+        let range = all.start..all.end.min(all.start + distance(room));
+        if is_repeat && range.end < all.end {
+            self.lost.push_front(range.end..all.end);
+        }
+        self.sent = self.sent.max(range.end);
+        self.flight_bytes += len_of(&range);
+        self.flight.push_back((number, range.clone()));
+        Piece { range, is_repeat }
+    }
+
+    /// Fills `out` with the stream's bytes from `offset` on.
+    pub fn copy(&self, offset: u64, mut out: &mut [u8]) {
+        let first = self.frames.partition_point(|frame| frame.start <= offset) - 1;
+        let mut skip = length(offset - self.frames[first].start);
+        for part in self.frames.range(first..).flat_map(|frame| [&*frame.head, &*frame.payload]) {
+            let wanted = &part[skip.min(part.len())..];
+            skip -= part.len() - wanted.len();
+            let place = out.split_off_mut(..wanted.len().min(out.len())).expect("it is in range");
+            place.copy_from_slice(&wanted[..place.len()]);
+            if out.is_empty() {
+                break;
+            }
+        }
+    }
+
+    pub fn handle_ack(&mut self, ack: &Ack, packet_len: usize) -> Verdict {
+        let is_news = ack.latest > self.latest_seen || ack.received > self.acked;
+        let is_possible = ack.latest < self.next_number && ack.received <= self.end;
+        if ack.stream != self.stream || !is_news || !is_possible {
+            return Verdict::default();
+        }
+        let mut verdict = Verdict { has_advanced: ack.received > self.acked, lost_packets: 0 };
+        if verdict.has_advanced {
+            let (bytes, in_flight) = (ack.received - self.acked, self.sent - self.acked);
+            self.congestion.handle_delivery(length(bytes), length(in_flight), packet_len);
+            self.advance_to(ack.received);
+        }
+        self.latest_seen = self.latest_seen.max(ack.latest);
+        for (number, range) in take(&mut self.parked) {
+            self.settle(number, range, ack, packet_len, &mut verdict);
+        }
+        while let Some((number, range)) =
+            self.flight.pop_front_if(|(number, _)| *number <= ack.latest)
+        {
+            self.flight_bytes -= len_of(&range);
+            self.settle(number, range, ack, packet_len, &mut verdict);
+        }
+        verdict
+    }
+
+    fn advance_to(&mut self, acked: u64) {
+        (self.acked, self.sent) = (acked, self.sent.max(acked));
+        while self.frames.pop_front_if(|frame| frame.end() <= acked).is_some() {}
+        self.lost.retain_mut(|range| {
+            range.start = range.start.max(acked);
+            !range.is_empty()
+        });
+    }
+
+    /// Decides the fate of a packet that the peer would have seen by now.
+    fn settle(
+        &mut self,
+        number: u64,
+        range: Range<u64>,
+        ack: &Ack,
+        packet_len: usize,
+        verdict: &mut Verdict,
+    ) {
+        let range = range.start.max(self.acked)..range.end;
+        if range.is_empty() {
+            return;
+        }
+        let is_listed = ack.ranges.iter().any(|it| it.start <= range.start && range.end <= it.end);
+        let is_beyond_list =
+            ack.ranges.is_full() && ack.ranges.iter().all(|it| it.end <= range.start);
+        if is_listed || is_beyond_list {
+            return self.parked.push((number, range));
+        }
+        verdict.lost_packets += 1;
+        self.congestion.handle_loss(number, self.next_number, packet_len);
+        match self.lost.back_mut() {
+            Some(last) if last.end == range.start => last.end = range.end,
+            _ => self.lost.push_back(range),
+        }
+    }
+
+    /// The peer has forgotten the stream, so all that is held goes again.
+    pub fn rewind(&mut self) {
+        let Self { stream, first_number, next_number, frames, end, .. } = take(self);
+        *self = Self { stream, first_number, next_number, frames, end, ..Self::default() };
+        (self.acked, self.sent) = (self.floor(), self.floor());
+    }
+
+    /// Gives up all that is held, and frees its memory. The stream can go on afterwards.
+    pub fn clear(&mut self) {
+        self.frames = VecDeque::new();
+        self.rewind();
+    }
+}

@@ -1,0 +1,69 @@
+//! When to ask a peer what has become of a packet.
+//!
+//! Silence never causes bytes to be sent again, since it mostly means a queue or a pause. It causes
+//! a probe of a hundred bytes, whose answer lists exactly what is missing. Asking early is therefore
+//! cheap, and a budget keeps it so when everything is late.
+
+use std::time::Duration;
+
+use ballast_map::Time;
+
+/// How long an acknowledgement that is wanted soon waits for a packet to ride on.
+pub(crate) const ACK_DELAY: Duration = Duration::from_micros(250);
+const MIN_TIMEOUT: Duration = Duration::from_micros(600);
+/// Service resumes within this long of the end of a cut.
+const MAX_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// How long acknowledgements take, the peer's work included: RFC 6298's mean and deviation.
+#[derive(Clone, Copy)]
+pub(crate) struct RoundTrip {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl Default for RoundTrip {
+    fn default() -> Self {
+        Self { mean: MIN_TIMEOUT, deviation: MIN_TIMEOUT }
+    }
+}
+
+impl RoundTrip {
+    /// One very long wait was a pause or a cut, so it counts as only somewhat long.
+    pub fn record(&mut self, sample: Duration) {
+        let sample = sample.min(2 * self.timeout(0));
+        self.deviation = (3 * self.deviation + self.mean.abs_diff(sample)) / 4;
+        self.mean = (7 * self.mean + sample) / 8;
+    }
+
+    /// The wait before a probe, after so many have gone unanswered.
+    pub fn timeout(&self, unanswered: u8) -> Duration {
+        let first = (self.mean + 4 * self.deviation + ACK_DELAY).max(MIN_TIMEOUT);
+        (first * (1 << unanswered.min(10))).min(MAX_TIMEOUT)
+    }
+}
+
+/// Allows one probe for every few packets that await an acknowledgement, and a trickle besides.
+#[derive(Default)]
+pub(crate) struct ProbeBudget {
+    /// When all probes so far will have been paid for.
+    paid_at: Time,
+}
+
+impl ProbeBudget {
+    /// The trickle is one probe in this long.
+    const PRICE: Duration = Duration::from_millis(2);
+    const BURST: u32 = 64;
+    const PACKETS_FOR_EACH: u32 = 4;
+
+    pub fn earn(&mut self) {
+        self.paid_at = self.paid_at - Self::PRICE / Self::PACKETS_FOR_EACH;
+    }
+
+    pub fn spend(&mut self, now: Time) -> bool {
+        let is_allowed = self.paid_at - now < Self::PRICE * Self::BURST;
+        if is_allowed {
+            self.paid_at = self.paid_at.max(now) + Self::PRICE;
+        }
+        is_allowed
+    }
+}

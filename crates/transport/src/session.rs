@@ -1,0 +1,378 @@
+//! All that is known of one peer. It begins with the first message, in either direction, and takes
+//! no exchange to begin or to end.
+//!
+//! # Who notices a loss
+//!
+//! While a message that matters is on its way, one of the two ends is *watching*, and probes when it
+//! hears nothing. Usually that is the sender, until it has an acknowledgement. But an answer carries
+//! the acknowledgement of its question, so if the answer is lost the asker is still watching, and
+//! the answerer need not. A request and its reply are thus two packets, with no timer at the node.
+//! A receiver that knows of missing bytes watches too.
+//!
+//! No state makes a session deaf. A watcher probes until it is answered or gives up, any packet from
+//! the peer says where the peer stands, and a new message is sent whatever came before.
+
+use std::mem::take;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ballast_map::{Peer, Time};
+use ballast_wire::Message;
+use ballast_wire::frame::FrameError;
+use bytes::Bytes;
+
+use crate::cipher::{Cipher, PairKey, Random};
+use crate::expectation::Expectation;
+use crate::incoming::Incoming;
+use crate::outgoing::Outgoing;
+use crate::packet::{self, Ack, AckWanted, Body, Control, Header, Kind, MIN_DATAGRAM, Name};
+use crate::probing::{ACK_DELAY, ProbeBudget, RoundTrip};
+use crate::{Counters, Sink};
+
+/// A peer is given up after this long a silence, if this process was awake to probe it meanwhile.
+const GIVE_UP: (Duration, u8) = (Duration::from_secs(20), 20);
+/// A new message may mean that a cut has healed, so a silent peer is then probed this soon.
+const FRESH_INTEREST: Duration = Duration::from_millis(50);
+/// After so many losses in a row, with probes getting through, the path may be dropping long packets.
+const SUSPECT_LENGTH_AFTER: u8 = 6;
+const SHORT_PACKETS_FOR: Duration = Duration::from_secs(2);
+
+/// What the sessions of one endpoint share.
+pub(crate) struct Shared {
+    pub random: Random,
+    /// Of all peers together. A session starts from it.
+    pub round_trip: RoundTrip,
+    pub probes: ProbeBudget,
+    /// Answers are then acknowledged too, so that they need not be kept.
+    pub is_short_of_room: bool,
+    pub counters: Counters,
+}
+
+pub(crate) struct Session {
+    pub peer: Peer,
+    /// Our name, and this session's place in the endpoint.
+    label: (Name, u32),
+    pub address: Option<SocketAddr>,
+    pub key: Option<PairKey>,
+    sealer: Option<Cipher>,
+    pub opener: Option<(Cipher, PairKey)>,
+    pub outgoing: Outgoing,
+    pub incoming: Incoming,
+    /// Since the session was last idle or closed. Only then is the peer's restart news.
+    pub has_been_heard: bool,
+    /// Of the messages that have not been wholly sent.
+    has_question: bool,
+    has_statement: bool,
+    /// We watch until the stream is acknowledged up to here.
+    awaited: u64,
+    /// The peer is watching for an acknowledgement that no packet of ours has carried yet.
+    peer_is_watching: bool,
+    ack_at: Time,
+    probe_at: Time,
+    /// Probes since the peer was last heard.
+    unanswered: u8,
+    silent_since: Time,
+    round_trip: RoundTrip,
+    /// The offset whose acknowledgement is being timed, and since when.
+    timed: Option<(u64, Time)>,
+    packet_len: usize,
+    losses_in_a_row: u8,
+    short_packets_until: Time,
+    /// Rises whenever a packet is found to be lost, in either direction.
+    pub losses: u32,
+}
+
+impl Session {
+    pub fn new(peer: Peer, label: (Name, u32), stream: u64, shared: &mut Shared) -> Self {
+        Self {
+            peer,
+            label,
+            address: None,
+            key: None,
+            sealer: None,
+            opener: None,
+            outgoing: Outgoing::new(stream, &mut shared.random),
+            incoming: Incoming::new(peer, 0),
+            has_been_heard: false,
+            has_question: false,
+            has_statement: false,
+            awaited: 0,
+            peer_is_watching: false,
+            ack_at: Time::NEVER,
+            probe_at: Time::NEVER,
+            unanswered: 0,
+            silent_since: Time(0),
+            round_trip: shared.round_trip,
+            timed: None,
+            packet_len: MIN_DATAGRAM,
+            losses_in_a_row: 0,
+            short_packets_until: Time(0),
+            losses: 0,
+        }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.unanswered > 0
+    }
+
+    fn is_watching(&self) -> bool {
+        self.outgoing.acked() < self.awaited
+            || self.outgoing.has_backlog()
+            || self.incoming.is_incomplete()
+    }
+
+    /// Whether anything is under way.
+    pub fn is_busy(&self) -> bool {
+        self.is_watching() || self.ack_at != Time::NEVER
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.ack_at.min(self.probe_at)
+    }
+
+    /// Queues a frame.
+    pub fn push(&mut self, now: Time, expectation: Expectation, head: &[u8], payload: Bytes) {
+        self.has_question |= expectation == Expectation::Answer;
+        self.has_statement |= expectation == Expectation::Receipt;
+        self.outgoing.push(head, payload);
+        if self.is_silent() {
+            self.probe_at = self.probe_at.min(now + FRESH_INTEREST.max(self.round_trip.timeout(0)));
+        }
+    }
+
+    /// The peer has begun another stream, as it does after a restart.
+    pub fn follow(&mut self, stream: u64) {
+        if self.incoming.stream != 0 {
+            self.rewind();
+        }
+        self.incoming = Incoming::new(self.peer, stream);
+    }
+
+    /// The peer may have none of what is held for it.
+    pub fn rewind(&mut self) {
+        self.outgoing.rewind();
+        (self.has_statement, self.timed) = (self.outgoing.has_backlog(), None);
+    }
+
+    /// Takes a packet of the peer's present stream, which was sealed under `key`.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        (from, header, key): (SocketAddr, &Header, PairKey),
+        body: &Body,
+        shared: &mut Shared,
+        deliver: impl FnMut(Message),
+    ) -> Result<(), FrameError> {
+        let was_incomplete = self.incoming.is_incomplete();
+        let arrival = self.incoming.accept(&body.control, body.data, deliver)?;
+        if was_incomplete && arrival.has_advanced {
+            self.probe_at = Time::NEVER;
+        }
+        // A packet that is late, or replayed, says nothing about the present.
+        if header.number.get() <= self.incoming.latest {
+            return Ok(());
+        }
+        (self.incoming.latest, self.has_been_heard) = (header.number.get(), true);
+        (self.address, self.unanswered, self.silent_since) = (Some(from), 0, now);
+        if key.seals == Kind::FromIssuer {
+            self.key = Some(key);
+        }
+        self.handle_ack(now, &body.ack, shared);
+        let wanted = body.control.ack_wanted;
+        self.peer_is_watching |= wanted != AckWanted::No && arrival.has_advanced;
+        self.losses = self.losses.wrapping_add(arrival.shows_loss.into());
+        if wanted == AckWanted::Now || arrival.shows_loss {
+            self.ack_at = now;
+        } else if wanted == AckWanted::Soon {
+            self.ack_at = self.ack_at.min(now + ACK_DELAY);
+        }
+        Ok(())
+    }
+
+    fn handle_ack(&mut self, now: Time, ack: &Ack, shared: &mut Shared) {
+        if ack.stream > self.outgoing.stream && ack.stream < u64::MAX / 2 {
+            // An earlier life had a clock that was ahead of ours.
+            self.outgoing.renumber(ack.stream + 1, &mut shared.random);
+            return self.rewind();
+        }
+        let verdict = self.outgoing.handle_ack(ack, self.packet_len);
+        if verdict.has_advanced {
+            (self.probe_at, self.losses_in_a_row) = (Time::NEVER, 0);
+        }
+        if verdict.lost_packets > 0 {
+            self.losses = self.losses.wrapping_add(verdict.lost_packets);
+            (self.probe_at, self.timed) = (Time::NEVER, None);
+            self.losses_in_a_row = self.losses_in_a_row.saturating_add(1);
+            if self.losses_in_a_row >= SUSPECT_LENGTH_AFTER {
+                self.short_packets_until = now + SHORT_PACKETS_FOR;
+            }
+        }
+        if let Some((_, since)) = self.timed.take_if(|(offset, _)| self.outgoing.acked() >= *offset)
+        {
+            self.round_trip.record(now - since);
+            shared.round_trip.record(now - since);
+        }
+    }
+
+    /// Whether the peer has been silent for so long that it should be given up.
+    pub fn is_hopeless(&self, now: Time) -> bool {
+        now >= self.probe_at && now - self.silent_since >= GIVE_UP.0 && self.unanswered >= GIVE_UP.1
+    }
+
+    /// Sends what is due, and sets the timer for the next probe.
+    pub fn transmit(&mut self, now: Time, shared: &mut Shared, sink: &mut impl Sink) {
+        let is_overdue = now >= self.probe_at && self.is_watching();
+        if is_overdue {
+            self.unanswered = self.unanswered.saturating_add(1);
+            self.probe_at = now + self.round_trip.timeout(self.unanswered);
+        }
+        if let Some(route) = self.address.zip(self.key) {
+            self.send_backlog(now, route, shared, sink);
+            let is_probing = is_overdue && shared.probes.spend(now);
+            shared.counters.probes += u64::from(is_probing);
+            if is_probing || now >= self.ack_at {
+                let wanted = if is_probing { AckWanted::Now } else { AckWanted::No };
+                self.send_ack(route, wanted, shared, sink);
+                (self.ack_at, self.peer_is_watching) = (Time::NEVER, false);
+            }
+        } else {
+            self.ack_at = Time::NEVER;
+        }
+        if !self.is_watching() {
+            self.probe_at = Time::NEVER;
+        } else if self.probe_at == Time::NEVER {
+            (self.probe_at, self.silent_since) = (now + self.round_trip.timeout(0), now);
+        }
+    }
+
+    fn send_backlog(
+        &mut self,
+        now: Time,
+        route: (SocketAddr, PairKey),
+        shared: &mut Shared,
+        sink: &mut impl Sink,
+    ) {
+        if !self.outgoing.can_send() {
+            return;
+        }
+        let ack = self.incoming.ack();
+        let overhead = packet::overhead(&ack);
+        if now < self.short_packets_until {
+            self.packet_len = MIN_DATAGRAM;
+        } else if overhead + self.outgoing.backlog() > MIN_DATAGRAM {
+            self.packet_len = sink.max_datagram(route.0);
+        }
+        let is_covered = take(&mut self.peer_is_watching) && !shared.is_short_of_room;
+        let mut has_sequel = true;
+        while has_sequel {
+            let number = self.outgoing.take_number();
+            let piece = self.outgoing.take_piece(number, self.packet_len - overhead);
+            has_sequel = self.outgoing.can_send();
+            let ack_wanted = if piece.is_repeat || self.outgoing.is_half_full() {
+                AckWanted::Now
+            } else if has_sequel {
+                AckWanted::No
+            } else {
+                self.last_ack_wanted(is_covered)
+            };
+            if ack_wanted != AckWanted::No {
+                self.awaited = self.awaited.max(piece.range.end);
+                self.timed.get_or_insert((piece.range.end, now));
+                shared.probes.earn();
+            }
+            let control = Control {
+                ack_wanted,
+                has_sequel: has_sequel && !piece.is_repeat,
+                offset: piece.range.start.into(),
+                floor: self.outgoing.floor().into(),
+            };
+            let len = overhead + packet::length(piece.range.end - piece.range.start);
+            self.seal(sink.reserve(route.0, len), route.1, number, &control, &ack);
+            shared.counters.sent += 1;
+            shared.counters.resent += u64::from(piece.is_repeat);
+        }
+        self.ack_at = Time::NEVER;
+        if !self.outgoing.has_backlog() {
+            (self.has_question, self.has_statement) = (false, false);
+        }
+    }
+
+    /// What the last packet of a burst asks for. The peer is watching for it if it `is_covered`.
+    fn last_ack_wanted(&self, is_covered: bool) -> AckWanted {
+        if self.has_question {
+            AckWanted::WithAnswer
+        } else if self.has_statement && !is_covered {
+            AckWanted::Soon
+        } else {
+            AckWanted::No
+        }
+    }
+
+    /// Sends a packet with no bytes of the stream.
+    pub fn send_ack(
+        &mut self,
+        (address, key): (SocketAddr, PairKey),
+        ack_wanted: AckWanted,
+        shared: &mut Shared,
+        sink: &mut impl Sink,
+    ) {
+        let (offset, floor) = (self.outgoing.sent().into(), self.outgoing.floor().into());
+        let control = Control { ack_wanted, has_sequel: false, offset, floor };
+        let (number, ack) = (self.outgoing.take_number(), self.incoming.ack());
+        self.seal(sink.reserve(address, packet::overhead(&ack)), key, number, &control, &ack);
+        shared.counters.sent += 1;
+    }
+
+    fn seal(
+        &mut self,
+        datagram: &mut [u8],
+        key: PairKey,
+        number: u64,
+        control: &Control,
+        ack: &Ack,
+    ) {
+        let header = Header {
+            kind: key.seals,
+            sender: self.label.0,
+            session: self.label.1.into(),
+            key: key.id,
+            stream: self.outgoing.stream.into(),
+            number: number.into(),
+        };
+        let data = packet::begin(datagram, &header, control, ack);
+        if !data.is_empty() {
+            self.outgoing.copy(control.offset.get(), data);
+        }
+        self.sealer.take_if(|cipher| !cipher.fits(&header));
+        self.sealer.get_or_insert_with(|| Cipher::new(&key.key, &header)).seal(&header, datagram);
+    }
+
+    /// Drops all that is queued. The next message begins another stream, which tells the peer.
+    pub fn close(&mut self, shared: &mut Shared) {
+        self.outgoing = Outgoing::new(self.outgoing.stream + 1, &mut shared.random);
+        self.has_been_heard = false;
+        self.incoming.shed();
+        (self.awaited, self.has_question, self.has_statement) = (0, false, false);
+        (self.ack_at, self.probe_at, self.unanswered) = (Time::NEVER, Time::NEVER, 0);
+        (self.key, self.opener, self.timed, self.peer_is_watching) = (None, None, None, false);
+    }
+
+    /// Frees all but what is needed to answer the peer later, and to know a replay. Returns whether
+    /// it could: not while anything is under way.
+    pub fn go_idle(&mut self) -> bool {
+        if self.is_busy() {
+            return false;
+        }
+        self.has_been_heard = false;
+        self.outgoing.clear();
+        (self.sealer, self.opener, self.timed) = (None, None, None);
+        // A newer ticket may have come by the next message.
+        self.key.take_if(|key| key.seals == Kind::FromHolder);
+        true
+    }
+
+    /// The session is about to be used after a rest, so what it knew of the path is out of date.
+    pub fn wake(&mut self, shared: &Shared) {
+        self.round_trip = shared.round_trip;
+    }
+}

@@ -1,0 +1,194 @@
+//! What arrives, how soon, and at what cost.
+
+use ballast_map::Peer;
+use ballast_transport::{MAX_DATAGRAM, budget};
+use ballast_wire::Message;
+use rand::Rng;
+
+use crate::rig::{MONITOR, Rig, Weather, lane, millis, node, pong};
+
+const LANE: Peer = lane(1, 0);
+const A: Peer = node(1);
+const B: Peer = node(2);
+
+pub fn bulk(fill: u8, len: usize) -> Message {
+    Message::Consensus(vec![fill; len].into())
+}
+
+/// The lane has its tickets and has timed the path, and nothing is under way.
+fn acquainted() -> Rig {
+    let mut rig = Rig::new(1, &[LANE, A, B]);
+    (0..30).for_each(|_| _ = rig.ping(LANE, A));
+    rig.log.clear();
+    [LANE, A].into_iter().for_each(|peer| _ = rig.received(peer));
+    rig
+}
+
+#[test]
+fn a_first_request_and_its_answer_are_two_packets_and_no_handshake() {
+    let mut rig = acquainted();
+    assert!(rig.ping(LANE, B) <= 3 * crate::rig::ONE_WAY);
+    rig.run_for(millis(60_000));
+    assert_eq!((rig.log.len(), rig.counters(LANE).handshakes), (2, 0));
+}
+
+#[test]
+fn any_lost_packet_of_an_exchange_costs_about_a_millisecond() {
+    for doomed in [vec![0], vec![1], vec![0, 1], vec![1, 2], vec![1, 3], vec![1, 4]] {
+        let mut rig = acquainted();
+        rig.doomed.extend(&doomed);
+        let took = rig.ping(LANE, A);
+        assert!(took < millis(if doomed.len() == 1 { 1 } else { 3 }) + millis(1) / 10, "{doomed:?}: {took:?}");
+        assert_eq!(rig.received(A).len(), 1);
+    }
+}
+
+#[test]
+fn the_lost_end_of_a_long_answer_is_noticed_by_the_asker() {
+    let mut rig = acquainted();
+    rig.send(LANE, A, Message::Ping { token: 1 });
+    rig.run_for(crate::rig::ONE_WAY / 2);
+    rig.host(A).is_paused = true;
+    rig.run_for(crate::rig::ONE_WAY);
+    rig.send(A, LANE, bulk(1, 4096));
+    rig.host(A).is_paused = false;
+    rig.doomed.insert(4);
+    rig.run_for(millis(2));
+    assert_eq!(rig.received(LANE), [bulk(1, 4096), pong(1)]);
+    assert_eq!(rig.counters(A).resent, 1);
+}
+
+#[test]
+fn a_peer_that_is_only_slow_is_sent_nothing_twice() {
+    let mut rig = acquainted();
+    rig.host(A).is_paused = true;
+    (0..200).for_each(|fill| rig.send(LANE, A, bulk(fill, 4096)));
+    rig.run_for(millis(10_000));
+    rig.host(A).is_paused = false;
+    rig.run_for(millis(10));
+    assert_eq!(rig.received(A).len(), 200);
+    let counters = rig.counters(LANE);
+    assert!(counters.resent == 0 && counters.probes < 40, "{counters:?}");
+}
+
+#[test]
+fn a_storm_loses_and_reorders_nothing_and_leaves_nobody_deaf() {
+    for seed in 0..150 {
+        let mut rig = Rig::new(seed, &[A, B]);
+        rig.mtu = [1472, 8972, MAX_DATAGRAM][rig.random.random_range(0..3)];
+        let mut sent = [Vec::new(), Vec::new()];
+        for fill in 0..120 {
+            if fill % 20 == 0 {
+                let mut share = || [0.0, 0.02, 0.3, 0.9][rig.random.random_range(0..4)];
+                rig.weather = Weather { lost: share(), duplicated: share(), late: share(), longest: None };
+            }
+            let side = rig.random.random_range(0..2);
+            let message = bulk(fill, [9, 4200, 70_000][rig.random.random_range(0..3)]);
+            sent[side].push(message.clone());
+            rig.send([A, B][side], [B, A][side], message);
+            let pause = millis([0, 0, 1, 8][rig.random.random_range(0..4)]) / 3;
+            rig.run_for(pause);
+        }
+        rig.weather = Weather::default();
+        rig.run_for(millis(500));
+        assert!([rig.received(B), rig.received(A)] == sent, "seed {seed}");
+        assert_eq!(rig.host(A).notes.disconnected, []);
+        let before = rig.log.len();
+        rig.run_for(millis(5000));
+        assert_eq!(rig.log.len(), before, "seed {seed}: an idle pair is silent");
+    }
+}
+
+#[test]
+fn no_mix_of_cuts_pauses_and_restarts_leaves_anybody_deaf() {
+    for seed in 0..300 {
+        let peers = [A, B, LANE];
+        let mut rig = Rig::new(seed, &peers);
+        for fill in 0..60 {
+            let peer = peers[rig.random.random_range(0..3)];
+            let to = if peer == A { B } else { A };
+            match rig.random.random_range(0..12) {
+                0 => rig.start(peer),
+                1 => rig.start_at(peer, 1 + u64::from(fill)),
+                2 => rig.host(peer).is_paused ^= true,
+                3 => rig.host(MONITOR).is_paused ^= true,
+                4 | 5 => {
+                    let mut share = || [0.0, 0.3, 0.9, 1.0][rig.random.random_range(0..4)];
+                    rig.weather = Weather { lost: share(), duplicated: share() / 4.0, late: share(), longest: None };
+                }
+                6..9 => rig.send(peer, to, Message::Ping { token: 0 }),
+                _ => rig.send(peer, to, bulk(fill, 20_000)),
+            }
+            let pause = millis([0, 1, 30, 1500, 25_000][rig.random.random_range(0..5)]);
+            rig.run_for(pause);
+        }
+        rig.weather = Weather::default();
+        peers.iter().for_each(|peer| rig.host(*peer).is_paused = false);
+        rig.run_for(millis(30));
+        for (from, to) in [(A, B), (B, A), (LANE, A), (LANE, B)] {
+            let took = rig.ping(from, to);
+            assert!(took < millis(600), "seed {seed}: {took:?}");
+        }
+    }
+}
+
+#[test]
+fn a_death_is_reported_at_once_and_the_successor_is_reached() {
+    let mut rig = acquainted();
+    rig.hosts.remove(&A);
+    rig.send(LANE, A, pong(1));
+    rig.run_for(2 * crate::rig::ONE_WAY);
+    assert_eq!(rig.host(LANE).notes.disconnected, [A]);
+    rig.start(A);
+    rig.run_for(millis(1));
+    assert!(rig.ping(LANE, A) < millis(1));
+    assert_eq!((rig.received(A).len(), rig.counters(LANE).handshakes), (1, 0));
+}
+
+#[test]
+fn a_restart_that_nobody_saw_loses_no_message_and_raises_no_alarm() {
+    let mut rig = acquainted();
+    rig.run_for(millis(2000));
+    rig.take_turn(LANE);
+    rig.start(A);
+    assert!(rig.ping(LANE, A) < millis(1));
+    assert_eq!(rig.host(LANE).notes.disconnected, []);
+}
+
+#[test]
+fn a_peer_that_stays_silent_is_given_up_and_its_queue_is_freed() {
+    let mut rig = acquainted();
+    rig.weather.lost = 1.0;
+    (0..100).for_each(|_| rig.send(LANE, A, bulk(1, 1_000_000)));
+    rig.run_for(millis(19_000));
+    assert!(rig.host(LANE).endpoint.held() < budget::max_queued(LANE) * 6 / 10);
+    assert_eq!(rig.host(LANE).notes.disconnected, []);
+    rig.run_for(millis(2000));
+    assert_eq!(rig.host(LANE).notes.disconnected, [A]);
+    assert_eq!(rig.host(LANE).endpoint.held(), 0);
+}
+
+#[test]
+fn a_path_that_silently_drops_long_packets_is_used_with_short_ones() {
+    let mut rig = acquainted();
+    (rig.mtu, rig.weather.longest) = (8972, Some(1472));
+    rig.send(LANE, A, bulk(1, 200_000));
+    rig.run_for(millis(20));
+    assert_eq!(rig.received(A).len(), 1);
+}
+
+#[test]
+fn without_monitors_keys_are_asked_of_the_nodes_in_steps() {
+    let nodes: Vec<_> = (1..=100).map(node).collect();
+    let mut rig = Rig::new(1, &[&nodes[..], &[LANE]].concat());
+    rig.host(MONITOR).is_paused = true;
+    for peer in &nodes {
+        rig.host(*peer).is_paused = true;
+        rig.send(LANE, *peer, Message::Ping { token: 1 });
+    }
+    rig.run_for(millis(60));
+    assert_eq!(rig.counters(LANE).handshakes, 16);
+    nodes.iter().for_each(|peer| rig.host(*peer).is_paused = false);
+    rig.run_for(millis(5));
+    assert_eq!((rig.received(LANE).len(), rig.counters(LANE).handshakes), (100, 100));
+}

@@ -1,0 +1,5 @@
+//! The transport's logic, with no sockets.
+
+mod delivery;
+mod rig;
+mod trust;
