@@ -62,7 +62,8 @@ fn a_lane_is_answered_on_the_link_that_it_opened() {
 #[test]
 fn a_sender_that_has_had_its_ration_waits_and_loses_nothing() {
     let authority = authority();
-    let (mut lane, mut reader) = (holder(&authority, Role::Gateway, 3), Host::node(&authority, 1));
+    let [mut lane, mut reader] =
+        [Role::Gateway, Role::Monitor].map(|role| holder(&authority, role, 0));
     reader.reactor.ration(1 << 20);
     let start = std::time::Instant::now();
     (0..32).for_each(|fill| lane.send(&reader, bulk(fill, 64 << 10)));
@@ -137,10 +138,11 @@ fn a_person_gets_no_link() {
 #[test]
 fn a_gateway_cannot_boot_under_another_name() {
     let authority = authority();
-    let (mut gateway, mut node) = (holder(&authority, Role::Gateway, 0), Host::node(&authority, 1));
+    let [mut gateway, mut monitor] =
+        [Role::Gateway, Role::Monitor].map(|role| holder(&authority, role, 0));
     let boot = FromGateway::Boot { nonce: 1, name: "gateway-6".into(), replaces: None };
-    gateway.send(&node, Message::FromGateway(boot));
-    assert_refused(&mut gateway, &mut node);
+    gateway.send(&monitor, Message::FromGateway(boot));
+    assert_refused(&mut gateway, &mut monitor);
 }
 
 #[test]

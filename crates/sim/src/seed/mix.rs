@@ -112,6 +112,7 @@ fn draw_spec(dice: &mut Dice, slots: u32) -> Spec {
         save: latency(dice, micros(100), millis(8)),
         link: latency(dice, micros(20), millis(2)),
         cpu: Cpu { wake: latency(dice, micros(5), micros(320)), each_input: micros(2) },
+        datagrams: None,
     }
 }
 

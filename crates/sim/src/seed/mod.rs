@@ -37,10 +37,16 @@ pub struct Report {
     pub reached: BTreeMap<String, u64>,
 }
 
+/// This seed and all higher ones run the real transport: see [`Spec::datagrams`](crate::world::Spec).
+pub const FIRST_DATAGRAM_SEED: u64 = 1_000_000_000_000;
+
 /// Panics if the seed breaks an invariant.
 pub fn run(seed: u64, mut trace: Trace) -> Report {
     let mut dice = Dice::new(seed);
-    let mix = Mix::draw(&mut dice);
+    let mut mix = Mix::draw(&mut dice);
+    if seed >= FIRST_DATAGRAM_SEED {
+        mix.spec.datagrams = Some(dice.pick(&[1472, 8972, ballast_transport::MAX_DATAGRAM]));
+    }
     trace.note(Time(0), format_args!("{mix:?}"));
     let mut cluster = Cluster::new(mix.spec.clone(), trace);
     cluster.settle();

@@ -81,8 +81,14 @@ impl Transport {
     }
 
     /// Queues a message for a peer that is reached by datagrams.
-    pub fn send(&mut self, now: Time, output: (Peer, Message), address: Option<SocketAddr>) -> Option<(Peer, Message)> {
-        self.endpoint.poll_link_message(now, &mut Tap { inputs: Vec::new(), output: Some(output), address })
+    pub fn send(
+        &mut self,
+        now: Time,
+        output: (Peer, Message),
+        address: Option<SocketAddr>,
+    ) -> Option<(Peer, Message)> {
+        self.endpoint
+            .poll_link_message(now, &mut Tap { inputs: Vec::new(), output: Some(output), address })
     }
 }
 
@@ -115,7 +121,12 @@ impl Cluster {
                     endpoint.handle_unreachable(local, &bytes, &mut tap);
                 }
                 Input::Packet(Packet { from, mut bytes, .. }) => {
-                    endpoint.handle_datagram(local, (address_of(from), &mut bytes), &mut tap, sealed);
+                    endpoint.handle_datagram(
+                        local,
+                        (address_of(from), &mut bytes),
+                        &mut tap,
+                        sealed,
+                    );
                     for input in &tap.inputs[seen..] {
                         if let Input::Message(from, message) = input
                             && !matches!(message, Message::Losses(_))
@@ -125,7 +136,8 @@ impl Cluster {
                     }
                 }
                 Input::Message(from, message)
-                    if !Endpoint::uses_datagrams(from, me) || matches!(message, Message::Keys(_)) =>
+                    if !Endpoint::uses_datagrams(from, me)
+                        || matches!(message, Message::Keys(_)) =>
                 {
                     endpoint.handle_link_message(local, (from, 0), message, &mut tap);
                 }
@@ -139,7 +151,9 @@ impl Cluster {
 
     /// Sends what the transport has to say at the end of a turn.
     pub(super) fn send_datagrams(&mut self, me: Peer, local: Time) {
-        let Some(Transport { endpoint, sealed }) = self.process(me).transport.as_deref_mut() else { return };
+        let Some(Transport { endpoint, sealed }) = self.process(me).transport.as_deref_mut() else {
+            return;
+        };
         let linked = std::iter::from_fn(|| endpoint.poll_link_message(local, &mut Tap::default()));
         let linked: Vec<_> = linked.collect();
         endpoint.transmit(local, sealed);

@@ -66,6 +66,7 @@ impl Cluster {
             _ => unreachable!("a process has the role of its peer"),
         }
         process.keep_marker();
+        self.start_transport(peer);
         self.wake(peer, self.now);
         if let Peer::Node(id) = peer {
             check::recovered(self, id);
@@ -199,6 +200,7 @@ impl Cluster {
         process.life += 1;
         (process.paused, process.leaving) = (false, false);
         process.inbox.clear();
+        process.transport = None;
         match &mut process.role {
             Role::Node { machine, disk } => {
                 *machine = None;

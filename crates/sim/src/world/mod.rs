@@ -6,6 +6,7 @@
 mod admin;
 mod agenda;
 mod clock;
+mod datagrams;
 mod dice;
 mod disk;
 mod faults;
@@ -83,6 +84,7 @@ pub enum Notice {
 enum Due {
     Turn(Peer),
     Arrival(Parcel),
+    Packet(datagrams::Packet),
     Reset { at: Peer, life: u64, by: Peer },
     Io { node: NodeId, life: u64, id: IoId, fails: bool },
     Saved { monitor: MonitorId, life: u64 },
@@ -253,6 +255,7 @@ impl Cluster {
         match due {
             Due::Turn(peer) => self.take_turn(peer),
             Due::Arrival(parcel) => self.arrive(parcel),
+            Due::Packet(packet) => self.land(packet),
             Due::Reset { at, life, by } => self.reset_link(at, life, by),
             Due::Io { node, life, id, fails } => self.finish_io(node, life, id, fails),
             Due::Saved { monitor, life } => self.finish_save(monitor, life),

@@ -87,6 +87,8 @@ struct Socket {
     receiving: Pipe,
     /// The open links, with when the last message sent on each arrives.
     links: BTreeMap<Peer, Time>,
+    /// When the last datagram for each peer arrives.
+    last_datagrams: FxHashMap<Peer, Time>,
 }
 
 pub struct Network {
@@ -166,6 +168,29 @@ impl Network {
         if losses > 0 {
             *self.losses.entry(pair(from, to)).or_default() += losses;
         }
+        self.weather.mistreat(due, dice)
+    }
+
+    /// The same for a datagram, which is gone if a port loses it.
+    pub(super) fn carry_datagram(
+        &mut self,
+        now: Time,
+        (from, to): (Peer, Peer),
+        bytes: usize,
+        dice: &mut Dice,
+    ) -> ArrayVec<Time, 2> {
+        let path = self.paths.get(&pair(from, to)).copied().unwrap_or_default();
+        let ports = [self.socket(from).port, path, self.socket(to).port];
+        if ports.iter().any(|port| dice.chance(port.packet_loss)) {
+            return ArrayVec::new();
+        }
+        let delay = self.latency.draw(dice) + ports.iter().map(|port| port.delay).sum::<Duration>();
+        let received = self.socket(to).receiving.pass(now, bytes, ports[2].bytes_per_second);
+        let sender = self.socket(from);
+        let sent = sender.sending.pass(now, bytes, ports[0].bytes_per_second);
+        let last = sender.last_datagrams.entry(to).or_default();
+        *last = (sent.max(received) + delay).max(*last);
+        let due = *last;
         self.weather.mistreat(due, dice)
     }
 

@@ -10,6 +10,7 @@ use ballast_store::testing::SimDisk;
 use ballast_wire::{Machine, Marker, Message};
 
 use super::clock::Clock;
+use super::datagrams::{Packet, Transport};
 use super::{Ailment, Cluster, Cpu, Disk, Due, Spec};
 use crate::check;
 
@@ -29,6 +30,7 @@ pub(super) struct Process {
     /// In the host's memory, which outlives the process but not a power cut.
     pub marker: Option<Marker>,
     pub inbox: Vec<Input>,
+    pub transport: Option<Box<Transport>>,
     next_turn: Time,
     busy_until: Time,
     cpu_time: std::time::Duration,
@@ -63,6 +65,7 @@ pub(super) struct SaveHealth {
 
 pub(super) enum Input {
     Message(Peer, Message),
+    Packet(Packet),
     Disconnect(Peer),
     Io(IoId, IoResult),
     Saved,
@@ -97,6 +100,7 @@ impl Process {
             powered: true,
             marker: None,
             inbox: Vec::new(),
+            transport: None,
             next_turn: Time::NEVER,
             busy_until: Time(0),
             cpu_time: Default::default(),
@@ -200,6 +204,8 @@ impl Cluster {
         if let Role::Node { machine: Some(node), .. } = &mut process.role {
             node.handle_cpu_time(process.cpu_time);
         }
+        self.open_inbox(peer, local);
+        let process = self.process(peer);
         for input in process.inbox.drain(..) {
             process.role.handle(local, input);
         }
@@ -210,13 +216,15 @@ impl Cluster {
             Peer::Monitor(id) => self.serve_monitor(id, local),
             Peer::Gateway(id) => self.serve_guests(id),
         }
-        self.transmit(peer);
+        self.transmit(peer, local);
         self.end_turn(peer, local, inputs);
     }
 
     fn end_turn(&mut self, peer: Peer, local: Time, inputs: u32) {
         let process = self.process(peer);
         let timeout = process.role.machine().expect("it is up").poll_timeout();
+        let timeout =
+            process.transport.as_ref().map_or(timeout, |it| timeout.min(it.poll_timeout()));
         let is_idle = inputs == 0 && timeout <= local;
         process.idle_turns = if is_idle { process.idle_turns + 1 } else { 0 };
         assert!(process.idle_turns < MOST_IDLE_TURNS, "{peer} spins");

@@ -31,6 +31,9 @@ pub struct Spec {
     /// One way.
     pub link: Latency,
     pub cpu: Cpu,
+    /// Gateways and nodes run the real transport, with datagrams up to this long. Without it the
+    /// network carries whole messages, and can mistreat them in ways that the transport would hide.
+    pub datagrams: Option<usize>,
 }
 
 /// How a process is scheduled.
@@ -59,6 +62,7 @@ impl Default for Spec {
             save: Latency::around(micros(500)),
             link: Latency::around(micros(50)),
             cpu: Cpu { wake: Latency::around(micros(20)), each_input: micros(2) },
+            datagrams: None,
         }
     }
 }
@@ -139,7 +143,14 @@ pub fn name_of(peer: impl Into<Peer>) -> String {
     }
 }
 
-fn address_of(peer: Peer) -> SocketAddr {
+pub(super) fn peer_at(address: SocketAddr) -> Peer {
+    let SocketAddr::V4(address) = address else { panic!("{address} is nobody's") };
+    let [_, role, high, low] = address.ip().octets();
+    let number = u16::from_be_bytes([high, low]).into();
+    if role == 2 { NodeId(number).into() } else { gateway(number).into() }
+}
+
+pub(super) fn address_of(peer: Peer) -> SocketAddr {
     let (role, number) = match peer {
         Peer::Monitor(id) => (1, id.0 as u32),
         Peer::Node(id) => (2, id.0),

@@ -1,6 +1,7 @@
 //! Carries messages from one process's outputs to another's inputs, through the real framing.
 
-use ballast_map::Peer;
+use ballast_map::{Peer, Time};
+use ballast_transport::Endpoint;
 use ballast_wire::{Message, frame};
 
 use super::process::Input;
@@ -60,17 +61,38 @@ impl Cluster {
         self.watched = Some(route);
     }
 
-    pub(super) fn transmit(&mut self, from: Peer) {
+    pub(super) fn transmit(&mut self, from: Peer, local: Time) {
         loop {
             let machine = self.process(from).role.machine().expect("it is up");
-            let Some((to, message)) = machine.poll_transmit() else { return };
-            if machine.address_of(to).is_some() || self.network.is_linked(from, to) {
+            let Some((to, message)) = machine.poll_transmit() else { break };
+            let address = machine.address_of(to);
+            if self.travels_in_datagrams(from, to, &message) {
+                let (message, ..) = self.observe(from, to, message);
+                let transport = self.process(from).transport.as_mut().expect("it is up");
+                if let Some((to, request)) = transport.send(local, (to, message), address) {
+                    self.send(from, to, request);
+                }
+            } else if address.is_some() || self.network.is_linked(from, to) {
                 self.send(from, to, message);
             }
         }
+        self.send_datagrams(from, local);
     }
 
-    fn send(&mut self, from: Peer, to: Peer, message: Message) {
+    /// A sealed packet hides its messages, so one that a cut picks by its kind travels whole.
+    fn travels_in_datagrams(&self, from: Peer, to: Peer, message: &Message) -> bool {
+        self.spec.datagrams.is_some()
+            && Endpoint::uses_datagrams(from, to)
+            && self.network.cut_on(from, to, kind_of(message)) == self.network.cut_on(from, to, "")
+    }
+
+    /// Counts and checks a message as it leaves its machine. Returns it with its kind and size.
+    fn observe(
+        &mut self,
+        from: Peer,
+        to: Peer,
+        message: Message,
+    ) -> (Message, &'static str, usize) {
         let kind = kind_of(&message);
         let (message, bytes) = reframe(message);
         self.traffic.count_sent(from, kind, bytes);
@@ -78,6 +100,11 @@ impl Cluster {
         if self.watched.take_if(|route| route.matches(from, to, kind)).is_some() {
             self.notices.push_back(Notice::Sent { from, to });
         }
+        (message, kind, bytes)
+    }
+
+    pub(super) fn send(&mut self, from: Peer, to: Peer, message: Message) {
+        let (message, kind, bytes) = self.observe(from, to, message);
         let parcel = Parcel { from, life: self.process(from).life, to, kind, bytes, message };
         if let Some((from, message)) =
             self.forger.as_mut().and_then(|it| it(from, to, &parcel.message))

@@ -38,7 +38,10 @@ fn any_lost_packet_of_an_exchange_costs_about_a_millisecond() {
         let mut rig = acquainted();
         rig.doomed.extend(&doomed);
         let took = rig.ping(LANE, A);
-        assert!(took < millis(if doomed.len() == 1 { 1 } else { 3 }) + millis(1) / 10, "{doomed:?}: {took:?}");
+        assert!(
+            took < millis(if doomed.len() == 1 { 1 } else { 3 }) + millis(1) / 10,
+            "{doomed:?}: {took:?}"
+        );
         assert_eq!(rig.received(A).len(), 1);
     }
 }
@@ -80,7 +83,8 @@ fn a_storm_loses_and_reorders_nothing_and_leaves_nobody_deaf() {
         for fill in 0..120 {
             if fill % 20 == 0 {
                 let mut share = || [0.0, 0.02, 0.3, 0.9][rig.random.random_range(0..4)];
-                rig.weather = Weather { lost: share(), duplicated: share(), late: share(), longest: None };
+                rig.weather =
+                    Weather { lost: share(), duplicated: share(), late: share(), longest: None };
             }
             let side = rig.random.random_range(0..2);
             let message = bulk(fill, [9, 4200, 70_000][rig.random.random_range(0..3)]);
@@ -114,7 +118,12 @@ fn no_mix_of_cuts_pauses_and_restarts_leaves_anybody_deaf() {
                 3 => rig.host(MONITOR).is_paused ^= true,
                 4 | 5 => {
                     let mut share = || [0.0, 0.3, 0.9, 1.0][rig.random.random_range(0..4)];
-                    rig.weather = Weather { lost: share(), duplicated: share() / 4.0, late: share(), longest: None };
+                    rig.weather = Weather {
+                        lost: share(),
+                        duplicated: share() / 4.0,
+                        late: share(),
+                        longest: None,
+                    };
                 }
                 6..9 => rig.send(peer, to, Message::Ping { token: 0 }),
                 _ => rig.send(peer, to, bulk(fill, 20_000)),

@@ -141,8 +141,18 @@ impl Rig {
     pub fn new(seed: u64, peers: &[Peer]) -> Self {
         let (hosts, weather, doomed, log, known, under_way) = Default::default();
         let (now, random) = (Time(0) + millis(1000), StdRng::seed_from_u64(seed));
-        let mut rig =
-            Self { now, hosts, weather, mtu: 1472, doomed, log, random, peers: known, under_way, posted: 0 };
+        let mut rig = Self {
+            now,
+            hosts,
+            weather,
+            mtu: 1472,
+            doomed,
+            log,
+            random,
+            peers: known,
+            under_way,
+            posted: 0,
+        };
         [MONITOR].iter().chain(peers).for_each(|peer| rig.start(*peer));
         rig.run_for(millis(1));
         rig
@@ -155,7 +165,8 @@ impl Rig {
     /// As [`Rig::start`], with a wall clock that reads `started`.
     pub fn start_at(&mut self, me: Peer, started: u64) {
         let endpoint = Endpoint::new(Config { me, seed: self.random.random(), started });
-        let mut host = Host { endpoint, notes: Notes::default(), is_paused: false, inbox: Vec::new() };
+        let mut host =
+            Host { endpoint, notes: Notes::default(), is_paused: false, inbox: Vec::new() };
         if let Some(monitor) = self.hosts.get_mut(&MONITOR) {
             monitor.inbox.push((me, Input::LinkLoss));
             let greeting = Message::Losses(0);
@@ -225,7 +236,9 @@ impl Rig {
         let (_, (from, to, input)) = self.under_way.pop_first().unwrap();
         match (self.hosts.get_mut(&to), input) {
             (Some(host), input) => host.inbox.push((from, input)),
-            (None, Input::Datagram(bytes)) => self.post(ONE_WAY, to, from, Input::Unreachable(bytes)),
+            (None, Input::Datagram(bytes)) => {
+                self.post(ONE_WAY, to, from, Input::Unreachable(bytes))
+            }
             (None, Input::Link(_)) => self.post(ONE_WAY, to, from, Input::LinkLoss),
             (None, _) => {}
         }
@@ -240,12 +253,15 @@ impl Rig {
                     endpoint.handle_datagram(now, (address(from), &mut bytes), notes, &mut sent);
                 }
                 Input::Unreachable(bytes) => endpoint.handle_unreachable(now, &bytes, notes),
-                Input::Link(message) => endpoint.handle_link_message(now, (from, serial(from)), message, notes),
+                Input::Link(message) => {
+                    endpoint.handle_link_message(now, (from, serial(from)), message, notes)
+                }
                 Input::LinkLoss => endpoint.handle_link_loss(now, from, notes),
             }
         }
         endpoint.advance(now, notes);
-        let linked: Vec<_> = std::iter::from_fn(|| endpoint.poll_link_message(now, notes)).collect();
+        let linked: Vec<_> =
+            std::iter::from_fn(|| endpoint.poll_link_message(now, notes)).collect();
         endpoint.transmit(now, &mut sent);
         for (to, message) in linked {
             self.post(ONE_WAY, me, to, Input::Link(message));
@@ -262,7 +278,8 @@ impl Rig {
             || self.doomed.contains(&self.log.len())
             || longest.is_some_and(|longest| bytes.len() > longest);
         for _ in 0..u8::from(!is_lost) + u8::from(self.random.random_bool(duplicated)) {
-            let slowness = if self.random.random_bool(late) { self.random.random_range(2..400) } else { 1 };
+            let slowness =
+                if self.random.random_bool(late) { self.random.random_range(2..400) } else { 1 };
             self.post(ONE_WAY * slowness, from, to, Input::Datagram(bytes.clone()));
         }
         self.log.push((from, to, bytes));

@@ -96,7 +96,8 @@ fn a_secret_that_a_revoked_monitor_knew_is_replaced() {
 
 #[test]
 fn unfinished_messages_on_many_lanes_are_bounded_and_cost_only_their_sender() {
-    let (hostile, honest): (Vec<_>, _) = ((0..100).map(|number| lane(1, number)).collect(), lane(2, 0));
+    let (hostile, honest): (Vec<_>, _) =
+        ((0..100).map(|number| lane(1, number)).collect(), lane(2, 0));
     let mut rig = Rig::new(1, &[&hostile[..], &[honest, A]].concat());
     rig.mtu = 60_000;
     for peer in [honest].into_iter().chain(hostile) {
