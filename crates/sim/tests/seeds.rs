@@ -1,6 +1,6 @@
 //! Random runs. See `docs/simulator.md`.
 
-use ballast_sim::seed::{run, search};
+use ballast_sim::seed::{FIRST_DATAGRAM_SEED, run, search};
 use ballast_sim::world::Trace;
 
 fn cores() -> usize {
@@ -32,4 +32,12 @@ fn a_seed_replays_exactly() {
         let traced = run(seed, Trace::to(|_, _| {}));
         assert_eq!(traced, elsewhere.join().expect("it passes"), "seed {seed}");
     }
+}
+
+#[test]
+fn seeds_pass_over_the_real_transport_and_replay_exactly() {
+    let summary = search(FIRST_DATAGRAM_SEED..FIRST_DATAGRAM_SEED + 500, cores(), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    let [once, again] = [(); 2].map(|()| run(FIRST_DATAGRAM_SEED, Trace::default()));
+    assert_eq!(once, again);
 }

@@ -4,20 +4,15 @@
 //! trusts messages to a link that is about to be refused.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::mem;
 
 use ballast_map::Peer;
 use ballast_wire::frame::VERSION;
 use mio::net::TcpStream;
+use rustls::{ClientConnection, Connection, ServerConnection};
 
 use super::link::{Direction, Link};
-use super::negotiation::Negotiation;
-use super::records::{HEADER_LEN, MOST_RECORD, Records, record_len};
 use crate::Keyring;
-use crate::trust::{Identity, TrustError};
-
-/// The most that a stranger can make us hold of one handshake message.
-const MOST_UNFINISHED: usize = 64 << 10;
+use crate::trust::{Identity, TrustError, server_name_of};
 
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
@@ -63,124 +58,88 @@ impl Hello {
 
 pub struct Handshake {
     pub stream: TcpStream,
+    tls: Connection,
     lane: u8,
-    direction: Direction,
-    stage: Option<Stage>,
-    /// Read a record at a time, so that nothing which is the link's is taken here.
-    record: Vec<u8>,
-    outgoing: Vec<u8>,
-}
-
-enum Stage {
-    /// With the records of a message that is not yet whole.
-    Negotiating(Box<Negotiation>, Vec<u8>),
-    AwaitingHello(Box<Records>, Identity),
+    /// Known once TLS has shaken hands, which is when we say hello.
+    identity: Option<Identity>,
+    /// As much of the peer's as has come.
+    hello: Vec<u8>,
 }
 
 /// Who answered.
 pub struct Greeting {
     peer: Peer,
     identity: Identity,
-    records: Box<Records>,
 }
 
 impl Handshake {
+    /// TLS itself checks that the certificate is `peer`'s, by the name in it.
     pub fn dial(
         stream: TcpStream,
         keyring: &Keyring,
         lane: u8,
         peer: Peer,
     ) -> Result<Self, HandshakeError> {
-        Self::new(stream, Negotiation::dial(keyring, peer)?, lane, Direction::Dialled)
+        let tls = ClientConnection::new(keyring.client_config(), server_name_of(peer))?.into();
+        Ok(Self { stream, tls, lane, identity: None, hello: Vec::new() })
     }
 
     pub fn accept(stream: TcpStream, keyring: &Keyring, lane: u8) -> Result<Self, HandshakeError> {
-        Self::new(stream, Negotiation::accept(keyring)?, lane, Direction::Accepted)
-    }
-
-    fn new(
-        stream: TcpStream,
-        mut tls: Negotiation,
-        lane: u8,
-        direction: Direction,
-    ) -> Result<Self, HandshakeError> {
-        let mut outgoing = Vec::new();
-        tls.advance(&mut Vec::new(), &mut outgoing)?;
-        let stage = Some(Stage::Negotiating(Box::new(tls), Vec::new()));
-        Ok(Self { stream, lane, direction, stage, record: Vec::new(), outgoing })
+        let tls = ServerConnection::new(keyring.server_config())?.into();
+        Ok(Self { stream, tls, lane, identity: None, hello: Vec::new() })
     }
 
     /// Goes as far as it can without waiting. It is spent once it has greeted or failed.
     pub fn advance(&mut self, keyring: &Keyring) -> Result<Option<Greeting>, HandshakeError> {
         loop {
-            let Some(mut record) = self.read_record()? else { return Ok(None) };
-            match self.stage.take().expect("the handshake is not spent") {
-                Stage::Negotiating(tls, mut incoming) => {
-                    incoming.append(&mut record);
-                    self.stage = Some(self.negotiate(keyring, tls, incoming)?);
-                }
-                Stage::AwaitingHello(mut records, identity) => {
-                    let hello = Hello::decode(records.open(&mut record)?)?;
-                    let peer = member(&identity, hello.lane)?;
-                    return Ok(Some(Greeting { peer, identity, records }));
-                }
+            self.flush()?;
+            if let Some(identity) = self.identity.take_if(|_| self.hello.len() == Hello::LEN) {
+                let peer = member(&identity, Hello::decode(&self.hello)?.lane)?;
+                return Ok(Some(Greeting { peer, identity }));
             }
-        }
-    }
-
-    pub fn into_link(self, Greeting { peer, identity, records }: Greeting) -> Link {
-        Link::new(peer, identity, self.direction, self.stream, records, self.outgoing)
-    }
-
-    fn negotiate(
-        &mut self,
-        keyring: &Keyring,
-        mut tls: Box<Negotiation>,
-        mut incoming: Vec<u8>,
-    ) -> Result<Stage, HandshakeError> {
-        if let Err(error) = tls.advance(&mut incoming, &mut self.outgoing) {
-            // The alert tells the peer why, if it is still there.
-            _ = self.flush();
-            return Err(error.into());
-        }
-        if incoming.len() > MOST_UNFINISHED {
-            return Err(HandshakeError::NotBallast);
-        }
-        if !tls.is_done() {
-            return Ok(Stage::Negotiating(tls, incoming));
-        }
-        let identity = keyring.identify(tls.peer_certificates())?;
-        member(&identity, 0)?;
-        let (mut records, mut sealed) = (tls.finish()?, [0; MOST_RECORD]);
-        let len =
-            records.seal(&Hello { version: VERSION, lane: self.lane }.encode(), &mut sealed)?;
-        self.outgoing.extend_from_slice(&sealed[..len]);
-        Ok(Stage::AwaitingHello(Box::new(records), identity))
-    }
-
-    /// Sends what is waiting first, since the peer's next record may be its answer.
-    fn read_record(&mut self) -> Result<Option<Vec<u8>>, HandshakeError> {
-        self.flush()?;
-        loop {
-            let missing = match record_len(&self.record)? {
-                Some(len) if len == self.record.len() => {
-                    return Ok(Some(mem::take(&mut self.record)));
-                }
-                len => len.unwrap_or(HEADER_LEN) - self.record.len(),
-            };
-            match (&self.stream).take(missing as u64).read_to_end(&mut self.record) {
+            match self.tls.read_tls(&mut self.stream) {
                 Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
                 other => other?,
             };
+            if let Err(error) = self.tls.process_new_packets() {
+                // The alert tells the peer why, if it is still there.
+                _ = self.flush();
+                return Err(error.into());
+            }
+            if !self.tls.is_handshaking() {
+                self.exchange_hellos(keyring)?;
+            }
+        }
+    }
+
+    pub fn into_link(self, Greeting { peer, identity }: Greeting) -> Link {
+        let direction = match self.tls {
+            Connection::Client(_) => Direction::Dialled,
+            Connection::Server(_) => Direction::Accepted,
+        };
+        Link::new(peer, identity, direction, self.stream, self.tls)
+    }
+
+    fn exchange_hellos(&mut self, keyring: &Keyring) -> Result<(), HandshakeError> {
+        if self.identity.is_none() {
+            let identity = self.identity.insert(keyring.identify(self.tls.peer_certificates())?);
+            member(identity, 0)?;
+            self.tls.writer().write_all(&Hello { version: VERSION, lane: self.lane }.encode())?;
+        }
+        // Whatever follows the hello is left for the link.
+        let missing = (Hello::LEN - self.hello.len()).try_into().expect("a hello is short");
+        match self.tls.reader().take(missing).read_to_end(&mut self.hello) {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error.into()),
+            _ => Ok(()),
         }
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        while !self.outgoing.is_empty() {
-            match self.stream.write(&self.outgoing) {
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.stream) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                written => self.outgoing.drain(..written?),
+                written => written?,
             };
         }
         Ok(())

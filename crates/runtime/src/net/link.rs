@@ -1,7 +1,6 @@
 //! One established connection to a peer.
 
-use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, Read, Write};
 
 use ballast_map::Peer;
 use ballast_transport::Assembler;
@@ -9,14 +8,12 @@ use ballast_wire::Message;
 use ballast_wire::control::{FromGateway, FromNode};
 use ballast_wire::frame::FrameError;
 use mio::net::TcpStream;
+use rustls::Connection;
 
-use super::records::{MOST_CONTENT, MOST_RECORD, Records, record_len};
 use crate::trust::Identity;
 
 /// The most that one link is read in a turn, so that a stream cannot starve the others.
 pub const READ_AT_ONCE: usize = 256 << 10;
-/// Records are opened and sealed in one buffer of this size, which all of a thread's links share.
-pub const SCRATCH_LEN: usize = READ_AT_ONCE + MOST_RECORD;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
@@ -43,12 +40,10 @@ pub struct Link {
     pub identity: Identity,
     pub direction: Direction,
     pub stream: TcpStream,
-    records: Box<Records>,
-    /// The start of a record whose end has yet to come.
-    unopened: Vec<u8>,
+    tls: Box<Connection>,
     assembler: Assembler,
-    /// Sealed, and not yet taken by the socket.
-    backlog: VecDeque<u8>,
+    /// About how much has been sealed, and not yet taken by the socket.
+    backlog: usize,
 }
 
 impl Link {
@@ -57,69 +52,73 @@ impl Link {
         identity: Identity,
         direction: Direction,
         stream: TcpStream,
-        records: Box<Records>,
-        backlog: Vec<u8>,
+        mut tls: Connection,
     ) -> Self {
-        let (unopened, assembler, backlog) = (Vec::new(), Assembler::new(peer), backlog.into());
-        Self { peer, identity, direction, stream, records, unopened, assembler, backlog }
+        // All links share one limit instead.
+        tls.set_buffer_limit(None);
+        let (tls, assembler) = (Box::new(tls), Assembler::new(peer));
+        Self { peer, identity, direction, stream, tls, assembler, backlog: 0 }
     }
 
-    /// Reads once, and says how many bytes came.
+    /// Reads once, into `scratch`, and says how many bytes came.
     pub fn receive(
         &mut self,
         scratch: &mut [u8],
         mut deliver: impl FnMut(Message),
     ) -> Result<usize, LinkError> {
-        let kept = self.unopened.len();
-        let len = match self.stream.read(&mut scratch[kept..kept + READ_AT_ONCE]) {
+        // The handshake may have read past the hello.
+        self.unpack(&mut deliver)?;
+        let len = match self.stream.read(scratch) {
             Ok(0) => return Err(LinkError::Closed),
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
             other => other?,
         };
-        scratch[..kept].copy_from_slice(&self.unopened);
-        let mut sealed = &mut scratch[..kept + len];
-        while let Some(record) = record_len(sealed)?.and_then(|len| sealed.split_off_mut(..len)) {
-            let plain = self.records.open(record)?;
-            unpack(&mut self.assembler, &self.identity, plain, &mut deliver)?;
+        let mut sealed = &scratch[..len];
+        while !sealed.is_empty() {
+            self.tls.read_tls(&mut sealed)?;
+            self.tls.process_new_packets()?;
+            self.unpack(&mut deliver)?;
         }
-        self.unopened = sealed.to_vec();
         Ok(len)
     }
 
-    /// Takes all of `parts`, which make whole frames, and writes as much as the socket will have.
-    pub fn send(&mut self, parts: &[&[u8]], scratch: &mut [u8]) -> Result<(), LinkError> {
-        let mut filled = 0;
-        for content in parts.iter().flat_map(|part| part.chunks(MOST_CONTENT)) {
-            if scratch.len() - filled < MOST_RECORD {
-                self.write(&scratch[..filled])?;
-                filled = 0;
+    fn unpack(&mut self, deliver: &mut impl FnMut(Message)) -> Result<(), LinkError> {
+        let mut reader = self.tls.reader();
+        loop {
+            let mut plain = match reader.fill_buf() {
+                Ok([]) => return Err(LinkError::Closed),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                other => other?,
+            };
+            let len = plain.len();
+            while let Some(message) = self.assembler.next(&mut plain)? {
+                match claimed_name(&message) {
+                    Some(name) if name != self.identity.name => {
+                        return Err(LinkError::Impostor(name.to_owned()));
+                    }
+                    _ => deliver(message),
+                }
             }
-            filled += self.records.seal(content, &mut scratch[filled..])?;
+            reader.consume(len);
         }
-        Ok(self.write(&scratch[..filled])?)
     }
 
-    fn write(&mut self, mut sealed: &[u8]) -> io::Result<()> {
-        if self.backlog.is_empty() {
-            write_some(&self.stream, &mut sealed)?;
-        }
-        self.backlog.extend(sealed);
-        Ok(())
+    /// Takes all of `frames`, and writes as much as the socket will have.
+    pub fn send(&mut self, frames: &[u8]) -> Result<(), LinkError> {
+        self.tls.writer().write_all(frames)?;
+        self.backlog += frames.len();
+        self.flush()
     }
 
     /// Call it when the socket has room again.
     pub fn flush(&mut self) -> Result<(), LinkError> {
-        while !self.backlog.is_empty() {
-            let mut sealed = self.backlog.as_slices().0;
-            let offered = sealed.len();
-            write_some(&self.stream, &mut sealed)?;
-            let left = sealed.len();
-            self.backlog.drain(..offered - left);
-            if left > 0 {
-                return Ok(());
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.stream) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                written => self.backlog = self.backlog.saturating_sub(written?),
             }
         }
-        self.backlog.shrink_to_fit();
+        self.backlog = 0;
         Ok(())
     }
 
@@ -130,34 +129,8 @@ impl Link {
 
     /// Bytes that the socket has not yet taken.
     pub fn backlog(&self) -> usize {
-        self.backlog.len()
+        self.backlog
     }
-}
-
-fn unpack(
-    assembler: &mut Assembler,
-    sender: &Identity,
-    mut plain: &[u8],
-    mut deliver: impl FnMut(Message),
-) -> Result<(), LinkError> {
-    while let Some(message) = assembler.next(&mut plain)? {
-        match claimed_name(&message) {
-            Some(name) if name != sender.name => return Err(LinkError::Impostor(name.to_owned())),
-            _ => deliver(message),
-        }
-    }
-    Ok(())
-}
-
-/// Leaves in `bytes` what the socket would not take. If there is any, an event will follow.
-fn write_some(mut stream: &TcpStream, bytes: &mut &[u8]) -> io::Result<()> {
-    while !bytes.is_empty() {
-        match stream.write(bytes) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-            written => *bytes = &bytes[written?..],
-        }
-    }
-    Ok(())
 }
 
 /// Machines know a peer by number. Where one also gives its name, on which grants of volumes rest,

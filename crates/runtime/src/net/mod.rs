@@ -7,8 +7,6 @@ mod greeter;
 mod handshake;
 mod link;
 mod links;
-mod negotiation;
-mod records;
 pub mod socket;
 mod udp;
 

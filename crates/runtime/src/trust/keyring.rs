@@ -113,8 +113,6 @@ impl Configs {
                 credential.key.clone_key(),
             )?;
         client.resumption = Resumption::disabled();
-        // A link seals its own records.
-        client.enable_secret_extraction = true;
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider());
         Ok(Self {
             credential: credential.clone(),
@@ -135,7 +133,6 @@ fn server_config(
         .with_client_cert_verifier(verifier.build().expect("it has a root"))
         .with_single_cert(vec![credential.certificate.clone()], credential.key.clone_key())?;
     config.send_tls13_tickets = 0;
-    config.enable_secret_extraction = true;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     Ok(Arc::new(config))
 }

@@ -21,7 +21,7 @@ use slab::Slab;
 
 use self::ration::Ration;
 use super::greeter::{Dial, Greeter, Outcome};
-use super::link::{Direction, Link, LinkError, READ_AT_ONCE, SCRATCH_LEN};
+use super::link::{Direction, Link, LinkError, READ_AT_ONCE};
 use super::socket;
 use crate::{Keyring, now};
 
@@ -36,11 +36,6 @@ const SUSPECT_AFTER: u8 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 const BACKOFF_WHEN_REJECTED: Duration = Duration::from_secs(1);
-/// Buffers for a turn's frames are used again, if they are no more and no larger than this.
-const SPARE_BUFFERS: usize = 32;
-const SPARE_BUFFER_BYTES: usize = 1 << 20;
-/// Copying a payload this long costs more than a write of its own.
-const BULK: usize = 128 << 10;
 
 /// How long a link that was made to ask for a key is kept.
 const BRIEF: Duration = Duration::from_secs(3);
@@ -68,9 +63,9 @@ struct Open {
 }
 
 impl Open {
-    fn send(&mut self, now: Time, parts: &[&[u8]], scratch: &mut [u8]) -> Result<(), LinkError> {
+    fn send(&mut self, now: Time, frames: &[u8]) -> Result<(), LinkError> {
         self.unanswered = (self.unanswered.0.saturating_add(1), now);
-        self.link.send(parts, scratch)
+        self.link.send(frames)
     }
 
     fn has_long_stalled(&self, now: Time) -> bool {
@@ -115,7 +110,6 @@ pub struct Links {
     disconnected: Vec<Peer>,
     /// Peers whose `unsent` has just ceased to be empty.
     addressed: Vec<Peer>,
-    spare_buffers: Vec<Vec<u8>>,
     scratch: Vec<u8>,
 }
 
@@ -135,8 +129,7 @@ impl Links {
             brief: VecDeque::new(),
             disconnected: Vec::new(),
             addressed: Vec::new(),
-            spare_buffers: Vec::new(),
-            scratch: vec![0; SCRATCH_LEN],
+            scratch: vec![0; READ_AT_ONCE],
         }
     }
 
@@ -270,30 +263,13 @@ impl Links {
             return;
         }
         if route.unsent.is_empty() {
-            route.unsent = self.spare_buffers.pop().unwrap_or_default();
             self.addressed.push(peer);
         }
-        let payload = match frame::encode_as(self.me, message, &mut route.unsent) {
-            Ok(payload) => payload,
-            Err(error) => return tracing::error!(%peer, %error, "a message was not sent"),
-        };
-        match route.sending {
-            Some(key) if payload.len() >= BULK && !self.open[key].has_long_stalled(now()) => {
-                self.send_bulk(key, peer, &payload)
-            }
-            _ => route.unsent.extend_from_slice(&payload),
+        match frame::encode_as(self.me, message, &mut route.unsent) {
+            Ok(payload) => route.unsent.extend_from_slice(&payload),
+            Err(error) => tracing::error!(%peer, %error, "a message was not sent"),
         }
         self.recount(peer);
-    }
-
-    /// Sends what waits for `peer` at once, and seals the last payload from where it lies.
-    fn send_bulk(&mut self, key: Key, peer: Peer, payload: &[u8]) {
-        let frames = mem::take(&mut self.routes.entry(peer).or_default().unsent);
-        let (now, open) = (now(), &mut self.open[key]);
-        if let Err(error) = open.send(now, &[&frames, payload], &mut self.scratch) {
-            self.fail(key, &error);
-        }
-        self.keep_spare(frames);
     }
 
     /// Sends what waits for `peer`, if there is a link to it.
@@ -310,19 +286,10 @@ impl Links {
         if frames.is_empty() {
             return true;
         }
-        if let Err(error) = self.open[key].send(now, &[&frames], &mut self.scratch) {
+        if let Err(error) = self.open[key].send(now, &frames) {
             self.fail(key, &error);
         }
-        self.keep_spare(frames);
         true
-    }
-
-    fn keep_spare(&mut self, mut frames: Vec<u8>) {
-        let is_useful = (1..=SPARE_BUFFER_BYTES).contains(&frames.capacity());
-        if is_useful && self.spare_buffers.len() < SPARE_BUFFERS {
-            frames.clear();
-            self.spare_buffers.push(frames);
-        }
     }
 
     fn dial(&mut self, peer: Peer, address: Option<SocketAddr>) {
