@@ -2,7 +2,6 @@
 
 import errno
 import itertools
-import re
 import signal
 import threading
 import time
@@ -32,7 +31,7 @@ def cut(stage, name):
     others = [other for other in stage.names() if other != name]
     others = stage.random.sample(others, stage.random.choice([1, 3, len(others)]))
     hook = stage.random.choice(["input", "output"])
-    verdict = stage.random.choice(["drop", "drop", "reject with tcp reset", "numgen random mod 5 0 drop"])
+    verdict = stage.random.choice(["drop", "drop", "reject", "numgen random mod 5 0 drop"])
     for sides in stage.random.sample([([name], others), (others, [name])], stage.random.randint(1, 2)):
         stage.cut(*sides, hook, verdict)
     return stage.mend_links
@@ -142,18 +141,6 @@ def storm_of_three(stage):
     operator = set_up(stage, nodes=9, monitors=5)
     rage(stage, after(60), at_once=3)
     operator.finish()
-
-
-def storm_with_relays(stage):
-    """Each node and gateway gets a relay, and the relays are struck like any other process."""
-    operator = set_up(stage)
-    for name in stage.names("node") + stage.names("gateway"):
-        relay = stage.add_relay(name)
-        stage.kill(name)
-        stage.start(relay, name)
-    rage(stage, after(70), at_once=3)
-    operator.finish()
-    require(re.search("passed=[1-9]", (stage.root / "output.log").read_text()), "no relay passed anything")
 
 
 def amnesia(stage):
@@ -269,5 +256,5 @@ def blackouts(stage):
     operator.finish()
 
 
-PLAYS = [storm, storm_of_three, storm_with_relays, storm_with_amnesia, storm_when_full]
+PLAYS = [storm, storm_of_three, storm_with_amnesia, storm_when_full]
 PLAYS += [gateways_cut_off, no_verdicts, sick_at_start, repair_at_peak, blackouts]

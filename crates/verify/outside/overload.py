@@ -1,6 +1,6 @@
 """Hosts that are starved of processor time, while tenants take all that the cluster can give.
 
-A host is a rack of nodes with one relay, and perhaps a monitor. Overload may cost time, but every
+A host is a rack of nodes, and perhaps a monitor. Overload may cost time, but every
 request must be answered rightly while it lasts, and afterwards the cluster must mend unaided.
 """
 
@@ -18,17 +18,13 @@ PEAK = 10**6
 
 
 def assemble(stage, hosts, nodes_each):
-    """Returns each host's processes. The gateways have hosts and relays of their own."""
+    """Returns each host's processes. The gateways have hosts of their own."""
     stage.DISK_SIZE = 1 << 30
     stage.up(nodes=hosts * nodes_each, racks=hosts)
     for name in stage.names("node") * bool(stage.fuse):
         stage.disk(name, "volatile on")
     stage.run("config", "set", "rebuild-after", "10s")
     racks = [stage.names("node")[at::hosts] for at in range(hosts)]
-    stage.kill(*stage.names("node"), *stage.names("gateway"))
-    for daemons in racks + [[name] for name in stage.names("gateway")]:
-        daemons.append(stage.add_relay(*daemons))
-        stage.start(*reversed(daemons))
     for rack, monitor in zip(racks, stage.names("monitor")):
         rack.append(monitor)
     wait_for("a healthy cluster", stage.is_healthy)
@@ -110,13 +106,11 @@ def choke(stage, host):
     return stage.mend_links
 
 
-def strike_relay(stage):
-    relay = stage.random.choice(stage.names("relay"))
-    if stage.random.random() < 0.5:
-        stage.kill(relay)
-        return lambda: stage.start(relay)
-    stage.send(relay, signal.SIGSTOP)
-    return lambda: stage.send(relay, signal.SIGCONT)
+def strike_network(stage, host):
+    """The host loses a third of the packets that come to it, or all."""
+    others = [name for name in stage.names() if name not in host]
+    stage.cut(others, host, verdict=stage.random.choice(["numgen random mod 3 < 1 drop", "drop"]))
+    return stage.mend_links
 
 
 def linger(stage, seconds):
@@ -127,32 +121,31 @@ def linger(stage, seconds):
 
 
 def starved_hosts(stage):
-    """Each host in turn, and some relay fails meanwhile."""
+    """Each host in turn, and some host's network fails meanwhile."""
     hosts = assemble(stage, hosts=6, nodes_each=8)
     with peak_load(stage):
         for host, starve in zip(reversed(hosts), [throttle, crowd] * 3):
             relieve = starve(stage, host)
             linger(stage, 4)
-            mend_relay = strike_relay(stage)
+            mend_host = strike_network(stage, stage.random.choice(hosts))
             linger(stage, 2)
             relieve()
-            mend_relay()
+            mend_host()
 
 
 def collapse(stage):
-    """One host starves, another loses power, and then every relay stops, for good."""
+    """One host starves, another loses power, and then every link loses packets."""
     hosts = assemble(stage, hosts=6, nodes_each=16)
     with peak_load(stage):
         relieve, widen = throttle(stage, hosts[3]), choke(stage, hosts[3])
         linger(stage, 8)
         stage.cut_power(*hosts[4])
         linger(stage, 5)
-        stage.kill(*stage.names("relay"))
+        stage.cut(stage.names(), stage.names(), verdict="numgen random mod 100 < 10 drop")
         linger(stage, 10)
         relieve()
         widen()
-        stage.start(*(name for name in hosts[4] if not name.startswith("relay")))
-    stage.start(*stage.names("relay"))
+        stage.start(*hosts[4])
 
 
 def starved_blackouts(stage):
@@ -163,9 +156,9 @@ def starved_blackouts(stage):
         for starve in throttle, crowd, throttle:
             relieve = starve(stage, stage.random.choice(hosts))
             time.sleep(3)
-            mend_relay = strike_relay(stage)
+            mend_host = strike_network(stage, stage.random.choice(hosts))
             time.sleep(stage.random.uniform(0, 2))
-            mend_relay()
+            mend_host()
             relieve()
             stage.cut_power(*everything, first=lambda: stage.fuse and lose_power(stage, *stage.names("node")))
             stage.start(*everything)
@@ -195,8 +188,7 @@ def starved_gateways(stage):
     is_over = after(45)
     while not is_over():
         gateway = stage.random.choice(stage.names("gateway"))
-        victims = stage.random.choice([[gateway], [f"relay-of-{gateway}"], [gateway, f"relay-of-{gateway}"]])
-        relieve = throttle(stage, victims, periods=[0.1, 1, 3, 6])
+        relieve = throttle(stage, [gateway], periods=[0.1, 1, 3, 6])
         restart = crash(stage, stage.random.choice(stage.names("node")))
         time.sleep(stage.random.uniform(1, 7))
         restart()

@@ -87,16 +87,6 @@ class Stage:
                 self.processes[process["name"]] = process
                 self.handles[process["name"]] = os.pidfd_open(process["pid"])
 
-    def add_relay(self, *daemons):
-        """Gives the daemons one relay, from their next start. It is not started either."""
-        host, relay = self.processes[daemons[0]]["host"], f"relay-of-{daemons[0]}"
-        for own in (Path(self.processes[name]["argv"][-1]) for name in daemons):
-            own.write_text(f'relay = "{host}:7390"\n' + own.read_text())
-        config = self.root / f"{relay}.toml"
-        config.write_text(f'listen = "{host}:7390"\n')
-        self.processes[relay] = {"host": host, "argv": [self.program, "daemon", "relay", config]}
-        return relay
-
     def names(self, role=""):
         return [name for name in self.processes if name.startswith(role)]
 
@@ -193,7 +183,7 @@ class Stage:
         self.note("cut", senders, receivers, hook, verdict)
         a, b = (", ".join(self.processes[it]["host"] for it in side) for side in (senders, receivers))
         chain = f"add table ip cuts; add chain ip cuts at_{hook} {{ type filter hook {hook} priority 0; }}"
-        rule = f"add rule ip cuts at_{hook} ip saddr {{{a}}} ip daddr {{{b}}} ip protocol tcp {verdict}"
+        rule = f"add rule ip cuts at_{hook} ip saddr {{{a}}} ip daddr {{{b}}} meta l4proto {{ tcp, udp }} {verdict}"
         subprocess.run(["nft", f"{chain}; {rule}"], check=True)
 
     def mend_links(self):
