@@ -42,7 +42,8 @@ impl RoundTrip {
     }
 }
 
-/// Allows one probe for every few packets that await an acknowledgement, and a trickle besides.
+/// Limits the probes that find nothing lost: one for every few packets that await an acknowledgement,
+/// and a trickle besides.
 #[derive(Default)]
 pub(crate) struct ProbeBudget {
     /// When all probes so far will have been paid for.
@@ -57,6 +58,11 @@ impl ProbeBudget {
 
     pub fn earn(&mut self) {
         self.paid_at = self.paid_at - Self::PRICE / Self::PACKETS_FOR_EACH;
+    }
+
+    /// A packet was really lost, so asking was worth it. The question or its answer may be lost too.
+    pub fn refund(&mut self) {
+        self.paid_at = self.paid_at - 2 * Self::PRICE;
     }
 
     pub fn spend(&mut self, now: Time) -> bool {

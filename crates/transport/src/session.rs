@@ -180,7 +180,9 @@ impl Session {
         self.handle_ack(now, &body.ack, shared);
         let wanted = body.control.ack_wanted;
         self.peer_is_watching |= wanted != AckWanted::No && arrival.has_advanced;
-        self.losses = self.losses.wrapping_add(arrival.shows_loss.into());
+        if arrival.shows_loss {
+            self.count_losses(1, shared);
+        }
         if wanted == AckWanted::Now || arrival.shows_loss {
             self.ack_at = now;
         } else if wanted == AckWanted::Soon {
@@ -200,7 +202,7 @@ impl Session {
             (self.probe_at, self.losses_in_a_row) = (Time::NEVER, 0);
         }
         if verdict.lost_packets > 0 {
-            self.losses = self.losses.wrapping_add(verdict.lost_packets);
+            self.count_losses(verdict.lost_packets, shared);
             (self.probe_at, self.timed) = (Time::NEVER, None);
             self.losses_in_a_row = self.losses_in_a_row.saturating_add(1);
             if self.losses_in_a_row >= SUSPECT_LENGTH_AFTER {
@@ -212,6 +214,11 @@ impl Session {
             self.round_trip.record(now - since);
             shared.round_trip.record(now - since);
         }
+    }
+
+    fn count_losses(&mut self, count: u32, shared: &mut Shared) {
+        self.losses = self.losses.wrapping_add(count);
+        shared.probes.refund();
     }
 
     /// Whether the peer has been silent for so long that it should be given up.

@@ -201,3 +201,20 @@ fn without_monitors_keys_are_asked_of_the_nodes_in_steps() {
     rig.run_for(millis(5));
     assert_eq!((rig.received(LANE).len(), rig.counters(LANE).handshakes), (100, 100));
 }
+
+#[test]
+fn a_large_transfer_goes_on_through_heavy_loss() {
+    for (mtu, lost, limit) in
+        [(1472, 0.0, 5), (1472, 0.01, 100), (1472, 0.2, 1500), (MAX_DATAGRAM, 0.2, 200)]
+    {
+        let mut rig = acquainted();
+        (rig.mtu, rig.weather.lost) = (mtu, lost);
+        (0..32).for_each(|fill| rig.send(LANE, A, bulk(fill, 256 << 10)));
+        let began = rig.now;
+        while rig.host(A).notes.received.len() < 32 {
+            rig.run_for(millis(1));
+        }
+        let took = rig.now - began;
+        assert!(took < millis(limit), "{took:?} at {mtu} bytes and a loss of {lost}");
+    }
+}
