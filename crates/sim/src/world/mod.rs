@@ -80,7 +80,6 @@ pub enum Notice {
 }
 
 /// A process's `life` counts its starts, so that nothing of one life reaches the next.
-#[expect(clippy::large_enum_variant, reason = "most events are arrivals")]
 enum Due {
     Turn(Peer),
     Arrival(Parcel),

@@ -88,7 +88,6 @@ pub struct Host {
 }
 
 #[derive(Clone)]
-#[expect(clippy::large_enum_variant, reason = "there are few")]
 enum Input {
     Datagram(Vec<u8>),
     Unreachable(Vec<u8>),
