@@ -101,10 +101,10 @@ impl Piece {
         self.asked.iter().find(|(asked, _)| *asked == node).map(|(_, sent)| *sent)
     }
 
-    fn action(&self, settled: u64, confirm: bool) -> Action {
+    fn action(&self, settled: u64, confirm: bool, fence: Epoch) -> Action {
         match &self.work {
             &Work::Read { sums_only, .. } => {
-                Action::Read(Read { span: cut::span_of(&self.range), sums_only, confirm })
+                Action::Read(Read { span: cut::span_of(&self.range), sums_only, confirm, fence })
             }
             Work::Fence { .. } => Action::Write { settled, write: Write::Fence },
             Work::Write(write) => Action::Write { settled, write: write.clone() },
@@ -174,7 +174,7 @@ impl Gateway {
             lockstep: self.metronome.is_in_lockstep(),
             flood: volume.backlog.window.is_flooding(now)
                 || self.jobs[piece.job.0].data_len() >= STREAM_BYTES,
-            action: piece.action(settled, confirm),
+            action: piece.action(settled, confirm, grant.fence),
         };
         self.out.push_back((Peer::Node(node), Message::Request(request)));
     }
@@ -216,7 +216,7 @@ impl Gateway {
     fn handle_written(&mut self, now: Time, number: u64, from: NodeId, position: Position) {
         if position.interval > self.feed.map().epoch {
             // A read must not ask an interval older than this write's. The retry will be answered.
-            return self.feed.want(now, position.interval, Peer::Node(from));
+            return self.feed.need(now, position.interval, Peer::Node(from));
         }
         let mut piece = self.take_piece(number);
         // Zeroing what is not there need not pass through the log, and so fences nothing.
@@ -233,7 +233,7 @@ impl Gateway {
 
     fn handle_refusal(&mut self, now: Time, number: u64, from: NodeId, refusal: Refusal) {
         let error = match refusal {
-            Refusal::Stale(epoch) => return self.feed.want(now, epoch, Peer::Node(from)),
+            Refusal::Stale(epoch) => return self.feed.need(now, epoch, Peer::Node(from)),
             Refusal::Busy => {
                 self.send_less(now, number);
                 return self.retry_soon(now, number, from);

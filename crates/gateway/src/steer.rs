@@ -53,7 +53,8 @@ pub fn effort(piece: &Piece) -> u32 {
 }
 
 impl Steering {
-    /// Members that have not been asked come first, then the one that was asked longest ago.
+    /// Members that have not been asked come first, then the one that was asked longest ago. One that
+    /// lags is still a member only where it cannot be dropped.
     pub fn choose(&self, now: Time, map: &Map, piece: &Piece) -> NodeId {
         let acting = &piece.group(map).acting;
         let usual = acting[(piece.key.hash() >> 32) as usize % acting.len()];
@@ -63,7 +64,7 @@ impl Steering {
         };
         let rank = |&node: &NodeId| {
             let cost = if node == usual { cost(node) } else { cost(node) * TOLERANCE };
-            (piece.sent_to(node), cost, node != usual)
+            (piece.sent_to(node), map.is_lagging(node), cost, node != usual)
         };
         acting.iter().copied().min_by_key(rank).expect("an acting set is never empty")
     }

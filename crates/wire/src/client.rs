@@ -46,6 +46,8 @@ pub struct Read {
     pub sums_only: bool,
     /// The gateway holds no lease, so the other members must say that the interval still stands.
     pub confirm: bool,
+    /// As in the volume's [grant](crate::control::Grant::fence).
+    pub fence: Epoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

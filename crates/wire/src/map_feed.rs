@@ -96,6 +96,8 @@ pub struct MapFeed {
     allowance: Allowance,
     /// The highest epoch known to exist, and a node that has it.
     wanted: (Epoch, Option<Peer>),
+    /// The leader is to be asked for that now, whatever the allowance.
+    must_ask: bool,
     /// How far the leader has said that it sent.
     sent: Epoch,
     next_whole: Time,
@@ -118,6 +120,7 @@ impl MapFeed {
             last_poll: None,
             last_inquiry: Time(0),
             wanted,
+            must_ask: false,
             sent,
             next_whole: Time(0),
         }
@@ -160,6 +163,13 @@ impl MapFeed {
         if let Peer::Node(_) = holder {
             self.wanted.1 = Some(holder);
         }
+    }
+
+    /// As [`MapFeed::want`], for a request that cannot go on without `epoch`. The leader may not
+    /// know of that, so it is asked at once.
+    pub fn need(&mut self, now: Time, epoch: Epoch, holder: Peer) {
+        self.must_ask |= !self.is_behind() && epoch > self.map.epoch;
+        self.want(now, epoch, holder);
     }
 
     pub fn handle(
@@ -226,7 +236,9 @@ impl MapFeed {
             let subscribe = MapMessage::Subscribe { have: self.map.epoch, lost: false };
             out.push_back((self.next_monitor().into(), Message::Map(subscribe)));
         }
-        if now >= self.poll_due() {
+        if take(&mut self.must_ask) && self.is_behind() && self.term.is_some() {
+            self.poll(now, out);
+        } else if now >= self.poll_due() {
             if self.is_in_a_hurry() {
                 self.allowance.spend(now, &self.map);
             }

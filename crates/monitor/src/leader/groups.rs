@@ -9,9 +9,11 @@ use rustc_hash::FxHashSet;
 
 use super::World;
 use crate::admin::GroupCounts;
+use crate::consensus::TICK;
 use crate::state::{Command, Doubts, GroupCommand, State};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
+const GATHER_FOR_EACH: Duration = Duration::from_micros(20);
 
 #[derive(Default)]
 pub struct Groups {
@@ -20,6 +22,7 @@ pub struct Groups {
     /// The latest that is not yet in the state, for each group.
     news: BTreeMap<GroupId, (Epoch, GroupCommand)>,
     promotions: BTreeMap<GroupId, Promotion>,
+    next_promotions: Time,
     last_asked: Time,
 }
 
@@ -90,8 +93,14 @@ impl Groups {
         commands.extend(news.map(|(id, (interval, news))| Command::Group(id, interval, news)));
     }
 
-    /// All that were asked for while the last entry was on its way go in the next.
-    pub fn promote(&mut self, commands: &mut Vec<Command>) {
+    /// Every epoch goes to every one of the `subscribers` in the end. So the more there are, the
+    /// longer promotions are gathered. A group takes writes meanwhile, and they wait for the learner.
+    pub fn promote(&mut self, now: Time, subscribers: usize, commands: &mut Vec<Command>) {
+        if self.promotions.is_empty() || now < self.next_promotions {
+            return;
+        }
+        let subscribers = u32::try_from(subscribers).unwrap_or(u32::MAX);
+        self.next_promotions = now + (GATHER_FOR_EACH * subscribers).saturating_sub(TICK);
         let promotions = std::mem::take(&mut self.promotions).into_values();
         commands.extend(
             promotions.map(|it| Command::Group(it.group, it.interval, GroupCommand::Promote(it))),

@@ -223,6 +223,9 @@ impl Leader {
     fn hear_complaints(&mut self, world: &mut World, from: Peer, complaints: Vec<Complaint>) {
         let digest = complaints.into_iter().take(Complaints::MOST_IN_DIGEST);
         for Complaint { node, incarnation, trouble } in digest {
+            if matches!(from, Peer::Gateway(_)) {
+                self.publisher.handle_waiting(world, from, node);
+            }
             let is_current = world.state.incarnation_of(node) == Some(incarnation);
             match trouble {
                 _ if !is_current || !world.state.map.is_alive(node) => {}
@@ -280,7 +283,7 @@ impl Leader {
     }
 
     pub fn handle_delta(&mut self, delta: &Delta) {
-        self.publisher.announce(delta);
+        self.publisher.announce(self.clock.1, delta);
         self.calm.handle_delta(self.clock.1, delta);
         if delta.changes.iter().any(|it| matches!(it, Change::Node(..))) {
             let counts = self.progress.counts();
@@ -329,7 +332,7 @@ impl Leader {
         } else {
             self.progress.decide(world, false, &mut commands);
         }
-        self.groups.promote(&mut commands);
+        self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
         self.gateways.decide(world, &mut commands);
         self.serve_operator(world, &mut commands);
         self.overrule.decide(world.state, &mut commands);

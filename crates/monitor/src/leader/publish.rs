@@ -1,10 +1,13 @@
-//! Sends the map to those who follow it: first to the nodes that a change concerns, and only so much
-//! at a time that the leader stays able to listen.
+//! Sends the map to those who follow it, and only so much at a time that the leader stays able to
+//! listen.
+//!
+//! A change goes at once to the members and learners of its groups, and to the gateways that are
+//! waiting for one of their nodes. Any other gateway asks when a node refuses it. The rest hear in rounds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ballast_map::{Change, Delta, Epoch, Peer, Time};
+use ballast_map::{Change, Delta, Epoch, NodeId, Peer, Time};
 use ballast_wire::{LARGE_NEWS, MapMessage, Message};
 
 use super::World;
@@ -22,6 +25,8 @@ const IN_FLIGHT_LIMIT: Duration = Duration::from_millis(75);
 /// Those whom a change does not concern hear of it in rounds, with a rest between that grows with
 /// their number. A rebuild makes a hundred epochs, and each would otherwise wake the whole fleet.
 const REST_FOR_EACH: Duration = Duration::from_micros(200);
+/// How long a gateway counts as waiting for a node that it has named. It says so again meanwhile.
+const WAITS_FOR: Duration = Duration::from_millis(500);
 /// One that has not checked in for this long is sent nothing more until it does.
 const LAPSE: Duration = Duration::from_secs(5);
 
@@ -30,6 +35,8 @@ pub struct Publisher {
     subscribers: BTreeMap<Peer, Subscriber>,
     concerned: VecDeque<Peer>,
     others: VecDeque<Peer>,
+    /// The gateways that each node is keeping waiting, and when they last said so.
+    waiting: BTreeMap<NodeId, BTreeMap<Peer, Time>>,
     editions: Editions,
     /// Large transfers that have not been acknowledged: when sent, to whom, up to what, how much.
     in_flight: VecDeque<(Time, Peer, Epoch, usize)>,
@@ -80,25 +87,48 @@ impl Publisher {
         self.subscribers.remove(&peer);
     }
 
-    /// Gateways come next after the nodes concerned, since any change of a group may stall them.
-    pub fn announce(&mut self, delta: &Delta) {
-        let mut concerned = Vec::new();
+    pub fn subscriber_count(&self) -> usize {
+        self.subscribers.len()
+    }
+
+    /// A node that is paused or dead sends no refusal, so its gateways must be told unasked. The
+    /// change that they are waiting for may have been made already.
+    pub fn handle_waiting(&mut self, world: &World, gateway: Peer, node: NodeId) {
+        if world.state.nodes.contains_key(&node) {
+            self.waiting.entry(node).or_default().insert(gateway, world.now);
+            self.hurry(gateway);
+        }
+    }
+
+    pub fn announce(&mut self, now: Time, delta: &Delta) {
+        let mut nodes = Vec::new();
         for change in &delta.changes {
-            if let Change::Group(_, group) = change {
-                let learners = group.learners.iter().map(|learner| &learner.node);
-                concerned.extend(group.acting.iter().chain(learners).copied().map(Peer::Node));
+            match change {
+                Change::Group(_, group) => {
+                    group.nodes().for_each(|node| self.hurry(Peer::Node(node)));
+                    nodes.extend(group.nodes());
+                }
+                Change::Node(node, _) | Change::Lagging(node, _) => nodes.push(*node),
+                _ => {}
             }
         }
-        if !concerned.is_empty() {
-            concerned.extend(self.subscribers().filter(|peer| matches!(peer, Peer::Gateway(_))));
-        }
-        for peer in concerned {
-            let Some(subscriber) = self.subscribers.get_mut(&peer) else { continue };
-            if !std::mem::replace(&mut subscriber.is_concerned, true) {
-                self.concerned.push_back(peer);
-            }
+        nodes.sort_unstable();
+        nodes.dedup();
+        for node in &nodes {
+            let Some(mut gateways) = self.waiting.remove(node) else { continue };
+            gateways.retain(|_, said| now - *said < WAITS_FOR);
+            gateways.keys().for_each(|gateway| self.hurry(*gateway));
+            self.waiting.extend((!gateways.is_empty()).then_some((*node, gateways)));
         }
         self.owes_round = true;
+    }
+
+    fn hurry(&mut self, peer: Peer) {
+        if let Some(subscriber) = self.subscribers.get_mut(&peer)
+            && !std::mem::replace(&mut subscriber.is_concerned, true)
+        {
+            self.concerned.push_back(peer);
+        }
     }
 
     fn begin_round(&mut self, now: Time) {

@@ -4,6 +4,10 @@
 //! its tail that touch the blocks, and then reads the store. What remains is to know that it is
 //! still a member. A gateway with a lease knows that for it; otherwise the read is
 //! [confirmed](super::confirm).
+//!
+//! Peering decides only the fate of tails. So a member that is sure of its copy answers a leased read
+//! of blocks that its tail does not touch even before the group is active: a new interval costs such
+//! reads no flush, and they go on while another member holds the group up.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -60,9 +64,7 @@ impl Reads {
         if !replica.is_complete(cx) {
             return self.drain(cx, |cx, receipt| cx.refuse(receipt, Refusal::Busy));
         }
-        if replica.is_active(cx) {
-            self.start_ready(cx, replica, nominee);
-        }
+        self.start_ready(cx, replica, nominee);
         let behind = self.waiting.iter().any(|read| read.after != Some(0));
         if std::mem::take(&mut self.must_ask_commit) && behind && replica.primary() != cx.id {
             cx.peers.expect(cx.now, replica.primary());
@@ -72,11 +74,18 @@ impl Reads {
 
     fn start_ready(&mut self, cx: &mut Context, replica: &Replica, nominee: Option<NodeId>) {
         let confirmed = self.confirmations.confirmed(cx, replica, nominee);
+        let is_active = replica.is_active(cx);
         self.waiting.retain_mut(|waiting| {
             let Waiting { receipt, key, read, arrived, .. } = *waiting;
             let log = replica.log(cx);
+            let last_touch = || log.tail.iter().rev().find(|entry| entry.touches(key, read.span));
+            let may_go_early =
+                || !read.confirm && replica.is_sure(cx, read.fence) && last_touch().is_none();
+            if !is_active && !may_go_early() {
+                return true;
+            }
             let after = *waiting.after.get_or_insert_with(|| {
-                let entry = log.tail.iter().rev().find(|entry| entry.touches(key, read.span));
+                let entry = last_touch();
                 self.must_ask_commit |= entry.is_some();
                 entry.map_or(0, |entry| entry.position.sequence)
             });
@@ -131,7 +140,7 @@ pub(super) fn finish(
     if cx.store.version(key) == Position::UNSYNCED {
         replica.distrust(cx);
     }
-    if !replica.is_active(cx) {
+    if !replica.is_complete(cx) || !replica.witness {
         return cx.refuse(receipt, Refusal::Busy);
     }
     replica.mend(cx, key, &blocks);

@@ -17,6 +17,8 @@ pub(crate) struct Replica {
     pub acting: Members,
     /// The copy has been known to hold every acknowledged write, and the disk has not gone back since.
     pub witness: bool,
+    /// It has been an active member since this process started.
+    has_been_active: bool,
     /// Where the log stood, and in which interval, when it first went on after a restart. A
     /// copy that is caught up takes its primary's.
     pub(super) resumed: Option<(Position, Epoch)>,
@@ -45,6 +47,7 @@ impl Replica {
             interval: layout.interval,
             acting: layout.acting.clone(),
             witness: cx.store.log(id).is_some_and(|log| is_proved(log, cx.unbroken_since)),
+            has_been_active: false,
             resumed: None,
             work: Work::new(cx.now, id),
             durable: 0,
@@ -90,6 +93,12 @@ impl Replica {
         log.commit.interval == self.interval
             && log.state == CopyState::Complete
             && self.is_member(cx)
+    }
+
+    /// Whether a member needs no peering to know that it has every acknowledged write, and that no
+    /// write of a gateway that had ended by `fence` can land any more.
+    pub(super) fn is_sure(&self, cx: &Context, fence: Epoch) -> bool {
+        self.witness && self.has_been_active && self.log(cx).commit.interval >= fence
     }
 
     /// The version that a chunk will have once the tail is applied.
@@ -253,7 +262,9 @@ impl Replica {
             cx.must_purge |= cx.feed.map().deleted.contains(entry.key.volume);
         }
         cx.store.commit(self.id, sequence);
-        self.witness |= self.is_active(cx);
+        if self.is_active(cx) {
+            (self.witness, self.has_been_active) = (true, true);
+        }
     }
 
     /// Someone knows `position` to be committed. If our log holds it, the logs agree up to there.

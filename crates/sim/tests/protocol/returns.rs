@@ -261,3 +261,19 @@ fn a_member_that_has_caught_up_just_as_the_interval_ends_is_no_longer_stale() {
     s.await_answer(write);
     s.end();
 }
+
+#[test]
+fn reads_go_on_while_two_laggards_hold_the_group_up() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, _, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.lag(c);
+    s.run_for(millis(5));
+    s.pause(a);
+    s.lag(a);
+    let write = s.begin_write(block(0, 1));
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(millis(25));
+    assert!(s.is_answered(read) && !s.is_answered(write));
+    s.end();
+}
