@@ -277,3 +277,44 @@ fn reads_go_on_while_two_laggards_hold_the_group_up() {
     assert!(s.is_answered(read) && !s.is_answered(write));
     s.end();
 }
+
+#[test]
+fn a_member_with_an_old_disk_is_no_witness_while_it_is_behind() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, _] = s.down_to_two();
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let old = s.image(b);
+    s.write(block(0, 0));
+    s.lose(Route::between(a, b).only("Append"));
+    s.lose(Route::out_of(a).only("Groups"));
+    s.roll_back(b, old);
+    s.start(b);
+    s.until_sent(Route::between(a, b).only("Learn"));
+    s.run_for(millis(5));
+    s.kill(a);
+    s.run_for(seconds(5));
+    assert!(s.group().acting.contains(&a), "the only good copy has been exchanged");
+    s.end();
+}
+
+#[test]
+fn a_late_acknowledgement_does_not_vouch_for_a_copy_that_has_since_been_emptied() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, _, c, ..] = s.cast;
+    s.write(block(0, 0));
+    let acks = s.hold(Route::between(c, a).only("Ack"));
+    s.lag(c);
+    s.run_for(millis(5));
+    s.lose(Route::out_of(c).only("AskChunks"));
+    s.replace_disk(c, None);
+    s.start(c);
+    s.until_sent(Route::out_of(c).only("AskChunks"));
+    s.take_back(c);
+    s.mend(acks);
+    for _ in 0..20 {
+        s.run_for(millis(1));
+        assert!(!s.group().acting.contains(&c), "an empty disk has joined the acting set");
+    }
+    s.end();
+}
