@@ -249,11 +249,13 @@ fn a_member_that_has_caught_up_just_as_the_interval_ends_is_no_longer_stale() {
     let mut s = Script::retaining(AMPLE);
     let [a, b, c, ..] = s.cast;
     s.write(block(0, 0));
+    let requests = s.lose(Route::default().only("Promote"));
     s.replace_disk(b, None);
     s.kill(c);
-    let requests = s.lose(Route::default().only("Promote"));
+    s.until("both are down", |it| !it.map().is_alive(b) && !it.map().is_alive(c));
     s.start(b);
-    s.until_sent(requests);
+    s.run_for(millis(200));
+    assert!(s.group().acting.is_full() && s.group().learners.is_empty());
     s.restart(a);
     s.run_for(millis(10));
     s.mend(requests);
