@@ -289,6 +289,7 @@ fn a_member_with_an_old_disk_is_no_witness_while_it_is_behind() {
     let old = s.image(b);
     s.write(block(0, 0));
     s.lose(Route::between(a, b).only("Append"));
+    s.lose(Route::between(b, a).only("AskChunks"));
     s.lose(Route::out_of(a).only("Groups"));
     s.roll_back(b, old);
     s.start(b);
