@@ -20,7 +20,7 @@ struct Options {
     /// The length of each incident
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-    /// Only the shapes, and the hardware, whose names contain this
+    /// Only the shapes, and the hardware, whose names contain any of these, between bars
     #[arg(long, default_value = "")]
     shape: String,
     #[arg(long, default_value = "")]
@@ -29,9 +29,10 @@ struct Options {
 
 fn main() {
     let options = Options::parse();
-    let shapes = SHAPES.iter().filter(|shape| shape.name.contains(&options.shape));
+    let is_named = |name: &str, parts: &str| parts.split('|').any(|part| name.contains(part));
+    let shapes = SHAPES.iter().filter(|shape| is_named(shape.name, &options.shape));
     let hardware =
-        Hardware::ALL.into_iter().filter(|it| format!("{it:?}").contains(&options.hardware));
+        Hardware::ALL.into_iter().filter(|it| is_named(&format!("{it:?}"), &options.hardware));
     let rows: Vec<_> =
         shapes.flat_map(|shape| hardware.clone().map(move |it| (shape, it))).collect();
     let profile = Profile { requests_per_second: options.rate, ..Profile::default() };
@@ -43,7 +44,7 @@ fn main() {
     let outcomes: Vec<_> = rows.par_iter().map(run).collect();
 
     println!(
-        "shape                  hardware     caught false flaps detours  detection kept sick    p99  p99.9     stall hedged"
+        "shape                  hardware     caught false flaps detours  detection kept sick    p99  fleet  p99.9   late     stall two copies"
     );
     for ((shape, hardware), outcomes) in rows.iter().zip(&outcomes) {
         print_row(shape.name, &format!("{hardware:?}"), outcomes);
@@ -57,7 +58,7 @@ fn print_row(shape: &str, hardware: &str, outcomes: &[Outcome]) {
     let sum = |field: fn(&Outcome) -> u32| outcomes.iter().map(field).sum::<u32>();
     let worst = |field: fn(&Outcome) -> f64| outcomes.iter().map(field).fold(0.0, f64::max);
     println!(
-        "{shape:22} {hardware:11} {:3}/{:<3} {:5} {:5} {:7} {:8.0}ms {:7.0}ms {:5.2}x {:5.2}x {:7.0}ms {:5.1}%",
+        "{shape:22} {hardware:11} {:3}/{:<3} {:5} {:5} {:7} {:8.0}ms {:7.0}ms {:5.2}x {:5.2}x {:5.2}x {:5.2}% {:7.0}ms {:9.2}%",
         sum(|it| it.caught),
         sum(|it| it.sick),
         sum(|it| it.false_verdicts.len() as u32),
@@ -66,8 +67,10 @@ fn print_row(shape: &str, hardware: &str, outcomes: &[Outcome]) {
         worst(|it| it.detection.unwrap_or_default().as_secs_f64() * 1e3),
         worst(|it| it.kept_sick.as_secs_f64() * 1e3),
         worst(|it| it.p99_ratio),
+        worst(|it| it.fleet_p99_ratio),
         worst(|it| it.p999_ratio),
+        worst(|it| it.late_share * 100.0),
         worst(|it| it.longest_stall.as_secs_f64() * 1e3),
-        worst(|it| it.hedged_share * 100.0),
+        worst(|it| it.two_copies * 100.0),
     );
 }

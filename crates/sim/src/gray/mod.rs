@@ -9,7 +9,7 @@ use ballast_monitor::admin::{Event, EventKind, Query, Reply, Request};
 
 pub use self::shapes::{SHAPES, Shape};
 use crate::load::{Load, Profile, Samples};
-use crate::world::{Cluster, DiskModel, Latency, Spec, micros, millis, name_of, seconds};
+use crate::world::{Cluster, DiskModel, Latency, Spec, Trace, micros, millis, name_of, seconds};
 
 /// How often the map is looked at.
 const STEP: Duration = millis(5);
@@ -26,6 +26,8 @@ pub enum Hardware {
     Noisy,
     /// A crowded host, on which that happens several times a second.
     Crowded,
+    /// Disks of 200 µs, but every third has taken 1 ms from its first day.
+    Mixed,
 }
 
 /// A cluster under load, with a node picked to suffer.
@@ -53,13 +55,18 @@ pub struct Outcome {
     /// Against the healthy cluster: the worst volume's p99, and the fleet's p99.9.
     pub p99_ratio: f64,
     pub p999_ratio: f64,
+    pub fleet_p99_ratio: f64,
+    /// The share of requests that took over twice the healthy p99.
+    pub late_share: f64,
+    /// The share of groups with under three acting members, over the whole incident.
+    pub two_copies: f64,
     pub longest_stall: Duration,
     pub hedged_share: f64,
 }
 
 impl Hardware {
-    pub const ALL: [Self; 5] =
-        [Self::Fast, Self::SlowDisks, Self::SlowNetwork, Self::Noisy, Self::Crowded];
+    pub const ALL: [Self; 6] =
+        [Self::Fast, Self::SlowDisks, Self::SlowNetwork, Self::Noisy, Self::Crowded, Self::Mixed];
 
     fn spec(self, seed: u64, nodes: u32) -> Spec {
         let mut spec = Spec { seed, nodes, ..Spec::default() };
@@ -69,6 +76,7 @@ impl Hardware {
         }
         match self {
             Self::Fast => {}
+            Self::Mixed => spec.disk = DiskModel::around(micros(200)),
             Self::SlowDisks => spec.disk = DiskModel::around(millis(5)),
             Self::SlowNetwork => {
                 spec.link = Latency::around(micros(1500)).with_spikes(0.01, millis(4))
@@ -90,7 +98,13 @@ impl Hardware {
 
 impl Ward {
     pub fn new(hardware: Hardware, seed: u64, nodes: u32, profile: Profile) -> Self {
-        let mut cluster = Cluster::serving(hardware.spec(seed, nodes));
+        let mut cluster = Cluster::new(hardware.spec(seed, nodes), Trace::default());
+        if hardware == Hardware::Mixed {
+            for node in cluster.nodes().step_by(3).collect::<Vec<_>>() {
+                cluster.disk_mut(node).model = DiskModel::around(millis(1));
+            }
+        }
+        cluster.settle();
         let mut load = Load::attach(&mut cluster, profile);
         load.prefill(&mut cluster);
         load.run(&mut cluster, seconds(1));
@@ -105,6 +119,11 @@ impl Ward {
     fn keeps_sick_member(&self) -> bool {
         let mut members = self.cluster.map().groups.iter().flat_map(|group| &group.acting);
         members.any(|node| self.is_sidelined(*node))
+    }
+
+    fn share_on_two_copies(&self) -> f64 {
+        let groups = &self.cluster.map().groups;
+        groups.iter().filter(|group| !group.acting.is_full()).count() as f64 / groups.len() as f64
     }
 
     /// Runs the load, calls `each_step` with the time since the start, and returns the samples.
@@ -135,11 +154,12 @@ impl Ward {
     pub fn suffer(&mut self, shape: &Shape, length: Duration) -> Outcome {
         let healthy = self.run(length.min(seconds(10)), |_, _| {});
         let (onset, mut detected) = (self.cluster.now(), None::<Time>);
-        let mut kept_sick = Duration::ZERO;
+        let (mut kept_sick, mut two_copies) = (Duration::ZERO, Duration::ZERO);
         let counters = self.cluster.gateway(crate::world::gateway(0)).expect("it is up").counters();
         let mut incident = self.run(length, |ward, age| {
             (shape.inject)(ward, age);
             kept_sick += STEP * u32::from(ward.keeps_sick_member());
+            two_copies += STEP.mul_f64(ward.share_on_two_copies());
             if !ward.sick.is_empty() && ward.sick.iter().all(|node| ward.is_sidelined(*node)) {
                 detected.get_or_insert(ward.cluster.now());
             }
@@ -149,6 +169,7 @@ impl Ward {
         self.cluster.history.check();
         let ratio =
             |of: &dyn Fn(&Samples) -> Duration| of(&incident).div_duration_f64(of(&healthy));
+        let bar = healthy.quantile(0.99) * 2;
         let mut outcome = Outcome {
             sick: self.sick.len() as u32,
             detection: detected.map(|time| time - onset),
@@ -156,6 +177,10 @@ impl Ward {
             detours: self.events(EventKind::Detour).len() as u32,
             p99_ratio: ratio(&|samples| samples.worst_volume(0.99, 300)),
             p999_ratio: ratio(&|samples| samples.quantile(0.999)),
+            fleet_p99_ratio: ratio(&|samples| samples.quantile(0.99)),
+            late_share: incident.filter(|it| it.latency > bar).0.len() as f64
+                / incident.0.len() as f64,
+            two_copies: two_copies.div_duration_f64(length),
             longest_stall: incident.quantile(1.0),
             hedged_share: counters.hedges as f64 / counters.reads as f64,
             ..Outcome::default()

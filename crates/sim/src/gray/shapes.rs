@@ -6,7 +6,7 @@ use ballast_map::NodeId;
 
 use super::Ward;
 use crate::load::{Load, Profile};
-use crate::world::{Ailment, Dice, Port, gateway, micros, millis, seconds};
+use crate::world::{Ailment, Cut, Dice, Port, Route, gateway, micros, millis, seconds};
 
 pub struct Shape {
     pub name: &'static str,
@@ -120,6 +120,22 @@ pub const SHAPES: &[Shape] = &[
     shape!("slow gateway", |ward| ward.cluster.network.port(gateway(0)).delay = millis(100)),
     Shape { name: "one hiccup", inject: one_hiccup },
     Shape { name: "pause", inject: pause },
+    Shape { name: "no fault", inject: |_, _| {} },
+    shape!("killed", |ward| ward.cluster.kill(ward.patient)),
+    shape!("cut off", |ward| ward.cluster.isolate(ward.patient, Cut::Drops)),
+    shape!(
+        "cut off from its peers",
+        |ward| for other in ward.cluster.nodes().collect::<Vec<_>>() {
+            ward.cluster.cut(Route::between(other, ward.patient), Cut::Drops);
+            ward.cluster.cut(Route::between(ward.patient, other), Cut::Drops);
+        }
+    ),
+    shape!("one long stall", |ward| ward
+        .cluster
+        .afflict(ward.patient, Some(Ailment::StopAndGo { stop: seconds(1), go: seconds(3600) }))),
+    Shape { name: "stalls each second", inject: |ward, age| stalls(ward, age, 1) },
+    Shape { name: "stalls thrice a second", inject: |ward, age| stalls(ward, age, 3) },
+    Shape { name: "a quarter in turn", inject: a_quarter_in_turn },
 ];
 
 fn lossy(packet_loss: f64) -> Port {
@@ -182,6 +198,35 @@ fn one_after_another(ward: &mut Ward, age: Duration) {
         ward.cluster.afflict(ward.patient, None);
         ward.patient = ward.next_patient();
         ward.sicken(Ailment::Slow(SLOW));
+    }
+}
+
+/// Every two seconds another disk turns slow, until a quarter of them are.
+fn a_quarter_in_turn(ward: &mut Ward, age: Duration) {
+    let sick = ward.sick.len() as u32;
+    if sick < ward.cluster.spec.nodes / 4 && age >= seconds(2) * sick {
+        ward.patient = ward.next_patient();
+        ward.sicken(Ailment::Slow(SLOW));
+    }
+}
+
+/// In each second, so many random disks or processes stall for 10 to 300 ms.
+fn stalls(ward: &mut Ward, age: Duration, each_second: u64) {
+    const LONGEST: Duration = millis(300);
+    let nodes: Vec<_> = ward.cluster.nodes().collect();
+    let (mut hung, mut paused) = (Vec::new(), Vec::new());
+    for stall in age.as_secs() * each_second..(age.as_secs() + 1) * each_second {
+        let mut dice = Dice::new(ward.cluster.spec.seed << 32 | stall);
+        let start = seconds(age.as_secs()) + dice.up_to(seconds(1) - LONGEST - millis(5));
+        if (start..start + millis(10) + dice.up_to(LONGEST - millis(10))).contains(&age) {
+            if dice.chance(0.5) { &mut hung } else { &mut paused }.push(dice.pick(&nodes));
+        }
+    }
+    for node in nodes {
+        if hung.contains(&node) != ward.cluster.disk(node).is_ill() {
+            ward.cluster.afflict(node, hung.contains(&node).then_some(Ailment::Hang));
+        }
+        if paused.contains(&node) { ward.cluster.pause(node) } else { ward.cluster.resume(node) }
     }
 }
 
