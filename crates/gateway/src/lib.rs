@@ -16,7 +16,7 @@ mod guest;
 mod hedge;
 mod limit;
 mod liveness;
-mod paths;
+mod overdue;
 mod piece;
 mod read;
 mod retry;
@@ -49,7 +49,7 @@ use hedge::Hedging;
 use limit::Debts;
 pub use limit::Throttle;
 use liveness::Liveness;
-use paths::Paths;
+use overdue::Overdue;
 use piece::Piece;
 use session::Session;
 use stats::Meter;
@@ -94,7 +94,7 @@ pub struct Gateway {
     hedging: Hedging,
     metronome: Metronome,
     liveness: Liveness,
-    paths: Paths,
+    overdue: Overdue,
     slowest_write: retry::Slowest,
 
     timers: BinaryHeap<Reverse<(Time, Timer)>>,
@@ -134,7 +134,7 @@ impl Gateway {
             hedging: Hedging::default(),
             metronome: Metronome::default(),
             liveness: Liveness::default(),
-            paths: Paths::default(),
+            overdue: Overdue::default(),
             slowest_write: retry::Slowest::default(),
             timers: BinaryHeap::new(),
             attachments_due: Time::NEVER,
@@ -232,7 +232,6 @@ impl Gateway {
             ToGateway::Described { token, result } => {
                 self.events.extend(self.catalogue.handle_described(token, result));
             }
-            ToGateway::Ping(nodes) => self.paths.handle_watch(now, &nodes),
             ToGateway::Renewed { incarnation, .. }
             | ToGateway::Ended { incarnation }
             | ToGateway::Attached { incarnation, .. }
@@ -294,6 +293,10 @@ impl Gateway {
     }
 
     fn watch_nodes(&mut self, now: Time) {
+        let writes = self.pieces.values().filter(|piece| !piece.is_read()).map(Piece::latest);
+        if let Some(delays) = self.overdue.advance(now, self.feed.map(), writes, &mut self.out) {
+            self.tell_monitor(FromGateway::Delays(delays));
+        }
         if now >= self.sweep_due {
             if now - self.sweep_due > OWN_PAUSE {
                 self.liveness.handle_own_pause(now);
@@ -318,9 +321,6 @@ impl Gateway {
         self.feed.advance(now, &mut self.out);
         if let Some(message) = self.session.poll_transmit(now) {
             self.feed.ride_along(now, &mut self.out);
-            self.tell_monitor(message);
-        }
-        if let Some(message) = self.paths.advance(now, &mut self.out) {
             self.tell_monitor(message);
         }
         self.catalogue.advance(now, &mut self.events, |message| {
@@ -350,9 +350,8 @@ impl Machine for Gateway {
         match (from, message) {
             (Peer::Node(node), Message::Reply(reply)) => self.handle_reply(now, node, reply),
             (Peer::Node(node), Message::Pong { token, .. }) => {
-                self.paths.handle_pong(now, node, token)
+                self.overdue.handle_pong(now, node, token)
             }
-            (Peer::Node(node), Message::Losses(total)) => self.paths.handle_losses(node, total),
             (Peer::Monitor(_), Message::ToGateway(message)) => self.handle_monitor(now, message),
             (_, Message::Map(message)) => self.handle_map(now, from, message),
             _ => {}
@@ -390,7 +389,7 @@ impl Machine for Gateway {
         let timer = self.timers.peek().map_or(Time::NEVER, |Reverse((due, _))| *due);
         let monitor = self.feed.poll_timeout().min(self.session.poll_timeout());
         let volumes = self.catalogue.poll_timeout().min(self.attachments_due);
-        let nodes = self.sweep_due.min(self.paths.poll_timeout());
+        let nodes = self.sweep_due.min(self.overdue.poll_timeout());
         timer.min(nodes).min(monitor).min(volumes).min(self.meter.poll_timeout())
     }
 

@@ -157,6 +157,9 @@ impl Gateway {
             if piece.is_read() { self.steering.choose(now, map, piece) } else { group.primary() };
         piece.asked.retain(|(asked, _)| *asked != node && group.acting.contains(asked));
         piece.asked.push((node, now));
+        if !piece.is_read() {
+            self.overdue.handle_write_sent(now);
+        }
         piece.tries = piece.tries.saturating_add(1);
         piece.alarm = None;
         piece.latest_epoch = group.interval.max(grant.epoch);
@@ -201,9 +204,7 @@ impl Gateway {
             Outcome::Read(blocks) if is_read => self.handle_blocks(now, number, from, blocks),
             Outcome::Written(position) if !is_read => {
                 self.slowest_write.record(now, now - piece.latest().1);
-                if piece.window_blocks == 0 {
-                    self.paths.handle_written(from, now - piece.latest().1);
-                }
+                self.overdue.handle_written(now, piece.latest().1);
                 self.handle_written(now, number, from, position)
             }
             Outcome::Refused(refusal) if is_latest => {

@@ -108,9 +108,5 @@ impl Gateway {
             });
         }
         self.tell_monitor(FromGateway::Traffic(traffic));
-        let late = self.steering.late.take();
-        if !late.is_empty() {
-            self.tell_monitor(FromGateway::Late(late));
-        }
     }
 }

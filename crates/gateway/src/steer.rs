@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ballast_map::{Map, NodeId, Time};
-use ballast_wire::vitals::{self, Lateness};
 use rustc_hash::FxHashMap;
 
 use crate::cut;
@@ -29,8 +28,6 @@ pub struct Steering {
     typical: Duration,
     /// Reads that another member answered first. Their own answers say how slow a node really is.
     stragglers: VecDeque<(u64, NodeId, Time)>,
-    /// For the monitor: where there are no writes, nobody else times a node's links.
-    pub late: Lateness,
 }
 
 /// A moving average of a member's latency.
@@ -104,7 +101,6 @@ impl Steering {
     }
 
     fn record(&mut self, now: Time, node: NodeId, latency: Duration) {
-        self.late.add(node, vitals::harm(latency, vitals::bar(self.typical)));
         let mark = self.marks.entry(node).or_default();
         *mark = Mark { latency: (mark.at(now) * 3 + latency) / 4, updated: now };
     }

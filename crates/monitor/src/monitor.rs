@@ -302,6 +302,7 @@ impl Machine for Monitor {
         for errand in self.desk.advance(now, leader) {
             self.send_errand(now, leader.expect("errands have somewhere to go"), errand);
         }
+        self.lead(now, Leader::advance);
         self.propose(now);
         self.apply_committed(now);
         self.lead(now, Leader::publish);
@@ -310,7 +311,8 @@ impl Machine for Monitor {
     fn poll_timeout(&self) -> Time {
         let is_idle = self.consensus.is_idle();
         let has_work = self.leader.as_ref().is_some_and(|leader| leader.has_work(is_idle));
-        if self.has_news || has_work { Time(0) } else { self.next_tick }
+        let probe = self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout);
+        if self.has_news || has_work { Time(0) } else { self.next_tick.min(probe) }
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

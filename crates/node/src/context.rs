@@ -9,7 +9,7 @@ use ballast_map::{
 };
 use ballast_store::{ReadId, Store, Ticket, Want};
 use ballast_wire::client::{Outcome, Refusal, Reply, Request};
-use ballast_wire::control::{Complaint, GroupStatus, Promotion, Trouble};
+use ballast_wire::control::{Complaint, FromNode, GroupStatus, Promotion, Trouble};
 use ballast_wire::{Allowance, Blocks, Complaints, MapFeed, Message, Outbox};
 use rustc_hash::FxHashMap;
 
@@ -167,6 +167,10 @@ impl Context {
 
     pub fn refuse_as_stale(&mut self, receipt: Receipt) {
         self.refuse(receipt, Refusal::Stale(self.map().epoch));
+    }
+
+    pub fn tell_monitor(&mut self, message: FromNode) {
+        self.out.push_back((self.feed.monitor(), Message::FromNode(message)));
     }
 
     pub fn pong(&mut self, to: Peer, token: u64) {

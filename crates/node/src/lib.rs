@@ -94,7 +94,7 @@ impl Node {
 
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) {
         self.cx.now = now;
-        let was_probe = self.cx.health.io_finished(now, id, result.is_ok());
+        let was_probe = self.cx.health.io_finished(now, self.cx.id, id, result.is_ok());
         if !was_probe && let Some(result) = self.gate.finished(now, id, result) {
             self.cx.store.handle_io(id, result);
         }
@@ -109,12 +109,6 @@ impl Node {
     /// from one that is starved. It should be brought up to date every few milliseconds.
     pub fn handle_cpu_time(&mut self, used: Duration) {
         self.cx.health.handle_cpu_time(used);
-    }
-
-    /// The node's thread has just `waited` for a processor, which its disk is not to be blamed for.
-    /// To be said before the completions that it delayed.
-    pub fn handle_preemption(&mut self, now: Time, waited: Duration) {
-        self.cx.health.handle_preemption(now, waited);
     }
 
     /// Asks the monitor to move the node's duties elsewhere before it stops.
@@ -189,11 +183,9 @@ impl Node {
                 }
             }
             (_, Message::Ping { token }) => self.cx.pong(from, token),
-            (Peer::Node(node), Message::Pong { token, free_chunks }) => {
-                self.cx.health.handle_pong(self.cx.now, node, token);
+            (Peer::Node(node), Message::Pong { free_chunks, .. }) => {
                 self.cx.space.heard(node, free_chunks)
             }
-            (Peer::Node(node), Message::Losses(total)) => self.cx.health.handle_losses(node, total),
             (_, message) => tracing::debug!(%from, ?message, "unexpected message"),
         }
     }
@@ -299,13 +291,13 @@ impl Machine for Node {
         if self.session.advance(&mut self.cx) {
             self.begin_serving();
         }
-        if self.session.is_serving() && health::advance(&mut self.cx) {
-            self.session.beat_now();
-        }
         if now >= self.next_tick {
             self.tick();
         }
         self.settle();
+        if self.session.is_serving() {
+            health::advance(&mut self.cx, &self.groups);
+        }
         self.session.flush(&mut self.cx, &self.groups);
     }
 

@@ -10,11 +10,11 @@ use ballast_map::{Epoch, GroupId, Lineage, Time};
 use ballast_store::Ticket;
 use ballast_wire::client::PassKey;
 use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, ToNode};
-use ballast_wire::{CopyState, Message, Position, Requests};
+use ballast_wire::{CopyState, Position, Requests};
 
-use crate::Config;
 use crate::context::{Context, News};
 use crate::group::Groups;
+use crate::{Config, health};
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// Statuses are sent as they change. This mends the loss of one.
@@ -80,11 +80,6 @@ impl Session {
         self.next_heartbeat
     }
 
-    /// Has the heartbeat go in this turn, to share a packet, and keep that rhythm.
-    pub fn beat_now(&mut self) {
-        self.next_heartbeat = Time(0);
-    }
-
     pub fn leave(&mut self) {
         self.leaving = true;
     }
@@ -131,7 +126,8 @@ impl Session {
             ToNode::Salvage { group, interval } => {
                 groups.stir(group).into_iter().for_each(|group| group.salvage(cx, interval))
             }
-            ToNode::Watch(watch) => cx.health.handle_watch(cx.now, watch),
+            ToNode::ProbeDisk { number } if self.is_serving() => health::begin_probe(cx, number),
+            ToNode::ProbeDisk { .. } => {}
         }
     }
 
@@ -156,33 +152,35 @@ impl Session {
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context, groups: &Groups) -> bool {
         if self.leaving && self.is_serving() {
-            tell(cx, FromNode::Leaving { incarnation: cx.incarnation });
+            cx.tell_monitor(FromNode::Leaving { incarnation: cx.incarnation });
         }
         self.flush(cx, groups);
         self.leaving
     }
 
-    /// Sends what is due. News that is over the allowance goes with the next heartbeat at the latest.
+    /// Sends what is due.
     pub fn flush(&mut self, cx: &mut Context, groups: &Groups) {
         let told = (cx.feed.term(), cx.store.is_faulty());
         if told != self.last_told {
             (self.last_told, self.next_heartbeat, self.next_report) = (told, cx.now, cx.now);
         }
-        let is_beating = cx.now >= self.next_heartbeat;
-        if is_beating {
+        if cx.now >= self.next_heartbeat {
             cx.feed.ride_along(cx.now, &mut cx.out);
             self.next_heartbeat = cx.now + HEARTBEAT;
             match self.stage {
-                Stage::Booting => tell(cx, FromNode::Boot(self.boot(cx))),
+                Stage::Booting => cx.tell_monitor(FromNode::Boot(self.boot(cx))),
                 Stage::Sealing(_) | Stage::Ended => {}
-                _ => tell(cx, FromNode::Heartbeat(self.heartbeat(cx, groups))),
+                _ => {
+                    let heartbeat = self.heartbeat(cx, groups);
+                    cx.tell_monitor(FromNode::Heartbeat(heartbeat));
+                }
             }
         }
         if cx.now >= self.next_report {
             self.next_report = cx.now + FULL_REPORT;
             cx.news.statuses = groups.iter().filter_map(|group| group.status()).collect();
         }
-        if cx.now >= cx.news.due() || is_beating && !cx.news.is_empty() {
+        if cx.now >= cx.news.due() {
             tell_news(cx);
         }
     }
@@ -211,7 +209,7 @@ impl Session {
         }
     }
 
-    fn heartbeat(&self, cx: &Context, groups: &Groups) -> Heartbeat {
+    fn heartbeat(&self, cx: &mut Context, groups: &Groups) -> Heartbeat {
         Heartbeat {
             incarnation: cx.incarnation,
             inquiry: self.inquiry,
@@ -223,6 +221,7 @@ impl Session {
             lacks_space: cx.store.lacks_space(),
             bytes_copied: cx.repairs.bytes_copied,
             bytes_to_copy: cx.repairs.bytes_to_copy(groups),
+            vitals: cx.health.poll_vitals(cx.now),
             scrub: cx.repairs.scrub.status(groups),
             lost_blocks: cx.repairs.lost.iter().copied().take(LOST_BLOCKS_REPORTED).collect(),
             stuck: groups
@@ -256,10 +255,6 @@ fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
     cx.store.set_incarnation(cx.incarnation)
 }
 
-fn tell(cx: &mut Context, message: FromNode) {
-    cx.out.push_back((cx.feed.monitor(), Message::FromNode(message)));
-}
-
 fn tell_news(cx: &mut Context) {
     let News { statuses, promotions, complaints, allowance } = &mut cx.news;
     allowance.spend(cx.now, cx.feed.map());
@@ -272,6 +267,6 @@ fn tell_news(cx: &mut Context) {
 
 fn tell_any<T>(cx: &mut Context, kind: fn(Vec<T>) -> FromNode, items: Vec<T>) {
     if !items.is_empty() {
-        tell(cx, kind(items));
+        cx.tell_monitor(kind(items));
     }
 }

@@ -1,10 +1,8 @@
 //! The monotonic clock, and an alarm on it that is finer than epoll's milliseconds.
 
-use std::fs::File;
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
-use std::{io, mem};
 
 use ballast_map::Time;
 use rustix::time::{
@@ -24,37 +22,6 @@ pub fn now() -> Time {
 pub fn cpu_time() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
-/// The time that one thread has been ready to run, with no processor to run on.
-pub struct Preemption {
-    /// Missing where Linux keeps no such count.
-    counts: Option<File>,
-    total: u64,
-    next_look: Time,
-}
-
-impl Preemption {
-    /// A look takes a system call, and a wait that matters lasts longer than this.
-    const LOOK_EVERY: Duration = Duration::from_millis(1);
-
-    pub fn of_this_thread() -> Self {
-        Self {
-            counts: File::open("/proc/thread-self/schedstat").ok(),
-            total: 0,
-            next_look: Time(0),
-        }
-    }
-
-    /// Since the last look, if another is due.
-    pub fn poll(&mut self, now: Time) -> Option<Duration> {
-        let counts = self.counts.as_ref().filter(|_| now >= self.next_look)?;
-        self.next_look = now + Self::LOOK_EVERY;
-        let mut text = [0; 64];
-        let len = counts.read_at(&mut text, 0).ok()?;
-        let total: u64 = str::from_utf8(&text[..len]).ok()?.split(' ').nth(1)?.parse().ok()?;
-        Some(Duration::from_nanos(total.saturating_sub(mem::replace(&mut self.total, total))))
-    }
 }
 
 /// Becomes readable no later than the earliest deadline that it was given.

@@ -17,7 +17,7 @@ mod signal;
 pub mod trust;
 
 pub use ballast_transport::Counters;
-pub use clock::{Preemption, now};
+pub use clock::now;
 pub use disk::{Disk, DiskError, DiskQueue};
 pub use mailbox::{Mailbox, Sender, Waker};
 pub use marker::MarkerFile;

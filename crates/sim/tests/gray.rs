@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{EventKind, NodeOrder};
-use ballast_sim::gray::{Hardware, SHAPES, Ward};
+use ballast_sim::gray::{Hardware, Outcome, SHAPES, Ward};
 use ballast_sim::load::Profile;
 use ballast_sim::world::{Ailment, Port, gateway, millis, seconds};
 use rayon::prelude::*;
@@ -27,10 +27,27 @@ fn time_until(ward: &mut Ward, sidelined: bool, patience: Duration) -> Duration 
     ward.cluster.now() - start
 }
 
+/// Runs the load until no write waits for the patient. It must then be sidelined too, and only it.
+fn is_dropped_within(ward: &mut Ward, patience: Duration) {
+    let start = ward.cluster.now();
+    while !ward.is_dropped(ward.patient) {
+        assert!(ward.cluster.now() - start < patience, "not dropped from {:?}", ward.hardware);
+        ward.run(millis(5), |_, _| {});
+    }
+    time_until(ward, true, seconds(20));
+    assert_eq!(ward.verdicts().len(), 1);
+}
+
 #[test]
 fn every_shape_is_blamed_on_the_right_node_or_on_none() {
     SHAPES.par_iter().for_each(|shape| {
-        let outcome = ward(Hardware::Fast, 4000.0).suffer(shape, seconds(10));
+        let mut outcome = ward(Hardware::Fast, 4000.0).suffer(shape, seconds(10));
+        if outcome.caught < outcome.sick {
+            // The judgement may take its time only while tenants are shielded.
+            assert!(outcome.p99_ratio < 1.25, "{}: {outcome:?}", shape.name);
+            assert!(outcome.longest_stall < millis(20), "{}: {outcome:?}", shape.name);
+            outcome = ward(Hardware::Fast, 4000.0).suffer(shape, seconds(40));
+        }
         let is_right = outcome.caught == outcome.sick && outcome.false_verdicts.is_empty();
         assert!(is_right && outcome.flaps == 0, "{}: {outcome:?}", shape.name);
         assert!(outcome.hedged_share <= 0.05, "{}: {outcome:?}", shape.name);
@@ -38,17 +55,16 @@ fn every_shape_is_blamed_on_the_right_node_or_on_none() {
 }
 
 #[test]
-fn a_slow_disk_is_out_of_every_acting_set_within_a_quarter_second_on_any_hardware() {
+fn a_slow_disk_is_out_of_every_acting_set_within_50_ms_on_any_hardware() {
     for hardware in Hardware::ALL {
         let mut ward = ward(hardware, 4000.0);
         ward.sicken(SLOW);
-        time_until(&mut ward, true, millis(250));
-        assert!(ward.cluster.map().groups.iter().all(|it| !it.acting.contains(&ward.patient)));
+        is_dropped_within(&mut ward, millis(50));
     }
 }
 
 #[test]
-fn where_disks_are_known_to_hiccup_a_verdict_waits_longer_but_not_too_long() {
+fn where_disks_are_known_to_hiccup_a_slow_one_is_dropped_as_soon() {
     let mut ward = ward(Hardware::Fast, 2000.0);
     let nodes: Vec<_> = ward.cluster.nodes().filter(|node| *node != ward.patient).collect();
     let stall = Ailment::StopAndGo { stop: millis(90), go: seconds(3600) };
@@ -60,7 +76,7 @@ fn where_disks_are_known_to_hiccup_a_verdict_waits_longer_but_not_too_long() {
     }
     assert!(ward.verdicts().is_empty());
     ward.sicken(SLOW);
-    time_until(&mut ward, true, millis(220));
+    is_dropped_within(&mut ward, millis(20));
 }
 
 #[test]
@@ -72,7 +88,7 @@ fn a_stall_of_every_disk_at_once_does_not_slow_the_next_verdict() {
     }
     ward.run(seconds(30), |_, _| {});
     ward.sicken(SLOW);
-    time_until(&mut ward, true, millis(130));
+    is_dropped_within(&mut ward, millis(20));
 }
 
 #[test]
@@ -94,7 +110,7 @@ fn a_link_that_was_lossy_before_the_load_came_is_not_excused_by_it() {
         ward.load.profile.requests_per_second = 4000.0;
         *ward.cluster.network.port(ward.patient) =
             Port { packet_loss: 0.05, quick_recovery: Some(millis(4)), ..Port::default() };
-        time_until(&mut ward, true, seconds(2));
+        is_dropped_within(&mut ward, seconds(2));
     });
 }
 
@@ -127,7 +143,7 @@ fn nor_are_their_disks_but_one_that_is_slow_among_them_is_found() {
     assert_eq!(ward.verdicts(), []);
     ward.patient = nodes[4];
     ward.sicken(SLOW);
-    time_until(&mut ward, true, seconds(1));
+    time_until(&mut ward, true, seconds(3));
 }
 
 #[test]
@@ -160,7 +176,7 @@ fn a_disk_stays_out_while_it_is_sick_and_returns_unaided_when_it_is_not() {
 fn a_node_that_an_operator_readmits_starts_with_a_clean_slate() {
     let mut ward = ward(Hardware::Fast, 500.0);
     ward.sicken(Ailment::Errors { reads: 0.5, writes: 0.0 });
-    ward.run(seconds(3), |_, _| {});
+    time_until(&mut ward, true, seconds(20));
     ward.cluster.afflict(ward.patient, None);
     ward.run(millis(100), |_, _| {});
     ward.cluster.order_node(ward.patient, NodeOrder::Readmit);
@@ -169,13 +185,16 @@ fn a_node_that_an_operator_readmits_starts_with_a_clean_slate() {
 }
 
 #[test]
-fn no_more_nodes_are_sidelined_than_the_budget_allows() {
+fn any_number_of_nodes_are_sidelined_and_every_group_keeps_two_members() {
     let mut ward = ward(Hardware::Fast, 500.0);
     for node in ward.cluster.nodes().take(3).collect::<Vec<_>>() {
         ward.cluster.afflict(node, Some(SLOW));
         ward.run(seconds(4), |_, _| {});
     }
-    assert_eq!(ward.verdicts().len(), 2);
+    assert_eq!(ward.verdicts().len(), 3);
+    assert!(ward.cluster.map().groups.iter().all(|group| group.acting.len() >= 2));
+    ward.run(seconds(10), |_, _| {});
+    assert!(ward.run(seconds(5), |_, _| {}).quantile(1.0) < millis(20));
 }
 
 #[test]
@@ -193,7 +212,7 @@ fn a_link_whose_losses_cost_only_milliseconds_is_convicted_within_a_second_or_tw
         let mut ward = ward(hardware, 4000.0);
         *ward.cluster.network.port(ward.patient) =
             Port { packet_loss: 0.05, quick_recovery: Some(millis(4)), ..Port::default() };
-        time_until(&mut ward, true, seconds(2));
+        is_dropped_within(&mut ward, seconds(2));
     }
 }
 
@@ -214,13 +233,18 @@ fn writes_go_round_a_slow_path_for_as_long_as_it_is_slow_and_keep_three_copies()
         };
         ward.cluster.network.path(near, ward.patient).delay = millis(10);
         ward.run(seconds(2), |_, _| {});
-        let samples = ward.run(seconds(30), |ward, _| assert!(!leads(ward, &members)));
+        // The path is tried again when its probation is over.
+        let mut in_use = Duration::ZERO;
+        let samples = ward.run(seconds(30), |ward, _| {
+            in_use += if leads(ward, &members) { millis(5) } else { Duration::ZERO };
+        });
+        assert!(in_use < seconds(1), "{in_use:?}");
         assert!(samples.quantile(0.99) < millis(2));
         assert!(ward.cluster.map().groups.iter().all(|group| group.acting.is_full()));
         ward.cluster.network.path(near, ward.patient).delay = Duration::ZERO;
-        ward.run(seconds(22), |_, _| {});
+        ward.run(seconds(32), |_, _| {});
         assert!(leads(&ward, &members));
-        assert_eq!((ward.events(EventKind::Detour).len(), ward.verdicts().len()), (1, 0));
+        assert_eq!((ward.events(EventKind::Detour).len(), ward.verdicts().len()), (2, 0));
         ward.cluster.history.check();
     });
 }
@@ -249,4 +273,47 @@ fn a_group_that_loses_another_node_takes_the_sidelined_one_back() {
     let rest = ward.load.drain(&mut ward.cluster);
     assert!(samples.quantile(1.0).max(rest.quantile(1.0)) < seconds(2));
     ward.cluster.history.check();
+}
+
+/// One run of a shape that makes nobody sick.
+fn endure(hardware: Hardware, nodes: u32, name: &str) -> Outcome {
+    let shape = SHAPES.iter().find(|shape| shape.name == name).unwrap();
+    let outcome = Ward::new(hardware, 1, nodes, Profile::default()).suffer(shape, seconds(30));
+    assert!(outcome.false_verdicts.is_empty(), "{name} on {hardware:?}: {outcome:?}");
+    outcome
+}
+
+#[test]
+fn disks_that_take_turns_to_stall_are_not_felt_and_not_sidelined() {
+    let clusters = Hardware::ALL.into_iter().map(|it| (it, 9)).chain([(Hardware::Fast, 3)]);
+    clusters.par_bridge().for_each(|(hardware, nodes)| {
+        let outcome = endure(hardware, nodes, "stalls each second");
+        assert!(outcome.fleet_p99_ratio < 1.5, "{nodes} on {hardware:?}: {outcome:?}");
+    });
+}
+
+#[test]
+fn a_node_that_is_paused_cut_off_or_killed_holds_nobody_for_20_ms() {
+    ["pause", "cut off", "killed", "one long stall"].par_iter().for_each(|name| {
+        let outcome = endure(Hardware::Fast, 9, name);
+        assert!(outcome.longest_stall < millis(20), "{name}: {outcome:?}");
+    });
+}
+
+#[test]
+fn a_slower_model_of_disk_is_not_sick_until_it_turns_slower_still() {
+    assert!(endure(Hardware::Mixed, 9, "no fault").two_copies < 0.001);
+    (0..2).into_par_iter().for_each(|seed| {
+        let mut ward = Ward::new(Hardware::Mixed, seed, 9, Profile::default());
+        ward.sicken(Ailment::Slow(millis(5)));
+        is_dropped_within(&mut ward, seconds(1));
+    });
+}
+
+#[test]
+fn a_disk_that_is_sick_from_its_first_day_is_no_slower_model() {
+    let mut ward = ward(Hardware::Mixed, 1000.0);
+    ward.patient = ward.cluster.add_node();
+    ward.sicken(Ailment::Slow(millis(20)));
+    time_until(&mut ward, true, seconds(10));
 }

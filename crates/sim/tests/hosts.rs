@@ -1,4 +1,4 @@
-//! A host that cannot keep up is sidelined as a whole, and no host is for being like the others.
+//! A host that cannot keep up is left out, node by node, and no host is for being like the others.
 //!
 //! Each rack stands for a host. `bench/hosts` does the same with real processes and processors.
 
@@ -46,9 +46,10 @@ impl Fleet {
         }
     }
 
-    /// One that is far enough behind is taken for down as well.
+    /// Those that lag, are sidelined, or are so far behind that they are taken for down.
     fn out(&self) -> Vec<NodeId> {
-        let is_out = |node: &NodeId| self.cluster.map().state_of(*node) != NodeState::Up;
+        let map = self.cluster.map();
+        let is_out = |node: &NodeId| map.state_of(*node) != NodeState::Up || map.is_lagging(*node);
         self.cluster.nodes().filter(is_out).collect()
     }
 
@@ -112,16 +113,17 @@ fn a_host_that_is_out_leaves_room_for_a_sick_disk() {
 }
 
 #[test]
-fn a_host_that_has_recovered_makes_way_for_one_that_has_not() {
+fn two_slow_hosts_are_both_out_and_one_that_recovers_returns() {
     let mut fleet = Fleet::under_load();
     fleet.delay(0, millis(10));
     fleet.run(seconds(2));
     fleet.delay(1, millis(10));
     fleet.run(seconds(5));
-    assert!(fleet.host(0).iter().all(|node| fleet.out().contains(node)));
-    assert!(fleet.out().len() <= 8, "one host, and single nodes");
+    let mut both = [fleet.host(0), fleet.host(1)].concat();
+    both.sort_unstable();
+    assert_eq!(fleet.out(), both);
     fleet.delay(0, Duration::ZERO);
-    fleet.run(seconds(5));
+    fleet.run(seconds(25));
     assert_eq!(fleet.out(), fleet.host(1));
 }
 

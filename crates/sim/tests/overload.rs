@@ -74,9 +74,10 @@ fn a_swamped_machine_gets_no_verdict_but_one_on_the_whole() {
     let mut fleet = Fleet::swamped(true);
     let (verdicts, machine) = (fleet.verdicts(), fleet.machine(0));
     assert_eq!(verdicts.len(), machine.len(), "{verdicts:?}");
-    for ((kind, text), node) in verdicts.into_iter().zip(machine) {
-        assert_eq!(kind, EventKind::Sidelined);
-        assert!(text.starts_with(&format!("node-{node}: its host cannot keep up")), "{text}");
+    for node in machine {
+        let (kind, _) =
+            verdicts.iter().find(|it| it.1.starts_with(&format!("node-{node}:"))).unwrap();
+        assert_eq!(*kind, EventKind::Sidelined);
     }
 }
 
@@ -97,7 +98,7 @@ fn a_swamped_machine_hides_no_real_failure() {
 fn a_machine_that_loses_power_is_out_as_soon_as_one_node_would_be() {
     for mut fleet in [Fleet::under_load(), Fleet::swamped(false), Fleet::swamped(true)] {
         let (machine, mut earlier) = (fleet.machine(1), fleet.verdicts());
-        earlier.retain(|(_, text)| text.contains("its host cannot keep up"));
+        earlier.retain(|(kind, _)| *kind == EventKind::Sidelined);
         machine.iter().for_each(|node| fleet.cluster.power_off(*node));
         fleet.run(millis(500));
         assert!(machine.iter().all(|node| !fleet.cluster.map().is_alive(*node)));

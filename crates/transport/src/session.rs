@@ -78,8 +78,6 @@ pub(crate) struct Session {
     packet_len: usize,
     losses_in_a_row: u8,
     short_packets_until: Time,
-    /// Rises whenever a packet is found to be lost, in either direction.
-    pub losses: u32,
 }
 
 impl Session {
@@ -107,7 +105,6 @@ impl Session {
             packet_len: MIN_DATAGRAM,
             losses_in_a_row: 0,
             short_packets_until: Time(0),
-            losses: 0,
         }
     }
 
@@ -181,7 +178,7 @@ impl Session {
         let wanted = body.control.ack_wanted;
         self.peer_is_watching |= wanted != AckWanted::No && arrival.has_advanced;
         if arrival.shows_loss {
-            self.count_losses(1, shared);
+            shared.probes.refund();
         }
         if wanted == AckWanted::Now || arrival.shows_loss {
             self.ack_at = now;
@@ -202,7 +199,7 @@ impl Session {
             (self.probe_at, self.losses_in_a_row) = (Time::NEVER, 0);
         }
         if verdict.lost_packets > 0 {
-            self.count_losses(verdict.lost_packets, shared);
+            shared.probes.refund();
             (self.probe_at, self.timed) = (Time::NEVER, None);
             self.losses_in_a_row = self.losses_in_a_row.saturating_add(1);
             if self.losses_in_a_row >= SUSPECT_LENGTH_AFTER {
@@ -214,11 +211,6 @@ impl Session {
             self.round_trip.record(now - since);
             shared.round_trip.record(now - since);
         }
-    }
-
-    fn count_losses(&mut self, count: u32, shared: &mut Shared) {
-        self.losses = self.losses.wrapping_add(count);
-        shared.probes.refund();
     }
 
     /// Whether the peer has been silent for so long that it should be given up.

@@ -8,16 +8,18 @@ use ballast_map::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Mark;
 use crate::client::{Pass, PassKey};
-use crate::vitals::{Vitals, Watch};
+use crate::vitals::{ProbeAnswer, Vitals};
+use crate::{Delay, Mark};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromNode {
     /// Repeated until welcomed.
     Boot(Boot),
     Heartbeat(Heartbeat),
-    Vitals(Box<Vitals>),
+    /// Its backups and learners, or its own disk, have kept it waiting.
+    Delays(Vec<Delay>),
+    DiskProbed(ProbeAnswer),
     /// From a primary: on each change, and in full to a new leader and now and then.
     Groups(Vec<GroupStatus>),
     /// Repeated until the interval changes. Granted or refused, the answer is a new interval.
@@ -74,6 +76,8 @@ pub struct Heartbeat {
     /// What the catch-ups under way here have yet to fetch, as an estimate.
     pub bytes_to_copy: u64,
     pub scrub: ScrubStatus,
+    /// About once a second.
+    pub vitals: Option<Box<Vitals>>,
     /// Some of the blocks of which this node found no good copy anywhere.
     pub lost_blocks: Vec<(ChunkKey, u16)>,
     /// Groups whose catch-up here needs a block that only a member that is down might have.
@@ -166,7 +170,10 @@ pub enum ToNode {
         group: GroupId,
         interval: Epoch,
     },
-    Watch(Watch),
+    /// Asks for one durable write and one read, at the head of the disk's queue. Repeated until answered.
+    ProbeDisk {
+        number: u64,
+    },
 }
 
 /// Why the cluster will not have a node's process.
@@ -242,15 +249,8 @@ pub enum FromGateway {
         name: String,
     },
     Traffic(crate::Traffic),
-    /// The nodes that were late to answer reads, with the [harm](crate::vitals::harm) done.
-    Late(Vec<(NodeId, Duration)>),
-    /// Likewise, the primaries whose writes were far later than the others'.
-    LatePrimaries(Vec<(NodeId, Duration)>),
-    /// As [`ToGateway::Ping`] asked.
-    Pings {
-        window: Duration,
-        links: Vec<(NodeId, crate::vitals::Pings)>,
-    },
+    /// These nodes have kept it waiting, even for the answer to a ping.
+    Delays(Vec<Delay>),
     Complaints(Vec<Complaint>),
 }
 
@@ -297,8 +297,6 @@ pub enum ToGateway {
         token: u64,
         result: Result<Listing, AttachError>,
     },
-    /// Asks it to time these nodes, as a [`Watch`] does.
-    Ping(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

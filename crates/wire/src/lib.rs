@@ -9,17 +9,16 @@ pub mod control;
 mod edition;
 pub mod frame;
 mod histogram;
-mod instruments;
 pub mod keys;
 mod log;
 mod machine;
 mod map_feed;
 mod marker;
-mod pings;
 pub mod replica;
 mod traffic;
 mod uplink;
 pub mod vitals;
+mod waits;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -27,14 +26,13 @@ use serde::{Deserialize, Serialize};
 pub use block::{Blocks, Checksum, MOST_BLOCKS};
 pub use edition::{Digest, Edition, Referral};
 pub use histogram::Histogram;
-pub use instruments::{AwakeClock, Usual};
 pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
 pub use machine::{Machine, Outbox, Tempo};
 pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews};
 pub use marker::Marker;
-pub use pings::Pinger;
 pub use traffic::{Traffic, VolumeTraffic};
 pub use uplink::{Allowance, Complaints};
+pub use waits::{Debt, Delay, Stake, Waits};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -65,10 +63,6 @@ pub enum Message {
     },
     /// Between the transports of two processes. No machine sees it.
     Keys(keys::KeyMessage),
-    /// From the transport to its own machine, after each pong: a count that rises when a packet has
-    /// been lost, in either direction.
-    #[serde(skip)]
-    Losses(u32),
 }
 
 impl Message {

@@ -1,329 +1,302 @@
-//! Finding the nodes that are slow, and deciding when they may return.
+//! Finding the nodes that are slow: a quick reflex, and a calm judgement on top of it.
 //!
-//! Each node's reports are added to its `record`, less what its `load` explains. A little evidence
-//! opens a `trial`, in which the suspect and a panel of its peers are measured side by side. The
-//! `verdict` applies the rules of `detect` to that, within the `policy`. The same rules judge the
-//! `links` that witnesses ping, and single `paths` between two healthy ends. Whole `hosts` are judged
-//! apart. Only verdicts go through Raft: a new leader starts with no evidence, and needs a few
-//! reports to have enough.
+//! Whoever is kept waiting names a suspect. The suspect and two controls are then given one of the
+//! `probes`, and the `reflex` makes it *lagging* if it is far behind them. Delays that probes do not
+//! show add up in the `ledger`, which blames a node, or one path for which `detours` moves primaries.
+//! Lagging costs milliseconds and moves no data, so it may be wrong. The `judgement` looks at nothing
+//! but how much a node has lagged, and sidelines it.
+//!
+//! Only the outcomes go through Raft. A new leader starts with no evidence.
 
-mod bands;
-mod crowding;
-mod detect;
+mod detours;
 mod explain;
-mod hiccups;
-mod hosts;
-mod links;
-mod load;
-mod paths;
-pub mod policy;
-mod record;
-mod series;
-mod trial;
-mod verdict;
+pub mod judgement;
+mod ledger;
+mod probes;
+mod reflex;
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{NodeId, NodeState, Peer, Time};
-use ballast_wire::control::{ToGateway, ToNode};
-use ballast_wire::vitals::{AckSample, Lateness, Vitals, Watch};
-use ballast_wire::{Message, Outbox};
+use ballast_map::{Incarnation, NodeId, NodeState, Peer, Time};
+use ballast_wire::vitals::{ProbeAnswer, Vitals};
+use ballast_wire::{Delay, Outbox};
 
-use self::crowding::Crowding;
-use self::hosts::Hosts;
-use self::links::Links;
-use self::paths::Paths;
-use self::record::{KINDS, LATENESS, Norms, Record};
-use self::series::SPANS;
-use self::trial::Trials;
-use self::verdict::Charge;
+use self::detours::Detours;
+use self::explain::Timings;
+use self::judgement::{Circumstance, Conduct, Verdict};
+use self::ledger::{Account, Accusers, Culprit};
+use self::probes::Probes;
+use self::reflex::{Norms, Reflex};
 use crate::state::{Command, NodeCommand, State};
 
-const REVIEW: Duration = Duration::from_millis(100);
-/// The strengths of evidence that open a trial, and that start a probation over.
-const SUSPECT: f64 = 0.15;
-const RELAPSE: f64 = 0.5;
-/// Strong evidence opens a trial even when weak evidence has filled half of the places.
-const MOST_DISK_TRIALS: usize = 32;
-const MOST_LINK_TRIALS: usize = 4;
-/// A gravely ill node takes the place of another whose waits are so many times shorter.
-const FAR_WORSE: u32 = 4;
-/// How long a verdict gets to go through Raft before it is proposed again.
-const PROPOSE_AGAIN: Duration = Duration::from_millis(200);
-/// A node on probation that has not reported for this long is not proving anything.
-const UNHEARD: Duration = Duration::from_secs(1);
-/// The same for one that is not watched, and so may have nothing to report but its calm probes.
-const UNHEARD_UNWATCHED: Duration = Duration::from_secs(3);
+/// How often evidence fades, and the fleet's norms are taken.
+const REVIEW: Duration = Duration::from_millis(50);
+/// Routine probes reach every node within so many of the monitor's ticks.
+const TICKS_IN_A_ROUND: usize = 10;
+/// A node that has sent no heartbeat for this long is not running, or is cut off.
+const UNHEARD: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub struct Health {
     records: BTreeMap<NodeId, Record>,
-    links: Links,
-    paths: Paths,
+    probes: Probes,
+    accusers: Accusers,
+    detours: Detours,
     norms: Norms,
-    crowding: Crowding,
-    hosts: Hosts,
-    trials: Trials,
-    /// What everyone was last asked to measure, and when.
-    watches: BTreeMap<Peer, (Watch, Time)>,
-    next_review: Time,
-    is_isolating: bool,
-    has_new_trial: bool,
+    /// The median node's account in the ledger.
+    usual_delay: Duration,
+    last_review: Time,
+    /// The nodes whose lagging the state may have yet to hear of.
+    changed: BTreeSet<NodeId>,
+    has_news: bool,
     verdicts: Vec<Command>,
-    host_verdicts: Vec<Command>,
+}
+
+/// All that is known of one node.
+#[derive(Default)]
+struct Record {
+    incarnation: Incarnation,
+    heard: Time,
+    reflex: Reflex,
+    account: Account,
+    conduct: Conduct,
+    timings: Timings,
 }
 
 impl Health {
-    pub fn handle_vitals(&mut self, now: Time, state: &State, node: NodeId, vitals: &Vitals) {
-        if state.incarnation_of(node) != Some(vitals.incarnation) || !is_plausible(vitals) {
-            return;
+    pub fn handle_heartbeat(&mut self, now: Time, node: NodeId, vitals: Option<Box<Vitals>>) {
+        if let Some(record) = self.records.get_mut(&node) {
+            record.heard = now;
+            vitals.into_iter().for_each(|vitals| record.timings.add(*vitals));
         }
-        self.forgive_if_readmitted(state, node);
-        let is_suspect = self.trials.is_suspect(node);
-        self.records.entry(node).or_default().record_disk(now, vitals, &self.norms, is_suspect);
-        self.handle_accusations(now, state, Peer::Node(node), &vitals.late, vitals.window);
-        if self.is_isolating {
-            self.consider_disk(now, state, node);
-        }
-        self.handle_pings(now, state, Peer::Node(node), vitals.window, &vitals.links);
     }
 
-    /// They can open a trial, and nothing more, so an accuser that is wrong harms nobody.
-    pub fn handle_accusations(
+    /// `accuser` has been kept waiting.
+    pub fn handle_delays(
         &mut self,
         now: Time,
         state: &State,
-        accuser: Peer,
-        late: &[(NodeId, Duration)],
-        window: Duration,
+        (accuser, delays): (Peer, Vec<Delay>),
+        out: &mut Outbox,
     ) {
-        let named = late.iter().take(Lateness::MOST_NAMED);
-        for (node, harm) in named.filter(|(node, _)| state.nodes.contains_key(node)) {
-            // One stall delays many requests, but costs only its own length.
-            let harm = (*harm).min(window).min(SPANS[1]).as_secs_f64();
-            let accusers = &mut self.records.entry(*node).or_default().accusers;
-            accusers.entry(accuser).or_default().add(now, SPANS[1], harm);
+        for delay in delays.into_iter().take(Delay::MAX_IN_REPORT) {
+            let is_judged = state.map.settings.isolation && state.map.is_alive(delay.node);
+            let Some(record) = self.records.get_mut(&delay.node).filter(|_| is_judged) else {
+                continue;
+            };
+            if record.reflex.may_be_charged(now - delay.age, &self.norms) {
+                let charged = record.account.charge(now, accuser, delay.overdue);
+                self.accusers.charge(accuser, charged);
+                self.blame(now, state, delay.node);
+            }
+            if !self.probes.is_probing(delay.node) && self.accusers.may_start_probe(accuser) {
+                self.probes.start(now, state, delay.node, out);
+            }
+            self.probes.mark_awaited(delay.node);
         }
     }
 
-    pub fn advance(&mut self, now: Time, state: &State, out: &mut Outbox) {
-        let is_due = now >= self.next_review;
-        if is_due {
-            self.next_review = now + REVIEW;
+    pub fn handle_probed(
+        &mut self,
+        now: Time,
+        state: &State,
+        (node, answer): (NodeId, ProbeAnswer),
+        out: &mut Outbox,
+    ) {
+        let Some(record) = self.records.get_mut(&node) else { return };
+        let Some(probe) = self.probes.finish(node, answer.number) else { return };
+        let took = now - probe.sent;
+        let excess = record.reflex.excess(took, &self.norms);
+        self.probes.compare(state, node, excess);
+        record.reflex.handle_answer(now, took, probe.control, answer, &self.norms);
+        if now >= record.reflex.next_probe(&self.norms) {
+            self.probes.start(now, state, node, out);
+        }
+        self.note_change(now, state, node);
+    }
+
+    /// When [`Health::advance`] must next be called, if that is before the monitor's next tick.
+    pub fn poll_timeout(&self) -> Time {
+        self.deadlines().map(|(_, deadline)| deadline).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Finds the nodes whose probes have just run out of time.
+    pub fn advance(&mut self, now: Time, state: &State) {
+        let overdue = self.deadlines().filter(|(_, deadline)| now >= *deadline);
+        for (node, _) in overdue.collect::<Vec<_>>() {
+            self.records.get_mut(&node).expect("it has a deadline").reflex.stick(now);
+            self.note_change(now, state, node);
+        }
+    }
+
+    pub fn tick(&mut self, now: Time, state: &State, out: &mut Outbox) {
+        if now - self.last_review >= REVIEW {
             self.review(now, state);
         }
-        if std::mem::take(&mut self.has_new_trial) || is_due {
-            self.send_watches(now, state, out);
-        }
-    }
-
-    pub fn has_verdicts(&self) -> bool {
-        !self.verdicts.is_empty() || !self.host_verdicts.is_empty()
-    }
-
-    /// While nodes all over the cluster are silent to each other, slowness singles nobody out.
-    /// But one host that lags makes such an uproar by itself, and is convicted by the calm elsewhere.
-    pub fn decide(&mut self, is_uproar: bool, commands: &mut Vec<Command>) {
-        commands.extend(self.verdicts.drain(..).filter(|_| !is_uproar));
-        commands.append(&mut self.host_verdicts);
-    }
-
-    fn consider_disk(&mut self, now: Time, state: &State, node: NodeId) {
-        if KINDS.iter().all(|kind| self.records[&node].series(*kind).is_spotless(now)) {
-            return;
-        }
-        let Some(Charge { finding, .. }) = self.charge_disk(now, state, node, false) else {
-            return;
+        self.probes.repeat(now, state, out);
+        let is_due = |(node, record): &(&NodeId, &Record)| {
+            now >= record.reflex.next_probe(&self.norms) && state.map.is_alive(**node)
         };
-        let strength = finding.strength;
-        if strength >= RELAPSE && finding.is_grave() {
-            self.records.entry(node).or_default().note_grave(now);
+        let due = self.records.iter().filter(is_due).filter(|_| state.map.settings.isolation);
+        let due = due.filter(|(node, _)| !self.probes.is_probing(**node));
+        let (urgent, routine): (Vec<_>, Vec<_>) = due.partition(|(_, it)| it.reflex.is_in_doubt());
+        // Spread over the ticks, so that their answers do not all come at once.
+        let routine = routine.into_iter().take(self.records.len().div_ceil(TICKS_IN_A_ROUND));
+        for (&node, _) in urgent.into_iter().chain(routine) {
+            self.probes.start(now, state, node, out);
         }
-        if self.weigh(now, state, node, strength) {
-            let most = if strength < RELAPSE { MOST_DISK_TRIALS / 2 } else { MOST_DISK_TRIALS };
-            self.has_new_trial |= self.trials.disks.open(now, node, most);
-            if let Some(charge) = self.charge_disk(now, state, node, true) {
-                self.convict(now, state, node, charge);
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.has_news
+    }
+
+    /// Who is to lag and who is not. These never wait for other work.
+    pub fn decide_lagging(&mut self, now: Time, state: &State, commands: &mut Vec<Command>) {
+        let (mut lagging, mut keeping_up) = (Vec::new(), Vec::new());
+        self.has_news = false;
+        for node in std::mem::take(&mut self.changed) {
+            let Some(lags) = self.change_of(now, state, node) else { continue };
+            let list = if lags { &mut lagging } else { &mut keeping_up };
+            list.push((node, self.records[&node].incarnation));
+            // The roll call may hold it back.
+            self.changed.insert(node);
+        }
+        if !(lagging.is_empty() && keeping_up.is_empty()) {
+            commands.push(Command::Lag { lagging, keeping_up });
+        }
+    }
+
+    pub fn decide_verdicts(&mut self, commands: &mut Vec<Command>) {
+        commands.append(&mut self.verdicts);
+    }
+
+    fn deadlines(&self) -> impl Iterator<Item = (NodeId, Time)> {
+        self.probes.iter().filter_map(|(node, probe)| {
+            let patience = self.records.get(&node)?.reflex.patience(probe, &self.norms)?;
+            Some((node, probe.sent + patience))
+        })
+    }
+
+    /// Whether the node lags, if the state says otherwise.
+    fn change_of(&self, now: Time, state: &State, node: NodeId) -> Option<bool> {
+        let record = self.records.get(&node)?;
+        state.incarnation_of(node).filter(|present| *present == record.incarnation)?;
+        // A group may have to choose among sidelined nodes, and one that is stuck is the worst.
+        let lags = match state.map.state_of(node) {
+            _ if !state.map.settings.isolation => false,
+            NodeState::Sidelined => record.reflex.is_stuck(),
+            _ => record.reflex.lags(now),
+        };
+        (state.map.is_alive(node) && lags != state.map.is_lagging(node)).then_some(lags)
+    }
+
+    fn note_change(&mut self, now: Time, state: &State, node: NodeId) {
+        let record = self.records.get_mut(&node).expect("it has just been looked at");
+        if record.reflex.is_busy(&self.norms) {
+            record.conduct.excuse();
+        }
+        record.conduct.follow(record.reflex.lags(now));
+        if self.change_of(now, state, node).is_some() {
+            self.has_news |= self.changed.insert(node);
+        }
+    }
+
+    /// Acts on a node's account, if that has run over.
+    fn blame(&mut self, now: Time, state: &State, node: NodeId) {
+        let record = self.records.get_mut(&node).expect("it has just been charged");
+        let limit = ledger::limit(self.usual_delay);
+        match record.account.settle(state, node, limit, &self.accusers) {
+            Some(Culprit::Node) => {
+                record.reflex.suspend(now);
+                self.note_change(now, state, node);
             }
+            Some(Culprit::Path(from)) => {
+                self.verdicts.extend(self.detours.blame(now, state, (from, node)));
+            }
+            None => {}
         }
-    }
-
-    fn consider_links(&mut self, now: Time, state: &State, node: NodeId) {
-        self.forgive_if_readmitted(state, node);
-        if self.trials.is_pinged(node)
-            && let Some(charge) = self.charge_links(now, node)
-            && self.weigh(now, state, node, charge.finding.strength)
-        {
-            self.trials.links.open(now, node, MOST_LINK_TRIALS);
-            self.convict(now, state, node, charge);
-        }
-    }
-
-    /// Starts a probation over if the evidence calls for it. Returns whether it calls for a trial.
-    fn weigh(&mut self, now: Time, state: &State, node: NodeId, strength: f64) -> bool {
-        if let Some(record) = self.records.get_mut(&node).filter(|_| strength >= RELAPSE) {
-            record.relapse(now);
-        }
-        strength >= SUSPECT && state.map.state_of(node) == NodeState::Up
-    }
-
-    fn convict(&mut self, now: Time, state: &State, node: NodeId, charge: Charge) {
-        if charge.finding.strength < 1.0 || self.is_being_judged(now, node) {
-            return;
-        }
-        if self.has_place(now, state) {
-            let reason = charge.describe(now, &self.records[&node], state);
-            return self.propose(now, state, node, NodeCommand::Sideline { reason });
-        }
-        if let Some(other) = self.least_sick(now, node) {
-            self.readmit(now, state, other);
-        }
-    }
-
-    /// Whether one more node may be sidelined.
-    fn has_place(&self, now: Time, state: &State) -> bool {
-        let is_out = |(id, node): &(&NodeId, &crate::state::Node)| {
-            (node.state() == NodeState::Sidelined || self.is_being_judged(now, **id))
-                && !self.hosts.is_out(**id)
-        };
-        state.nodes.iter().filter(is_out).count() < policy::budget(state.nodes.len())
-    }
-
-    /// The sidelined node that should give up its place: one that only was sick, or is less so.
-    fn least_sick(&self, now: Time, newcomer: NodeId) -> Option<NodeId> {
-        let is_recent = |then: Time| now - then < SPANS[1];
-        let gravity = self.records.get(&newcomer).map_or(Duration::ZERO, |it| it.gravity(now));
-        let candidates = self.records.iter().filter_map(|(id, record)| {
-            let since = record.clean_since.filter(|_| !self.hosts.is_out(*id))?;
-            (!is_recent(since) || gravity > record.gravity(now) * FAR_WORSE).then_some((since, *id))
-        });
-        candidates.min().map(|(_, node)| node)
     }
 
     fn review(&mut self, now: Time, state: &State) {
-        // What went unjudged while isolation was off may be long over.
-        if !std::mem::replace(&mut self.is_isolating, state.map.settings.isolation)
-            && self.is_isolating
-        {
-            self.records.values_mut().for_each(Record::forgive);
-        }
-        self.records.retain(|node, _| state.nodes.contains_key(node));
-        self.records.values_mut().for_each(|record| record.review(now, &self.norms));
-        self.links.forget_old(now);
-        let is_up = |node: &NodeId| state.map.state_of(*node) == NodeState::Up;
-        let up = || self.records.iter().filter(|(node, _)| is_up(node));
-        let panel = self.trials.panel.iter().filter_map(|node| self.records.get(node));
-        let all: Vec<_> = up().map(|(_, record)| record).collect();
-        self.norms = Norms::of(now, &all, &panel.collect::<Vec<_>>());
+        let elapsed = now - std::mem::replace(&mut self.last_review, now);
+        self.follow_nodes(state);
+        self.accusers.fade(elapsed);
+        let peers = || self.records.iter().filter(|(node, _)| is_peer(state, **node));
+        self.norms = Norms::of(peers().map(|(_, record)| &record.reflex));
+        self.usual_delay =
+            median(peers().map(|(id, record)| record.account.corroborated(state, *id)));
+        let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));
+        let cut_off: BTreeSet<_> = state.cuts.iter().map(|(_, node)| *node).collect();
 
-        let late = up().filter(|(_, record)| record.is_late(now, &self.norms));
-        let mut late: Vec<_> = late.map(|(node, record)| (record.lateness(now), *node)).collect();
-        late.sort_by(|(a, _), (b, _)| b.total_cmp(a));
-        let late: Vec<_> = late.into_iter().map(|(_, node)| node).collect();
-        let working = up().filter(|(_, record)| now - record.heard < UNHEARD);
-        let demand = working.map(|(_, record)| record.load.rates(record.heard).demand).sum();
-        self.crowding.review(now, state, demand, &late);
-        // Only the latest are kept on trial, or they might never get a place.
-        let most = if self.is_isolating { most_link_trials(state) } else { 0 };
-        for node in late.into_iter().take(most) {
-            self.trials.links.open(now, node, most);
-            if let Some(accuser) = self.records[&node].chief_accuser(now) {
-                self.paths.suspect(now, (accuser, node), LATENESS);
-            }
-        }
-        self.review_hosts(now, state);
-        self.review_paths(now, state);
-        self.review_probations(now, state);
-    }
-
-    fn review_probations(&mut self, now: Time, state: &State) {
-        let needed = LazyCell::new(|| needed(state));
-        self.trials.probationers.clear();
         for (&id, node) in &state.nodes {
-            self.forgive_if_readmitted(state, id);
-            let record = self.records.entry(id).or_default();
-            let by_verdict = node.sideline.as_ref().is_some_and(|sideline| !sideline.by_operator);
-            if !(by_verdict && node.state() == NodeState::Sidelined) {
-                record.clean_since = None;
-                continue;
-            }
-            self.trials.probationers.extend((!self.hosts.is_out(id)).then_some(id));
-            let unheard = if self.hosts.is_out(id) { UNHEARD_UNWATCHED } else { UNHEARD };
-            let since = record.clean_since.filter(|_| now - record.heard < unheard).unwrap_or(now);
-            record.clean_since = Some(since);
-            if now - since >= policy::probation(node.offences)
-                || now - since >= policy::probation_if_needed(node.offences) && needed.contains(&id)
+            self.note_change(now, state, id);
+            let record = self.records.get_mut(&id).expect("every node has one");
+            record.reflex.fade(elapsed);
+            record.account.fade(elapsed);
+            record.conduct.fade(elapsed);
+            let circumstance = if !node.state().is_alive() || cut_off.contains(&id) {
+                Circumstance::Absent
+            } else if now - record.heard >= UNHEARD {
+                Circumstance::Unheard
+            } else if record.reflex.is_busy(&self.norms) {
+                Circumstance::Busy
+            } else {
+                Circumstance::Plain
+            };
+            record.conduct.count(elapsed, circumstance);
+            let verdict = match record.conduct.judge(now, node, usual_lag) {
+                Some(Verdict::Sideline) if state.map.settings.isolation => {
+                    NodeCommand::Sideline { reason: record.describe(usual_lag) }
+                }
+                Some(Verdict::Readmit) if node.state() == NodeState::Sidelined => {
+                    NodeCommand::Readmit
+                }
+                _ => continue,
+            };
+            let verdict = Command::Node(id, record.incarnation, verdict);
+            if !self
+                .verdicts
+                .iter()
+                .any(|it| matches!(it, Command::Node(other, ..) if *other == id))
             {
-                self.readmit(now, state, id);
+                self.verdicts.push(verdict);
+            }
+        }
+        self.verdicts.extend(self.detours.expire(now, state));
+    }
+
+    /// A node that has restarted may have another disk, so its timings start afresh.
+    fn follow_nodes(&mut self, state: &State) {
+        self.records.retain(|node, _| state.nodes.contains_key(node));
+        for (&id, info) in &state.map.nodes {
+            let record = self.records.entry(id).or_default();
+            if record.incarnation != info.incarnation {
+                record.incarnation = info.incarnation;
+                record.reflex = Reflex::new(state.map.is_lagging(id));
+                record.conduct.excuse();
+                self.probes.cancel(id);
             }
         }
     }
+}
 
-    fn readmit(&mut self, now: Time, state: &State, node: NodeId) {
-        if !self.is_being_judged(now, node) {
-            self.propose(now, state, node, NodeCommand::Readmit);
-        }
-    }
+/// Whether others may be compared with `node`. One that is given no data has it too easy.
+fn is_peer(state: &State, node: NodeId) -> bool {
+    state.nodes.get(&node).is_some_and(|node| node.state().is_alive() && node.takes_data())
+}
 
-    /// What it did before is not evidence of anything now, whoever has let it back in.
-    fn forgive_if_readmitted(&mut self, state: &State, node: NodeId) {
-        let is_out = state.nodes.get(&node).is_some_and(|node| node.sideline.is_some());
-        let Some(record) = self.records.get_mut(&node) else { return };
-        if std::mem::replace(&mut record.was_out, is_out) && !is_out {
-            record.forgive();
-            self.links.forget(|(_, to)| to == node);
-        }
-    }
-
-    fn is_being_judged(&self, now: Time, node: NodeId) -> bool {
-        let judged = self.records.get(&node).and_then(|record| record.judged);
-        judged.is_some_and(|then| now - then < PROPOSE_AGAIN)
-    }
-
-    fn propose(&mut self, now: Time, state: &State, node: NodeId, verdict: NodeCommand) {
-        self.records.entry(node).or_default().judged = Some(now);
-        let incarnation = state.incarnation_of(node).expect("the node is on the map");
-        self.verdicts.push(Command::Node(node, incarnation, verdict));
-    }
-
-    fn send_watches(&mut self, now: Time, state: &State, out: &mut Outbox) {
-        let mut sent = std::mem::take(&mut self.watches);
-        for (peer, watch) in self.trials.convene(now, state) {
-            let is_in_force =
-                |(old, at): &(Watch, Time)| *old == watch && now - *at < Watch::LASTS / 3;
-            let standing = sent.remove(&peer).filter(is_in_force).unwrap_or_else(|| {
-                let message = match peer {
-                    Peer::Gateway(_) => Message::ToGateway(ToGateway::Ping(watch.links.clone())),
-                    _ => Message::ToNode(ToNode::Watch(watch.clone())),
-                };
-                out.push_back((peer, message));
-                (watch, now)
-            });
-            self.watches.insert(peer, standing);
-        }
+/// The lower of the two middle values, so that it takes a majority to move it.
+fn median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<_> = values.collect();
+    match values.len().checked_sub(1) {
+        Some(last) => *values.select_nth_unstable(last / 2).1,
+        None => T::default(),
     }
 }
 
-/// The rest are needed as witnesses and controls.
-fn most_link_trials(state: &State) -> usize {
-    MOST_LINK_TRIALS.min(state.nodes.len() / 3)
-}
-
-/// The homes of the groups that have had to keep a sidelined member.
-fn needed(state: &State) -> BTreeSet<NodeId> {
-    let is_sick = |node: &NodeId| state.map.state_of(*node) == NodeState::Sidelined;
-    let short = state.map.groups.iter().filter(|group| !group.acting.is_full());
-    let hobbled = short.filter(|group| group.acting.iter().any(is_sick));
-    hobbled.flat_map(|group| group.home.iter().copied()).collect()
-}
-
-/// A node may lie, but must not be able to overflow the arithmetic or fill the memory.
-fn is_plausible(vitals: &Vitals) -> bool {
-    let times = [vitals.window, vitals.reads.pending, vitals.writes.pending];
-    let waits = [&vitals.reads.waits, &vitals.writes.waits];
-    times.iter().all(|time| time.as_secs() < 1 << 32)
-        && waits.iter().all(|it| it.count() < 1 << 32)
-        && vitals.acks.len() <= AckSample::SIZE
+/// What is left of `value` after `elapsed`, if it fades to about a third within `memory`.
+fn fade(value: Duration, elapsed: Duration, memory: Duration) -> Duration {
+    value.mul_f64(memory.div_duration_f64(memory + elapsed))
 }

@@ -166,14 +166,8 @@ impl Leader {
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
                 self.hear_complaints(world, from, complaints);
             }
-            (Peer::Gateway(_), Message::FromGateway(FromGateway::Late(late))) => {
-                self.health.handle_accusations(world.now, world.state, from, &late, Duration::MAX);
-            }
-            (Peer::Gateway(_), Message::FromGateway(FromGateway::LatePrimaries(late))) => {
-                self.health.handle_late_primaries(world.now, from, &late);
-            }
-            (Peer::Gateway(_), Message::FromGateway(FromGateway::Pings { window, links })) => {
-                self.health.handle_pings(world.now, world.state, from, window, &links);
+            (Peer::Gateway(_), Message::FromGateway(FromGateway::Delays(delays))) => {
+                self.health.handle_delays(world.now, world.state, (from, delays), world.outbox);
             }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Traffic(traffic))) => {
                 self.tenants.hear(world.now, gateway, traffic);
@@ -192,18 +186,21 @@ impl Leader {
             FromNode::Boot(boot) => {
                 self.boots.hear(world, &mut self.liveness, node, boot);
             }
-            FromNode::Heartbeat(heartbeat) if incarnation == Some(heartbeat.incarnation) => {
+            FromNode::Heartbeat(mut heartbeat) if incarnation == Some(heartbeat.incarnation) => {
                 self.lag.hear_from(node);
+                self.health.handle_heartbeat(world.now, node, heartbeat.vitals.take());
                 if self.liveness.hear(world, node, &heartbeat) {
                     self.cuts.hear_answer(world.now, node);
                     self.has_news |= self.liveness.is_calling_roll(world.now);
                 }
                 self.progress.hear(node, heartbeat);
             }
-            FromNode::Vitals(vitals) => {
-                self.health.handle_vitals(world.now, world.state, node, &vitals);
-                self.health.advance(world.now, world.state, world.outbox);
-                self.has_news |= self.health.has_verdicts();
+            FromNode::Delays(delays) if world.state.map.is_alive(node) => {
+                let report = (Peer::Node(node), delays);
+                self.health.handle_delays(world.now, world.state, report, world.outbox);
+            }
+            FromNode::DiskProbed(answer) => {
+                self.health.handle_probed(world.now, world.state, (node, answer), world.outbox);
             }
             FromNode::Groups(statuses) => self.groups.hear(world, node, statuses),
             FromNode::Promote(promotions) => {
@@ -300,11 +297,23 @@ impl Leader {
         self.has_ticked = true;
         self.lag.ping(world);
         self.liveness.inquire(world);
-        self.health.advance(world.now, world.state, world.outbox);
+        self.health.tick(world.now, world.state, world.outbox);
         self.gateways.remind(world);
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
         self.tenants.sample(world);
+    }
+
+    /// When, by the monitor's clock, a probe runs out of time.
+    pub fn poll_timeout(&self) -> Time {
+        let (last_look, now) = self.clock;
+        last_look + (self.health.poll_timeout() - now)
+    }
+
+    /// Ends a batch of inputs.
+    pub fn advance(&mut self, world: &mut World) {
+        self.health.advance(world.now, world.state);
+        self.has_news |= self.health.has_news();
     }
 
     pub fn has_work(&self, is_idle: bool) -> bool {
@@ -333,6 +342,7 @@ impl Leader {
             self.progress.decide(world, false, &mut commands);
         }
         self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
+        self.health.decide_lagging(world.now, world.state, &mut commands);
         self.gateways.decide(world, &mut commands);
         self.serve_operator(world, &mut commands);
         self.overrule.decide(world.state, &mut commands);
@@ -353,12 +363,9 @@ impl Leader {
             self.rebuild.decide(world, commands);
             commands.extend(self.calm.decide(world.now));
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
-        }
-        let is_uproar = self.cuts.uproar(world.now).is_some();
-        self.health.decide(is_uproar || self.liveness.strain().is_widespread(), commands);
-        if has_ticked {
             self.groups.decide(commands);
         }
+        self.health.decide_verdicts(commands);
     }
 
     pub fn publish(&mut self, world: &mut World) {

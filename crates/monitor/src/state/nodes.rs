@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{NodeCommand, Progress, State};
 use crate::admin::{EventKind, MAX_LOCATION, MAX_NAME};
-use crate::health::policy;
+use crate::health::judgement;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
@@ -261,7 +261,7 @@ impl State {
             if !by_operator {
                 let since = Duration::from_millis(unix_ms.saturating_sub(node.offended_ms));
                 (node.offences, node.offended_ms) =
-                    (policy::offences_after(node.offences, since), unix_ms);
+                    (judgement::offences_after(node.offences, since), unix_ms);
             }
             node.times_sidelined += 1;
             self.touch(id, EventKind::Sidelined, reason);

@@ -16,7 +16,7 @@ use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Time};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::GroupStatus;
 use ballast_wire::replica::Body;
-use ballast_wire::{Blocks, CopyState, Position, Requests};
+use ballast_wire::{Blocks, CopyState, Debt, Position, Requests};
 
 use self::follower::Follower;
 use self::primary::Primary;
@@ -190,6 +190,12 @@ impl Group {
     pub fn status(&self) -> Option<GroupStatus> {
         let Role::Primary(primary) = &self.role else { return None };
         primary.status().cloned()
+    }
+
+    /// The acknowledgements that this node is timing, if it is the primary.
+    pub fn debts(&self) -> impl Iterator<Item = Debt> {
+        let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
+        primary.into_iter().flat_map(|primary| primary.debts())
     }
 
     fn nominee(&self) -> Option<NodeId> {

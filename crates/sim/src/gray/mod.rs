@@ -33,6 +33,7 @@ pub enum Hardware {
 /// A cluster under load, with a node picked to suffer.
 pub struct Ward {
     pub cluster: Cluster,
+    pub hardware: Hardware,
     pub load: Load,
     pub patient: NodeId,
     /// The nodes that deserve a verdict.
@@ -109,11 +110,16 @@ impl Ward {
         load.prefill(&mut cluster);
         load.run(&mut cluster, seconds(1));
         let patient = cluster.nodes().nth((seed % u64::from(nodes)) as usize).expect("it exists");
-        Self { cluster, load, patient, sick: Vec::new() }
+        Self { cluster, hardware, load, patient, sick: Vec::new() }
     }
 
     pub fn is_sidelined(&self, node: NodeId) -> bool {
         self.cluster.map().state_of(node) == NodeState::Sidelined
+    }
+
+    /// Whether no write waits for `node`.
+    pub fn is_dropped(&self, node: NodeId) -> bool {
+        self.cluster.map().groups.iter().all(|group| !group.acting.contains(&node))
     }
 
     fn keeps_sick_member(&self) -> bool {

@@ -128,9 +128,7 @@ impl Cluster {
                         sealed,
                     );
                     for input in &tap.inputs[seen..] {
-                        if let Input::Message(from, message) = input
-                            && !matches!(message, Message::Losses(_))
-                        {
+                        if let Input::Message(from, message) = input {
                             self.trace.message(self.now, *from, me, message, true);
                         }
                     }

@@ -99,13 +99,12 @@ pub struct Network {
     sockets: FxHashMap<Peer, Socket>,
     /// By [`pair`].
     paths: FxHashMap<(Peer, Peer), Port>,
-    losses: FxHashMap<(Peer, Peer), u32>,
 }
 
 impl Network {
     pub(super) fn new(latency: Latency) -> Self {
-        let (weather, cuts, sockets, paths, losses) = Default::default();
-        Self { latency, weather, cuts, sockets, paths, losses }
+        let (weather, cuts, sockets, paths) = Default::default();
+        Self { latency, weather, cuts, sockets, paths }
     }
 
     pub fn port(&mut self, peer: impl Into<Peer>) -> &mut Port {
@@ -115,11 +114,6 @@ impl Network {
     /// What lies between these two alone. It has no limit on bytes.
     pub fn path(&mut self, one: impl Into<Peer>, other: impl Into<Peer>) -> &mut Port {
         self.paths.entry(pair(one.into(), other.into())).or_default()
-    }
-
-    /// The packets lost between the two, either way.
-    pub(super) fn losses(&self, one: Peer, other: Peer) -> u32 {
-        self.losses.get(&pair(one, other)).copied().unwrap_or(0)
     }
 
     pub(super) fn cut_on(&self, from: Peer, to: Peer, kind: &str) -> Option<Cut> {
@@ -155,19 +149,15 @@ impl Network {
         let latency = self.latency.draw(dice);
         let receiver = self.socket(to);
         let received = receiver.receiving.pass(now, bytes, receiver.port.bytes_per_second);
-        let mut losses = 0;
-        let far_delay = receiver.port.draw(dice, &mut losses);
+        let far_delay = receiver.port.draw(dice);
         let path = self.paths.get(&pair(from, to));
-        let far_delay = far_delay + path.map_or(Duration::ZERO, |it| it.draw(dice, &mut losses));
+        let far_delay = far_delay + path.map_or(Duration::ZERO, |it| it.draw(dice));
         let sender = self.socket(from);
         let sent = sender.sending.pass(now, bytes, sender.port.bytes_per_second);
-        let due = sent.max(received) + latency + far_delay + sender.port.draw(dice, &mut losses);
+        let due = sent.max(received) + latency + far_delay + sender.port.draw(dice);
         let last = sender.links.entry(to).or_default();
         *last = due.max(*last);
         let due = *last;
-        if losses > 0 {
-            *self.losses.entry(pair(from, to)).or_default() += losses;
-        }
         self.weather.mistreat(due, dice)
     }
 
@@ -204,9 +194,8 @@ fn pair(one: Peer, other: Peer) -> (Peer, Peer) {
 }
 
 impl Port {
-    fn draw(&self, dice: &mut Dice, losses: &mut u32) -> Duration {
+    fn draw(&self, dice: &mut Dice) -> Duration {
         let is_lost = u32::from(dice.chance(self.packet_loss));
-        *losses += is_lost;
         self.delay + self.quick_recovery.unwrap_or(RETRANSMISSION) * is_lost
     }
 }

@@ -139,11 +139,7 @@ impl Cluster {
         self.traffic.count_received(to, kind, bytes);
         self.trace.message(self.now, from, to, &parcel.message, true);
         self.network.accept(from, to);
-        let is_pong = matches!(parcel.message, Message::Pong { .. });
         self.give(to, Input::Message(from, parcel.message));
-        if is_pong {
-            self.give(to, Input::Message(from, Message::Losses(self.network.losses(from, to))));
-        }
     }
 
     fn lose(&mut self, parcel: &Parcel) {

@@ -135,7 +135,7 @@ impl Endpoint {
         let index = self.open_session(index, peer);
         let known = self.session(index).incoming.stream;
         let shared = &mut self.shared;
-        let (mut has_pong, mut delivered) = (false, 0);
+        let mut delivered = 0;
         let outcome = self.sessions.touch(now, index, |session| {
             match header.stream.get().cmp(&known) {
                 // It is a replay, or the peer's clock has gone back. The answer tells it so.
@@ -154,7 +154,6 @@ impl Endpoint {
             }
             session.opener = cipher.map(|cipher| (cipher, key)).or(session.opener.take());
             session.receive(now, (from, header, key), &body, shared, |message| {
-                has_pong |= matches!(message, Message::Pong { .. });
                 if !matches!(message, Message::Keys(_)) {
                     delivered += 1;
                     machine.handle_message(now, peer, message);
@@ -162,9 +161,6 @@ impl Endpoint {
             })
         });
         self.shared.counters.delivered += delivered;
-        if has_pong {
-            machine.handle_message(now, peer, Message::Losses(self.session(index).losses));
-        }
         if let Err(error) = outcome {
             self.warn(now, peer, &error);
             self.sessions.touch(now, index, |session| session.incoming.is_broken = true);

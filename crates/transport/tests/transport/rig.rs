@@ -48,10 +48,8 @@ pub struct Notes {
 
 impl Machine for Notes {
     fn handle_message(&mut self, _: Time, from: Peer, message: Message) {
-        match message {
-            Message::Losses(_) => return,
-            Message::Ping { token } => self.outbox.push_back((from, pong(token))),
-            _ => {}
+        if let Message::Ping { token } = message {
+            self.outbox.push_back((from, pong(token)));
         }
         self.received.push((from, message));
     }
@@ -168,8 +166,13 @@ impl Rig {
             Host { endpoint, notes: Notes::default(), is_paused: false, inbox: Vec::new() };
         if let Some(monitor) = self.hosts.get_mut(&MONITOR) {
             monitor.inbox.push((me, Input::LinkLoss));
-            let greeting = Message::Losses(0);
-            host.endpoint.handle_link_message(self.now, (MONITOR, 1), greeting, &mut host.notes);
+            let greeting = Message::Consensus(Default::default());
+            host.endpoint.handle_link_message(
+                self.now,
+                (MONITOR, 1),
+                greeting,
+                &mut Notes::default(),
+            );
         }
         self.hosts.insert(me, host);
         self.peers.insert(address(me), me);

@@ -13,8 +13,7 @@ use ballast_node::Node;
 use ballast_runtime::fault::Injector;
 use ballast_runtime::trust::Role;
 use ballast_runtime::{
-    Disk, DiskQueue, Keyring, Mailbox, MarkerFile, Preemption, Reactor, ReactorConfig, StopSignal,
-    now,
+    Disk, DiskQueue, Keyring, Mailbox, MarkerFile, Reactor, ReactorConfig, StopSignal, now,
 };
 use ballast_store::device::Device;
 use ballast_wire::Machine;
@@ -87,7 +86,6 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         marker_file,
         revival,
         next_cpu_reading,
-        preemption: Preemption::of_this_thread(),
         keyring,
         scrapes,
     }
@@ -132,7 +130,6 @@ struct NodeDaemon {
     marker_file: MarkerFile,
     revival: Revival,
     next_cpu_reading: Time,
-    preemption: Preemption,
     keyring: Keyring,
     scrapes: Scrapes,
 }
@@ -228,9 +225,6 @@ impl NodeDaemon {
 
     /// Hands the node what the disk has finished, and says whether there was any.
     fn collect(&mut self, now: Time) -> bool {
-        if let Some(waited) = self.preemption.poll(now) {
-            self.node.handle_preemption(now, waited);
-        }
         let mut any = false;
         while let Some((id, result)) = self.disk.poll_completion() {
             self.node.handle_io(now, id, result);

@@ -167,13 +167,8 @@ impl Feed {
             State::Offered if is_later => State::CatchingUp,
             state => state,
         };
-        self.stream.acknowledge(cx.now, ack.durable);
+        self.stream.acknowledge(cx, replica, ack.durable);
         let durable = self.stream.durable;
-        if self.stream.is_bystander
-            && self.in_flight.front().is_some_and(|it| it.sequence <= durable)
-        {
-            cx.health.waited_for_bystander(self.node(), self.delay(cx.now));
-        }
         while let Some(sent) = self.in_flight.pop_front_if(|sent| sent.sequence <= durable) {
             self.bytes_in_flight -= sent.bytes;
             self.window = (self.window + sent.bytes).min(MAX_WINDOW);
@@ -202,7 +197,6 @@ impl Feed {
             return;
         }
         if self.stream.is_bystander && self.delay(cx.now) > MAX_BYSTANDER_DELAY {
-            cx.health.waited_for_bystander(self.node(), self.delay(cx.now));
             self.state = State::Ended { at: cx.now };
             return;
         }

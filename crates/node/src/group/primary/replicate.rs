@@ -4,14 +4,13 @@
 //! later entries. Failing those it goes at the next tick, or if little hangs on it, with whatever
 //! next goes to the same node.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use ballast_map::{ChunkKey, NodeId, Time};
 use ballast_store::NoSpace;
 use ballast_wire::client::Outcome;
 use ballast_wire::replica::{Ack, Lead};
-use ballast_wire::{Entry, Op, Position, RequestId};
+use ballast_wire::{Debt, Entry, Op, Position, RequestId, Stake};
 
 use super::Primary;
 use crate::context::{Context, Receipt};
@@ -42,6 +41,8 @@ pub(super) struct Stream {
     /// When it last made progress or was probed, while it owes an acknowledgement.
     owed_since: Option<Time>,
     doublings: u8,
+    /// The entry whose acknowledgement is being timed.
+    timed: Option<(u64, Debt)>,
 }
 
 pub(super) struct Backup {
@@ -55,7 +56,6 @@ pub(super) struct InFlight {
     pub receipt: Option<Receipt>,
     pub bytes: usize,
     pub allocates: bool,
-    sent: Time,
     arrived: Time,
 }
 
@@ -78,6 +78,7 @@ impl Stream {
             wants_commit: 0,
             owed_since: None,
             doublings: 0,
+            timed: None,
         }
     }
 
@@ -85,8 +86,23 @@ impl Stream {
         (self.told_commit, self.untold_bytes) = (replica.log(cx).commit.sequence, 0);
         self.sent = entry.position.sequence;
         self.owed_since.get_or_insert(cx.now);
+        self.time(cx, replica, entry.position.sequence);
         self.expect(cx);
         replica.lead(cx, self.node, Lead::Append { entry, commit: self.told_commit });
+    }
+
+    /// One entry is timed at a time, as in TCP.
+    fn time(&mut self, cx: &mut Context, replica: &Replica, sequence: u64) {
+        if self.timed.is_none() && sequence > self.durable {
+            let stake =
+                if replica.acting.contains(&self.node) { Stake::Tenant } else { Stake::None };
+            self.timed = Some((sequence, Debt { node: self.node, since: cx.now, stake }));
+            cx.health.await_ack(cx.now, replica.id);
+        }
+    }
+
+    pub fn debt(&self) -> Option<Debt> {
+        self.timed.map(|(_, debt)| debt)
     }
 
     fn expect(&self, cx: &mut Context) {
@@ -102,13 +118,17 @@ impl Stream {
     }
 
     /// It may have more than it was sent, from before this stream began.
-    pub fn acknowledge(&mut self, now: Time, durable: u64) {
+    pub fn acknowledge(&mut self, cx: &mut Context, replica: &Replica, durable: u64) {
         if durable > self.durable {
             (self.sent, self.durable, self.doublings) = (self.sent.max(durable), durable, 0);
         } else if self.durable < self.sent {
             return;
         }
-        self.owed_since = (self.durable < self.sent).then_some(now);
+        self.owed_since = (self.durable < self.sent).then_some(cx.now);
+        if let Some((_, debt)) = self.timed.take_if(|(timed, _)| *timed <= durable) {
+            cx.health.handle_ack(cx.now, debt);
+            self.time(cx, replica, self.sent);
+        }
     }
 
     fn take_commit(&mut self, cx: &Context, replica: &Replica) -> Option<Lead> {
@@ -185,7 +205,6 @@ impl Primary {
             receipt: origin.as_ref().map(|origin| origin.receipt),
             bytes: entry.data_len(),
             allocates: entry.data_len() > 0 && previous == Position::ZERO,
-            sent: cx.now,
             arrived: origin.map_or(cx.now, |origin| origin.arrived),
         });
         self.admission.merges.follow(&entry);
@@ -207,15 +226,13 @@ impl Primary {
         if !ack.complete {
             return self.mark_stale(from);
         }
-        let before = backup.stream.durable;
         backup.keep = None;
         if ack.durable <= replica.last(cx).sequence {
-            backup.stream.acknowledge(cx.now, ack.durable);
+            backup.stream.acknowledge(cx, replica, ack.durable);
         }
         if let Some(sequence) = ack.resend_after {
             backup.stream.send_after(cx, replica, sequence);
         }
-        time_entries(cx, &self.in_flight, from, before, backup.stream.durable);
     }
 
     pub(super) fn handle_want_commit(&mut self, cx: &mut Context, replica: &Replica, from: NodeId) {
@@ -269,21 +286,16 @@ impl Primary {
         owing || !self.in_flight.is_empty()
     }
 
+    /// The acknowledgements that are being timed.
+    pub fn debts(&self) -> impl Iterator<Item = Debt> {
+        let joiner = self.learners.awaited().and_then(Stream::debt);
+        let joiner = joiner.map(|debt| Debt { stake: Stake::Tenant, ..debt });
+        let feeds = self.learners.feeds.iter().filter(|feed| !feed.has_ended());
+        let streams = self.backups.iter().map(|it| &it.stream).chain(feeds.map(|it| &it.stream));
+        streams.filter_map(Stream::debt).chain(joiner)
+    }
+
     fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
         self.backups.iter_mut().map(|backup| &mut backup.stream).chain(self.learners.streams())
-    }
-}
-
-/// `node` has the entries after `before`, up to `durable`. The first of them waited longest.
-fn time_entries(
-    cx: &mut Context,
-    in_flight: &VecDeque<InFlight>,
-    node: NodeId,
-    before: u64,
-    durable: u64,
-) {
-    let first = in_flight.partition_point(|entry| entry.position.sequence <= before);
-    if let Some(entry) = in_flight.get(first).filter(|entry| entry.position.sequence <= durable) {
-        cx.health.acknowledged(node, cx.now - entry.sent);
     }
 }

@@ -1,0 +1,176 @@
+//! When a node is sidelined: once it has lagged far more than the median node has.
+//!
+//! Tenants are shielded by then, so this can take seconds. Sidelining ends the flapping, and is the
+//! only thing besides death that leads to a rebuild.
+
+use std::time::Duration;
+
+use ballast_map::Time;
+
+use super::fade;
+use crate::state::Node;
+
+/// A node is sidelined when it has lately lagged for this long, plus three times the median node's.
+const LIMIT: Duration = Duration::from_secs(2);
+const MEMORY: Duration = Duration::from_secs(60);
+/// Each lag counts for at least this long, since tenants feel its beginning.
+const SHORTEST_LAG: Duration = Duration::from_millis(200);
+/// A busy node's lagging counts for so many times less. Lagging sheds load, so load cannot account
+/// for it without end.
+const BUSY_DISCOUNT: u32 = 16;
+/// Short enough that a disk that has recovered is back within a minute, and long enough that one
+/// that comes and goes, at whatever period, is not sidelined a seventh time within an hour.
+const FIRST_PROBATION: Duration = Duration::from_secs(20);
+const MAX_DOUBLINGS: u32 = 8;
+/// One offence is forgotten for each such time without another.
+const FORGET_AFTER: Duration = Duration::from_secs(6 * 3600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Sideline,
+    Readmit,
+}
+
+/// How much one node has lagged.
+#[derive(Default)]
+pub struct Conduct {
+    /// The lags that are over.
+    past: Duration,
+    present: Option<Lag>,
+    /// While it is sidelined: when its probation last began.
+    probation_since: Option<Time>,
+}
+
+/// One that is not over.
+#[derive(Clone, Copy, Default)]
+struct Lag {
+    /// The time for which the node was there and had no excuse.
+    length: Duration,
+    /// It has had one, and so counts only for `length`.
+    was_excused: bool,
+    absence: Absence,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Absence {
+    #[default]
+    NotYet,
+    Now,
+    Over,
+}
+
+/// How a node has spent the time since it was last looked at.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Circumstance {
+    Plain,
+    Busy,
+    /// It has sent no heartbeat, and may yet be found down.
+    Unheard,
+    /// It is down or cut off.
+    Absent,
+}
+
+impl Lag {
+    const EXCUSED: Self =
+        Self { length: Duration::ZERO, was_excused: true, absence: Absence::NotYet };
+}
+
+impl Conduct {
+    pub fn follow(&mut self, lags: bool) {
+        if lags {
+            self.present.get_or_insert_default();
+        } else {
+            (self.past, self.present) = (self.total(), None);
+        }
+    }
+
+    /// A crash, a pause or a cut is not slowness. But a node that returns, never keeps up, and goes
+    /// again is not absent: it is that slow.
+    pub fn count(&mut self, elapsed: Duration, circumstance: Circumstance) {
+        if matches!(circumstance, Circumstance::Busy | Circumstance::Absent) {
+            self.excuse();
+        }
+        let Some(lag) = &mut self.present else { return };
+        match (circumstance, lag.absence) {
+            (Circumstance::Absent, Absence::Over) => lag.length += elapsed,
+            (Circumstance::Absent, _) => lag.absence = Absence::Now,
+            (_, Absence::Now) => lag.absence = Absence::Over,
+            (Circumstance::Unheard, _) => {}
+            (Circumstance::Busy, _) => lag.length += elapsed / BUSY_DISCOUNT,
+            (Circumstance::Plain, _) => lag.length += elapsed,
+        }
+    }
+
+    /// The present lag has another cause than slowness. It takes a moment to find that, so the first
+    /// excuse also covers the time before it.
+    pub fn excuse(&mut self) {
+        if let Some(lag) = self.present.as_mut().filter(|lag| !lag.was_excused) {
+            *lag = Lag::EXCUSED;
+        }
+    }
+
+    pub fn fade(&mut self, elapsed: Duration) {
+        self.past = fade(self.past, elapsed, MEMORY);
+    }
+
+    pub fn total(&self) -> Duration {
+        let counted =
+            |lag: Lag| if lag.was_excused { lag.length } else { lag.length.max(SHORTEST_LAG) };
+        self.past + self.present.map(counted).unwrap_or_default()
+    }
+
+    /// How much longer a node on probation must keep up.
+    pub fn probation_left(&self, now: Time, node: &Node) -> Option<Duration> {
+        Some(probation(node.offences).saturating_sub(now - self.probation_since?))
+    }
+
+    /// The median node has lagged for `usual`. Half the evidence for a verdict starts a probation over.
+    pub fn judge(&mut self, now: Time, node: &Node, usual: Duration) -> Option<Verdict> {
+        let limit = LIMIT + usual * 3;
+        let Some(sideline) = &node.sideline else {
+            if self.probation_since.take().is_some() {
+                self.forget();
+            }
+            return (self.total() > limit).then_some(Verdict::Sideline);
+        };
+        if self.probation_since.is_none() || self.total() > limit / 2 || !node.state().is_alive() {
+            self.forget();
+            self.probation_since = Some(now);
+        }
+        let has_served = self.probation_left(now, node) == Some(Duration::ZERO);
+        (has_served && !sideline.by_operator && self.present.is_none()).then_some(Verdict::Readmit)
+    }
+
+    fn forget(&mut self) {
+        self.past = Duration::ZERO;
+        self.present = self.present.map(|_| Lag::EXCUSED);
+    }
+}
+
+/// How long a node must keep up before it is readmitted.
+pub fn probation(offences: u32) -> Duration {
+    FIRST_PROBATION * (1 << offences.saturating_sub(1).min(MAX_DOUBLINGS))
+}
+
+/// What counts against a node that offends again after `good_for`.
+pub fn offences_after(offences: u32, good_for: Duration) -> u32 {
+    let forgotten = good_for.as_secs() / FORGET_AFTER.as_secs();
+    offences.saturating_sub(u32::try_from(forgotten).unwrap_or(u32::MAX)) + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_comes_and_goes_is_sidelined_at_most_six_times_in_an_hour() {
+        for good in (1..3600).map(Duration::from_secs) {
+            let (mut offences, mut elapsed) = (1, good);
+            while elapsed < Duration::from_secs(3600) {
+                offences += u32::from(probation(offences) <= good);
+                elapsed += good;
+            }
+            assert!(offences <= 6, "{offences} times with {good:?} between faults");
+        }
+    }
+}

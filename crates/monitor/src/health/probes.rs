@@ -1,0 +1,124 @@
+//! The probes that are under way, and the controls that each is compared with.
+//!
+//! A probe that is slow proves nothing alone: the leader, the network or every disk may have been
+//! slow at that moment. So it is timed only once a node in another failure domain has answered one
+//! too, and is given as much longer as that one took. A node has one probe at a time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{NodeId, Peer, Time};
+use ballast_wire::control::ToNode;
+use ballast_wire::{Message, Outbox};
+
+use super::is_peer;
+use crate::state::State;
+
+/// With two, one more sick node hides nothing.
+const CONTROLS: usize = 2;
+/// A probe or its answer may have been lost. The wait for it doubles from the first of these to the
+/// second, since more often it is the leader that is behind with its reading.
+const REPEAT: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
+
+#[derive(Default)]
+pub struct Probes {
+    pending: BTreeMap<NodeId, Probe>,
+    /// Nodes take turns to be controls.
+    last_control: NodeId,
+}
+
+#[derive(Clone, Copy)]
+pub struct Probe {
+    /// It is also the probe's number.
+    pub sent: Time,
+    /// How much longer than usual the first control to answer took.
+    pub control: Option<Duration>,
+    /// Somebody has named the node, and may be waiting for it now.
+    pub is_awaited: bool,
+    repeated: Time,
+}
+
+impl Probes {
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Probe)> {
+        self.pending.iter().map(|(node, probe)| (*node, probe))
+    }
+
+    pub fn is_probing(&self, node: NodeId) -> bool {
+        self.pending.contains_key(&node)
+    }
+
+    /// Probes `node`, and as many others as it lacks controls.
+    pub fn start(&mut self, now: Time, state: &State, node: NodeId, out: &mut Outbox) {
+        if self.is_probing(node) {
+            return;
+        }
+        self.send(now, node, out);
+        let is_fresh = |(other, probe): &(NodeId, &Probe)| {
+            probe.control.is_none()
+                && may_control(state, *other, node)
+                && !state.map.is_lagging(*other)
+        };
+        let present = self.iter().filter(is_fresh).take(CONTROLS).count();
+        let is_free = |other: &NodeId| !self.is_probing(*other) && may_control(state, *other, node);
+        let (before, after) = (..=self.last_control, NodeId(self.last_control.0.wrapping_add(1))..);
+        let in_turn = state.nodes.range(after).chain(state.nodes.range(before));
+        let free = in_turn.filter(|(other, _)| is_free(other));
+        // Where most nodes lag, they are the standard.
+        let prompt = free.clone().filter(|(other, _)| !state.map.is_lagging(**other));
+        let controls = prompt.chain(free.filter(|(other, _)| state.map.is_lagging(**other)));
+        for control in controls.take(CONTROLS - present).map(|it| *it.0).collect::<Vec<_>>() {
+            self.last_control = control;
+            self.send(now, control, out);
+        }
+    }
+
+    pub fn mark_awaited(&mut self, node: NodeId) {
+        self.pending.get_mut(&node).into_iter().for_each(|probe| probe.is_awaited = true);
+    }
+
+    /// Takes the probe that an answer is for.
+    pub fn finish(&mut self, node: NodeId, number: u64) -> Option<Probe> {
+        self.pending.get(&node).filter(|probe| probe.sent.0 == number)?;
+        self.pending.remove(&node)
+    }
+
+    /// `control` has answered, and took `excess` longer than usual.
+    pub fn compare(&mut self, state: &State, control: NodeId, excess: Duration) {
+        for (&node, probe) in &mut self.pending {
+            if probe.control.is_none() && may_control(state, control, node) {
+                probe.control = Some(excess);
+            }
+        }
+    }
+
+    pub fn cancel(&mut self, node: NodeId) {
+        self.pending.remove(&node);
+    }
+
+    pub fn repeat(&mut self, now: Time, state: &State, out: &mut Outbox) {
+        self.pending.retain(|node, _| state.map.is_alive(*node));
+        let wait = |probe: &Probe| (probe.repeated - probe.sent).clamp(REPEAT.0, REPEAT.1);
+        for (&node, probe) in
+            self.pending.iter_mut().filter(|(_, it)| now - it.repeated >= wait(it))
+        {
+            probe.repeated = now;
+            out.push_back(ask(node, probe.sent));
+        }
+    }
+
+    fn send(&mut self, now: Time, node: NodeId, out: &mut Outbox) {
+        self.pending
+            .insert(node, Probe { sent: now, control: None, is_awaited: false, repeated: now });
+        out.push_back(ask(node, now));
+    }
+}
+
+fn ask(node: NodeId, sent: Time) -> (Peer, Message) {
+    (Peer::Node(node), Message::ToNode(ToNode::ProbeDisk { number: sent.0 }))
+}
+
+/// Nodes of one failure domain may share the fault.
+fn may_control(state: &State, control: NodeId, suspect: NodeId) -> bool {
+    let domain = |node| state.nodes.get(&node).map(|node| state.domain_of(node));
+    is_peer(state, control) && domain(control) != domain(suspect)
+}

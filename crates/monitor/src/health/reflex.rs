@@ -1,0 +1,244 @@
+//! When a node lags: while it is far slower than it should be at this moment.
+//!
+//! What a probe *should* take is the node's own past, plus however much slower than their own pasts
+//! the others are just now. So a slower model of disk is not sick, nor is anyone when all are slow.
+//!
+//! | a probe that takes over | is | and the node lags |
+//! | --- | --- | --- |
+//! | the floor plus three times that | *stuck* | at once, until a probe is not |
+//! | half a millisecond plus twice that | *late* | once probes have mostly been late for [`TRAIL`] |
+
+use std::time::Duration;
+
+use ballast_map::Time;
+use ballast_wire::vitals::ProbeAnswer;
+
+use super::probes::Probe;
+use super::{fade, median};
+
+/// The least that a stuck probe has taken. A stall begins just as a healthy hiccup does, so this
+/// trades tenants' tail against time on two copies.
+const FLOOR: Duration = Duration::from_micros(1500);
+/// What a needless lag is reckoned to cost, and how much of that the average node may have run up
+/// within the memory. Beyond about one lag in half a minute for each node, the floor rises.
+const NEEDLESS_LAG: Duration = Duration::from_millis(10);
+const NEEDLESS_BUDGET: Duration = Duration::from_millis(3);
+const NEEDLESS_MEMORY: Duration = Duration::from_secs(10);
+/// No healthy model of disk is more than so many times slower than the median. A past that is
+/// worse than that is of a disk that was sick from its first day.
+const SLOWEST_KIND: u32 = 6;
+/// A busy node is given longer by twice what its probes have lately taken, up to this.
+const MAX_LEEWAY: Duration = Duration::from_millis(25);
+const TRAIL: Duration = Duration::from_millis(240);
+/// For how long a node lags each time that its account in the ledger runs over.
+const SUSPENSION: Duration = Duration::from_millis(500);
+/// How often a node is probed while it is in doubt.
+const CLOSE_WATCH: Duration = Duration::from_millis(20);
+/// How often any other is: the shortest and longest gaps. Between them, probes take up only a small
+/// share of the time, however slow the disks or the leader are, and however many nodes there are.
+const ROUTINE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
+const ROUTINE_SHARE: u32 = 100;
+
+/// How the fleet stands. Each figure is the median node's.
+#[derive(Clone, Copy, Default)]
+pub struct Norms {
+    floor: Duration,
+    past: Duration,
+    /// How much longer than its past the latest probe took.
+    excess: Duration,
+    load: u32,
+    routine: Duration,
+}
+
+impl Norms {
+    pub fn of<'a>(nodes: impl Iterator<Item = &'a Reflex> + Clone) -> Self {
+        let count = u32::try_from(nodes.clone().count()).unwrap_or(u32::MAX);
+        let timed = nodes.clone().filter_map(|node| Some((node, node.past?)));
+        let took = median(timed.clone().map(|(node, _)| node.took));
+        Self {
+            floor: floor(nodes.map(|node| node.needless_lags), count),
+            past: median(timed.clone().map(|(_, past)| past)),
+            excess: median(timed.clone().map(|(node, past)| node.took.saturating_sub(past))),
+            load: median(timed.map(|(node, _)| node.load)),
+            routine: (took * ROUTINE_SHARE.max(count.saturating_mul(4)))
+                .clamp(ROUTINE.0, ROUTINE.1),
+        }
+    }
+}
+
+/// Why a node lags, or last did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Cause {
+    #[default]
+    Stuck,
+    Trailing,
+    Delays,
+}
+
+/// The budget for being wrong: the floor rises with the rate of needless lags. No one node counts for
+/// much more than the median, or a sick one would blunt the reflex for all.
+fn floor(needless_lags: impl Iterator<Item = Duration> + Clone, nodes: u32) -> Duration {
+    let most = NEEDLESS_LAG + median(needless_lags.clone()) * 2;
+    let mean = needless_lags.map(|lags| lags.min(most)).sum::<Duration>() / nodes.max(1);
+    FLOOR.mul_f64(mean.div_duration_f64(NEEDLESS_BUDGET).max(1.0))
+}
+
+/// One node's probes.
+#[derive(Default)]
+pub struct Reflex {
+    /// What a probe takes when all is well. It follows a fall quickly and a rise slowly.
+    past: Option<Duration>,
+    /// The latest answer: when it came, how long it took, and what the node said.
+    answered: Time,
+    took: Duration,
+    load: u32,
+    is_saturated: bool,
+    /// The longest that two probes in a row have lately taken. One alone may have met a stall.
+    recent: Duration,
+    /// Its load when it was last not saturated.
+    calm_load: u32,
+    /// Since when it has been stuck.
+    stuck: Option<Time>,
+    /// When it last ceased to be stuck.
+    freed: Time,
+    /// The time for which probes have been late, less that for which they have been prompt.
+    lateness: Duration,
+    is_trailing: bool,
+    suspended_until: Time,
+    /// Stalls that ended so soon after the verdict that the drop spared tenants nothing.
+    needless_lags: Duration,
+    pub cause: Cause,
+}
+
+impl Reflex {
+    /// A node that an earlier leader found lagging goes on doing so until a probe is prompt.
+    pub fn new(lags: bool) -> Self {
+        Self { stuck: lags.then_some(Time(0)), ..Self::default() }
+    }
+
+    pub fn lags(&self, now: Time) -> bool {
+        self.stuck.is_some() || self.is_trailing || now < self.suspended_until
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.stuck.is_some()
+    }
+
+    /// Load is the one excuse. A sick disk has a queue too, so the queue must come with work: twice
+    /// the median node's, or as much as that and half as much again as when this one last had no queue.
+    pub fn is_busy(&self, norms: &Norms) -> bool {
+        let has_risen =
+            self.load >= norms.load.max(self.calm_load.saturating_add(self.calm_load / 2));
+        self.is_saturated && (has_risen || self.load / 2 >= norms.load)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.stuck.is_some() || !self.lateness.is_zero()
+    }
+
+    /// Whether a wait that began `then` belongs in the ledger, or has been explained otherwise.
+    pub fn may_be_charged(&self, then: Time, norms: &Norms) -> bool {
+        self.stuck.is_none() && then >= self.freed && !self.is_busy(norms)
+    }
+
+    /// What the latest probe took, and what one used to.
+    pub fn timing(&self) -> (Duration, Duration) {
+        (self.took, self.past.unwrap_or_default())
+    }
+
+    /// How much longer than usual a probe `took`.
+    pub fn excess(&self, took: Duration, norms: &Norms) -> Duration {
+        took.saturating_sub(self.past(norms))
+    }
+
+    /// How long a probe may take before the node is stuck, unless it already is. A hiccup that keeps
+    /// nobody waiting is not worth a drop.
+    pub fn patience(&self, probe: &Probe, norms: &Norms) -> Option<Duration> {
+        let least = if probe.is_awaited { Duration::ZERO } else { TRAIL };
+        let control = probe.control.filter(|_| self.stuck.is_none())?;
+        Some(self.stuck_after(control, norms).max(least))
+    }
+
+    pub fn next_probe(&self, norms: &Norms) -> Time {
+        match self.stuck {
+            // Its stall may just have ended.
+            Some(since) if self.answered - self.took <= since => self.answered,
+            _ if self.is_in_doubt() => self.answered + CLOSE_WATCH,
+            _ => self.answered + norms.routine,
+        }
+    }
+
+    pub fn fade(&mut self, elapsed: Duration) {
+        self.needless_lags = fade(self.needless_lags, elapsed, NEEDLESS_MEMORY);
+    }
+
+    pub fn stick(&mut self, now: Time) {
+        (self.stuck, self.cause) = (Some(now), Cause::Stuck);
+    }
+
+    pub fn suspend(&mut self, now: Time) {
+        (self.suspended_until, self.cause) = (now + SUSPENSION, Cause::Delays);
+    }
+
+    /// There is no `control` if the node answered before any did.
+    pub fn handle_answer(
+        &mut self,
+        now: Time,
+        took: Duration,
+        control: Option<Duration>,
+        answer: ProbeAnswer,
+        norms: &Norms,
+    ) {
+        let step = (now - std::mem::replace(&mut self.answered, now)).min(CLOSE_WATCH);
+        self.recent = (self.recent * 3 / 4).max(took.min(self.took).min(MAX_LEEWAY));
+        (self.took, self.load, self.is_saturated) = (took, answer.load, answer.is_saturated);
+        if !answer.is_saturated {
+            self.calm_load = answer.load;
+        }
+        if let Some(since) = self.stuck.filter(|since| now - took <= *since) {
+            if (now - since) * 2 < took {
+                self.needless_lags += NEEDLESS_LAG;
+            }
+            return;
+        }
+        let past = *self.past.get_or_insert(took);
+        let others = control.unwrap_or_default();
+        if took <= self.stuck_after(others, norms) && self.stuck.take().is_some() {
+            self.freed = now;
+        }
+        if took <= self.late_after(others, norms) {
+            self.lateness = self.lateness.saturating_sub(step);
+            self.is_trailing &= !self.lateness.is_zero();
+            self.past = Some(match took < past {
+                true => past - (past - took) / 8,
+                false => past + (took - past).min(past) / 256,
+            });
+        } else if control.is_some() {
+            self.lateness = (self.lateness + step).min(TRAIL);
+            if self.lateness == TRAIL && !self.lags(now) {
+                self.cause = Cause::Trailing;
+            }
+            self.is_trailing |= self.lateness == TRAIL;
+        }
+    }
+
+    fn past(&self, norms: &Norms) -> Duration {
+        self.past.unwrap_or(Duration::MAX).min(norms.past * SLOWEST_KIND)
+    }
+
+    fn expected(&self, control: Duration, norms: &Norms) -> Duration {
+        self.past(norms) + control.max(norms.excess)
+    }
+
+    fn leeway(&self, norms: &Norms) -> Duration {
+        if self.is_busy(norms) { (self.recent * 2).min(MAX_LEEWAY) } else { Duration::ZERO }
+    }
+
+    fn stuck_after(&self, control: Duration, norms: &Norms) -> Duration {
+        norms.floor + self.expected(control, norms) * 3 + self.leeway(norms)
+    }
+
+    fn late_after(&self, control: Duration, norms: &Norms) -> Duration {
+        FLOOR / 3 + self.expected(control, norms) * 2 + self.leeway(norms)
+    }
+}
