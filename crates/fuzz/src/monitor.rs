@@ -134,7 +134,7 @@ impl Rig {
             rack: text(choices),
             address: ([127, 0, 0, 2], 1).into(),
             disk: Default::default(),
-            capacity_chunks: 1,
+            capacity_segments: 1,
             mark: Default::default(),
             lineage: Default::default(),
             behind_marker: false,

@@ -35,7 +35,9 @@ impl Salvage {
         for (place, (_, sum, bytes)) in self.blocks.iter_mut().zip(answer.iter()) {
             match sum {
                 Checksum::DAMAGED => {}
-                Checksum::HOLE => *place = Some(Segment::Hole(BLOCK_SIZE as u32)),
+                Checksum::HOLE | Checksum::ZEROED => {
+                    *place = Some(Segment::Hole(BLOCK_SIZE as u32))
+                }
                 _ => *place = Some(Segment::Data(answer.data.slice_ref(bytes))),
             }
         }
@@ -48,8 +50,8 @@ impl Salvage {
 
 /// The runs of holes and of other blocks, each with its length in bytes.
 fn extents(blocks: &Blocks) -> impl Iterator<Item = Extent> {
-    let runs = blocks.sums.chunk_by(|a, b| (*a == Checksum::HOLE) == (*b == Checksum::HOLE));
-    runs.map(|run| Extent { len: run.len() as u64 * BLOCK, is_hole: run[0] == Checksum::HOLE })
+    let runs = blocks.sums.chunk_by(|a, b| a.is_blank() == b.is_blank());
+    runs.map(|run| Extent { len: run.len() as u64 * BLOCK, is_hole: run[0].is_blank() })
 }
 
 fn segments(blocks: &Blocks) -> impl Iterator<Item = Segment> {

@@ -9,8 +9,14 @@ use crate::{GroupId, VolumeId};
 /// The unit of atomicity and of checksums.
 pub const BLOCK_SIZE: usize = 4096;
 pub const CHUNK_BLOCKS: u16 = 1024;
-/// The unit of placement and of allocation.
+/// The unit of placement.
 pub const CHUNK_SIZE: u64 = CHUNK_BLOCKS as u64 * BLOCK_SIZE as u64;
+/// A chunk takes space on a disk by the segment, of this many blocks.
+pub const SEGMENT_BLOCKS: u16 = 64;
+/// In bytes.
+pub const SEGMENT_SIZE: u64 = SEGMENT_BLOCKS as u64 * BLOCK_SIZE as u64;
+/// How many segments a chunk has.
+pub const CHUNK_SEGMENTS: usize = (CHUNK_BLOCKS / SEGMENT_BLOCKS) as usize;
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -67,6 +73,21 @@ impl Span {
 
     pub fn block(first: u16) -> Self {
         Self { first, count: 1 }
+    }
+
+    /// The whole of a chunk's segment with this number.
+    pub fn segment(number: u8) -> Self {
+        Self { first: u16::from(number) * SEGMENT_BLOCKS, count: SEGMENT_BLOCKS }
+    }
+
+    /// The number of each segment that a valid span touches, with the part that lies in it.
+    pub fn segments(self) -> impl Iterator<Item = (u8, Self)> {
+        let Range { start, end } = self.blocks();
+        (start / SEGMENT_BLOCKS..end.div_ceil(SEGMENT_BLOCKS)).map(move |number| {
+            let first = start.max(number * SEGMENT_BLOCKS);
+            let count = end.min((number + 1) * SEGMENT_BLOCKS) - first;
+            (u8::try_from(number).expect("the span is valid"), Self { first, count })
+        })
     }
 
     /// Whether a span that came from outside is non-empty and lies within a chunk.

@@ -8,7 +8,10 @@ pub mod placement;
 mod time;
 mod volume_set;
 
-pub use chunk::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, ChunkKey, Span, mix};
+pub use chunk::{
+    BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SEGMENTS, CHUNK_SIZE, ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE,
+    Span, mix,
+};
 pub use delta::{Change, Delta, DeltaError};
 pub use id::{
     ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, Lineage, MonitorId, NodeId, Peer,

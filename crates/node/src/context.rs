@@ -174,8 +174,8 @@ impl Context {
     }
 
     pub fn pong(&mut self, to: Peer, token: u64) {
-        let free_chunks = self.space.spare(&self.store);
-        self.out.push_back((to, Message::Pong { token, free_chunks }));
+        let allowance = self.space.allowance(&self.store);
+        self.out.push_back((to, Message::Pong { token, allowance }));
     }
 
     /// Accounts for a request that has to wait, unless too much is waiting already.
@@ -283,6 +283,7 @@ impl Context {
             self.repairs.lost.retain(|(key, _)| !deleted.contains(key.volume));
             self.must_purge = !deleted.is_empty() && self.store.purge(deleted, PURGE_STEP) > 0;
         }
-        self.notices.tick(self.now, &mut self.out) || self.must_purge || self.peers.is_waiting()
+        let is_busy = self.store.reclaim() || self.must_purge;
+        self.notices.tick(self.now, &mut self.out) || is_busy || self.peers.is_waiting()
     }
 }

@@ -183,8 +183,8 @@ impl Node {
                 }
             }
             (_, Message::Ping { token }) => self.cx.pong(from, token),
-            (Peer::Node(node), Message::Pong { free_chunks, .. }) => {
-                self.cx.space.heard(node, free_chunks)
+            (Peer::Node(node), Message::Pong { allowance, .. }) => {
+                self.cx.space.heard(node, allowance)
             }
             (_, message) => tracing::debug!(%from, ?message, "unexpected message"),
         }

@@ -1,7 +1,7 @@
 //! Aligned memory for what goes through the journal.
 //!
 //! A block is copied once, into a slab, and those bytes then serve the tail, the journal, readers
-//! and the write to the slot. Uncopied, it would pin a whole network buffer until its checkpoint,
+//! and the write to the extent. Uncopied, it would pin a whole network buffer until its checkpoint,
 //! and direct I/O would need two copies. Slabs come free in about the order they were filled, and
 //! are used again: fresh memory costs a page fault for each block.
 
@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use ballast_map::BLOCK_SIZE;
 use bytes::{Bytes, BytesMut};
 
-use crate::device::{align, aligned};
+use crate::device::{MIN_SECTOR_SIZE, align, aligned};
 
 const SLAB_BYTES: usize = 256 << 10;
 
@@ -29,13 +29,13 @@ impl Arena {
     }
 
     pub fn copy(&mut self, bytes: &[u8]) -> Bytes {
-        self.join(&[bytes])
+        self.join(&[bytes], MIN_SECTOR_SIZE)
     }
 
-    /// `pieces` end to end, padded with zeroes to a whole number of blocks.
-    pub fn join(&mut self, pieces: &[&[u8]]) -> Bytes {
+    /// `pieces` end to end, padded with zeroes to a multiple of `unit`.
+    pub fn join(&mut self, pieces: &[&[u8]], unit: usize) -> Bytes {
         let len = pieces.iter().map(|piece| piece.len()).sum::<usize>();
-        let len = len.next_multiple_of(BLOCK_SIZE);
+        let len = len.next_multiple_of(unit);
         if self.current.capacity() < len {
             let next = if len <= SLAB_BYTES { self.next_slab() } else { aligned(len) };
             self.used.push_back(std::mem::replace(&mut self.current, next));

@@ -1,4 +1,4 @@
-//! The disk as the store sees it. Offsets and lengths are whole blocks.
+//! The disk as the store sees it. Offsets and lengths are whole sectors.
 
 use std::io;
 
@@ -14,6 +14,10 @@ pub trait Device {
     /// The least that can be written without putting its neighbours at risk: 512 bytes, or a block.
     fn sector_size(&self) -> usize {
         BLOCK_SIZE
+    }
+    /// Whether [`IoOp::Discard`] gives anything back.
+    fn can_discard(&self) -> bool {
+        false
     }
     /// The result is aligned in memory.
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes>;
@@ -46,7 +50,7 @@ pub enum IoClass {
     Read,
     /// Committed changes on their way from the journal to their places. Nobody waits.
     Apply,
-    /// Repair and scrub.
+    /// Repair, scrub, and giving space back.
     Background,
 }
 
@@ -56,7 +60,7 @@ pub enum IoOp {
         offset: u64,
         len: usize,
     },
-    /// `parts` are whole blocks, and lie end to end on the disk. Those of large writes and of
+    /// `parts` are whole sectors, and lie end to end on the disk. Those of large writes and of
     /// rebuilds may be unaligned in memory. A durable write makes only itself durable.
     Write {
         offset: u64,
@@ -65,6 +69,11 @@ pub enum IoOp {
     },
     /// Makes durable every write that completed before it was issued.
     Flush,
+    /// Tells the device that a range is no longer in use. It may then read as anything.
+    Discard {
+        offset: u64,
+        len: u64,
+    },
 }
 
 impl IoOp {
@@ -73,7 +82,7 @@ impl IoOp {
         match self {
             Self::Read { len, .. } => *len,
             Self::Write { parts, .. } => parts.iter().map(Bytes::len).sum(),
-            Self::Flush => 0,
+            Self::Flush | Self::Discard { .. } => 0,
         }
     }
 }
@@ -102,6 +111,7 @@ pub fn aligned_zeroes(len: usize) -> BytesMut {
     buffer
 }
 
-pub fn is_aligned(bytes: &[u8]) -> bool {
-    bytes.as_ptr().addr().is_multiple_of(BLOCK_SIZE) && bytes.len().is_multiple_of(BLOCK_SIZE)
+/// Whether direct I/O to a disk with sectors of this size can use the memory as it is.
+pub fn is_aligned(bytes: &[u8], sector_size: usize) -> bool {
+    bytes.as_ptr().addr().is_multiple_of(sector_size) && bytes.len().is_multiple_of(sector_size)
 }

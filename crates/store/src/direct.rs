@@ -1,4 +1,4 @@
-//! Patches that go straight to their slots, so that a rebuild writes each block once.
+//! Patches that go straight to their extents, so that a rebuild writes each block once.
 //!
 //! A patch is written only after its record is durable. Recovery then knows which blocks to check,
 //! and whatever they held before is dead, so older generations can be told to leave them alone.
@@ -64,19 +64,20 @@ impl Direct {
     }
 
     pub fn push(&mut self, order: Order, key: ChunkKey, blocks: Blocks, core: &Core) {
-        let Blocks { first, sums, mut data } = blocks;
-        let mut place = core.state.index.find(key).expect("it is unsynced").place(first);
-        let mut sums = &sums[..];
-        while let Some(has_bytes) = sums.first().map(|sum| sum.has_bytes()) {
-            let most = pacing::MOST_DIRECT_BLOCKS.min(place.left_in_segment());
-            let count =
-                sums.iter().take(most).take_while(|sum| sum.has_bytes() == has_bytes).count();
-            let (places, offset) = (place..place.plus(count), core.offset_of(place));
-            (place, sums) = (places.end, &sums[count..]);
-            if has_bytes {
-                let data = data.split_to(count * BLOCK_SIZE);
-                self.bytes += data.len();
-                self.runs.push_back(Run { order, key, places, offset, data, is_done: false });
+        let (chunk, mut data) = (core.state.index.get(key), blocks.data.clone());
+        for (segment, part) in blocks.span().segments() {
+            let Some(extent) = chunk.segments[usize::from(segment)].extent() else { continue };
+            let mut place = extent.place(part.first);
+            let alike = blocks.sums_of(part).chunk_by(|a, b| a.has_bytes() == b.has_bytes());
+            for sums in alike.flat_map(|sums| sums.chunks(pacing::MOST_DIRECT_BLOCKS)) {
+                let (places, offset) =
+                    (place..place.plus(sums.len()), core.layout.offset_of(place));
+                place = places.end;
+                if sums[0].has_bytes() {
+                    let data = data.split_to(sums.len() * BLOCK_SIZE);
+                    self.bytes += data.len();
+                    self.runs.push_back(Run { order, key, places, offset, data, is_done: false });
+                }
             }
         }
     }

@@ -1,40 +1,45 @@
 //! Changes to chunks that no checkpoint covers yet, in generations.
 //!
 //! Only the newest generation takes changes. A closed one stands still, so its checkpoint can
-//! take its time and yet be exact. A block written twice in a generation goes to its slot once.
+//! take its time and yet be exact. A block written twice in a generation goes to its extent once.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use ballast_map::BLOCK_SIZE;
+use ballast_map::{BLOCK_SIZE, ChunkKey};
 use ballast_wire::Checksum;
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
-use crate::extents::Extents;
-use crate::index::{Chunk, Index};
-use crate::layout::{Extent, Place, SLOT_SEGMENTS, Segment, Slot};
+use crate::index::Chunk;
+use crate::layout::{Extent, Place};
 
 #[derive(Clone, Debug)]
 pub struct Block {
     pub sum: Checksum,
-    /// What has yet to be written to the slot, if anything has.
+    /// What is not in the extent yet, if anything is not.
     pub bytes: Option<Bytes>,
     /// The bytes reach their extent before their record is durable. To write them again would put
     /// them at risk, since the journal does not hold them.
     pub is_placed: bool,
 }
 
+impl Block {
+    /// One whose bytes are in its extent, if it has any.
+    pub fn stored(sum: Checksum) -> Self {
+        Self { sum, bytes: None, is_placed: false }
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Generation {
-    /// Slots that were freed. That came before any of `blocks`, and made every block a hole.
-    pub emptied: BTreeSet<Slot>,
+    /// Extents that changed hands. That came before any of `blocks`, and gave every block this sum.
+    pub emptied: BTreeMap<Extent, Checksum>,
     pub blocks: BTreeMap<Place, Block>,
-    /// The slots that changed, with what each held when the generation began.
-    pub touched: BTreeMap<Slot, Chunk>,
-    /// The segments that moved, with where each was when the generation began.
-    moved: BTreeMap<Segment, Extent>,
-    /// Extents that went out of use. The last checkpoint still counts on them.
-    released: Vec<Extent>,
+    /// The chunks that changed, each as it was when the generation began.
+    pub touched: FxHashMap<ChunkKey, Box<Chunk>>,
+    /// Those of them that ceased to exist, if only for a time.
+    removed: Vec<ChunkKey>,
 }
 
 #[derive(Debug)]
@@ -72,55 +77,41 @@ impl Dirty {
         self.generations.push_back(Generation::default());
     }
 
-    /// Returns the extents that are now spare.
-    pub fn retire(&mut self) -> Vec<Extent> {
+    /// Returns the number of the generation.
+    pub fn retire(&mut self) -> u64 {
         assert!(self.generations.len() > 1, "the open generation is never checkpointed");
+        self.generations.pop_front();
         self.retired += 1;
-        self.generations.pop_front().expect("just counted").released
+        self.retired - 1
     }
 
-    pub fn touch(&mut self, slot: Slot, before: Chunk) {
-        self.open().touched.entry(slot).or_insert(before);
+    pub fn touch(&mut self, key: ChunkKey, before: &Chunk) {
+        self.open().touched.entry(key).or_insert_with(|| Box::new(*before));
     }
 
-    pub fn note_move(&mut self, segment: Segment, from: Extent) {
-        self.open().moved.entry(segment).or_insert(from);
-        self.release(from);
-    }
-
-    pub fn release(&mut self, extent: Extent) {
-        self.open().released.push(extent);
+    pub fn note_removal(&mut self, key: ChunkKey) {
+        self.open().removed.push(key);
     }
 
     pub fn put(&mut self, place: Place, block: Block) {
         self.open().blocks.insert(place, block);
     }
 
-    pub fn empty(&mut self, slot: Slot) {
+    pub fn empty(&mut self, extent: Extent, background: Checksum) {
         let open = self.open();
-        open.emptied.insert(slot);
-        open.blocks.extract_if(slot.places(), |_, _| true).for_each(drop);
+        open.emptied.insert(extent, background);
+        open.blocks.extract_if(extent.places(), |_, _| true).for_each(drop);
     }
 
-    /// What `slot` held when the oldest generation was closed, and where.
-    pub fn slot_at_cut(
-        &self,
-        slot: Slot,
-        index: &Index,
-        extents: &Extents,
-    ) -> (Chunk, [Extent; SLOT_SEGMENTS]) {
+    /// The chunk as it was when the oldest generation was closed, if it has changed since.
+    pub fn at_cut(&self, key: ChunkKey) -> Option<&Chunk> {
         let mut later = self.generations.iter().skip(1);
-        match later.find_map(|generation| generation.touched.get(&slot)) {
-            Some(&chunk) => (chunk, slot.segments().map(|at| self.extent_at_cut(at, extents))),
-            None => (index.get(slot), slot.segments().map(|at| extents.of(at))),
-        }
+        later.find_map(|generation| generation.touched.get(&key)).map(Box::as_ref)
     }
 
-    /// Where `segment` was when the oldest generation was closed.
-    pub fn extent_at_cut(&self, segment: Segment, extents: &Extents) -> Extent {
-        let mut later = self.generations.iter().skip(1);
-        let before = later.find_map(|generation| generation.moved.get(&segment));
-        before.copied().unwrap_or_else(|| extents.of(segment))
+    /// The chunks that have been removed since then.
+    pub fn removed_since_cut(&self) -> Vec<ChunkKey> {
+        self.generations.iter().skip(1).flat_map(|later| &later.removed).copied().collect()
     }
 
     /// Keeps the generations before `number` from writing `places`.

@@ -1,78 +1,152 @@
-//! Where each segment of each slot lies, so that a large write is written once.
+//! Which extents are in use.
 //!
-//! An entry that covers a whole segment goes to a *spare* extent instead of the journal, and
-//! committing it exchanges that for the segment's own. The old extent is spare again after the next
-//! checkpoint. Extents only ever change places, so there is nothing to clean, and a slot's
-//! capacity never depends on what was written to it.
+//! An extent is in use while a segment is stored in it, or an entry in a tail will need it. One that
+//! goes out of use is *cooling*: the last checkpoint still counts on it. Blocks that come through the
+//! journal may have it at once, since generations reach the disk in order. Whatever is written before
+//! its record is durable, a large entry or a discard, must wait until it is *clean*.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-use ballast_map::ChunkKey;
-use ballast_wire::{Entry, Op};
+use crate::extent_set::ExtentSet;
+use crate::layout::{Extent, Layout};
 
-use crate::layout::{Extent, Layout, SEGMENT_BLOCKS, Segment};
+/// The most extents that are passed to the device as trimmed at once.
+const MAX_DISCARD_EXTENTS: u32 = 16;
 
-/// The extents of entries in tails, by chunk and sequence: a split changes neither.
-pub type Held = BTreeMap<(ChunkKey, u64), Holding>;
-
-#[derive(Clone, Copy, Debug)]
-pub struct Holding {
-    pub extent: Extent,
-    pub is_written: bool,
+/// Why an extent goes out of use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    /// Its segment was trimmed or deleted, which the device should hear of.
+    Trimmed,
+    /// Another took its place. It will soon be written again.
+    Replaced,
 }
 
-pub fn name_of(entry: &Entry) -> (ChunkKey, u64) {
-    (entry.key, entry.position.sequence)
-}
-
-pub fn fills_a_segment(entry: &Entry) -> bool {
-    matches!(&entry.op, Op::Write(blocks) if blocks.first.is_multiple_of(SEGMENT_BLOCKS)
-        && blocks.sums.len() == usize::from(SEGMENT_BLOCKS)
-        && blocks.sums.iter().all(|sum| sum.has_bytes()))
-}
-
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Extents {
-    /// Each segment's number xor its extent's, so those that never moved take no real memory.
-    moves: Vec<u32>,
-    pub spare: BTreeSet<Extent>,
-    pub held: Held,
+    capacity: u32,
+    spare: u32,
+    in_use: u32,
+    /// Those in use by large entries that will replace another, and so count against the spare ones.
+    borrowed: u32,
+    clean: ExtentSet,
+    /// With the generation that released each.
+    cooling: BTreeMap<Extent, (u64, Release)>,
+    /// The clean ones that the device has yet to hear of.
+    trimmed: ExtentSet,
+    /// None from this one on has been in use since the store was opened.
+    high_water: u32,
 }
 
 impl Extents {
-    /// None is spare until [`Extents::find_spares`].
-    pub fn new(layout: Layout) -> Self {
-        Self { moves: vec![0; layout.segments() as usize], ..Self::default() }
-    }
-
-    pub fn of(&self, segment: Segment) -> Extent {
-        Extent(segment.0 ^ self.moves[segment.0 as usize])
-    }
-
-    /// Returns the segment's old extent.
-    pub fn exchange(&mut self, segment: Segment, extent: Extent) -> Extent {
-        let old = self.of(segment);
-        if old != extent {
-            self.moves[segment.0 as usize] = segment.0 ^ extent.0;
+    /// Every extent is clean.
+    pub fn new(layout: &Layout) -> Self {
+        let (shape, extents) = (&layout.shape, layout.extents_end());
+        let mut clean = ExtentSet::new(extents);
+        layout.extents().for_each(|extent| clean.insert(extent));
+        Self {
+            capacity: shape.capacity(),
+            spare: shape.spare_extents(),
+            in_use: 0,
+            borrowed: 0,
+            clean,
+            cooling: BTreeMap::new(),
+            trimmed: ExtentSet::new(extents),
+            high_water: 0,
         }
-        old
     }
 
-    /// Says whether every segment had an extent to itself. Any that did not is given one.
-    pub fn find_spares(&mut self, layout: Layout) -> bool {
-        let mut used = vec![0_u64; layout.extents().div_ceil(64) as usize];
-        let mut claim = |Extent(at)| {
-            let (word, bit) = (&mut used[at as usize / 64], 1 << (at % 64));
-            std::mem::replace(word, *word | bit) & bit == 0
-        };
-        let segments = (0..layout.segments()).map(Segment);
-        let mut is_own = |extent: Extent| extent.0 < layout.extents() && claim(extent);
-        let homeless: Vec<_> = segments.filter(|&segment| !is_own(self.of(segment))).collect();
-        self.spare = (0..layout.extents()).map(Extent).filter(|&extent| claim(extent)).collect();
-        for &segment in &homeless {
-            let extent = self.spare.pop_first().expect("there are more extents than segments");
-            self.exchange(segment, extent);
+    /// How many count against the capacity.
+    pub fn used(&self) -> u32 {
+        self.in_use - self.borrowed
+    }
+
+    pub fn available(&self) -> u32 {
+        self.capacity.saturating_sub(self.used())
+    }
+
+    pub fn high_water(&self) -> Extent {
+        Extent(self.high_water)
+    }
+
+    pub fn is_unused(&self, extent: Extent) -> bool {
+        self.clean.contains(extent) || self.cooling.contains_key(&extent)
+    }
+
+    /// The lowest, which keeps a sparse file small.
+    pub fn first_clean(&self) -> Option<Extent> {
+        self.clean.first()
+    }
+
+    /// So many unused extents, which must be available. They stay unused until they are taken.
+    pub fn choose(&mut self, count: usize) -> impl Iterator<Item = Extent> {
+        let pop = || self.clean.first().inspect(|&extent| _ = self.clean.remove(extent));
+        let clean: smallvec::SmallVec<[_; 2]> = std::iter::from_fn(pop).take(count).collect();
+        clean.iter().for_each(|&extent| self.clean.insert(extent));
+        clean.into_iter().chain(self.cooling.keys().copied()).take(count)
+    }
+
+    /// Says whether it was unused.
+    pub fn take(&mut self, extent: Extent) -> bool {
+        let was_unused = self.clean.remove(extent) || self.cooling.remove(&extent).is_some();
+        if was_unused {
+            self.trimmed.remove(extent);
+            self.in_use += 1;
+            self.high_water = self.high_water.max(extent.0 + 1);
         }
-        homeless.is_empty()
+        was_unused
+    }
+
+    pub fn release(&mut self, extent: Extent, generation: u64, why: Release) {
+        assert!(!self.is_unused(extent), "an extent is released once");
+        self.in_use -= 1;
+        self.cooling.insert(extent, (generation, why));
+    }
+
+    /// Whether another may be borrowed, and yet every available segment find an extent.
+    pub fn can_borrow(&self) -> bool {
+        self.borrowed + self.max_discard() < self.spare
+    }
+
+    pub fn borrow(&mut self) {
+        self.borrowed += 1;
+    }
+
+    pub fn repay(&mut self) {
+        self.borrowed -= 1;
+    }
+
+    /// The generation with this number has been checkpointed.
+    pub fn cool(&mut self, generation: u64) {
+        for (extent, (_, why)) in self.cooling.extract_if(.., |_, (at, _)| *at <= generation) {
+            self.clean.insert(extent);
+            if why == Release::Trimmed {
+                self.trimmed.insert(extent);
+            }
+        }
+    }
+
+    /// No record says what the device has heard, so after a start it is told of every gap again.
+    pub fn forget_discards(&mut self) {
+        let gaps = (0..self.high_water).map(Extent).filter(|&extent| self.clean.contains(extent));
+        gaps.for_each(|extent| self.trimmed.insert(extent));
+    }
+
+    /// Some trimmed extents that lie together, which nobody can have until [`Extents::end_discard`].
+    pub fn begin_discard(&mut self, layout: &Layout) -> Option<Range<u32>> {
+        let Extent(first) = self.trimmed.first()?;
+        let limit = first + self.max_discard().min(layout.left_in_region(Extent(first)));
+        let end = (first..limit).find(|&at| !self.trimmed.remove(Extent(at))).unwrap_or(limit);
+        (first..end).for_each(|at| _ = self.clean.remove(Extent(at)));
+        Some(first..end)
+    }
+
+    pub fn end_discard(&mut self, extents: Range<u32>) {
+        extents.for_each(|at| self.clean.insert(Extent(at)));
+    }
+
+    fn max_discard(&self) -> u32 {
+        MAX_DISCARD_EXTENTS.min(self.spare / 4)
     }
 }

@@ -1,6 +1,6 @@
-//! Frames, of which the journal and the images are made.
+//! Frames, of which the journal, the image and the logs are made.
 //!
-//! A frame is a header and serialized items, padded to a block, then the items' data blocks. The
+//! A frame is a header and serialized items, padded to the stream's unit, then the items' data blocks. The
 //! header has a CRC of its own, so that one can be recognised amid damage, and another for the
 //! items. Data is covered by the checksums that the items carry, and is not summed a second time.
 
@@ -22,7 +22,7 @@ use crate::layout::BLOCK;
 use crate::recover::salvage;
 
 /// No real counter gets here, and one read from the disk below it cannot overflow.
-pub const MOST_COUNT: u64 = 1 << 62;
+pub const MAX_COUNT: u64 = 1 << 62;
 const HEADER_LEN: usize = size_of::<Header>();
 
 pub fn crc(bytes: &[u8]) -> u64 {
@@ -37,14 +37,15 @@ pub trait Item: Serialize + DeserializeOwned {
 /// Which frame this is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
-    /// Names the journal, or one image, of one store.
+    /// Names the journal, the image or one checkpoint's logs, of one store.
     pub stream: u64,
-    /// In blocks from the start of the stream.
+    /// In bytes from the start of the stream.
     pub position: u64,
     /// Rises each time the store is opened.
     pub life: u64,
-    /// The stream was durable up to this position before the frame was written.
-    pub vouched: u64,
+    /// In the journal, how far that was durable before the frame was written. In the image, how far
+    /// the sweep had come.
+    pub mark: u64,
 }
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -53,7 +54,7 @@ pub struct Header {
     stream: U64,
     position: U64,
     life: U64,
-    vouched: U64,
+    mark: U64,
     items_len: U32,
     data_blocks: U32,
     items_crc: U64,
@@ -65,7 +66,7 @@ impl Header {
         let (header, _) = Self::read_from_prefix(block).ok()?;
         let sound = header.stream == stream
             && header.crc == header.own_crc()
-            && header.position.max(header.life) <= MOST_COUNT;
+            && header.position.max(header.life) <= MAX_COUNT;
         sound.then_some(header)
     }
 
@@ -74,12 +75,13 @@ impl Header {
             stream: self.stream.get(),
             position: self.position.get(),
             life: self.life.get(),
-            vouched: self.vouched.get(),
+            mark: self.mark.get(),
         }
     }
 
-    pub fn blocks(&self) -> u64 {
-        head_blocks(self.items_len.get() as usize) + u64::from(self.data_blocks.get())
+    /// The frame's length, in a stream that is padded to `unit`.
+    pub fn bytes(&self, unit: u64) -> u64 {
+        head_bytes(self.items_len.get() as usize, unit) + u64::from(self.data_blocks.get()) * BLOCK
     }
 
     /// Stands for the whole frame.
@@ -88,12 +90,12 @@ impl Header {
     }
 
     /// The items of `frame`, which starts with this header, if every one is intact.
-    pub fn items<T: Item>(&self, frame: &Bytes) -> Option<Vec<T>> {
+    pub fn items<T: Item>(&self, frame: &Bytes, unit: u64) -> Option<Vec<T>> {
         let mut encoded = frame.get(HEADER_LEN..)?.get(..self.items_len.get() as usize)?;
         if crc(encoded) != self.items_crc.get() {
             return None;
         }
-        let mut at = head_blocks(encoded.len()) as usize * BLOCK_SIZE;
+        let mut at = head_bytes(encoded.len(), unit) as usize;
         let mut items = Vec::new();
         while !encoded.is_empty() {
             let (mut item, rest) = postcard::take_from_bytes::<T>(encoded).ok()?;
@@ -128,8 +130,8 @@ pub fn reseal(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
     Some(())
 }
 
-fn head_blocks(items_len: usize) -> u64 {
-    (HEADER_LEN + items_len).div_ceil(BLOCK_SIZE) as u64
+fn head_bytes(items_len: usize, unit: u64) -> u64 {
+    ((HEADER_LEN + items_len) as u64).next_multiple_of(unit)
 }
 
 /// A frame that is being filled.
@@ -146,12 +148,17 @@ impl Builder {
     }
 
     /// Without the header or padding.
-    pub fn bytes(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.encoded.len() + self.data_blocks as usize * BLOCK_SIZE
     }
 
-    pub fn blocks(&self) -> u64 {
-        if self.is_empty() { 0 } else { head_blocks(self.encoded.len()) + self.data_blocks }
+    /// With them.
+    pub fn bytes(&self, unit: u64) -> u64 {
+        if self.is_empty() {
+            0
+        } else {
+            head_bytes(self.encoded.len(), unit) + self.data_blocks * BLOCK
+        }
     }
 
     /// The item's payload is shared, not copied.
@@ -167,12 +174,12 @@ impl Builder {
     }
 
     /// The frame's header, and the parts of its write.
-    pub fn finish(self, stamp: Stamp, scratch: &mut Arena) -> (Header, Vec<Bytes>) {
+    pub fn finish(self, stamp: Stamp, unit: u64, scratch: &mut Arena) -> (Header, Vec<Bytes>) {
         let mut header = Header {
             stream: stamp.stream.into(),
             position: stamp.position.into(),
             life: stamp.life.into(),
-            vouched: stamp.vouched.into(),
+            mark: stamp.mark.into(),
             items_len: (self.encoded.len() as u32).into(),
             data_blocks: (self.data_blocks as u32).into(),
             items_crc: crc(&self.encoded).into(),
@@ -180,47 +187,68 @@ impl Builder {
         };
         header.crc = header.own_crc().into();
         let mut parts = self.data;
-        parts.insert(0, scratch.join(&[header.as_bytes(), &self.encoded]));
+        parts.insert(0, scratch.join(&[header.as_bytes(), &self.encoded], unit as usize));
         (header, parts)
     }
 }
 
-/// Reads frames from one region at start-up, a few megabytes at a time.
+/// Reads frames from one area of the disk at start-up, a few megabytes at a time.
 pub struct Reader<'a> {
     device: &'a mut dyn Device,
-    region: Range<u64>,
+    area: Range<u64>,
     stream: u64,
+    unit: u64,
     window: Bytes,
     window_start: u64,
 }
 
 impl<'a> Reader<'a> {
-    const WINDOW_BLOCKS: u64 = 1024;
+    const WINDOW_BYTES: u64 = 4 << 20;
 
-    pub fn new(device: &'a mut dyn Device, region: Range<u64>, stream: u64) -> Self {
-        Self { device, region, stream, window: Bytes::new(), window_start: 0 }
+    pub fn new(device: &'a mut dyn Device, area: Range<u64>, stream: u64, unit: u64) -> Self {
+        Self { device, area, stream, unit, window: Bytes::new(), window_start: 0 }
     }
 
-    /// The header at block `at` of the region, if there is one and its frame lies within.
+    /// The header `at` bytes into the area, if there is one and its frame lies within.
     pub fn header(&mut self, at: u64) -> io::Result<Option<Header>> {
-        let room = self.region.end - self.region.start - at;
-        let header = Header::parse(&self.blocks(at, 1)?, self.stream);
-        Ok(header.filter(|header| header.blocks() <= room))
+        let room = self.area.end - self.area.start - at;
+        let header = Header::parse(&self.bytes(at, self.unit)?, self.stream);
+        Ok(header.filter(|header| header.bytes(self.unit) <= room))
     }
 
     pub fn items<T: Item>(&mut self, at: u64, header: &Header) -> io::Result<Option<Vec<T>>> {
-        Ok(header.items(&self.blocks(at, header.blocks())?))
+        Ok(header.items(&self.bytes(at, header.bytes(self.unit))?, self.unit))
     }
 
-    fn blocks(&mut self, at: u64, count: u64) -> io::Result<Bytes> {
-        let start = self.region.start + at;
-        let window_end = self.window_start + self.window.len() as u64 / BLOCK;
-        if start < self.window_start || start + count > window_end {
-            let len = count.max(Self::WINDOW_BLOCKS).min(self.region.end - start) * BLOCK;
-            self.window = salvage::read(self.device, start * BLOCK, len as usize)?;
+    /// Visits the intact frames at `positions`, in an area where those wrap at `ring_bytes`.
+    pub fn each_frame<T: Item>(
+        &mut self,
+        positions: Range<u64>,
+        ring_bytes: u64,
+        mut visit: impl FnMut(Header, Vec<T>),
+    ) -> io::Result<()> {
+        let mut position = positions.start;
+        while position < positions.end {
+            let at = position % ring_bytes;
+            let header = self.header(at)?.filter(|header| header.stamp().position == position);
+            if let Some(header) = header
+                && let Some(items) = self.items(at, &header)?
+            {
+                visit(header, items);
+            }
+            position += header.map_or(self.unit, |header| header.bytes(self.unit));
+        }
+        Ok(())
+    }
+
+    fn bytes(&mut self, at: u64, len: u64) -> io::Result<Bytes> {
+        let start = self.area.start + at;
+        if start < self.window_start || start + len > self.window_start + self.window.len() as u64 {
+            let len = len.max(Self::WINDOW_BYTES).min(self.area.end - start);
+            self.window = salvage::read(self.device, start, len as usize)?;
             self.window_start = start;
         }
-        let skip = ((start - self.window_start) * BLOCK) as usize;
-        Ok(self.window.slice(skip..skip + (count * BLOCK) as usize))
+        let skip = (start - self.window_start) as usize;
+        Ok(self.window.slice(skip..skip + len as usize))
     }
 }

@@ -1,7 +1,7 @@
 //! The journal: a ring of batches, each of them one frame and one durable write.
 //!
-//! A batch starts on a fresh block, so tearing it harms nothing that was acknowledged. Several may
-//! be in flight, and one counts as durable only once all before it are. Positions count blocks
+//! A batch starts on a fresh sector, so tearing it harms nothing that was acknowledged. Several may
+//! be in flight, and one counts as durable only once all before it are. Positions count bytes
 //! and never wrap, so nothing from an earlier lap can pass for new.
 
 use std::collections::VecDeque;
@@ -9,20 +9,20 @@ use std::collections::VecDeque;
 use crate::Ticket;
 use crate::device::IoClass;
 use crate::frame::{Builder, Stamp};
-use crate::layout::{BLOCK, Layout};
+use crate::layout::Shape;
 use crate::ops::{Ops, Purpose};
 use crate::record::Record;
 
 /// With this many batches being written, the open one waits and gathers more records.
 const GATHER_AT: usize = 4;
 /// One that is sealed gains nothing by waiting, and a slow disk may have many channels.
-const MOST_IN_FLIGHT: usize = 32;
+const MAX_IN_FLIGHT: usize = 32;
 /// A batch this long takes no more records.
-const FULL_BLOCKS: u64 = 64;
+const FULL_BYTES: u64 = 256 << 10;
 
 #[derive(Debug)]
 pub struct Journal {
-    layout: Layout,
+    shape: Shape,
     salt: u64,
     life: u64,
     /// Where the last checkpoint needs it from.
@@ -40,7 +40,7 @@ pub struct Journal {
     open: Builder,
     /// Somebody waits for a record in `open`.
     is_wanted: bool,
-    /// `open` may not be written before this patch is in its slot.
+    /// `open` may not be written before this patch is in its extent.
     gate: Option<Ticket>,
 }
 
@@ -78,9 +78,9 @@ pub struct Found {
 }
 
 impl Journal {
-    pub fn new(layout: Layout, salt: u64, found: Found) -> Self {
+    pub fn new(shape: Shape, salt: u64, found: Found) -> Self {
         Self {
-            layout,
+            shape,
             salt,
             life: found.life + 1,
             start: found.start,
@@ -111,11 +111,11 @@ impl Journal {
 
     /// Where the records so far will end.
     pub fn end(&self) -> u64 {
-        self.head + self.open.blocks()
+        self.head + self.open.bytes(self.sector())
     }
 
     pub fn backlog(&self) -> usize {
-        ((self.end() - self.settled) * BLOCK) as usize
+        (self.end() - self.settled) as usize
     }
 
     /// A batch waits for a checkpoint to make room.
@@ -125,12 +125,12 @@ impl Journal {
 
     /// A batch can never be written. It takes a record far larger than any entry.
     pub fn is_jammed(&self) -> bool {
-        let most = self.layout.most_batch_blocks();
-        self.sealed.front().is_some_and(|batch| batch.frame.blocks() > most)
+        let most = self.shape.max_batch_bytes();
+        self.sealed.front().is_some_and(|batch| batch.frame.bytes(self.sector()) > most)
     }
 
     pub fn push(&mut self, record: &mut Record) -> Ticket {
-        if self.open.blocks() >= FULL_BLOCKS.min(self.layout.journal_blocks / 16) {
+        if self.open.bytes(self.sector()) >= FULL_BYTES.min(self.shape.journal_bytes / 16) {
             self.seal();
         }
         self.open.push(record);
@@ -156,7 +156,7 @@ impl Journal {
         }
         let frame = std::mem::take(&mut self.open);
         let position = self.head;
-        self.head += frame.blocks();
+        self.head += frame.bytes(self.sector());
         self.is_wanted = false;
         self.sealed.push_back(Batch { frame, position, last: self.last, gate: self.gate.take() });
     }
@@ -167,7 +167,7 @@ impl Journal {
     }
 
     pub fn pump(&mut self, outside: Outside, ops: &mut Ops) {
-        while self.writing < MOST_IN_FLIGHT {
+        while self.writing < MAX_IN_FLIGHT {
             if self.sealed.is_empty() && self.is_wanted && self.writing < GATHER_AT {
                 self.seal();
             }
@@ -191,16 +191,20 @@ impl Journal {
         }
     }
 
+    fn sector(&self) -> u64 {
+        self.shape.sector_size as u64
+    }
+
     fn has_room_for(&self, batch: &Batch) -> bool {
-        batch.position + batch.frame.blocks() <= self.start + self.layout.journal_blocks
+        batch.position + batch.frame.bytes(self.sector()) <= self.start + self.shape.journal_bytes
     }
 
     fn write(&mut self, Batch { frame, position, last, .. }: Batch, ops: &mut Ops) {
-        let end = position + frame.blocks();
-        let stamp = Stamp { stream: self.salt, position, life: self.life, vouched: self.settled };
-        let (_, parts) = frame.finish(stamp, &mut ops.scratch);
-        let block = self.layout.journal().start + position % self.layout.journal_blocks;
-        ops.write_durably(Purpose::Journal(position), IoClass::Journal, block * BLOCK, parts);
+        let end = position + frame.bytes(self.sector());
+        let stamp = Stamp { stream: self.salt, position, life: self.life, mark: self.settled };
+        let (_, parts) = frame.finish(stamp, self.sector(), &mut ops.scratch);
+        let offset = self.shape.journal().start + position % self.shape.journal_bytes;
+        ops.write_durably(Purpose::Journal(position), IoClass::Journal, offset, parts);
         self.in_flight.push_back(Flight { position, end, last, is_done: false });
         self.writing += 1;
     }

@@ -5,15 +5,17 @@
 //!
 //! A change is a `record`. It is applied to the `state` and added to the `journal`, which is
 //! all that its caller waits for. The blocks that it commits stay `dirty` in memory until a
-//! `checkpoint` writes them to their slots and their checksums to `sums`, and frees the journal.
+//! `checkpoint` writes them to their extents and their checksums to `sums`, and frees the journal.
 //! `recover` loads the last checkpoint and applies the same records again. `docs/store.md` has more.
 
 mod arena;
 mod cache;
 mod checkpoint;
+mod claims;
 pub mod device;
 mod direct;
 mod dirty;
+mod extent_set;
 mod extents;
 mod frame;
 mod index;
@@ -23,6 +25,7 @@ mod ops;
 mod pacing;
 mod place;
 mod read;
+mod reclaim;
 mod record;
 mod recover;
 mod root;
@@ -78,19 +81,31 @@ impl Config {
         }
     }
 
-    /// The size of a disk that holds so many chunks.
-    pub fn disk_bytes_for(&self, chunks: u32) -> u64 {
-        layout::Layout::new(self.journal_bytes, chunks).disk_bytes()
+    /// The size of a disk that holds so many segments.
+    pub fn disk_bytes_for(&self, segments: u32) -> u64 {
+        let shape = layout::Shape::new(ballast_map::BLOCK_SIZE, self.journal_bytes, segments);
+        layout::Layout::new(shape).disk_bytes()
     }
 
     /// The smallest sizes that work.
     pub fn tiny() -> Self {
-        let journal_bytes = layout::LEAST_JOURNAL_BLOCKS * layout::BLOCK;
-        Self { journal_bytes, checksum_cache_bytes: 8 << 10, loose_checksums: 24 }
+        let journal_bytes = layout::MIN_JOURNAL_BYTES;
+        Self { journal_bytes, checksum_cache_bytes: 1 << 10, loose_checksums: 24 }
     }
 }
 
-/// No chunk slot is free.
+/// What one segment of a chunk holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Segment {
+    /// Only holes. It takes no space.
+    Absent,
+    /// Only zeroed blocks. It takes no space.
+    Zeroed,
+    /// Blocks of any kind.
+    Stored,
+}
+
+/// Too few segments are free.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoSpace;
 
@@ -153,6 +168,7 @@ pub struct Stats {
     pub flushes: u64,
     pub bytes_read: u64,
     pub bytes_written: u64,
+    pub bytes_discarded: u64,
     pub read_errors: u64,
     pub checkpoints: u64,
 }

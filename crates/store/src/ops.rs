@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::BLOCK_SIZE;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::arena::Arena;
+use crate::claims::SegmentKey;
 use crate::device::{Io, IoClass, IoId, IoOp};
-use crate::layout::{Page, Place};
+use crate::layout::{Extent, Page, Place};
 use crate::{Stats, Ticket};
 
 #[derive(Clone, Copy, Debug)]
@@ -19,7 +19,8 @@ pub enum Purpose {
     Place(Ticket),
     /// A read, and which of its pieces.
     ReadData(u64, usize),
-    ReadPage(u64, Page),
+    /// A read, and where the page is.
+    ReadPage(u64, u64),
     Direct(Place),
     Drain(Place),
     FoldRead(Page),
@@ -27,11 +28,21 @@ pub enum Purpose {
     /// A frame of the image, the flush or a root, with what it counts for in pacing.
     Checkpoint(usize),
     Scrub,
+    /// The page of a segment that may have no bytes left.
+    Reclaim(SegmentKey, Extent),
+    Discard,
 }
 
 impl Purpose {
     pub fn is_read(self) -> bool {
-        matches!(self, Self::ReadData(..) | Self::ReadPage(..) | Self::FoldRead(_) | Self::Scrub)
+        matches!(
+            self,
+            Self::ReadData(..)
+                | Self::ReadPage(..)
+                | Self::FoldRead(_)
+                | Self::Scrub
+                | Self::Reclaim(..)
+        )
     }
 }
 
@@ -53,8 +64,8 @@ impl Default for Ops {
 }
 
 impl Ops {
-    pub fn read(&mut self, purpose: Purpose, class: IoClass, offset: u64, blocks: usize) {
-        self.issue(purpose, class, IoOp::Read { offset, len: blocks * BLOCK_SIZE });
+    pub fn read(&mut self, purpose: Purpose, class: IoClass, offset: u64, len: usize) {
+        self.issue(purpose, class, IoOp::Read { offset, len });
     }
 
     /// A write that a checkpoint's flush will make durable.
@@ -74,6 +85,10 @@ impl Ops {
 
     pub fn flush(&mut self) {
         self.issue(Purpose::Checkpoint(1), IoClass::Apply, IoOp::Flush);
+    }
+
+    pub fn discard(&mut self, offset: u64, len: u64) {
+        self.issue(Purpose::Discard, IoClass::Background, IoOp::Discard { offset, len });
     }
 
     pub fn poll(&mut self) -> Option<Io> {
@@ -96,6 +111,7 @@ impl Ops {
                 stats.bytes_written += bytes;
             }
             IoOp::Flush => stats.flushes += 1,
+            IoOp::Discard { len, .. } => stats.bytes_discarded += len,
         }
     }
 

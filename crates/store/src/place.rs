@@ -1,4 +1,4 @@
-//! Large entries on their way to spare extents.
+//! Large entries on their way to clean extents.
 //!
 //! The journal holds back an entry's record, and all after it, until its bytes are durable. That
 //! costs a second wait, but recovery then never has to judge whether an extent is torn, which it
@@ -14,7 +14,7 @@ use crate::layout::Extent;
 use crate::ops::Purpose;
 use crate::{Core, Ticket};
 
-const MOST_IN_FLIGHT: usize = 32;
+const MAX_IN_FLIGHT: usize = 32;
 
 #[derive(Debug, Default)]
 pub struct Placing {
@@ -47,9 +47,9 @@ impl Placing {
     }
 
     pub fn pump(&mut self, core: &mut Core) {
-        for write in self.writes.iter().take(MOST_IN_FLIGHT).skip(self.issued) {
+        for write in self.writes.iter().take(MAX_IN_FLIGHT).skip(self.issued) {
             let (offset, parts) =
-                (core.layout.offset_of_extent(write.extent), vec![write.data.clone()]);
+                (core.layout.offset_of(write.extent.place(0)), vec![write.data.clone()]);
             core.ops.write_durably(Purpose::Place(write.ticket), IoClass::Journal, offset, parts);
             self.issued += 1;
         }
@@ -61,7 +61,7 @@ impl Placing {
         while let Some(write) = self.writes.pop_front_if(|write| write.is_done) {
             self.issued -= 1;
             // The entry may have been truncated, and another have its name.
-            let holding = core.state.extents.held.get_mut(&write.name);
+            let holding = core.state.claims.held.get_mut(&write.name);
             if let Some(holding) = holding.filter(|holding| holding.extent == write.extent) {
                 holding.is_written = true;
             }

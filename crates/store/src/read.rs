@@ -12,10 +12,10 @@ use ballast_wire::{Blocks, Checksum};
 use bytes::{Bytes, BytesMut};
 use smallvec::{SmallVec, smallvec};
 
-use crate::cache::Cache;
 use crate::device::IoClass;
 use crate::dirty::Block;
-use crate::layout::{BLOCK, PAGE_SUMS, Page, Slot};
+use crate::index::Mapping;
+use crate::layout::{BLOCK, Place};
 use crate::ops::{Ops, Purpose};
 use crate::sums::{Seal, sum_in};
 use crate::{Core, ReadId, Want};
@@ -33,6 +33,13 @@ pub struct Request {
     pub class: IoClass,
 }
 
+/// Where checksums that are on the disk are taken from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Cache,
+    Disk,
+}
+
 #[derive(Debug, Default)]
 pub struct Reads {
     waiting: BTreeMap<u64, Read>,
@@ -43,12 +50,20 @@ pub struct Reads {
 #[derive(Debug)]
 struct Read {
     request: Request,
-    slot: Slot,
     /// For each block of the span. Nothing while its checksum page is being read.
     blocks: SmallVec<[Option<Block>; 1]>,
-    pages: SmallVec<[(Page, Seal); 1]>,
+    unknown: SmallVec<[Unknown; 1]>,
     pieces: SmallVec<[Piece; 1]>,
     in_flight: usize,
+}
+
+/// Some of a read's blocks, all in one extent, whose checksums are in the page at `offset`.
+#[derive(Debug)]
+struct Unknown {
+    blocks: Range<usize>,
+    first: Place,
+    seal: Seal,
+    offset: u64,
 }
 
 /// Some of a read's blocks that lie together on the disk.
@@ -73,25 +88,24 @@ impl Reads {
     }
 
     pub fn begin(&mut self, request: Request, core: &mut Core) {
-        let Request { id, key, span, want, class } = request;
+        let Request { id, key, span, class, .. } = request;
         assert!(span.is_valid());
-        let Some(slot) = core.state.index.find(key) else {
-            return self.done.push_back((id, Blocks::filled(span, Checksum::HOLE)));
-        };
-        let mut read = Read::new(request, slot);
-        read.look_up(core);
+        let (chunk, mut read) = (core.state.index.get(key), Read::new(request));
         self.begun += 1;
-        for &(page, seal) in &read.pages {
-            let offset = core.layout.offset_of_page(page, seal.side());
-            core.ops.read(Purpose::ReadPage(self.begun, page), class, offset, 1);
-        }
-        if want != Want::Sums {
-            read.plan(core);
+        for (segment, part) in span.segments() {
+            let start = usize::from(part.first - span.first);
+            let blocks = start..start + usize::from(part.count);
+            match chunk.segments[usize::from(segment)] {
+                Mapping::Stored(extent) => {
+                    read.look_up(self.begun, blocks, extent.place(part.first), core);
+                }
+                uniform => read.blocks[blocks].fill(Some(Block::stored(uniform.background()))),
+            }
         }
         for (at, Piece { blocks, offset, .. }) in read.pieces.iter().enumerate() {
-            core.ops.read(Purpose::ReadData(self.begun, at), class, *offset, blocks.len());
+            core.ops.read(Purpose::ReadData(self.begun, at), class, *offset, bytes_in(blocks));
         }
-        read.in_flight = read.pages.len() + read.pieces.len();
+        read.in_flight += read.pieces.len();
         if read.in_flight == 0 {
             self.done.push_back((id, read.finish()));
         } else {
@@ -108,24 +122,24 @@ impl Reads {
                 return *data = bytes;
             }
             for (at, offset) in std::mem::take(blocks).zip((*offset..).step_by(BLOCK_SIZE)) {
-                ops.read(
-                    Purpose::ReadData(number, read.pieces.len()),
-                    read.request.class,
-                    offset,
-                    1,
-                );
+                let purpose = Purpose::ReadData(number, read.pieces.len());
+                ops.read(purpose, read.request.class, offset, BLOCK_SIZE);
                 read.pieces.push(Piece { blocks: at..at + 1, offset, data: Bytes::new() });
                 read.in_flight += 1;
             }
         });
     }
 
-    pub fn handle_page(&mut self, number: u64, page: Page, bytes: &[u8], cache: &mut Cache) {
+    /// `page` is empty after an error.
+    pub fn handle_page(&mut self, number: u64, offset: u64, page: &[u8], core: &mut Core) {
         self.advance(number, |read| {
-            let &(_, seal) = read.pages.iter().find(|(own, _)| *own == page).expect("asked for");
-            if seal.matches(bytes) {
-                read.fill(page, |at| sum_in(bytes, at));
-                cache.insert(page, seal, bytes);
+            for unknown in read.unknown.iter().filter(|unknown| unknown.offset == offset) {
+                let Unknown { ref blocks, first, seal, .. } = *unknown;
+                let sums = core.layout.sums_in(page, first.extent());
+                if seal.matches(sums) {
+                    fill(&mut read.blocks[blocks.clone()], first, |at| Some(sum_in(sums, at)));
+                    core.cache.insert(first.extent(), seal, sums);
+                }
             }
         });
     }
@@ -141,81 +155,81 @@ impl Reads {
     }
 }
 
+/// Takes what memory knows of the blocks from `first` on, newest first. They lie in one extent.
+pub fn recall(blocks: &mut [Option<Block>], first: Place, source: Source, core: &mut Core) {
+    let extent = first.extent();
+    for generation in core.state.dirty.newest_first() {
+        for (place, block) in generation.blocks.range(first..first.plus(blocks.len())) {
+            blocks[(place.0 - first.0) as usize].get_or_insert_with(|| block.clone());
+        }
+        if let Some(&background) = generation.emptied.get(&extent) {
+            return fill(blocks, first, |_| Some(background));
+        }
+    }
+    let (loose, seal) = (core.sums.loose(extent), core.sums.seal(extent));
+    fill(blocks, first, |at| {
+        let found = loose.binary_search_by_key(&at, |(at, _)| *at).ok();
+        found.map(|found| loose[found].1).or(seal.background())
+    });
+    if source == Source::Cache
+        && blocks.iter().any(Option::is_none)
+        && let Some(sums) = core.cache.get(extent, seal)
+    {
+        fill(blocks, first, |at| Some(sum_in(sums, at)));
+    }
+}
+
+/// Gives the blocks that have no checksum yet the one for their position in the extent.
+fn fill(blocks: &mut [Option<Block>], first: Place, sum_at: impl Fn(u8) -> Option<Checksum>) {
+    for (block, at) in blocks.iter_mut().zip(first.within_extent()..) {
+        if block.is_none() {
+            *block = sum_at(at).map(Block::stored);
+        }
+    }
+}
+
+fn bytes_in(blocks: &Range<usize>) -> usize {
+    blocks.len() * BLOCK_SIZE
+}
+
 impl Read {
-    fn new(request: Request, slot: Slot) -> Self {
+    fn new(request: Request) -> Self {
         let blocks = smallvec![None; usize::from(request.span.count)];
-        Self { request, slot, blocks, pages: smallvec![], pieces: smallvec![], in_flight: 0 }
+        Self { request, blocks, unknown: smallvec![], pieces: smallvec![], in_flight: 0 }
     }
 
-    /// Takes what memory knows, newest first, and notes the pages that must supply the rest.
-    fn look_up(&mut self, core: &mut Core) {
-        let first = self.slot.place(self.request.span.first);
-        let end = first.plus(self.blocks.len());
-        let mut is_emptied = false;
-        for generation in core.state.dirty.newest_first() {
-            for (place, block) in generation.blocks.range(first..end) {
-                self.blocks[(place.0 - first.0) as usize].get_or_insert_with(|| block.clone());
-            }
-            is_emptied = generation.emptied.contains(&self.slot);
-            if is_emptied {
-                break;
-            }
-        }
-        for page in (first.page().0..=first.plus(self.blocks.len() - 1).page().0).map(Page) {
-            if is_emptied {
-                self.fill(page, |_| Checksum::HOLE);
-            } else {
-                self.look_up_page(page, core);
-            }
-        }
-    }
-
-    fn look_up_page(&mut self, page: Page, core: &mut Core) {
-        let loose = core.sums.loose(page);
-        for (at, block) in self.unknown_in(page) {
-            let found = loose.binary_search_by_key(&at, |(at, _)| *at).ok();
-            *block =
-                found.map(|found| Block { sum: loose[found].1, bytes: None, is_placed: false });
-        }
-        let seal = core.sums.seal(page);
-        if self.unknown_in(page).next().is_none() {
-            return;
-        }
-        // Repair looks at the disk's own page, or one that had rotted would keep its holes damaged.
+    /// Deals with the blocks that lie in one extent, from `first` on.
+    fn look_up(&mut self, number: u64, blocks: Range<usize>, first: Place, core: &mut Core) {
         let Request { want, class, .. } = self.request;
-        let may_use_cache =
-            want == Want::Data || want == Want::Sums && class != IoClass::Background;
-        match core.cache.get(page, seal) {
-            _ if seal.is_blank() => self.fill(page, |_| Checksum::HOLE),
-            Some(bytes) if may_use_cache => {
-                self.fill(page, |at| sum_in(bytes, at));
+        // Repair looks at the disk's own page, or one that had rotted would keep its holes damaged.
+        let source = match (want, class) {
+            (Want::Verified, _) | (Want::Sums, IoClass::Background) => Source::Disk,
+            _ => Source::Cache,
+        };
+        recall(&mut self.blocks[blocks.clone()], first, source, core);
+        if want != Want::Sums {
+            self.plan(blocks.clone(), core.layout.offset_of(first));
+        }
+        if self.blocks[blocks.clone()].iter().any(Option::is_none) {
+            let seal = core.sums.seal(first.extent());
+            let page = core.layout.page_of(first.extent());
+            let offset = core.layout.offset_of_page(page, seal.side());
+            if self.unknown.iter().all(|other| other.offset != offset) {
+                let len = core.layout.shape.sector_size;
+                core.ops.read(Purpose::ReadPage(number, offset), class, offset, len);
+                self.in_flight += 1;
             }
-            _ => self.pages.push((page, seal)),
+            self.unknown.push(Unknown { blocks, first, seal, offset });
         }
     }
 
-    /// The blocks with no checksum yet that `page` covers, by their position in it.
-    fn unknown_in(&mut self, page: Page) -> impl Iterator<Item = (u16, &mut Option<Block>)> {
-        let slot = self.slot;
-        let blocks = self.request.span.blocks().zip(&mut self.blocks);
-        blocks
-            .filter(move |(at, block)| block.is_none() && slot.place(*at).page() == page)
-            .map(|(at, block)| (at % PAGE_SUMS, block))
-    }
-
-    fn fill(&mut self, page: Page, sum_at: impl Fn(u16) -> Checksum) {
-        for (at, block) in self.unknown_in(page) {
-            *block = Some(Block { sum: sum_at(at), bytes: None, is_placed: false });
-        }
-    }
-
-    /// Finds the fewest pieces that hold every block whose bytes may be needed from the slot.
-    fn plan(&mut self, core: &Core) {
-        for (at, block) in self.blocks.iter().enumerate() {
-            if block.as_ref().is_some_and(|block| !block.sum.has_bytes() || block.bytes.is_some()) {
+    /// Finds the fewest pieces that hold every block whose bytes may be needed from the disk.
+    fn plan(&mut self, blocks: Range<usize>, offset: u64) {
+        for (at, offset) in blocks.zip((offset..).step_by(BLOCK_SIZE)) {
+            let block = self.blocks[at].as_ref();
+            if block.is_some_and(|block| !block.sum.has_bytes() || block.bytes.is_some()) {
                 continue;
             }
-            let offset = core.offset_of(self.slot.place(self.request.span.first).plus(at));
             match self.pieces.last_mut() {
                 Some(last) if last.offset + (at - last.blocks.start) as u64 * BLOCK == offset => {
                     last.blocks.end = at + 1;

@@ -4,18 +4,20 @@ use ballast_map::{ChunkKey, GroupId, Incarnation};
 use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
 use serde::{Deserialize, Serialize};
 
+use crate::claims::Grants;
 use crate::frame::Item;
 use crate::layout::Extent;
 
-/// Records say what was asked, not what came of it. Recovery gets the same result by giving them
-/// to the same code, starting from a checkpoint that is exact.
+/// Records say what was asked and which extents it took, not what came of it. Recovery gets the
+/// same result by giving them to the same code, starting from a checkpoint that is exact.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
     Append {
         group: GroupId,
         entry: Entry,
+        grants: Grants,
     },
-    /// An append whose bytes were durable in a spare extent before this record was written.
+    /// An append whose bytes were durable in a clean extent before this record was written.
     Place {
         group: GroupId,
         entry: Entry,
@@ -53,11 +55,13 @@ pub enum Record {
     Patch {
         key: ChunkKey,
         blocks: Blocks,
+        grants: Grants,
     },
-    /// A patch whose bytes go straight to the slot. Only its checksums are journalled.
+    /// A patch whose bytes go straight to their extents. Only its checksums are journalled.
     Direct {
         key: ChunkKey,
         blocks: Blocks,
+        grants: Grants,
     },
     SetIncarnation(Incarnation),
     Damaged,
@@ -69,7 +73,7 @@ impl Item for Record {
     fn payload(&mut self) -> Option<(ChunkKey, &mut Blocks)> {
         match self {
             Self::Append { entry, .. } => payload_of(entry),
-            Self::Patch { key, blocks } => Some((*key, blocks)),
+            Self::Patch { key, blocks, .. } => Some((*key, blocks)),
             _ => None,
         }
     }

@@ -7,28 +7,31 @@ use ballast_map::{BLOCK_SIZE, Incarnation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::device::{Device, aligned};
+use crate::checkpoint::image::ImageRoot;
+use crate::checkpoint::logs::LogsRoot;
+use crate::device::{Device, MIN_SECTOR_SIZE, aligned};
 use crate::frame::crc;
-use crate::layout::{BLOCK, Layout, ROOTS};
+use crate::layout::{BLOCK, Layout, ROOTS, Shape};
 use crate::{Label, OpenError, Ticket};
 
 pub const FORMAT_VERSION: u32 = 3;
 
 const MAGIC: &[u8; 8] = b"BALLAST\0";
-const SECTOR_SIZE: usize = 512;
+const SECTOR_SIZE: usize = MIN_SECTOR_SIZE;
 /// A sector is the magic, the version and the root, then zeroes, and last a CRC of all that.
 const SEALED_LEN: usize = SECTOR_SIZE - size_of::<u64>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
     pub label: Label,
-    pub layout: Layout,
+    pub shape: Shape,
     /// In every frame, to tell it from what an earlier store or a guest left on the disk.
     pub salt: u64,
     /// Counts checkpoints. The highest root is the true one.
     pub number: u64,
     pub point: Point,
     pub image: ImageRoot,
+    pub logs: LogsRoot,
 }
 
 /// The moment that a checkpoint captures, and from which the journal goes on.
@@ -40,18 +43,6 @@ pub struct Point {
     pub incarnation: Incarnation,
     pub damaged: bool,
     pub group_bits: u8,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ImageRoot {
-    pub number: u64,
-    pub blocks: u64,
-    /// Where the first checkpoint's frames end: those that hold every slot.
-    pub base: u64,
-    /// Where the last checkpoint's frames begin. Logs before that are out of date.
-    pub latest: u64,
-    /// Of every frame's CRC, so that a frame which was never written is missed.
-    pub digest: u64,
 }
 
 impl Root {
@@ -86,15 +77,15 @@ impl Root {
 
     /// One of them may be unreadable, and is then empty.
     pub fn read_blocks(device: &mut dyn Device) -> Result<[Bytes; 2], OpenError> {
-        match ROOTS.map(|block| device.read(block * BLOCK, BLOCK_SIZE)) {
+        match ROOTS.map(|offset| device.read(offset, BLOCK_SIZE)) {
             [Err(error), Err(_)] => Err(error.into()),
             blocks => Ok(blocks.map(Result::unwrap_or_default)),
         }
     }
 
     /// Writes it durably to one of [`ROOTS`].
-    pub fn write(&self, device: &mut dyn Device, block: u64) -> Result<(), OpenError> {
-        device.write(block * BLOCK, &self.encode())?;
+    pub fn write(&self, device: &mut dyn Device, offset: u64) -> Result<(), OpenError> {
+        device.write(offset, &self.encode())?;
         Ok(device.flush()?)
     }
 
@@ -106,17 +97,24 @@ impl Root {
         }
         match u32::from_le_bytes(*version) {
             FORMAT_VERSION => postcard::from_bytes(body).ok().filter(Self::is_valid).map(Ok),
+            older @ ..FORMAT_VERSION => Some(Err(OpenError::OlderVersion(older))),
             unknown => Some(Err(OpenError::UnknownVersion(unknown))),
         }
     }
 
     fn is_valid(&self) -> bool {
         let Point { ticket, journal, life, group_bits, .. } = self.point;
-        let counters = [self.number, self.image.number, ticket.0, journal, life];
-        self.layout.is_valid()
-            && self.image.blocks.max(self.image.base) <= self.layout.image_blocks()
-            && group_bits <= crate::state::MOST_GROUP_BITS
-            && counters.iter().all(|&counter| counter <= crate::frame::MOST_COUNT)
+        let (ImageRoot { start, end, sweep, .. }, logs) = (self.image, self.logs.bytes);
+        let counters = [self.number, end, sweep.mark, ticket.0, journal, life];
+        self.shape.is_valid()
+            && [start, end, logs].iter().all(|bytes| bytes.is_multiple_of(BLOCK))
+            && journal.is_multiple_of(self.shape.sector_size as u64)
+            && end
+                .checked_sub(start)
+                .is_some_and(|len| len <= Layout::new(self.shape).image_bytes())
+            && logs <= self.shape.logs(0).end - self.shape.logs(0).start
+            && group_bits <= crate::state::MAX_GROUP_BITS
+            && counters.iter().all(|&counter| counter <= crate::frame::MAX_COUNT)
     }
 }
 

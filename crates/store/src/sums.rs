@@ -1,86 +1,103 @@
 //! The checksum of every block, as of the checkpoint being written.
 //!
-//! Checksums lie in pages, apart from the data. Memory and the image hold each page's *seal*, a
-//! CRC of it, so a page that is stale or misplaced fails just as a rotten one does, even if its
-//! data is stale to match. A page has two sides and is rewritten on the other, so a torn write
-//! never touches the side that the root vouches for.
+//! Checksums lie in pages of one sector, apart from the data. Memory and the image hold a *seal* for
+//! each extent, a CRC of its checksums, so a page that is stale or misplaced fails just as a rotten
+//! one does, even if its data is stale to match. A page has two sides and is rewritten on the other,
+//! so a torn write never touches the side that the root vouches for.
 //!
 //! A new checksum does not go to its page at once, which would cost a read and a write for each
 //! random write. It stays *loose*, in memory and in the image, until the page has gathered enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::BLOCK_SIZE;
+use ballast_map::SEGMENT_BLOCKS;
 use ballast_wire::Checksum;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::crc;
-use crate::layout::{PAGE_SUMS, Page, Place, SLOT_PAGES, Slot};
+use crate::layout::{Extent, Place, SUMS_BYTES};
 
-/// A page with this many loose checksums is worth rewriting.
+/// An extent with this many loose checksums is worth rewriting the page for.
 const RIPE: usize = 32;
-/// What having any loose checksums costs a page in memory, counted in checksums.
-const PAGE_WEIGHT: usize = 4;
+/// What having any loose checksums costs an extent in memory, counted in checksums.
+const EXTENT_WEIGHT: usize = 4;
 
-/// The lowest bit is the side. The rest is zero for a page of holes that was never written.
+/// The lowest bit is the page's side. The rest is the CRC, or else it is the checksum that every
+/// block has, a hole's or a zeroed one's, and the page is not to be read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal(#[serde(with = "postcard::fixint::le")] u64);
+pub struct Seal(#[serde(with = "postcard::fixint::le")] pub u32);
 
 impl Seal {
-    pub fn is_blank(self) -> bool {
-        self.0 <= 1
+    const MIN_CRC: u32 = Checksum::ZEROED.0 as u32 + 1;
+
+    /// For checksums that lie on this side.
+    pub fn of(sums: &[u8], side: usize) -> Self {
+        Self(((crc(sums) >> 33) as u32).max(Self::MIN_CRC) << 1).on_side(side)
     }
 
-    pub fn side(self) -> u64 {
-        self.0 & 1
+    /// The checksum of every block that has no loose one, if the page has nothing to say.
+    pub fn background(self) -> Option<Checksum> {
+        (self.0 >> 1 < Self::MIN_CRC).then_some(Checksum(u64::from(self.0 >> 1)))
     }
 
-    /// The seal of `page`, once it has replaced the one with this seal.
-    pub fn next(self, page: &[u8]) -> Self {
-        Self::of(page, self.side() ^ 1)
+    pub fn side(self) -> usize {
+        (self.0 & 1) as usize
     }
 
-    pub fn matches(self, page: &[u8]) -> bool {
-        page.len() == BLOCK_SIZE && self == Self::of(page, self.side())
+    pub fn on_side(self, side: usize) -> Self {
+        Self(self.0 & !1 | u32::from(side == 1))
     }
 
-    fn of(page: &[u8], side: u64) -> Self {
-        Self(crc(page).max(2) & !1 | side)
+    pub fn matches(self, sums: &[u8]) -> bool {
+        sums.len() == SUMS_BYTES && self == Self::of(sums, self.side())
     }
 }
 
-pub fn sum_in(page: &[u8], at: u16) -> Checksum {
-    Checksum(u64::from_le_bytes(page.as_chunks().0[usize::from(at)]))
+pub fn sum_in(sums: &[u8], at: u8) -> Checksum {
+    Checksum(u64::from_le_bytes(sums.as_chunks().0[usize::from(at)]))
 }
 
-/// By position in the page, in order.
-pub type Loose = Vec<(u16, Checksum)>;
+/// By position in the extent, in order.
+pub type Loose = Vec<(u8, Checksum)>;
 
-#[derive(Debug, Default)]
+/// What has become of one extent's checksums since the last checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub extent: Extent,
+    /// A new one, which also ends the earlier loose checksums.
+    pub seal: Option<Seal>,
+    pub loose: Loose,
+}
+
+#[derive(Debug)]
 pub struct Sums {
-    /// As plain numbers, so that those of unused slots take no real memory.
-    seals: Vec<u64>,
-    loose: BTreeMap<Page, Loose>,
-    ripe: BTreeSet<Page>,
+    /// As plain numbers, so that those of unused extents take no real memory.
+    seals: Vec<u32>,
+    loose: BTreeMap<Extent, Loose>,
+    ripe: BTreeSet<Extent>,
     weight: usize,
+    /// Whether each has a new seal, and a bit for each of its new loose checksums.
+    changed: BTreeMap<Extent, (bool, u64)>,
 }
 
 impl Sums {
-    pub fn new(slots: u32) -> Self {
-        Self { seals: vec![0; slots as usize * SLOT_PAGES], ..Self::default() }
+    pub fn new(extents: u32) -> Self {
+        let (loose, ripe, changed) = Default::default();
+        Self { seals: vec![0; extents as usize], loose, ripe, weight: 0, changed }
     }
 
-    pub fn seal(&self, page: Page) -> Seal {
-        Seal(self.seals[page.0 as usize])
+    pub fn seal(&self, extent: Extent) -> Seal {
+        Seal(self.seals[extent.0 as usize])
     }
 
-    pub fn loose(&self, page: Page) -> &[(u16, Checksum)] {
-        self.loose.get(&page).map_or(&[], Vec::as_slice)
+    pub fn loose(&self, extent: Extent) -> &[(u8, Checksum)] {
+        self.loose.get(&extent).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether the page on the disk has anything left to say.
-    pub fn needs_page(&self, page: Page) -> bool {
-        !self.seal(page).is_blank() && self.loose(page).len() < usize::from(PAGE_SUMS)
+    /// Whether the page on the disk has anything left to say of the extent.
+    pub fn needs_page(&self, extent: Extent) -> bool {
+        self.seal(extent).background().is_none()
+            && self.loose(extent).len() < usize::from(SEGMENT_BLOCKS)
     }
 
     /// The memory that loose checksums take, counted in checksums.
@@ -88,49 +105,82 @@ impl Sums {
         self.weight
     }
 
-    pub fn pop_ripe(&mut self) -> Option<Page> {
+    pub fn weight_of(&self, extent: Extent) -> usize {
+        self.loose.get(&extent).map_or(0, |loose| loose.len() + EXTENT_WEIGHT)
+    }
+
+    pub fn pop_ripe(&mut self) -> Option<Extent> {
         self.ripe.pop_first()
     }
 
-    /// The pages with loose checksums from `page` on, going round once.
-    pub fn loose_from(&self, page: Page) -> impl Iterator<Item = Page> {
-        self.loose.range(page..).chain(self.loose.range(..page)).map(|(&page, _)| page)
-    }
-
-    pub fn weight_of(&self, page: Page) -> usize {
-        self.loose.get(&page).map_or(0, |loose| loose.len() + PAGE_WEIGHT)
+    /// The extents with loose checksums from `first` on, going round once.
+    pub fn loose_from(&self, first: Extent) -> impl Iterator<Item = (Extent, &Loose)> {
+        let round = self.loose.range(first..).chain(self.loose.range(..first));
+        round.map(|(&extent, loose)| (extent, loose))
     }
 
     pub fn put(&mut self, place: Place, sum: Checksum) {
-        let loose = self.loose.entry(place.page()).or_default();
-        match loose.binary_search_by_key(&place.within_page(), |(at, _)| *at) {
+        self.load_sum(place, sum);
+        self.changed.entry(place.extent()).or_default().1 |= 1 << place.within_extent();
+    }
+
+    /// Gives every block of the extent this checksum, which has no bytes.
+    pub fn empty(&mut self, extent: Extent, background: Checksum) {
+        let seal = Seal((background.0 as u32) << 1).on_side(self.seal(extent).side());
+        if seal != self.seal(extent) || !self.loose(extent).is_empty() {
+            self.set(extent, seal);
+        }
+    }
+
+    /// The seal takes the place of the extent's loose checksums.
+    pub fn set(&mut self, extent: Extent, seal: Seal) {
+        self.load_seal(extent, seal);
+        self.changed.insert(extent, (true, 0));
+    }
+
+    /// For the image.
+    pub fn pop_change(&mut self) -> Option<Change> {
+        let (extent, (is_sealed, new)) = self.changed.pop_first()?;
+        let loose = self.loose(extent).iter().filter(|(at, _)| new >> at & 1 == 1).copied();
+        Some(Change { extent, seal: is_sealed.then(|| self.seal(extent)), loose: loose.collect() })
+    }
+
+    /// [`Sums::put`], for what the image holds already.
+    pub fn load_sum(&mut self, place: Place, sum: Checksum) {
+        let loose = self.loose.entry(place.extent()).or_default();
+        match loose.binary_search_by_key(&place.within_extent(), |(at, _)| *at) {
             Ok(found) => loose[found].1 = sum,
             Err(before) => {
-                self.weight += if loose.is_empty() { 1 + PAGE_WEIGHT } else { 1 };
-                loose.insert(before, (place.within_page(), sum));
+                self.weight += if loose.is_empty() { 1 + EXTENT_WEIGHT } else { 1 };
+                if loose.is_empty() {
+                    // On a large disk most extents never get a second.
+                    loose.reserve_exact(1);
+                }
+                loose.insert(before, (place.within_extent(), sum));
             }
         }
         if loose.len() >= RIPE {
-            self.ripe.insert(place.page());
+            self.ripe.insert(place.extent());
         }
     }
 
-    /// Makes every block of the slot a hole.
-    pub fn empty(&mut self, slot: Slot) {
-        for page in slot.pages() {
-            self.set(page, Seal(self.seal(page).side()), Loose::new());
+    /// [`Sums::set`], for what the image holds already.
+    pub fn load_seal(&mut self, extent: Extent, seal: Seal) {
+        self.seals[extent.0 as usize] = seal.0;
+        if let Some(loose) = self.loose.remove(&extent) {
+            self.weight -= loose.len() + EXTENT_WEIGHT;
+            self.ripe.remove(&extent);
         }
     }
 
-    pub fn set(&mut self, page: Page, seal: Seal, loose: Loose) {
-        self.seals[page.0 as usize] = seal.0;
-        self.weight -= self.weight_of(page);
-        self.ripe.remove(&page);
-        if loose.is_empty() {
-            self.loose.remove(&page);
-        } else {
-            self.weight += loose.len() + PAGE_WEIGHT;
-            self.loose.insert(page, loose);
+    /// The same for consecutive extents, at the cost of one lookup.
+    pub fn load_seals(&mut self, first: Extent, seals: &[[u8; 4]]) {
+        let end = Extent(first.0 + seals.len() as u32);
+        while let Some((&extent, _)) = self.loose.range(first..end).next() {
+            self.load_seal(extent, Seal::default());
+        }
+        for (own, seal) in self.seals[first.0 as usize..].iter_mut().zip(seals) {
+            *own = u32::from_le_bytes(*seal);
         }
     }
 }

@@ -6,11 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use ballast_map::{BLOCK_SIZE, mix};
 use bytes::Bytes;
 
+use crate::Config;
 use crate::device::{Device, Io, IoId, IoOp, IoResult, MIN_SECTOR_SIZE, aligned};
+use crate::layout::{Layout, Place, Shape};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 const SECTOR: u64 = MIN_SECTOR_SIZE as u64;
@@ -23,6 +26,12 @@ type Sectors = u8;
 /// a bug could. Returns false for any other block.
 pub fn reseal(block: &mut [u8], mut edit: impl FnMut(&mut Vec<u8>)) -> bool {
     crate::root::reseal(block, &mut edit).or_else(|| crate::frame::reseal(block, edit)).is_some()
+}
+
+/// Where tenants' blocks begin on a disk of this size that has never grown.
+pub fn data_offset(disk_bytes: u64, config: &Config) -> u64 {
+    let shape = Shape::filling(disk_bytes, BLOCK_SIZE, config.journal_bytes);
+    Layout::new(shape.expect("the disk is large enough")).offset_of(Place(0))
 }
 
 /// What becomes of a write that the disk reports as done.
@@ -73,6 +82,11 @@ impl SimDisk {
         Self { size, sector_size, medium, cache, in_flight, writes, mishap, unreadable, harmed }
     }
 
+    /// Makes the disk larger.
+    pub fn grow(&mut self, bytes: u64) {
+        self.size += bytes;
+    }
+
     /// Starts an operation, which has no effect until it is completed or the power is cut.
     pub fn submit(&mut self, io: Io) {
         assert!(self.in_flight.insert(io.id, (io.op, self.writes)).is_none(), "id in use");
@@ -90,6 +104,7 @@ impl SimDisk {
             IoOp::Read { offset, len } => return self.read(offset, len),
             IoOp::Write { offset, parts, durable } => self.put(offset, &parts.concat(), durable),
             IoOp::Flush => self.settle(writes_before),
+            IoOp::Discard { offset, len } => self.discard(offset / BLOCK..(offset + len) / BLOCK),
         }
         Ok(Bytes::new())
     }
@@ -233,6 +248,11 @@ impl SimDisk {
         }
     }
 
+    fn discard(&mut self, blocks: Range<u64>) {
+        self.medium.extract_if(blocks.clone(), |_, _| true).for_each(drop);
+        self.cache.extract_if(blocks, |_, _| true).for_each(drop);
+    }
+
     fn store(&mut self, block: u64, bytes: &Bytes, sectors: Sectors) {
         if sectors != 0 {
             self.medium.insert(block, overlay(&self.on_medium(block), bytes, sectors));
@@ -266,6 +286,10 @@ impl Device for SimDisk {
 
     fn sector_size(&self) -> usize {
         self.sector_size
+    }
+
+    fn can_discard(&self) -> bool {
+        true
     }
 
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes> {

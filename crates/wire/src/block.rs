@@ -15,18 +15,25 @@ pub const MOST_BLOCKS: u16 = 64;
 pub struct Checksum(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Checksum {
-    /// Never written, or trimmed: the block reads as zeroes and has no bytes.
+    /// Never written, or trimmed: the block is absent. It shows what lies beneath it, or zeroes.
     pub const HOLE: Self = Self(0);
     /// The sender's copy failed verification, so it sends no bytes.
     pub const DAMAGED: Self = Self(1);
+    /// The block reads as zeroes, whatever lies beneath it. It has no bytes.
+    pub const ZEROED: Self = Self(2);
 
     pub fn of(key: ChunkKey, block: u16, bytes: &[u8]) -> Self {
         let address = key.hash() ^ u64::from(block).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        Self((crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes) ^ address).max(2))
+        Self((crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes) ^ address).max(3))
     }
 
     pub fn has_bytes(self) -> bool {
-        self.0 > 1
+        self.0 > Self::ZEROED.0
+    }
+
+    /// Whether it is a hole or zeroed, and so reads as zeroes if nothing lies beneath it.
+    pub fn is_blank(self) -> bool {
+        self == Self::HOLE || self == Self::ZEROED
     }
 }
 
@@ -79,6 +86,11 @@ impl Blocks {
             && self.verify(key)
     }
 
+    /// The checksums of `span`, which lies within these.
+    pub fn sums_of(&self, span: Span) -> &[Checksum] {
+        &self.sums[usize::from(span.first - self.first)..][..usize::from(span.count)]
+    }
+
     /// The blocks of `span`, which lies within these. Shares their bytes.
     pub fn slice(&self, span: Span) -> Self {
         let bytes_in =
@@ -90,7 +102,7 @@ impl Blocks {
         Self { first: span.first, sums: sums.into(), data }
     }
 
-    /// Blocks without bytes: all holes, or all damaged.
+    /// Blocks without bytes: all holes, all zeroed or all damaged.
     pub fn filled(span: Span, sum: Checksum) -> Self {
         Self {
             first: span.first,

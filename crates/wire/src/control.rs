@@ -42,7 +42,7 @@ pub struct Boot {
     pub rack: String,
     pub address: SocketAddr,
     pub disk: DiskId,
-    pub capacity_chunks: u32,
+    pub capacity_segments: u32,
     pub mark: Mark,
     /// The same as at the last boot only if the disk is proved not to have gone back since.
     pub lineage: Lineage,
@@ -64,7 +64,7 @@ pub struct Heartbeat {
     pub mark: Mark,
     /// Of the node's map.
     pub epoch: Epoch,
-    pub used_chunks: u32,
+    pub used_segments: u32,
     /// The highest-numbered that has a chunk on the disk.
     pub latest_volume: VolumeId,
     /// The disk has failed a write or a flush, and the node takes no more part until restarted.

@@ -58,8 +58,8 @@ pub enum Message {
     Ping { token: u64 },
     Pong {
         token: u64,
-        /// How many slots are free beyond those that unannounced first writes could take.
-        free_chunks: u32,
+        /// How many new segments each group may have in flight to this node, unannounced.
+        allowance: u32,
     },
     /// Between the transports of two processes. No machine sees it.
     Keys(keys::KeyMessage),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{ChunkKey, Epoch, GatewayId, Incarnation, Span};
+use ballast_map::{ChunkKey, Epoch, GatewayId, Incarnation, SEGMENT_BLOCKS, Span};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -50,6 +50,33 @@ pub enum Op {
     /// Makes holes. [`Span::WHOLE`] frees the chunk; a chunk that is not allocated stays so.
     Zero(Span),
     Noop,
+    /// Makes blocks [zeroed](crate::Checksum::ZEROED), and allocates the chunk. Whole segments take
+    /// no space. A chunk that is given these is given [`Op::Zero`] only for whole segments: holes never
+    /// take space, so a store may leave a block zeroed that it was told to make a hole.
+    Mask(Span),
+}
+
+impl Op {
+    /// The segments that must have space on a disk for this to be applied.
+    pub fn stored_segments(&self) -> impl Iterator<Item = u8> + use<> {
+        let (span, has_bytes) = match self {
+            Self::Write(blocks) => (Some(blocks.span()), true),
+            Self::Mask(span) => (Some(*span), false),
+            Self::Zero(_) | Self::Noop => (None, false),
+        };
+        let parts = span.into_iter().flat_map(Span::segments);
+        parts.filter(move |(_, part)| has_bytes || part.count < SEGMENT_BLOCKS).map(|(at, _)| at)
+    }
+
+    /// Whether the segment has space afterwards, unless that depends on what came before.
+    pub fn leaves_stored(&self, segment: u8) -> Option<bool> {
+        let covers = |span: &Span| span.segments().any(|(_, part)| part == Span::segment(segment));
+        match self {
+            Self::Write(_) => self.stored_segments().any(|at| at == segment).then_some(true),
+            Self::Zero(span) | Self::Mask(span) => covers(span).then_some(false),
+            Self::Noop => None,
+        }
+    }
 }
 
 impl Entry {
@@ -57,7 +84,7 @@ impl Entry {
     pub fn span(&self) -> Option<Span> {
         match &self.op {
             Op::Write(blocks) => Some(blocks.span()),
-            Op::Zero(span) => Some(*span),
+            Op::Zero(span) | Op::Mask(span) => Some(*span),
             Op::Noop => None,
         }
     }

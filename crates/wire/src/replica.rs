@@ -55,9 +55,10 @@ pub enum Lead {
     Probe {
         last: u64,
     },
-    /// Set a slot aside for a chunk that is about to be written for the first time.
+    /// Set space aside for a segment of a chunk that is about to be written for the first time.
     Reserve {
         key: ChunkKey,
+        segment: u8,
     },
     /// The group is active and clean without you: delete your copy.
     Release {
@@ -114,6 +115,7 @@ pub enum Follow {
     WantCommit,
     Reserved {
         key: ChunkKey,
+        segment: u8,
         granted: bool,
     },
     /// From a node with a copy that the map does not mention.
@@ -144,7 +146,7 @@ pub struct Ack {
     /// Entries have gone missing: send those after this one again.
     pub resend_after: Option<u64>,
     /// As in [`Message::Pong`](crate::Message::Pong).
-    pub free_chunks: u32,
+    pub allowance: u32,
     /// From a copy that is being fed: all that its node has copied in this incarnation.
     pub bytes_copied: u64,
 }
@@ -218,7 +220,7 @@ impl Body {
             Self::Lead(Lead::Append { entry, .. }) | Self::Follow(Follow::Pulled(entry)) => {
                 match &mut entry.op {
                     Op::Write(blocks) => Some(&mut blocks.data),
-                    Op::Zero(_) | Op::Noop => None,
+                    Op::Zero(_) | Op::Mask(_) | Op::Noop => None,
                 }
             }
             Self::Answer(Answer { finding: Finding::Blocks { blocks, .. }, .. }) => {

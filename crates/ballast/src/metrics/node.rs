@@ -1,6 +1,6 @@
 //! A node's metrics. Its own thread copies the figures, and another writes them out.
 
-use ballast_map::{CHUNK_SIZE, Epoch};
+use ballast_map::{Epoch, SEGMENT_SIZE};
 use ballast_node::Node;
 use ballast_runtime::Counters as TransportCounters;
 use ballast_store::Stats;
@@ -11,8 +11,8 @@ use super::{Page, describe_transport};
 pub struct Snapshot {
     epoch: Epoch,
     faulty: bool,
-    capacity_chunks: u32,
-    free_chunks: u32,
+    capacity_segments: u32,
+    free_segments: u32,
     stats: Stats,
     waits: [Histogram; 2],
     transport: TransportCounters,
@@ -24,8 +24,8 @@ impl Snapshot {
         Self {
             epoch: node.map().epoch,
             faulty: store.is_faulty(),
-            capacity_chunks: store.capacity_chunks(),
-            free_chunks: store.free_chunks(),
+            capacity_segments: store.capacity_segments(),
+            free_segments: store.free_segments(),
             stats: *store.stats(),
             waits: node.disk_waits(),
             transport,
@@ -34,11 +34,11 @@ impl Snapshot {
 
     pub fn describe(self) -> Page {
         let (mut page, stats) = (Page::default(), self.stats);
-        let bytes = |chunks: u32| u64::from(chunks) * CHUNK_SIZE;
+        let bytes = |segments: u32| u64::from(segments) * SEGMENT_SIZE;
         page.single("node_epoch", "The version of the map that this node holds.", self.epoch);
         page.single("disk_faulty", "Whether the disk has failed a write.", u8::from(self.faulty));
-        page.single("disk_capacity_bytes", "Room for data.", bytes(self.capacity_chunks));
-        page.single("disk_free_bytes", "Room that is left.", bytes(self.free_chunks));
+        page.single("disk_capacity_bytes", "Room for data.", bytes(self.capacity_segments));
+        page.single("disk_free_bytes", "Room that is left.", bytes(self.free_segments));
         page.family(
             "disk_wait_duration_seconds",
             "Waits for the disk, as the detector times them.",

@@ -8,7 +8,7 @@ use crate::raw::{self, ENOSPC, Raw};
 use crate::{LIMIT, MIB, assert_replicas_agree, command, eventually, noise, options};
 
 const CHUNK: u64 = 4 * MIB;
-const CHUNKS: u64 = 512;
+const CHUNKS: u64 = 4096;
 
 #[test]
 fn a_full_cluster_refuses_new_chunks_and_goes_on_with_the_rest() {

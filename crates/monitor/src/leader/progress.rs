@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ballast_map::{CHUNK_SIZE, COPIES, NodeId, Time};
+use ballast_map::{COPIES, NodeId, SEGMENT_SIZE, Time};
 use ballast_wire::control::Heartbeat;
 use rustc_hash::FxHashSet;
 
@@ -51,7 +51,7 @@ impl Progress {
             mark: heartbeat.mark.max(saved.mark),
             // A new map alone is not worth saving.
             marked_in: if heartbeat.mark > saved.mark { heartbeat.epoch } else { saved.marked_in },
-            used_chunks: heartbeat.used_chunks,
+            used_segments: heartbeat.used_segments,
             bytes_copied: heartbeat.bytes_copied.max(saved.bytes_copied),
         })
     }
@@ -112,9 +112,9 @@ impl Progress {
         let live = || state.nodes.keys().filter(|node| state.map.is_alive(**node));
         let begun =
             live().filter_map(|node| self.heartbeat(state, *node)).map(|it| it.bytes_to_copy);
-        let chunks: u64 =
-            state.nodes.keys().map(|it| u64::from(self.of(state, *it).used_chunks)).sum();
-        let average = chunks * CHUNK_SIZE / (state.map.groups.len() * COPIES) as u64;
+        let segments: u64 =
+            state.nodes.keys().map(|it| u64::from(self.of(state, *it).used_segments)).sum();
+        let average = segments * SEGMENT_SIZE / (state.map.groups.len() * COPIES) as u64;
         let bytes_left = begun.fold(0, u64::saturating_add).max(average * copies as u64);
         let copied = self.bytes_copied(state);
         let (since, then) = self.samples.front().copied().unwrap_or((world.now, copied));

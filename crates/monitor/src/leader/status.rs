@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{CHUNK_SIZE, NodeId, NodeState, Peer};
+use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE};
 use ballast_wire::control::DiskAge;
 use rustc_hash::FxHashMap;
 
@@ -101,8 +101,8 @@ impl Leader {
             reason: reason.map(str::to_owned),
             seconds_in_state: world.unix_ms.saturating_sub(since_ms) / 1000,
             weight_percent: node.weight_percent,
-            capacity_bytes: u64::from(node.capacity_chunks) * CHUNK_SIZE,
-            used_bytes: u64::from(self.progress.of(world.state, id).used_chunks) * CHUNK_SIZE,
+            capacity_bytes: u64::from(node.capacity_segments) * SEGMENT_SIZE,
+            used_bytes: u64::from(self.progress.of(world.state, id).used_segments) * SEGMENT_SIZE,
             homes: holdings.homes,
             acting: holdings.acting,
             primaries: holdings.primaries,

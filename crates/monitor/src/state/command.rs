@@ -82,7 +82,7 @@ pub struct Progress {
     pub mark: Mark,
     /// The mark covers all that the node has acknowledged in intervals that had ended by this epoch.
     pub marked_in: Epoch,
-    pub used_chunks: u32,
+    pub used_segments: u32,
     /// In the present incarnation.
     pub bytes_copied: u64,
 }

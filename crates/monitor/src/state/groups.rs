@@ -270,8 +270,8 @@ impl State {
         for (id, node, domain) in self.domains() {
             let fitness = fitness(node, isolated.contains(&id));
             let shunned = shunned.contains(&id);
-            let has_room = u64::from(node.progress.used_chunks) * 100
-                < u64::from(node.capacity_chunks) * FULLEST;
+            let has_room = u64::from(node.progress.used_segments) * 100
+                < u64::from(node.capacity_segments) * FULLEST;
             let (lagging, lagged_lately) = (self.map.is_lagging(id), node.lagged_lately);
             let standing = Standing { fitness, lagging, lagged_lately, domain, shunned, has_room };
             fleet.standings.insert(id, standing);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ballast_map::placement::{self, Site};
-use ballast_map::{CHUNK_SIZE, Change, FailureDomain, Group, GroupId, Members, NodeId};
+use ballast_map::{Change, FailureDomain, Group, GroupId, Members, NodeId, SEGMENT_SIZE};
 
 use super::{Doubts, Node, State};
 use crate::admin::EventKind;
@@ -32,7 +32,7 @@ impl State {
     fn sites(&self) -> Vec<Site> {
         let takers = self.domains().filter(|(_, node, _)| node.takes_data());
         let weight =
-            |it: &Node| u64::from(it.capacity_chunks.max(1)) * u64::from(it.weight_percent);
+            |it: &Node| u64::from(it.capacity_segments.max(1)) * u64::from(it.weight_percent);
         takers.map(|(node, it, domain)| Site { node, domain, weight: weight(it) }).collect()
     }
 
@@ -43,14 +43,14 @@ impl State {
         let groups = self.map.groups.len().max(1);
         let shares = placement::shares(groups, &sites).map_err(|error| error.to_string())?;
         let holders = self.nodes.values().filter(|node| !node.out || node.state().is_alive());
-        let used: u64 = holders.map(|node| u64::from(node.progress.used_chunks)).sum();
+        let used: u64 = holders.map(|node| u64::from(node.progress.used_segments)).sum();
         for (site, share) in sites.iter().zip(shares) {
             let node = &self.nodes[&site.node];
-            let chunks = used * share.div_ceil(1 << 16) / (groups * ballast_map::COPIES) as u64;
-            let grows = chunks > u64::from(node.progress.used_chunks);
-            if grows && chunks * 100 > u64::from(node.capacity_chunks) * FULLEST {
-                let mib = |chunks: u64| (chunks * CHUNK_SIZE) >> 20;
-                let (needed, room) = (mib(chunks), mib(node.capacity_chunks.into()));
+            let segments = used * share.div_ceil(1 << 16) / (groups * ballast_map::COPIES) as u64;
+            let grows = segments > u64::from(node.progress.used_segments);
+            if grows && segments * 100 > u64::from(node.capacity_segments) * FULLEST {
+                let mib = |segments: u64| (segments * SEGMENT_SIZE) >> 20;
+                let (needed, room) = (mib(segments), mib(node.capacity_segments.into()));
                 let name = &node.name;
                 return Err(format!(
                     "the data would not fit: {name} would hold about {needed} MiB, \

@@ -18,7 +18,7 @@ pub struct Node {
     pub name: String,
     pub host: String,
     pub rack: String,
-    pub capacity_chunks: u32,
+    pub capacity_segments: u32,
     pub weight_percent: u32,
     pub(super) disk: DiskId,
     /// Of the latest boot, and what the monitor made of its disk then.
@@ -78,7 +78,7 @@ impl Node {
             name: boot.name.clone(),
             host: String::new(),
             rack: String::new(),
-            capacity_chunks: 0,
+            capacity_segments: 0,
             weight_percent: 100,
             disk: boot.disk,
             nonce: boot.nonce,
@@ -189,9 +189,10 @@ impl State {
             node.offences = 0;
             node.sideline = node.sideline.take().filter(|sideline| sideline.by_operator);
         }
-        self.step.homes_outdated |= (&node.host, &node.rack, node.capacity_chunks)
-            != (&boot.host, &boot.rack, boot.capacity_chunks);
-        (node.host, node.rack, node.capacity_chunks) = (boot.host, boot.rack, boot.capacity_chunks);
+        self.step.homes_outdated |= (&node.host, &node.rack, node.capacity_segments)
+            != (&boot.host, &boot.rack, boot.capacity_segments);
+        (node.host, node.rack, node.capacity_segments) =
+            (boot.host, boot.rack, boot.capacity_segments);
         (node.disk, node.nonce, node.faulty) = (boot.disk, boot.nonce, false);
         (node.presence, node.since_ms) = (Presence::Here, self.step.unix_ms);
         let detail = match node.age {

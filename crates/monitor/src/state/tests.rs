@@ -56,7 +56,7 @@ impl Script {
         self.nonce += 1;
         let (name, address) = (format!("n{node}"), ([127, 0, 0, 1], 1).into());
         let (host, rack, nonce) = (name.clone(), String::new(), self.nonce);
-        let (disk, capacity_chunks) = (DiskId(1), 1000);
+        let (disk, capacity_segments) = (DiskId(1), 1000);
         let boot = Boot {
             nonce,
             inquiry: 0,
@@ -65,7 +65,7 @@ impl Script {
             rack,
             address,
             disk,
-            capacity_chunks,
+            capacity_segments,
             mark,
             lineage: Lineage(if self.has_markers { 0 } else { nonce }),
             behind_marker: false,
@@ -151,7 +151,8 @@ fn one_of_two_members_that_has_no_room_is_exchanged_for_a_node_that_has() {
     let mut script = Script::new(6);
     let [_, b, c] = script.home;
     script.kill(&[c]);
-    script.tell(&[b], NodeCommand::Progress(Progress { used_chunks: 1000, ..Progress::default() }));
+    script
+        .tell(&[b], NodeCommand::Progress(Progress { used_segments: 1000, ..Progress::default() }));
     let stale = GroupCommand::Stale([b].into_iter().collect());
     script.apply([Command::Group(GROUP, script.group().interval, stale)]);
     assert_eq!(script.layout(), "ab+x");
@@ -267,7 +268,8 @@ fn a_drain_keeps_three_copies_and_stops_at_three_domains() {
 fn neither_a_drain_nor_a_rebuild_fills_a_disk() {
     let mut script = Script::new(4);
     let all = [0, 1, 2, 3].map(NodeId);
-    script.tell(&all, NodeCommand::Progress(Progress { used_chunks: 700, ..Progress::default() }));
+    script
+        .tell(&all, NodeCommand::Progress(Progress { used_segments: 700, ..Progress::default() }));
     assert!(matches!(script.drain(all[0]), Err(Error::Refused(why)) if why.contains("not fit")));
     script.kill(&all[..1]);
     script.tell(&all[..1], NodeCommand::Rebuild);

@@ -120,9 +120,9 @@ impl Follower {
             Lead::Probe { .. } if cx.layout(replica.id).involves(cx.id) => {
                 replica.tell_primary(cx, Follow::Report(replica.report(cx)));
             }
-            Lead::Reserve { key } => {
-                let granted = cx.space.reserve(cx.now, &cx.store, key);
-                replica.tell_primary(cx, Follow::Reserved { key, granted });
+            Lead::Reserve { key, segment } => {
+                let granted = cx.space.reserve(cx.now, &cx.store, key, segment);
+                replica.tell_primary(cx, Follow::Reserved { key, segment, granted });
             }
             Lead::Release { feed } if feed > self.feed && !replica.is_member(cx) => {
                 (self.stage, self.feed) = (Stage::Released, feed);
@@ -209,8 +209,7 @@ impl Follower {
         let is_peering = entry.position.interval < replica.interval || entry.op == Op::Noop;
         let is_reserved = is_peering || replica.is_within_reserve(cx, entry.data_len());
         let most = if is_reserved { cx.store.tail_limit() } else { cx.store.tail_budget() };
-        let allocates =
-            || matches!(entry.op, Op::Write(_)) && cx.store.version(entry.key) == Position::ZERO;
+        let allocates = || cx.store.segments_needed(entry.key, &entry.op).next().is_some();
         cx.store.tail_bytes() + entry.data_len() <= most
             && (self.stage != Stage::CatchingUp || !allocates() || cx.space.can_repair(&cx.store))
     }
@@ -245,13 +244,13 @@ impl Follower {
         let wants_more = self.gap == Gap::Found && !self.is_swamped(cx);
         if self.owes_ack || wants_more || is_news {
             let resend_after = wants_more.then(|| replica.last(cx).sequence);
-            let free_chunks = cx.space.spare(&cx.store);
+            let allowance = cx.space.allowance(&cx.store);
             let ack = Ack {
                 feed: self.feed,
                 durable: replica.durable,
                 complete,
                 resend_after,
-                free_chunks,
+                allowance,
                 bytes_copied: if self.stage == Stage::Backup { 0 } else { cx.repairs.bytes_copied },
             };
             replica.tell_primary(cx, Follow::Ack(ack));

@@ -194,18 +194,18 @@ impl Replica {
             && (last.interval..=self.interval).contains(&entry.position.interval)
             && match &entry.op {
                 Op::Write(blocks) => in_group() && blocks.is_sealed(entry.key),
-                Op::Zero(span) => in_group() && span.is_valid(),
+                Op::Zero(span) | Op::Mask(span) => in_group() && span.is_valid(),
                 Op::Noop => true,
             }
     }
 
     pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
-        let (key, sequence) = (entry.key, entry.position.sequence);
+        let sequence = entry.position.sequence;
         if entry.position.interval == self.interval {
             self.note_resumption(cx);
         }
+        cx.space.taken(&entry);
         let ticket = cx.store.append(self.id, entry)?;
-        cx.space.taken(key);
         cx.last_append = cx.now;
         self.durable_at(cx, ticket, sequence);
         Ok(())

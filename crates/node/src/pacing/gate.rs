@@ -117,7 +117,7 @@ fn weight(op: &IoOp) -> usize {
     let bytes = match op {
         IoOp::Read { len, .. } => *len,
         IoOp::Write { parts, .. } => parts.iter().map(|part| part.len()).sum(),
-        IoOp::Flush => 0,
+        IoOp::Flush | IoOp::Discard { .. } => 0,
     };
     bytes.max(LEAST_SLICE)
 }

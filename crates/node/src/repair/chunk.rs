@@ -8,8 +8,10 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use ballast_map::{BLOCK_SIZE, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time};
-use ballast_store::Want;
+use ballast_map::{
+    BLOCK_SIZE, CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time,
+};
+use ballast_store::{Segment, Want};
 use ballast_wire::replica::Question;
 use ballast_wire::{Blocks, Checksum, Entry, MOST_BLOCKS, Position};
 
@@ -74,11 +76,6 @@ pub(super) enum Ending {
     Done,
     /// The other members agree on another version, so we have missed an entry.
     Stale,
-}
-
-/// Whether the chunk has no slot here, and repair may take none.
-pub(super) fn lacks_slot(cx: &Context, key: ChunkKey) -> bool {
-    !cx.space.can_repair(&cx.store) && cx.store.version(key) == Position::ZERO
 }
 
 impl ChunkRepair {
@@ -306,15 +303,22 @@ impl ChunkRepair {
         if self.purpose == Purpose::CatchUp && !self.relabel(cx, Position::UNSYNCED) {
             return;
         }
-        if cx.store.version(self.key) != Position::ZERO {
-            for run in wanted.runs(MOST_BLOCKS) {
-                let patch = blocks(run);
-                let bytes = patch.data.len();
-                cx.repairs.unwritten.add(cx.store.patch(self.key, patch), bytes);
+        for run in wanted.runs(MOST_BLOCKS) {
+            let patch = blocks(run);
+            let (bytes, has_room) = (patch.data.len(), self.has_room_for(cx, &patch));
+            if has_room && let Ok(ticket) = cx.store.patch(self.key, patch) {
+                cx.repairs.unwritten.add(ticket, bytes);
                 run.blocks().for_each(|block| _ = cx.repairs.lost.remove(&(self.key, block)));
+                self.needed = self.needed.without(run.into());
             }
         }
-        self.needed = self.needed.without(wanted);
+    }
+
+    /// A member's copy may be mended with the last of the disk.
+    fn has_room_for(&self, cx: &Context, patch: &Blocks) -> bool {
+        self.purpose != Purpose::CatchUp
+            || cx.space.can_repair(&cx.store)
+            || cx.store.segments_needed_to_patch(self.key, patch).next().is_none()
     }
 
     fn give_up(&self, cx: &mut Context, blocks: BlockSet) {
@@ -351,7 +355,7 @@ impl ChunkRepair {
         ours == Position::UNSYNCED || (differs && self.latest.is_none())
     }
 
-    /// Returns false if that needs a slot and there is none for repair.
+    /// Returns false if that creates the chunk, and repair may take no more space.
     fn relabel(&self, cx: &mut Context, version: Position) -> bool {
         let ours = cx.store.version(self.key);
         ours == version
@@ -359,9 +363,15 @@ impl ChunkRepair {
                 && cx.store.set_version(self.key, version).is_ok())
     }
 
-    /// Whether fetching would be wasted, for want of a slot to put the blocks in.
-    pub fn lacks_slot(&self, cx: &Context) -> bool {
-        self.purpose == Purpose::CatchUp && self.compared && lacks_slot(cx, self.key)
+    /// Whether fetching would be wasted, for want of space to put the blocks in.
+    pub fn lacks_room(&self, cx: &Context) -> bool {
+        if self.purpose != Purpose::CatchUp || !self.compared || cx.space.can_repair(&cx.store) {
+            return false;
+        }
+        let (missing, segments) = (self.needed.without(self.fresh), cx.store.segments(self.key));
+        let mut touched = missing.runs(CHUNK_BLOCKS).flat_map(Span::segments);
+        cx.store.version(self.key) == Position::ZERO
+            || touched.any(|(segment, _)| segments[usize::from(segment)] != Segment::Stored)
     }
 
     fn take(&mut self, token: u64) -> Option<Pending> {

@@ -75,7 +75,7 @@ impl Replica {
             is_stale |= ending == Some(Ending::Stale);
             ending.is_none()
         });
-        self.work.set_aside_slotless(cx);
+        self.work.set_aside_roomless(cx);
         if is_stale {
             self.distrust(cx);
         }
@@ -144,7 +144,7 @@ impl Replica {
         let sources = self.sources(cx, load);
         let next = self.work.chunks.iter().enumerate().find_map(|(index, chunk)| {
             let in_turn = (chunk.purpose == Purpose::Mend) == (urgency == Urgency::Now)
-                && !chunk.lacks_slot(cx);
+                && !chunk.lacks_room(cx);
             let step = in_turn.then(|| chunk.next_step(&sources, cx.pacer.piece(cx.now)))??;
             let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(node));
             (!is_full).then_some((index, step))

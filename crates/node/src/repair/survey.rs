@@ -6,15 +6,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ballast_map::{ChunkKey, GroupId, Time};
 use ballast_wire::Position;
 
-use super::chunk::{Purpose, lacks_slot};
+use super::chunk::Purpose;
 use crate::context::Context;
 
 pub(super) struct Survey {
     pub purpose: Purpose,
     /// The chunks that need a look and have not had one.
     pub todo: VecDeque<ChunkKey>,
-    /// Those that wait until there is a slot for them.
-    pub slotless: BTreeSet<ChunkKey>,
+    /// Those that wait until there is room for them.
+    pub roomless: BTreeSet<ChunkKey>,
     pub page: Page,
     /// The token of the request for the next page, and when it was sent.
     pub asked: Option<(u64, Time)>,
@@ -31,22 +31,22 @@ impl Survey {
         Self {
             purpose,
             todo: VecDeque::new(),
-            slotless: BTreeSet::new(),
+            roomless: BTreeSet::new(),
             page: Page::After(None),
             asked: None,
         }
     }
 
     pub fn is_finished(&self) -> bool {
-        self.page == Page::End && self.todo.is_empty() && self.slotless.is_empty()
+        self.page == Page::End && self.todo.is_empty() && self.roomless.is_empty()
     }
 
     /// Takes the next chunk to look at.
     pub fn next_chunk(&mut self, cx: &Context) -> Option<ChunkKey> {
         self.todo.pop_front().or_else(|| {
-            let key = *self.slotless.first()?;
-            let may_go_on = !lacks_slot(cx, key) || cx.map().deleted.contains(key.volume);
-            may_go_on.then(|| self.slotless.pop_first())?
+            let key = *self.roomless.first()?;
+            let may_go_on = cx.space.can_repair(&cx.store) || cx.map().deleted.contains(key.volume);
+            may_go_on.then(|| self.roomless.pop_first())?
         })
     }
 

@@ -130,7 +130,7 @@ impl Work {
 
     pub fn chunks_to_catch_up(&self) -> u64 {
         let survey = self.survey.as_ref().filter(|survey| survey.purpose == Purpose::CatchUp);
-        survey.map_or(0, |survey| survey.todo.len() + survey.slotless.len() + self.chunks.len())
+        survey.map_or(0, |survey| survey.todo.len() + survey.roomless.len() + self.chunks.len())
             as u64
     }
 
@@ -141,7 +141,7 @@ impl Work {
         }
         // It may have been trimmed, and need no slot after all.
         if let Some(survey) = &mut self.survey {
-            survey.todo.extend(survey.slotless.take(&entry.key));
+            survey.todo.extend(survey.roomless.take(&entry.key));
         }
         if !repairs.lost.is_empty() {
             span.blocks().for_each(|block| _ = repairs.lost.remove(&(entry.key, block)));
@@ -175,11 +175,11 @@ impl Work {
         true
     }
 
-    /// Sets aside the chunks that lack a slot, so that the survey goes on with the rest.
-    pub(super) fn set_aside_slotless(&mut self, cx: &Context) {
+    /// Sets aside the chunks that lack room, so that the survey goes on with the rest.
+    pub(super) fn set_aside_roomless(&mut self, cx: &Context) {
         let Some(survey) = &mut self.survey else { return };
-        let is_slotless = |chunk: &mut ChunkRepair| chunk.lacks_slot(cx);
-        survey.slotless.extend(self.chunks.extract_if(.., is_slotless).map(|chunk| chunk.key));
+        let lacks_room = |chunk: &mut ChunkRepair| chunk.lacks_room(cx);
+        survey.roomless.extend(self.chunks.extract_if(.., lacks_room).map(|chunk| chunk.key));
     }
 
     pub(super) fn has_room_for_chunk(&self) -> bool {

@@ -4,17 +4,19 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use ballast_map::BLOCK_SIZE;
-use ballast_store::device::{Device, IoOp, IoResult, aligned_zeroes};
+use ballast_store::device::{Device, IoOp, IoResult, MIN_SECTOR_SIZE, aligned_zeroes};
 use bytes::Bytes;
 use rustix::fs::{
     Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_getfl, fcntl_setfl, fstatfs,
 };
 use rustix::io::Errno;
 
+use super::device;
 use super::operation::Operation;
 
 /// A killed process holds its lock until its last write has landed, which is just what we need.
@@ -46,11 +48,12 @@ pub(super) enum Medium {
 }
 
 pub struct Disk {
-    pub(super) file: File,
+    pub(super) file: Arc<File>,
     pub(super) medium: Medium,
     pub(super) is_direct: bool,
     path: PathBuf,
     size: u64,
+    sector_size: usize,
     is_sparse: bool,
 }
 
@@ -76,7 +79,22 @@ impl Disk {
         // Only the owner may spare reads the upkeep of access times; it costs others little.
         _ = fcntl_setfl(&file, OFlags::NOATIME);
         let is_direct = medium != Medium::Memory && make_direct(&file);
-        Ok(Self { file, medium, is_direct, path: path.to_owned(), size, is_sparse })
+        let sector_size = match medium {
+            Medium::Memory => MIN_SECTOR_SIZE,
+            Medium::BlockDevice => {
+                device::sector_size(&file).map_err(|errno| failed(errno.into()))?
+            }
+            Medium::Extents | Medium::Other => BLOCK_SIZE,
+        };
+        Ok(Self {
+            file: file.into(),
+            medium,
+            is_direct,
+            path: path.to_owned(),
+            size,
+            sector_size,
+            is_sparse,
+        })
     }
 
     /// Another handle, under the same lock, that reads what the medium holds: after a failed
@@ -85,7 +103,7 @@ impl Disk {
         if !self.is_direct {
             fadvise(&self.file, 0, None, Advice::DontNeed)?;
         }
-        Ok(Self { file: self.file.try_clone()?, path: self.path.clone(), ..*self })
+        Ok(Self { file: self.file.clone(), path: self.path.clone(), ..*self })
     }
 
     /// Fills a file's holes, unless it is to be sparse, so that no later write can lack space.
@@ -101,14 +119,28 @@ impl Disk {
         }
     }
 
+    /// What the memory of a write must be aligned to.
+    pub(super) fn alignment(&self) -> usize {
+        if self.is_direct { self.sector_size } else { 1 }
+    }
+
     fn run(&self, op: IoOp) -> IoResult {
-        Operation::new(op, self.is_direct).run(&self.file)
+        Operation::new(op, self.alignment()).run(&self.file)
     }
 }
 
 impl Device for Disk {
     fn size(&self) -> u64 {
         self.size
+    }
+
+    fn sector_size(&self) -> usize {
+        self.sector_size
+    }
+
+    /// A file that is not sparse keeps its space, so that no later write can lack it.
+    fn can_discard(&self) -> bool {
+        self.is_sparse || self.medium == Medium::BlockDevice
     }
 
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes> {

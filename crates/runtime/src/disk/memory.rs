@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::sync::Arc;
 
 use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoResult};
@@ -14,7 +15,7 @@ use super::operation::Operation;
 const UNHURRIED_BYTES: usize = 256 << 10;
 
 pub struct Memory {
-    file: File,
+    file: Arc<File>,
     unhurried: VecDeque<Io>,
     /// The bytes journalled since the last kick, which all have to be written again.
     journalled: usize,
@@ -22,12 +23,12 @@ pub struct Memory {
 }
 
 impl Memory {
-    pub fn new(file: File) -> Self {
+    pub fn new(file: Arc<File>) -> Self {
         Self { file, unhurried: VecDeque::new(), journalled: 0, done: VecDeque::new() }
     }
 
     fn run(&mut self, io: Io) {
-        self.done.push_back((io.id, Operation::new(io.op, false).run(&self.file)));
+        self.done.push_back((io.id, Operation::new(io.op, 1).run(&self.file)));
     }
 }
 

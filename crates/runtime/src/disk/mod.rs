@@ -4,6 +4,7 @@
 //! never does: a node with a hung disk must go on answering, or it could not say what is wrong.
 
 mod admission;
+mod device;
 mod file;
 mod interrupts;
 mod memory;

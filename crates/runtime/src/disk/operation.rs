@@ -7,6 +7,8 @@ use ballast_store::device::{IoOp, IoResult, aligned, is_aligned};
 use bytes::{Bytes, BytesMut};
 use rustix::io::{ReadWriteFlags, pread, pwritev2, retry_on_intr};
 
+use super::device;
+
 const MOST_PARTS: usize = libc::UIO_MAXIOV as usize;
 
 pub enum Operation {
@@ -22,20 +24,26 @@ pub enum Operation {
         flags: ReadWriteFlags,
     },
     Flush,
+    Discard {
+        offset: u64,
+        len: u64,
+    },
 }
 
 impl Operation {
-    pub fn new(op: IoOp, is_direct: bool) -> Self {
+    /// Direct I/O needs memory that is aligned to the disk's sectors. Other I/O gives 1.
+    pub fn new(op: IoOp, alignment: usize) -> Self {
         match op {
             IoOp::Read { offset, len } => Self::Read { offset, len, buffer: aligned(len) },
             IoOp::Write { offset, mut parts, durable } => {
-                if parts.len() > MOST_PARTS || is_direct && !parts.iter().all(|p| is_aligned(p)) {
+                if parts.len() > MOST_PARTS || !parts.iter().all(|p| is_aligned(p, alignment)) {
                     parts = vec![gather(&parts)];
                 }
                 let flags = if durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
                 Self::Write { offset, parts, flags }
             }
             IoOp::Flush => Self::Flush,
+            IoOp::Discard { offset, len } => Self::Discard { offset, len },
         }
     }
 
@@ -51,6 +59,7 @@ impl Operation {
                 pwritev2(file, &slices, *offset, *flags)
             }
             Self::Flush => rustix::fs::fdatasync(file).map(|()| 0),
+            Self::Discard { offset, len } => device::discard(file, *offset, *len).map(|()| 0),
         })?;
         // SAFETY: the count is the kernel's, for this operation.
         unsafe { self.finish(transferred) }
@@ -68,7 +77,7 @@ impl Operation {
                 Ok(buffer.freeze())
             }
             Self::Write { parts, .. } if transferred == total_len(&parts) => Ok(Bytes::new()),
-            Self::Flush => Ok(Bytes::new()),
+            Self::Flush | Self::Discard { .. } => Ok(Bytes::new()),
             // The kernel reports no error for a file that ran out of space part of the way.
             Self::Write { .. } => Err(ErrorKind::StorageFull.into()),
             Self::Read { .. } => {

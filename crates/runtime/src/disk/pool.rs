@@ -24,17 +24,17 @@ pub struct Pool {
 }
 
 struct Shared {
-    file: File,
-    is_direct: bool,
+    file: Arc<File>,
+    alignment: usize,
     jobs: Mutex<mpsc::Receiver<Io>>,
     done: Sender<(IoId, IoResult)>,
 }
 
 impl Pool {
-    pub fn new(file: File, is_direct: bool, reactor: &Reactor) -> Self {
+    pub fn new(file: Arc<File>, alignment: usize, reactor: &Reactor) -> Self {
         let (jobs, receiver) = mpsc::channel();
         let (sender, done) = reactor.mailbox();
-        let shared = Arc::new(Shared { file, is_direct, jobs: Mutex::new(receiver), done: sender });
+        let shared = Arc::new(Shared { file, alignment, jobs: Mutex::new(receiver), done: sender });
         Self { shared, jobs, done, in_flight: 0, threads: 0 }
     }
 }
@@ -42,7 +42,7 @@ impl Pool {
 impl Shared {
     fn work(&self) {
         while let Some(io) = self.next_job() {
-            _ = self.done.send((io.id, Operation::new(io.op, self.is_direct).run(&self.file)));
+            _ = self.done.send((io.id, Operation::new(io.op, self.alignment).run(&self.file)));
         }
     }
 
@@ -74,6 +74,6 @@ impl Engine for Pool {
     }
 
     fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
-        self.done.take().inspect(|_| self.in_flight -= 1)
+        (self.in_flight > 0).then(|| self.done.take())?.inspect(|_| self.in_flight -= 1)
     }
 }

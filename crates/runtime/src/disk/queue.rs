@@ -1,7 +1,7 @@
 //! Operations on their way to a disk and back, by whichever engine suits it.
 
 use ballast_map::Time;
-use ballast_store::device::{Io, IoId, IoResult};
+use ballast_store::device::{Io, IoId, IoOp, IoResult};
 
 use super::file::{Disk, Medium};
 use super::memory::Memory;
@@ -14,6 +14,8 @@ use crate::fault::Injector;
 /// A completion ends the reactor's wait, or is announced by [`DiskQueue::poll_timeout`].
 pub struct DiskQueue {
     engine: Box<dyn Engine>,
+    /// A discard blocks on every medium, so it is left to a thread.
+    discards: Pool,
     injector: Option<Injector>,
     in_flight: usize,
 }
@@ -22,6 +24,7 @@ impl DiskQueue {
     /// Call it on the thread that will drive it, which may be kept off one processor from then on.
     pub fn new(disk: Disk, reactor: &Reactor, injector: Option<Injector>) -> Self {
         let interrupted = interrupts::processor(&disk.file);
+        let discards = Pool::new(disk.file.clone(), disk.alignment(), reactor);
         let engine: Box<dyn Engine> = if disk.medium == Medium::Memory {
             Box::new(Memory::new(disk.file))
         } else {
@@ -29,14 +32,14 @@ impl DiskQueue {
                 Ok(ring) => Box::new(ring),
                 Err(error) => {
                     tracing::info!(%error, "io_uring is not available, so threads will do");
-                    Box::new(Pool::new(disk.file, disk.is_direct, reactor))
+                    Box::new(Pool::new(disk.file.clone(), disk.alignment(), reactor))
                 }
             }
         };
         if let Some(processor) = interrupted {
             interrupts::keep_off(processor);
         }
-        Self { engine, injector, in_flight: 0 }
+        Self { engine, discards, injector, in_flight: 0 }
     }
 
     /// For the log.
@@ -51,7 +54,7 @@ impl DiskQueue {
                 injector.hold(now, io);
                 self.release(now);
             }
-            None => self.engine.push(io),
+            None => self.start(io),
         }
     }
 
@@ -59,6 +62,7 @@ impl DiskQueue {
     pub fn kick(&mut self, now: Time) {
         self.release(now);
         self.engine.kick(now);
+        self.discards.kick(now);
     }
 
     pub fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
@@ -69,7 +73,7 @@ impl DiskQueue {
                 Some((id, result.map(|bytes| injector.garble(bytes))))
             }),
         };
-        completion.inspect(|_| self.in_flight -= 1)
+        completion.or_else(|| self.discards.poll_completion()).inspect(|_| self.in_flight -= 1)
     }
 
     /// Every operation has completed, and its result has been taken.
@@ -90,7 +94,14 @@ impl DiskQueue {
 
     fn release(&mut self, now: Time) {
         while let Some(io) = self.injector.as_mut().and_then(|injector| injector.release(now)) {
-            self.engine.push(io);
+            self.start(io);
+        }
+    }
+
+    fn start(&mut self, io: Io) {
+        match io.op {
+            IoOp::Discard { .. } => self.discards.push(io),
+            _ => self.engine.push(io),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::{io, mem, thread};
 
 use ballast_map::Time;
@@ -26,8 +27,8 @@ const MAX_RETRIES: u8 = 16;
 
 pub struct Ring {
     ring: IoUring,
-    file: File,
-    is_direct: bool,
+    file: Arc<File>,
+    alignment: usize,
     /// The kernel holds pointers into these until they complete.
     in_flight: Slab<InFlight>,
     admission: Admission,
@@ -66,8 +67,8 @@ impl Ring {
             && thread::available_parallelism().is_ok_and(|count| count.get() >= AMPLE_PROCESSORS);
         Ok(Self {
             ring,
-            file: disk.file.try_clone()?,
-            is_direct: disk.is_direct,
+            file: disk.file.clone(),
+            alignment: disk.alignment(),
             in_flight: Slab::new(),
             admission: Admission::new(medium),
             vigil: may_poll.then(Vigil::default),
@@ -89,7 +90,7 @@ impl Ring {
         if let (Some(vigil), IoClass::Journal) = (&mut self.vigil, class) {
             vigil.handle_start(now);
         }
-        let operation = Operation::new(op, self.is_direct);
+        let operation = Operation::new(op, self.alignment);
         let flight =
             InFlight { id, class, started: now, operation, vectors: Vec::new(), retries: 0 };
         let key = self.in_flight.insert(flight);
@@ -129,6 +130,7 @@ impl InFlight {
                 write.offset(*offset).rw_flags(flags.bits() as i32).build()
             }
             Operation::Flush => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
+            Operation::Discard { .. } => unreachable!("discards have a thread of their own"),
         }
     }
 }

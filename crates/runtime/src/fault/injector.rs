@@ -38,7 +38,7 @@ impl Injector {
             _ if !rand::random_bool(faults.slow_fraction) => Duration::ZERO,
             IoOp::Read { .. } => faults.read_delay,
             IoOp::Write { .. } => faults.write_delay,
-            IoOp::Flush => Duration::ZERO,
+            IoOp::Flush | IoOp::Discard { .. } => Duration::ZERO,
         };
         self.delayed.insert((now + delay, io.id), io);
     }

@@ -71,7 +71,7 @@ impl Rig {
         for _ in 0..BLOCKS {
             let (IoId(block), bytes) = self.completion();
             let bytes = bytes.unwrap();
-            assert!(is_aligned(&bytes) && bytes == contents(block));
+            assert!(is_aligned(&bytes, 4096) && bytes == contents(block));
         }
         assert!(self.run(read(BLOCKS)).is_err());
     }

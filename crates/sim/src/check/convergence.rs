@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use ballast_map::{ChunkKey, GroupId, NodeId, Span};
-use ballast_store::{Store, Want};
+use ballast_store::{Segment, Store, Want};
 use ballast_wire::Position;
 
 use super::disks::Autopsy;
@@ -92,10 +92,11 @@ impl Cluster {
             if store.chunks(id, None).any(|(key, _)| map.deleted.contains(key.volume)) {
                 return Some(format!("keeps a deleted volume in group {id}"));
             }
-            used += store.chunks(id, None).count() as u32;
+            let segments = store.chunks(id, None).flat_map(|(key, _)| store.segments(key));
+            used += segments.filter(|segment| *segment == Segment::Stored).count() as u32;
         }
-        let lost = store.capacity_chunks() - store.free_chunks() - used;
-        (lost > 0).then(|| format!("has lost {lost} slots"))
+        let lost = store.used_segments().abs_diff(used);
+        (lost > 0).then(|| format!("has lost {lost} segments"))
     }
 
     fn disagreement(&self, id: GroupId) -> Option<String> {

@@ -6,8 +6,8 @@ use ballast_wire::{CopyState, Position};
 
 use crate::world::Cluster;
 
-/// Repair leaves one slot in this many free.
-const SLOTS_KEPT: u32 = 64;
+/// Repair leaves one segment in this many free.
+const SEGMENTS_KEPT: u32 = 64;
 
 impl Cluster {
     /// A copy that is wanted and is not complete, though nothing of its own stands in its way.
@@ -21,7 +21,7 @@ impl Cluster {
                     let store = node.store();
                     store.log(id).is_none_or(|log| log.state != CopyState::Complete)
                         && !node.is_stuck(id)
-                        && !lacks_slots(store, source.store(), id)
+                        && !lacks_room(store, source.store(), id)
                 })
             };
             let wanted = group.learners.iter().filter(|it| it.wanted && source.is_witness(id));
@@ -30,7 +30,9 @@ impl Cluster {
     }
 }
 
-fn lacks_slots(learner: &Store, source: &Store, group: GroupId) -> bool {
-    learner.free_chunks() <= learner.capacity_chunks() / SLOTS_KEPT
-        && source.chunks(group, None).any(|(key, _)| learner.version(key) == Position::ZERO)
+fn lacks_room(learner: &Store, source: &Store, group: GroupId) -> bool {
+    learner.free_segments() <= learner.capacity_segments() / SEGMENTS_KEPT
+        && source.chunks(group, None).any(|(key, _)| {
+            learner.version(key) == Position::ZERO || learner.segments(key) != source.segments(key)
+        })
 }

@@ -4,11 +4,10 @@
 //! to those two might have nothing left. The victims change once the cluster has healed.
 //! Only while every group still has three copies can a second node's disk go back as well.
 
-use ballast_map::{BLOCK_SIZE, CHUNK_SIZE, Epoch, NodeId, Peer};
+use ballast_map::{BLOCK_SIZE, Epoch, NodeId, Peer};
 use ballast_monitor::admin::{NodeOrder, Order, Request};
-use ballast_store::testing::Mishap;
+use ballast_store::testing::{Mishap, data_offset};
 
-use super::mix::SLOTS;
 use super::nemesis::busy_members;
 use super::outage::Remedy;
 use crate::world::{Ailment, Cluster, Dice, Image, name_of};
@@ -70,12 +69,12 @@ impl Damage {
 
 /// Rots some data on every node. Guests may then get errors, but still never a wrong answer.
 pub(super) fn rot_everywhere(cluster: &mut Cluster, dice: &mut Dice) {
-    let slots = cluster.spec.disk_bytes - u64::from(SLOTS) * CHUNK_SIZE;
+    let data = data_offset(cluster.spec.disk_bytes, &cluster.spec.store);
     cluster.note(format_args!("data rots on every node"));
     cluster.ledger.may_have_lost_blocks = true;
     for node in cluster.nodes().collect::<Vec<_>>() {
         let disk = &mut cluster.disk_mut(node).contents;
-        for offset in disk.written().into_iter().filter(|offset| *offset >= slots) {
+        for offset in disk.written().into_iter().filter(|offset| *offset >= data) {
             if dice.chance(0.5) {
                 disk.flip_bit(offset, dice.below(BLOCK_SIZE * 8) as u64);
             }
@@ -149,6 +148,7 @@ impl Saboteur {
                     // Sometimes just past what was written, as at the end of the journal.
                     let beyond = self.dice.among(0..=BLOCK_SIZE as u64 * 3 / 2);
                     let offset = self.written_block(cluster, node)? + beyond;
+                    let offset = offset.min(cluster.spec.disk_bytes - 1);
                     cluster.note(format_args!("the sector at {offset} on node {node} goes bad"));
                     cluster.tamper(node).spoil_sector(offset);
                 }

@@ -58,7 +58,10 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
             cluster.map().epoch <= epoch.next()
         });
         assert!(is_scrubbed, "no convergence: the map changes during every scrub");
-        cluster.ledger.trust(victim.into());
+        // One that has been removed takes no part in a scrub.
+        if cluster.map().nodes.contains_key(&victim) {
+            cluster.ledger.trust(victim.into());
+        }
     }
     nemesis.saboteur.accomplice.take().into_iter().for_each(|it| cluster.ledger.trust(it.into()));
     cluster.check_replicas();

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use ballast_map::SEGMENT_BLOCKS;
+
 use super::damage::Damage;
 use super::lags::Pattern;
 use super::nemesis::Fault;
@@ -13,8 +15,9 @@ use super::outage::Outage;
 use super::workload::Shape;
 use crate::world::{Cpu, Dice, DiskModel, Latency, Spec, micros, millis, seconds};
 
-/// On each disk: the fewest of which a node holds some back, both for repair and from it.
-pub(super) const SLOTS: u32 = 64;
+/// How many of the guests' chunks fit on each disk: the fewest of which a node holds some back, both
+/// for repair and from it.
+const CHUNKS: u32 = 64;
 
 /// Retained entries never overflow this.
 pub(super) const ROOMY: usize = usize::MAX;
@@ -24,7 +27,7 @@ pub enum Room {
     Ample,
     /// A volume of padding leaves room for only a few more chunks, until the faults are over.
     Full,
-    /// The disks have a few slots each. The groups may never fit, so the cluster need not converge.
+    /// The disks have room for a few chunks each. The groups may never fit, so the cluster need not converge.
     Tiny,
 }
 
@@ -62,11 +65,12 @@ impl Mix {
         let rooms = [(Room::Ample, 86), (Room::Full, 10), (Room::Tiny, 4)];
         let room = dice.weighted(&rooms).expect("they have weights");
         let (tight, is_tiny) = (room != Room::Ample, room == Room::Tiny);
-        let slots = if is_tiny { dice.among(3..=8) as u32 } else { SLOTS };
+        let chunks = if is_tiny { dice.among(3..=8) as u32 } else { CHUNKS };
+        let window = dice.pick(&[1, 1, 2, 2, 4, 4, 12, 80]);
         let round = dice.any_scale(seconds(1), seconds(16));
         let longest_burst = dice.pick(&[2, 4, 8, 24]);
         Self {
-            spec: draw_spec(dice, slots),
+            spec: draw_spec(dice, chunks * segments_per_chunk(window)),
             room,
             rebuild_after: dice.pick(&[millis(100), seconds(1), seconds(3), seconds(300)]),
             rounds: if is_tiny { 1 } else { dice.pick(&[1, 1, 1, 2]) },
@@ -79,7 +83,7 @@ impl Mix {
             volumes: dice.pick(&[1, 1, 2, 3]),
             shared: dice.pick(&[0.0, 0.0, 0.5, 1.0]),
             chunks: dice.pick(if tight { &[4, 8, 12] } else { &[1, 2, 5] }),
-            window: dice.pick(&[1, 1, 2, 2, 4, 4, 12, 80]),
+            window,
             shapes: draw_shapes(dice),
             burst_gap: round / dice.pick(&[100, 300, 600]) * longest_burst as u32 / 2,
             longest_burst,
@@ -89,7 +93,12 @@ impl Mix {
     }
 }
 
-fn draw_spec(dice: &mut Dice, slots: u32) -> Spec {
+/// Guests use a window at the end of each chunk, and the first blocks of the next.
+pub(super) fn segments_per_chunk(window: u64) -> u32 {
+    window.div_ceil(SEGMENT_BLOCKS.into()) as u32 + 1
+}
+
+fn draw_spec(dice: &mut Dice, segments: u32) -> Spec {
     let latency = |dice: &mut Dice, least, most| {
         let mean = dice.any_scale(least, most);
         let usual = Latency { floor: mean / 4, spread: mean, ..Latency::default() };
@@ -105,7 +114,8 @@ fn draw_spec(dice: &mut Dice, slots: u32) -> Spec {
         gateways: dice.pick(&[1, 2, 2, 3]),
         racks: if nodes > 3 { dice.pick(&[0, 0, 0, 3, 4]) } else { 0 },
         most_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
-        disk_bytes: store.disk_bytes_for(slots),
+        disk_bytes: store.disk_bytes_for(segments),
+        sector_size: dice.pick(&[512, 4096]),
         store,
         max_retained_bytes: dice.pick(&[0, 16 << 10, 256 << 10, ROOMY, ROOMY, ROOMY]),
         disk: DiskModel { read: service, write: service, ..DiskModel::default() },

@@ -53,7 +53,7 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     cluster.ledger.returns_must_be_cheap =
         mix.room == Room::Ample && mix.spec.max_retained_bytes == mix::ROOMY;
     if mix.room == Room::Full {
-        padding::fill(&mut cluster, &mut dice);
+        padding::fill(&mut cluster, &mix, &mut dice);
     }
     let mut workload = Workload::new(&mut cluster, &mix, dice.fork());
     let mut nemesis = Nemesis::new(&mut cluster, &mix, dice.fork());

@@ -1,15 +1,17 @@
-//! A volume that nobody uses, and that takes up nearly all the slots, as in a cluster that is full.
+//! A volume that nobody uses, and that takes up nearly all the space, as in a cluster that is full.
 
-use ballast_map::CHUNK_SIZE;
+use ballast_map::{CHUNK_SIZE, NodeId};
 
-use super::mix::SLOTS;
+use super::mix::{Mix, segments_per_chunk};
 use crate::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
 use crate::world::{Cluster, Dice, gateway, seconds};
 
 pub const NAME: &str = "padding";
 
-pub fn fill(cluster: &mut Cluster, dice: &mut Dice) {
-    let chunks = u64::from(SLOTS * cluster.spec.nodes) * 2 / 5;
+pub fn fill(cluster: &mut Cluster, mix: &Mix, dice: &mut Dice) {
+    // Each of its chunks takes one segment.
+    let capacity = cluster.node(NodeId(0)).expect("it is up").store().capacity_segments();
+    let chunks = u64::from(capacity * cluster.spec.nodes) * 2 / 5;
     cluster.create_volume(NAME, chunks * CHUNK_SIZE, false);
     let connection = cluster.open(gateway(0), NAME);
     for chunk in 0..chunks {
@@ -19,7 +21,8 @@ pub fn fill(cluster: &mut Cluster, dice: &mut Dice) {
             chunk * CHUNK_SECTORS..chunk * CHUNK_SECTORS + BLOCK_SECTORS,
         );
     }
-    cluster.perform(connection, Intent::Zero, 0..dice.among(1..=8) * CHUNK_SECTORS);
+    let room = dice.among(1..=8 * u64::from(segments_per_chunk(mix.window)));
+    cluster.perform(connection, Intent::Zero, 0..room * CHUNK_SECTORS);
     cluster.hang_up(connection);
     cluster.run_for(seconds(1));
     while cluster.step(cluster.now()).is_some() {}
@@ -29,10 +32,14 @@ pub fn is_present(cluster: &Cluster) -> bool {
     cluster.ledger.volume(NAME).is_some() && !cluster.ledger.is_deleted(NAME)
 }
 
-/// A disk has no slot at all, or one that was damaged has none that repair may use.
+/// A disk has no room for an entry, which may take two segments, or one that was damaged has none
+/// that repair may use.
 pub fn is_overflowing(cluster: &Cluster) -> bool {
     cluster.nodes().any(|id| {
-        let free = cluster.node(id).map(|node| node.store().free_chunks());
-        free.is_some_and(|free| free <= u32::from(cluster.ledger.is_excused(id)))
+        cluster.node(id).map(|node| node.store()).is_some_and(|store| {
+            let kept =
+                if cluster.ledger.is_excused(id) { store.capacity_segments() / 64 } else { 1 };
+            store.free_segments() <= kept
+        })
     })
 }

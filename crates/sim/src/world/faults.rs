@@ -177,10 +177,10 @@ impl Cluster {
         let age = if image.is_some() { "an old" } else { "an empty" };
         self.trace.note(self.now, format_args!("{peer} gets {age} disk"));
         self.ledger.excuse(peer);
-        let size = self.spec.disk_bytes;
+        let blank = SimDisk::with_sectors(self.spec.disk_bytes, self.spec.sector_size);
         match (&mut self.process(peer).role, image) {
             (Role::Node { disk, .. }, Some(Image::Node(old))) => disk.contents = old,
-            (Role::Node { disk, .. }, None) => disk.contents = SimDisk::new(size),
+            (Role::Node { disk, .. }, None) => disk.contents = blank,
             (Role::Monitor { stored, .. }, Some(Image::Monitor(old))) => *stored = old,
             (Role::Monitor { stored, .. }, None) => *stored = Stored::default(),
             _ => panic!("that is not a disk for {peer}"),

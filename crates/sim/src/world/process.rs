@@ -79,7 +79,10 @@ impl Process {
     pub fn new(peer: Peer, spec: &Spec) -> Self {
         let role = match peer {
             Peer::Node(_) => {
-                let disk = Box::new(Disk::new(SimDisk::new(spec.disk_bytes), spec.disk));
+                let disk = Box::new(Disk::new(
+                    SimDisk::with_sectors(spec.disk_bytes, spec.sector_size),
+                    spec.disk,
+                ));
                 Role::Node { machine: None, disk }
             }
             Peer::Monitor(_) => Role::Monitor {

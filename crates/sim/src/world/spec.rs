@@ -22,6 +22,7 @@ pub struct Spec {
     /// This sets the number of groups.
     pub most_copies_per_node: u32,
     pub disk_bytes: u64,
+    pub sector_size: usize,
     pub store: ballast_store::Config,
     /// How much each node keeps for copies that are absent.
     pub max_retained_bytes: usize,
@@ -56,6 +57,7 @@ impl Default for Spec {
             racks: 0,
             most_copies_per_node: 32,
             disk_bytes,
+            sector_size: 4096,
             store: ballast_store::Config::for_disk(disk_bytes),
             max_retained_bytes: ballast_node::MAX_RETAINED_BYTES,
             disk: DiskModel::default(),

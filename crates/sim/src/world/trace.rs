@@ -94,6 +94,7 @@ impl fmt::Display for Line<'_> {
                     IoOp::Read { offset, len } => write!(f, "read {len} at {offset}"),
                     IoOp::Write { offset, .. } => write!(f, "write {} at {offset}", op.bytes()),
                     IoOp::Flush => write!(f, "flush"),
+                    IoOp::Discard { offset, len } => write!(f, "discard {len} at {offset}"),
                 }
             }
         }

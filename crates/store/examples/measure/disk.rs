@@ -40,7 +40,7 @@ impl Disk {
         let nanos = match &io.op {
             IoOp::Read { len, .. } => self.count_read(*len),
             IoOp::Write { parts, .. } => self.count_write(parts.iter().map(Bytes::len).sum()),
-            IoOp::Flush => 0,
+            IoOp::Flush | IoOp::Discard { .. } => 0,
         };
         let start = self.queue.back().map_or(now, |(done, _)| *done);
         self.queue.push_back((start + nanos, io));
@@ -61,7 +61,7 @@ impl Disk {
                     offset += part.len() as u64;
                 }
             }
-            IoOp::Flush => {}
+            IoOp::Flush | IoOp::Discard { .. } => {}
         }
         (io.id, bytes)
     }

@@ -25,7 +25,7 @@ pub fn run(options: &Options) {
     let size = options.disk_gb * 1_000_000_000;
     let mut disk = Disk::new(&options.dir, size);
     let mut driver = Driver::format(&mut disk, options.memory.config(size));
-    let chunks = driver.store.capacity_chunks();
+    let chunks = driver.store.capacity_segments();
     for chunk in 0..chunks {
         let version = Position { interval: Epoch(1000), sequence: 1 << 30 };
         driver.store.set_version(key(chunk), version).expect("it has a slot");
@@ -40,7 +40,7 @@ pub fn run(options: &Options) {
     Load::new(&mut driver, &mut disk, chunks, options.shape).measure();
     println!("under load: {}", peak_memory());
     recover(&mut driver, &mut disk);
-    assert_eq!(driver.store.free_chunks(), 0);
+    assert_eq!(driver.store.free_segments(), 0);
 }
 
 fn settle(driver: &mut Driver, disk: &mut Disk) {

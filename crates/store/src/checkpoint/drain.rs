@@ -1,4 +1,4 @@
-//! A checkpoint's first step: write a generation's blocks to their slots, in the order of the disk.
+//! A checkpoint's first step: write a generation's blocks to their extents, in the order of the disk.
 //!
 //! A block leaves the generation, and its checksum joins the loose ones, only when its write is
 //! done. Until then readers find it in memory.
@@ -31,16 +31,16 @@ impl Drain {
         generation.emptied.is_empty() && generation.blocks.is_empty()
     }
 
-    /// Does or starts a little, and says how many slots or blocks: none if all is under way.
+    /// Does or starts a little, and says how many extents or blocks: none if all is under way.
     pub fn step(&mut self, depth: usize, core: &mut Core) -> usize {
         let generation = core.state.dirty.oldest();
-        if let Some(slot) = generation.emptied.pop_first() {
-            core.sums.empty(slot);
+        if let Some((extent, background)) = generation.emptied.pop_first() {
+            core.sums.empty(extent, background);
             return 1;
         }
         let mut blocks = generation.blocks.range(self.cursor..).peekable();
         let Some(&(&first, _)) = blocks.peek() else { return 0 };
-        let run = blocks.take(pacing::drain_blocks(depth).min(first.left_in_segment())).enumerate();
+        let run = blocks.take(pacing::drain_blocks(depth).min(first.left_in_extent())).enumerate();
         let parts: Vec<_> = run
             .map_while(|(at, (&place, block))| {
                 block.bytes.as_ref().filter(|_| place == first.plus(at) && !block.is_placed)
@@ -52,8 +52,7 @@ impl Drain {
         if parts.is_empty() {
             Self::settle(first..self.cursor, core);
         } else {
-            let extent = core.state.dirty.extent_at_cut(first.segment(), &core.state.extents);
-            core.ops.write(Purpose::Drain(first), core.layout.offset_of(first, extent), parts);
+            core.ops.write(Purpose::Drain(first), core.layout.offset_of(first), parts);
             self.in_flight.push(first..self.cursor);
             self.load += pacing::cost(count);
         }

@@ -11,15 +11,14 @@ use bytes::Bytes;
 
 use crate::Core;
 use crate::device::IoClass;
-use crate::index::Chunk;
-use crate::layout::Page;
+use crate::layout::{Extent, Page, SUMS_BYTES};
 use crate::ops::Purpose;
-use crate::sums::Loose;
+use crate::sums::Seal;
 
 #[derive(Debug, Default)]
 pub struct Fold {
     /// Where the round of unripe pages has got to. It carries on from one checkpoint to the next.
-    cursor: Page,
+    cursor: Extent,
     /// With the new page, once it is being written.
     in_flight: BTreeMap<Page, Bytes>,
     /// The loose checksums of `in_flight`, which are as good as gone.
@@ -34,18 +33,20 @@ impl Fold {
 
     /// Starts on a page, if one needs it.
     pub fn step(&mut self, core: &mut Core) -> bool {
-        let Some(page) = core.sums.pop_ripe().or_else(|| self.next_unripe(core)) else {
+        let Some(page) = self.next_ripe(core).or_else(|| self.next_unripe(core)) else {
             return false;
         };
-        self.leaving += core.sums.weight_of(page);
-        let seal = core.sums.seal(page);
-        if !core.sums.needs_page(page) {
-            self.write(page, filled_with(Checksum::HOLE), core);
-        } else if let Some(cached) = core.cache.get(page, seal) {
-            self.write(page, cached.to_vec(), core);
+        self.leaving += weight_of(page, core);
+        let is_known = |extent| {
+            !core.sums.needs_page(extent)
+                || core.cache.get(extent, core.sums.seal(extent)).is_some()
+        };
+        if core.layout.extents_of(page).all(is_known) {
+            self.write(page, &[], core);
         } else {
-            let offset = core.layout.offset_of_page(page, seal.side());
-            core.ops.read(Purpose::FoldRead(page), IoClass::Apply, offset, 1);
+            let offset = core.layout.offset_of_page(page, side_of(page, core));
+            let len = core.layout.shape.sector_size;
+            core.ops.read(Purpose::FoldRead(page), IoClass::Apply, offset, len);
             self.in_flight.insert(page, Bytes::new());
         }
         true
@@ -60,49 +61,85 @@ impl Fold {
         if bytes.is_empty() {
             self.leave(page, core);
             self.unreadable.insert(page);
-        } else if core.sums.seal(page).matches(bytes) {
-            self.write(page, bytes.to_vec(), core);
         } else {
-            self.write(page, filled_with(Checksum::DAMAGED), core);
+            self.write(page, bytes, core);
         }
     }
 
     pub fn handle_written(&mut self, page: Page, core: &mut Core) {
-        let bytes = self.leave(page, core);
-        let seal = core.sums.seal(page).next(&bytes);
-        core.sums.set(page, seal, Loose::new());
-        core.cache.insert(page, seal, &bytes);
-        // Only to get the new seal into the image: the oldest generation's past is never asked for.
-        core.state.dirty.oldest().touched.insert(page.slot(), Chunk::default());
+        let (bytes, side) = (self.leave(page, core), side_of(page, core) ^ 1);
+        for (extent, sums) in core.layout.extents_of(page).zip(bytes.chunks(SUMS_BYTES)) {
+            if core.sums.loose(extent).is_empty() {
+                core.sums.set(extent, core.sums.seal(extent).on_side(side));
+            } else {
+                let seal = Seal::of(sums, side);
+                core.sums.set(extent, seal);
+                core.cache.insert(extent, seal, sums);
+            }
+        }
+    }
+
+    fn next_ripe(&self, core: &mut Core) -> Option<Page> {
+        let ripe = std::iter::from_fn(|| core.sums.pop_ripe());
+        ripe.map(|extent| core.layout.page_of(extent)).find(|page| self.may_start(page))
     }
 
     fn next_unripe(&mut self, core: &Core) -> Option<Page> {
-        if core.sums.weight() - self.leaving <= core.most_loose_sums {
+        if core.sums.weight() - self.leaving <= core.max_loose_sums {
             return None;
         }
-        let is_free =
-            |page: &Page| !self.in_flight.contains_key(page) && !self.unreadable.contains(page);
-        let page = core.sums.loose_from(self.cursor).find(is_free)?;
-        self.cursor = Page(page.0 + 1);
+        let mut pages = core.sums.loose_from(self.cursor).map(|(at, _)| core.layout.page_of(at));
+        let page = pages.find(|page| self.may_start(page))?;
+        self.cursor = Extent(core.layout.extents_of(page).last()?.0 + 1);
         Some(page)
     }
 
-    fn write(&mut self, page: Page, mut bytes: Vec<u8>, core: &mut Core) {
-        for &(at, sum) in core.sums.loose(page) {
-            bytes.as_chunks_mut().0[usize::from(at)] = sum.0.to_le_bytes();
+    fn may_start(&self, page: &Page) -> bool {
+        !self.in_flight.contains_key(page) && !self.unreadable.contains(page)
+    }
+
+    /// `old` is the page as it was read, or empty if memory has all that matters of it.
+    fn write(&mut self, page: Page, old: &[u8], core: &mut Core) {
+        let mut new = [0; BLOCK_SIZE];
+        let new = &mut new[..core.layout.shape.sector_size];
+        for (extent, sums) in core.layout.extents_of(page).zip(new.chunks_mut(SUMS_BYTES)) {
+            let (seal, loose) = (core.sums.seal(extent), core.sums.loose(extent));
+            // What has no loose checksums keeps its seal, which will show any damage as well later.
+            let is_usable =
+                |old: &&[u8]| !old.is_empty() && (loose.is_empty() || seal.matches(old));
+            let read = Some(core.layout.sums_in(old, extent));
+            match (
+                seal.background(),
+                core.cache.get(extent, seal).or_else(|| read.filter(is_usable)),
+            ) {
+                (None, Some(old)) => sums.copy_from_slice(old),
+                (background, _) => {
+                    sums.as_chunks_mut()
+                        .0
+                        .fill(background.unwrap_or(Checksum::DAMAGED).0.to_le_bytes());
+                }
+            }
+            for &(at, sum) in loose {
+                sums.as_chunks_mut().0[usize::from(at)] = sum.0.to_le_bytes();
+            }
         }
-        let bytes = core.ops.scratch.copy(&bytes);
-        let offset = core.layout.offset_of_page(page, core.sums.seal(page).side() ^ 1);
+        let bytes = core.ops.scratch.copy(new);
+        let offset = core.layout.offset_of_page(page, side_of(page, core) ^ 1);
         core.ops.write(Purpose::FoldWrite(page), offset, vec![bytes.clone()]);
         self.in_flight.insert(page, bytes);
     }
 
     fn leave(&mut self, page: Page, core: &Core) -> Bytes {
-        self.leaving -= core.sums.weight_of(page);
+        self.leaving -= weight_of(page, core);
         self.in_flight.remove(&page).expect("it is in flight")
     }
 }
 
-fn filled_with(sum: Checksum) -> Vec<u8> {
-    sum.0.to_le_bytes().repeat(BLOCK_SIZE / size_of::<u64>())
+/// Every extent of a page has it on the same side.
+fn side_of(Page(first): Page, core: &Core) -> usize {
+    core.sums.seal(first).side()
+}
+
+fn weight_of(page: Page, core: &Core) -> usize {
+    core.layout.extents_of(page).map(|extent| core.sums.weight_of(extent)).sum()
 }

@@ -1,180 +1,233 @@
-//! A checkpoint's third step: add the index and the logs to the image.
+//! A checkpoint's third step: add to the image, which holds the index and the seals.
 //!
-//! An image begins with every slot. Each checkpoint then appends the slots that changed and all
-//! the logs, tails included: that is how a stalled group's entries outlive the journal. When it
-//! has grown long, a new image begins in the other area.
+//! The image is a ring of frames. Each checkpoint appends what has changed, and then moves a
+//! [`Sweep`] on, which appends what has not. Once the sweep has made a whole lap since a frame was
+//! written, all that the frame said has been said again, and it is dropped. So the image is never
+//! much longer than what it describes, and no checkpoint has to write all of it.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use ballast_map::{ChunkKey, GroupId};
+use ballast_map::ChunkKey;
 use ballast_wire::Blocks;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Cut;
-use crate::extents::{Held, fills_a_segment, name_of};
-use crate::frame::{Builder, Header, Item, Stamp, crc};
-use crate::index::Chunk;
-use crate::layout::{BLOCK, Extent, SLOT_PAGES, SLOT_SEGMENTS, Slot};
+use super::Step;
+use super::sweep::{LAP, Sweep};
+use crate::frame::{Builder, Header, Item, Stamp};
+use crate::index::{Chunk, packed};
+use crate::layout::{BLOCK, Extent, Layout};
 use crate::ops::Purpose;
-use crate::record::Record;
-use crate::root::ImageRoot;
-use crate::state::State;
-use crate::sums::{Loose, Seal};
-use crate::{Core, Log, pacing};
+use crate::sums::Change;
+use crate::{Core, pacing};
 
 /// A frame this long takes no more items. It is nearly four blocks, and 0.1 ms of encoding.
 const FULL_BYTES: usize = 15 << 10;
+const FULL_RUN_BYTES: usize = 900;
+/// The sweep writes this many bytes for each byte of changes. More would shorten the image, and so
+/// the time to start, at the cost of more writing.
+const SWEEP_RATIO: usize = 4;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ImageItem {
-    Slot {
-        slot: Slot,
-        chunk: Chunk,
-        pages: [(Seal, Loose); SLOT_PAGES],
-        /// Nothing while every segment is where it began.
-        extents: Option<[Extent; SLOT_SEGMENTS]>,
+    /// Packed, in no order. One that does not exist has been removed.
+    ChangedChunks(Bytes),
+    ChangedSums(Change),
+    /// Packed, in order, and of one shard.
+    SweptChunks(Bytes),
+    /// Of consecutive extents. Each loose checksum follows a byte each for its extent and block.
+    SweptSums {
+        first: Extent,
+        seals: Bytes,
+        loose: Bytes,
     },
-    /// A log is written as the records that would make it.
-    Log(Record),
 }
 
 impl Item for ImageItem {
     fn payload(&mut self) -> Option<(ChunkKey, &mut Blocks)> {
-        match self {
-            Self::Slot { .. } => None,
-            Self::Log(record) => record.payload(),
-        }
+        None
     }
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct Image {
-    pub root: ImageRoot,
-    pub frames: Vec<Header>,
+/// What the root says of the image.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImageRoot {
+    /// Positions count bytes, and never wrap.
+    pub start: u64,
+    pub end: u64,
+    /// Of every frame's CRC, so that a frame which was never written is missed.
+    pub digest: u64,
+    pub sweep: Sweep,
 }
 
-impl Image {
-    pub fn stream(number: u64, salt: u64) -> u64 {
-        salt ^ (number + 1)
+impl ImageRoot {
+    pub fn stream(layout: &Layout, salt: u64) -> u64 {
+        salt ^ layout.image().start
     }
 
-    pub fn add(&mut self, frame: Header) {
-        let chained = [self.root.digest.to_le_bytes(), frame.crc().to_le_bytes()];
-        self.root.digest = crc(chained.as_flattened());
-        self.root.blocks += frame.blocks();
-        self.frames.push(frame);
+    pub fn offset_of(position: u64, layout: &Layout) -> u64 {
+        layout.image().start + position % layout.image_bytes()
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
-    /// A frame, at this cost.
-    Wrote(usize),
-    Done,
-    /// The area is full.
-    Overflow,
+/// Chunks that are being packed into one item.
+#[derive(Debug, Default)]
+pub struct Run {
+    last: ChunkKey,
+    bytes: Vec<u8>,
+    scratch: Vec<u8>,
+}
+
+impl Run {
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() >= FULL_RUN_BYTES
+    }
+
+    pub fn push(&mut self, key: ChunkKey, chunk: &Chunk) {
+        packed::pack(chunk, &mut self.scratch);
+        packed::push(&mut self.bytes, std::mem::replace(&mut self.last, key), key, &self.scratch);
+    }
+
+    pub fn push_packed(&mut self, key: ChunkKey, body: &[u8]) {
+        packed::push(&mut self.bytes, std::mem::replace(&mut self.last, key), key, body);
+    }
+
+    pub fn finish(self) -> Option<Bytes> {
+        (!self.bytes.is_empty()).then(|| self.bytes.into())
+    }
+}
+
+/// How much of the image a checkpoint writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Scope {
+    #[default]
+    Changes,
+    /// What is on the disk is not to be built on.
+    Whole,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    Changes,
+    /// Until the sweep has written this many more bytes, or has made a lap.
+    Sweeping(usize),
+    /// The sweep sees the index as it is now, and so misses the chunks removed since the cut.
+    Removed,
 }
 
 #[derive(Debug)]
-pub struct Writer {
-    /// With only the frames that this checkpoint adds.
-    pub image: Image,
-    /// For a new image, the end of the slots. Otherwise only those that changed are written.
-    every_slot_until: Option<Slot>,
-    next_slot: Slot,
-    logs: VecDeque<(GroupId, Arc<Log>)>,
-    held: Held,
-    /// How many records of the first log are written.
-    records: usize,
+pub struct ImageWriter {
+    scope: Scope,
+    stage: Stage,
+    start: u64,
+    end: u64,
+    sweep: Sweep,
+    lap_end: u64,
+    /// The chunks that this stage has yet to write, each as it was at the cut.
+    keys: Vec<ChunkKey>,
+    changed_bytes: usize,
+    added: Vec<Header>,
 }
 
-impl Writer {
-    pub(super) fn append_to(old: ImageRoot, cut: &Cut) -> Self {
-        let image = Image { root: ImageRoot { latest: old.blocks, ..old }, frames: Vec::new() };
-        let logs = cut.logs.iter().map(|(&group, log)| (group, log.clone())).collect();
+impl ImageWriter {
+    pub fn new(old: ImageRoot, scope: Scope, core: &mut Core) -> Self {
+        let sweep = if scope == Scope::Whole { old.sweep.afresh() } else { old.sweep };
         Self {
-            image,
-            every_slot_until: None,
-            next_slot: Slot(0),
-            logs,
-            held: cut.held.clone(),
-            records: 0,
+            scope,
+            stage: Stage::Changes,
+            start: old.start,
+            end: old.end,
+            sweep,
+            lap_end: sweep.untouched() + LAP,
+            keys: core.state.dirty.oldest().touched.keys().copied().collect(),
+            changed_bytes: 0,
+            added: Vec::new(),
         }
-    }
-
-    pub(super) fn replace(old: ImageRoot, cut: &Cut) -> Self {
-        let root = ImageRoot { number: old.number + 1, ..ImageRoot::default() };
-        Self { every_slot_until: Some(cut.slots), ..Self::append_to(root, cut) }
-    }
-
-    pub fn is_new_image(&self) -> bool {
-        self.every_slot_until.is_some()
     }
 
     /// Writes one frame.
     pub fn step(&mut self, salt: u64, core: &mut Core) -> Step {
-        let (mut frame, first_slot) = (Builder::default(), self.next_slot);
-        while frame.bytes() < FULL_BYTES
-            && let Some(mut item) = self.next_slot(core).or_else(|| self.next_record())
-        {
-            frame.push(&mut item);
-        }
-        let ImageRoot { number, blocks: position, .. } = self.image.root;
+        let mut frame = Builder::default();
+        while frame.len() < FULL_BYTES && self.fill(&mut frame, core) {}
         if frame.is_empty() {
             return Step::Done;
-        } else if position + frame.blocks() > core.layout.image_blocks() {
+        } else if self.end + frame.bytes(BLOCK) - self.start > core.layout.image_bytes() {
             return Step::Overflow;
         }
-        let stream = Image::stream(number, salt);
-        let stamp = Stamp { stream, position, life: core.journal.life(), vouched: 0 };
-        let (header, parts) = frame.finish(stamp, &mut core.ops.scratch);
-        let offset = (core.layout.image(number).start + position) * BLOCK;
-        let least = if self.next_slot > first_slot { pacing::SLOT_FRAME_COST } else { 0 };
-        let cost = pacing::cost(header.blocks() as usize).max(least);
+        let (stream, position) = (ImageRoot::stream(&core.layout, salt), self.end);
+        let (life, mark) = (core.journal.life(), self.sweep.untouched());
+        let stamp = Stamp { stream, position, life, mark };
+        let (header, parts) = frame.finish(stamp, BLOCK, &mut core.ops.scratch);
+        let (offset, cost) =
+            (ImageRoot::offset_of(position, &core.layout), pacing::SLOT_FRAME_COST);
         core.ops.write(Purpose::Checkpoint(cost), offset, parts);
-        self.image.add(header);
-        if self.is_new_image() {
-            self.image.root.base = self.image.root.blocks;
-        }
+        self.end += header.bytes(BLOCK);
+        self.added.push(header);
         Step::Wrote(cost)
     }
 
-    fn next_slot(&mut self, core: &mut Core) -> Option<ImageItem> {
-        // Taking them out spreads the cost of freeing the generation.
-        let changed = core.state.dirty.oldest().touched.pop_first().map(|(slot, _)| slot);
-        let slot = match self.every_slot_until {
-            Some(end) => Some(self.next_slot).filter(|slot| *slot < end)?,
-            None => changed?,
-        };
-        self.next_slot = Slot(slot.0 + 1);
-        let State { dirty, index, extents, .. } = &core.state;
-        let (chunk, extents) = dirty.slot_at_cut(slot, index, extents);
-        let pages = slot.pages().map(|page| (core.sums.seal(page), core.sums.loose(page).to_vec()));
-        let has_moved = extents != slot.segments().map(|segment| Extent(segment.0));
-        Some(ImageItem::Slot { slot, chunk, pages, extents: has_moved.then_some(extents) })
+    /// The root of the image that `old` becomes.
+    pub fn root(&self, old: &VecDeque<Header>) -> ImageRoot {
+        let is_obsolete =
+            |frame: &&Header| frame.stamp().mark.saturating_add(LAP) <= self.sweep.mark;
+        let old = old.iter().filter(|_| self.scope == Scope::Changes);
+        let kept = old.chain(&self.added).skip_while(is_obsolete);
+        let start = kept.clone().next().map_or(self.end, |frame| frame.stamp().position);
+        let digest = kept.map(Header::crc).fold(0, u64::wrapping_add);
+        ImageRoot { start, end: self.end, digest, sweep: self.sweep }
     }
 
-    fn next_record(&mut self) -> Option<ImageItem> {
-        let &(group, ref log) = self.logs.front()?;
-        let record = match self.records.checked_sub(1) {
-            None => {
-                let Log { state, commit, ref requests, is_suspect, .. } = **log;
-                Record::Reset { group, state, commit, requests: requests.clone(), is_suspect }
-            }
-            Some(at) => {
-                let entry = log.tail[at].clone();
-                match self.held.get(&name_of(&entry)).filter(|_| fills_a_segment(&entry)) {
-                    Some(holding) => Record::Place { group, entry, extent: holding.extent },
-                    None => Record::Append { group, entry },
+    pub fn into_frames(self) -> Vec<Header> {
+        self.added
+    }
+
+    /// Does a little, and says whether there may be more.
+    fn fill(&mut self, frame: &mut Builder, core: &mut Core) -> bool {
+        let before = frame.len();
+        match self.stage {
+            Stage::Changes => {
+                let sums = || core.sums.pop_change().map(ImageItem::ChangedSums);
+                match Self::chunks(&mut self.keys, &mut core.state).or_else(sums) {
+                    Some(mut item) if self.scope == Scope::Changes => frame.push(&mut item),
+                    Some(_) => {}
+                    None => self.stage = Stage::Sweeping(self.sweep_bytes()),
                 }
+                self.changed_bytes += frame.len() - before;
             }
-        };
-        self.records += 1;
-        if self.records > log.tail.len() {
-            self.logs.pop_front();
-            self.records = 0;
+            Stage::Sweeping(left) if left > 0 && self.sweep.mark < self.lap_end => {
+                self.sweep.step(core).into_iter().for_each(|mut item| frame.push(&mut item));
+                self.stage = Stage::Sweeping(left.saturating_sub(frame.len() - before));
+            }
+            Stage::Sweeping(_) => {
+                (self.keys, self.stage) = (core.state.dirty.removed_since_cut(), Stage::Removed);
+            }
+            Stage::Removed => match Self::chunks(&mut self.keys, &mut core.state) {
+                Some(mut item) => frame.push(&mut item),
+                None => return false,
+            },
         }
-        Some(ImageItem::Log(record))
+        true
+    }
+
+    fn sweep_bytes(&self) -> usize {
+        match self.scope {
+            Scope::Changes => SWEEP_RATIO * self.changed_bytes.next_multiple_of(BLOCK as usize),
+            Scope::Whole => usize::MAX,
+        }
+    }
+
+    fn chunks(keys: &mut Vec<ChunkKey>, state: &mut crate::state::State) -> Option<ImageItem> {
+        let mut run = Run::default();
+        while !run.is_full()
+            && let Some(key) = keys.pop()
+        {
+            // Taking them out spreads the cost of freeing the generation.
+            state.dirty.oldest().touched.remove(&key);
+            run.push(
+                key,
+                &state.dirty.at_cut(key).copied().unwrap_or_else(|| state.index.get(key)),
+            );
+        }
+        run.finish().map(ImageItem::ChangedChunks)
     }
 }

@@ -1,13 +1,15 @@
 //! Checkpoints, which move a closed generation out of the journal.
 //!
-//! One runs at a time, oldest first: [`drain`], [`fold`], [`image`], a flush, and the root. Until
-//! the root is written the previous checkpoint stands. Blocks that the drain has overwritten by
-//! then are all in the journal, since it waits for the generation's records to be durable. Pages
-//! and the image are never written where the standing root points.
+//! One runs at a time, oldest first: [`drain`], [`fold`], [`image`], [`logs`], a flush, and the root.
+//! Until the root is written the previous checkpoint stands. Blocks that the drain has overwritten
+//! by then are all in the journal, since it waits for the generation's records to be durable. Pages,
+//! the image and the logs are never written where the standing root points.
 
 mod drain;
 mod fold;
 pub mod image;
+pub mod logs;
+mod sweep;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,12 +18,13 @@ use bytes::Bytes;
 
 use self::drain::Drain;
 use self::fold::Fold;
-use self::image::{Image, Step, Writer};
+use self::image::{ImageWriter, Scope};
+use self::logs::LogWriter;
+use crate::claims::Claims;
 use crate::device::IoClass;
 use crate::direct::Direct;
-use crate::extents::Held;
 use crate::frame::Header;
-use crate::layout::{BLOCK, Place, ROOTS, Slot};
+use crate::layout::{BLOCK, Place, ROOTS};
 use crate::ops::Purpose;
 use crate::pacing::{self, Progress, Urgency};
 use crate::read::{Fence, Reads};
@@ -29,17 +32,26 @@ use crate::root::{Point, Root};
 use crate::state::Logs;
 use crate::{Core, Ticket};
 
-/// Even a new image does not fit its area: the tails are far over their budget.
+/// A checkpoint does not fit its area: the tails are far over their budget.
 #[derive(Clone, Copy, Debug)]
 pub struct Overflow;
+
+/// What a writer of frames has done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// A frame, at this cost.
+    Wrote(usize),
+    Done,
+    /// The area is full.
+    Overflow,
+}
 
 /// What a checkpoint needs to know of the moment when its generation was closed.
 #[derive(Debug)]
 struct Cut {
     point: Point,
     logs: Logs,
-    held: Held,
-    slots: Slot,
+    claims: Claims,
     clock: u64,
 }
 
@@ -51,26 +63,35 @@ enum Phase {
     Waiting(Fence),
     Draining,
     Folding,
-    Imaging(Writer),
-    Imaged(Image),
-    Flushing(Image),
+    Imaging(ImageWriter),
+    Logging(ImageWriter, LogWriter),
+    Written(Next),
+    Flushing(Next),
     /// With how many of the roots have been started.
-    Rooting(Image, usize),
+    Rooting(Next, usize),
+}
+
+/// The root that is about to stand, and the frames that it adds to the image.
+#[derive(Debug)]
+struct Next {
+    root: Root,
+    frames: Vec<Header>,
 }
 
 #[derive(Debug)]
 pub struct Checkpoints {
     /// The last that is durable.
     root: Root,
-    /// Those of its image, for scrub to check the disk against.
-    frames: Vec<Header>,
+    /// Those of its image.
+    frames: VecDeque<Header>,
     /// One for each closed generation.
     cuts: VecDeque<Cut>,
     /// The clock when the open generation began.
     opened: u64,
     /// Generations with lower numbers are not to wait for traffic.
     asked: u64,
-    needs_new_image: bool,
+    /// Of the next image to be begun.
+    scope: Scope,
     phase: Phase,
     progress: Progress,
     drain: Drain,
@@ -82,14 +103,14 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(root: Root, frames: Vec<Header>, opened: u64) -> Self {
+    pub fn new(root: Root, frames: VecDeque<Header>, opened: u64) -> Self {
         Self {
             root,
             frames,
             cuts: VecDeque::new(),
             opened,
             asked: 0,
-            needs_new_image: false,
+            scope: Scope::Changes,
             phase: Phase::Idle,
             progress: Progress::default(),
             drain: Drain::default(),
@@ -103,13 +124,8 @@ impl Checkpoints {
         &self.root
     }
 
-    pub fn frames(&self) -> &[Header] {
+    pub fn frames(&self) -> &VecDeque<Header> {
         &self.frames
-    }
-
-    /// Whether there may be frames on the disk that are not yet among [`Checkpoints::frames`].
-    pub fn is_imaging(&self) -> bool {
-        !matches!(self.phase, Phase::Idle | Phase::Waiting(_) | Phase::Draining | Phase::Folding)
     }
 
     pub fn closed(&self) -> usize {
@@ -134,8 +150,8 @@ impl Checkpoints {
     }
 
     /// Likewise, and the image on the disk is not to be built on.
-    pub fn ask_for_new_image(&mut self, core: &Core) {
-        self.needs_new_image = true;
+    pub fn ask_for_whole_image(&mut self, core: &Core) {
+        self.scope = Scope::Whole;
         self.ask(core);
     }
 
@@ -147,10 +163,12 @@ impl Checkpoints {
     /// so there is always one whose checkpoint can make room.
     pub fn cut_if_due(&mut self, core: &mut Core) {
         let last = self.cuts.back().map_or(&self.root.point, |cut| &cut.point);
-        let size = core.layout.generation_blocks();
+        let size = core.layout.shape.generation_bytes() / BLOCK;
         // Changes that take no room in the journal can share a checkpoint when those fall behind.
         let most_work = if self.cuts.is_empty() { size } else { 8 * size };
-        if core.journal.end() - last.journal >= size || core.clock() - self.opened >= most_work {
+        if (core.journal.end() - last.journal) / BLOCK >= size
+            || core.clock() - self.opened >= most_work
+        {
             self.cut(core);
         }
     }
@@ -172,15 +190,16 @@ impl Checkpoints {
                     (self.begin(core), false)
                 }
                 Phase::Draining if self.drain(core) => (Phase::Folding, false),
-                Phase::Folding if self.fold(core) => (Phase::Imaging(self.writer()), false),
-                Phase::Imaging(writer) if is_idle || self.in_flight < self.depth(core) => {
-                    (self.write_image(writer, core)?, false)
+                Phase::Folding if self.fold(core) => (self.begin_image(core), false),
+                Phase::Imaging(image) if self.has_room(core) => {
+                    (self.write_image(image, core)?, false)
                 }
-                Phase::Imaged(image) if is_idle => (self.flush(image, core), false),
-                Phase::Flushing(image) if is_idle => (self.write_root(image, 0, core), false),
-                Phase::Rooting(image, next) if is_idle => {
-                    (self.write_root(image, next, core), false)
+                Phase::Logging(image, logs) if self.has_room(core) => {
+                    (self.write_logs(image, logs, core)?, false)
                 }
+                Phase::Written(next) if is_idle => (self.flush(next, core), false),
+                Phase::Flushing(next) if is_idle => (self.write_root(next, 0, core), false),
+                Phase::Rooting(next, copy) if is_idle => (self.write_root(next, copy, core), false),
                 phase => (phase, true),
             };
             self.phase = phase;
@@ -214,9 +233,8 @@ impl Checkpoints {
             damaged: state.damaged,
             group_bits: state.index.group_bits(),
         };
-        let (logs, held, slots) =
-            (state.logs.clone(), state.extents.held.clone(), state.index.high_water());
-        self.cuts.push_back(Cut { point, logs, held, slots, clock: self.opened });
+        let (logs, claims) = (state.logs.clone(), state.claims.clone());
+        self.cuts.push_back(Cut { point, logs, claims, clock: self.opened });
         state.dirty.close();
     }
 
@@ -231,7 +249,7 @@ impl Checkpoints {
         let total = (generation.emptied.len() + generation.blocks.len()) as u64;
         self.progress = Progress {
             total: total + std::mem::take(&mut self.folded),
-            generation: core.layout.generation_blocks(),
+            generation: core.layout.shape.generation_bytes() / BLOCK,
             ..Progress::default()
         };
         self.drain = Drain::default();
@@ -273,61 +291,65 @@ impl Checkpoints {
         false
     }
 
-    fn writer(&mut self) -> Writer {
+    /// For another frame.
+    fn has_room(&self, core: &Core) -> bool {
+        self.in_flight == 0 || self.in_flight < self.depth(core)
+    }
+
+    fn begin_image(&mut self, core: &mut Core) -> Phase {
         self.fold.end();
-        let Root { image, layout, .. } = self.root;
-        // Start-up reads the whole image, so it is replaced once most of it is out of date.
-        let is_stale = image.blocks > 2 * image.base + layout.generation_blocks();
-        if std::mem::take(&mut self.needs_new_image) || is_stale {
-            Writer::replace(image, &self.cuts[0])
-        } else {
-            Writer::append_to(image, &self.cuts[0])
-        }
+        Phase::Imaging(ImageWriter::new(self.root.image, std::mem::take(&mut self.scope), core))
     }
 
-    fn write_image(&mut self, mut writer: Writer, core: &mut Core) -> Result<Phase, Overflow> {
-        match writer.step(self.root.salt, core) {
-            Step::Wrote(cost) => {
-                self.in_flight += cost;
-                Ok(Phase::Imaging(writer))
-            }
-            Step::Done => Ok(Phase::Imaged(writer.image)),
-            Step::Overflow if writer.is_new_image() => Err(Overflow),
-            Step::Overflow => {
-                self.needs_new_image = true;
-                Ok(Phase::Imaging(self.writer()))
-            }
+    fn write_image(&mut self, mut image: ImageWriter, core: &mut Core) -> Result<Phase, Overflow> {
+        match image.step(self.root.salt, core) {
+            Step::Wrote(cost) => self.in_flight += cost,
+            Step::Done => return Ok(Phase::Logging(image, LogWriter::new(&mut self.cuts[0]))),
+            Step::Overflow => return Err(Overflow),
         }
+        Ok(Phase::Imaging(image))
     }
 
-    fn flush(&mut self, image: Image, core: &mut Core) -> Phase {
+    fn write_logs(
+        &mut self,
+        image: ImageWriter,
+        mut logs: LogWriter,
+        core: &mut Core,
+    ) -> Result<Phase, Overflow> {
+        let (number, point) = (self.root.number + 1, self.cuts[0].point);
+        match logs.step(number, self.root.salt, core) {
+            Step::Wrote(cost) => self.in_flight += cost,
+            Step::Done => {
+                let (image, frames) = (image.root(&self.frames), image.into_frames());
+                let root = Root { number, point, image, logs: logs.root, ..self.root };
+                return Ok(Phase::Written(Next { root, frames }));
+            }
+            Step::Overflow => return Err(Overflow),
+        }
+        Ok(Phase::Logging(image, logs))
+    }
+
+    fn flush(&mut self, next: Next, core: &mut Core) -> Phase {
         core.ops.flush();
         self.in_flight = 1;
-        Phase::Flushing(image)
+        Phase::Flushing(next)
     }
 
-    fn next_root(&self, image: &Image) -> Root {
-        let (number, point) = (self.root.number + 1, self.cuts[0].point);
-        Root { number, point, image: image.root, ..self.root }
-    }
-
-    fn write_root(&mut self, image: Image, next: usize, core: &mut Core) -> Phase {
-        let Some(block) = ROOTS.get(next) else { return self.finish(image, core) };
-        let parts = vec![self.next_root(&image).encode()];
-        core.ops.write_durably(Purpose::Checkpoint(1), IoClass::Apply, block * BLOCK, parts);
+    fn write_root(&mut self, next: Next, copy: usize, core: &mut Core) -> Phase {
+        let Some(&offset) = ROOTS.get(copy) else { return self.finish(next, core) };
+        let parts = vec![next.root.encode()];
+        core.ops.write_durably(Purpose::Checkpoint(1), IoClass::Apply, offset, parts);
         self.in_flight = 1;
-        Phase::Rooting(image, next + 1)
+        Phase::Rooting(next, copy + 1)
     }
 
-    fn finish(&mut self, image: Image, core: &mut Core) -> Phase {
-        if image.root.number != self.root.image.number {
-            self.frames.clear();
-        }
-        self.root = self.next_root(&image);
-        self.frames.extend(image.frames);
+    fn finish(&mut self, Next { root, frames }: Next, core: &mut Core) -> Phase {
+        self.root = root;
+        self.frames.extend(frames);
+        while self.frames.pop_front_if(|it| it.stamp().position < root.image.start).is_some() {}
         self.cuts.pop_front();
-        core.journal.release(self.root.point.journal);
-        core.state.extents.spare.extend(core.state.dirty.retire());
+        core.journal.release(root.point.journal);
+        core.state.extents.cool(core.state.dirty.retire());
         core.ops.stats.checkpoints += 1;
         if self.cuts.is_empty() && self.is_asked(core) {
             self.cut(core);

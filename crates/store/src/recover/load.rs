@@ -1,122 +1,174 @@
-//! Reads the image that the root names.
+//! Reads the image and the logs that the root names.
 
+use std::collections::VecDeque;
 use std::io;
 
-use ballast_wire::CopyState;
+use ballast_map::SEGMENT_BLOCKS;
+use ballast_wire::{Checksum, CopyState};
+use bytes::Bytes;
 
 use crate::arena::Arena;
-use crate::checkpoint::image::{Image, ImageItem};
+use crate::checkpoint::image::{ImageItem, ImageRoot};
+use crate::checkpoint::logs::LogsRoot;
 use crate::device::Device;
 use crate::extents::Extents;
-use crate::frame::{Item, Reader};
-use crate::index::{Chunk, Index};
-use crate::layout::{Extent, Layout, PAGE_SUMS};
+use crate::frame::{Header, Item, Reader};
+use crate::index::packed::{self, Records};
+use crate::index::{Index, Mapping};
+use crate::layout::{BLOCK, Extent, Layout};
 use crate::record::Record;
-use crate::root::{ImageRoot, Root};
+use crate::root::Root;
 use crate::state::State;
-use crate::sums::Sums;
+use crate::sums::{Change, Sums};
 
 pub struct Loaded {
     pub state: State,
     pub sums: Sums,
-    pub image: Image,
+    pub frames: VecDeque<Header>,
     /// Otherwise nothing in it can be trusted, and the journal does not apply.
     pub is_intact: bool,
 }
 
 struct Loader {
-    chunks: Vec<Chunk>,
+    index: Index,
     sums: Sums,
-    extents: Extents,
-    logs: Vec<Record>,
-    slots: u32,
+    extents: u32,
+    /// Applied last. The latest change to a chunk is right, whenever the sweep passed it, and
+    /// meanwhile the sweep's chunks need only be appended.
+    changes: Vec<Bytes>,
     is_intact: bool,
 }
 
-pub fn load(device: &mut dyn Device, root: &Root, arena: &mut Arena) -> io::Result<Loaded> {
-    let ImageRoot { number, blocks, base, latest, .. } = root.image;
-    let start = root.layout.image(number).start;
-    let mut reader = Reader::new(device, start..start + blocks, Image::stream(number, root.salt));
-    let start = ImageRoot { number, base, latest, ..ImageRoot::default() };
-    let mut image = Image { root: start, frames: Vec::new() };
-    let mut loader = Loader::new(root.layout);
-    let mut at = 0;
-    while at < blocks {
-        let Some(header) = reader.header(at)?.filter(|header| header.stamp().position == at) else {
-            at += 1;
-            continue;
-        };
-        if let Some(items) = reader.items(at, &header)? {
-            items.into_iter().for_each(|item| loader.take(item, at >= latest, arena));
-            image.add(header);
+/// `layout` is the root's, or what that is about to grow into.
+pub fn load(
+    device: &mut dyn Device,
+    root: &Root,
+    layout: &Layout,
+    arena: &mut Arena,
+) -> io::Result<Loaded> {
+    let mut loader = Loader {
+        index: Index::new(root.point.group_bits),
+        sums: Sums::new(layout.extents_end()),
+        extents: Layout::new(root.shape).extents_end(),
+        changes: Vec::new(),
+        is_intact: true,
+    };
+    let frames = loader.read_image(device, root)?;
+    let extents = loader.take_extents(layout);
+    let mut state = State::new(loader.index, extents);
+    (state.incarnation, state.damaged) = (root.point.incarnation, root.point.damaged);
+    let is_intact = read_logs(device, root, &mut state, arena)? && loader.is_intact;
+    if !is_intact {
+        // Which entries the chunks have had is unknown, so no position means anything.
+        for group in state.logs.keys().copied().collect::<Vec<_>>() {
+            let (commit, requests) = Default::default();
+            let (stale, is_suspect) = (CopyState::Incomplete, true);
+            state.apply(Record::Reset { group, state: stale, commit, requests, is_suspect });
         }
-        at += header.blocks();
     }
-    loader.is_intact &= image.root == root.image;
-    Ok(loader.finish(root, image))
+    Ok(Loaded { state, sums: loader.sums, frames, is_intact })
+}
+
+/// Says whether they were all there.
+fn read_logs(
+    device: &mut dyn Device,
+    root: &Root,
+    state: &mut State,
+    arena: &mut Arena,
+) -> io::Result<bool> {
+    let (start, stream) =
+        (root.shape.logs(root.number).start, LogsRoot::stream(root.number, root.salt));
+    let mut reader = Reader::new(device, start..start + root.logs.bytes, stream, BLOCK);
+    let (mut found, mut is_sound) = (LogsRoot::default(), true);
+    reader.each_frame(0..root.logs.bytes, u64::MAX, |header, records: Vec<Record>| {
+        found.add(&header);
+        for mut record in records {
+            if let Some((_, blocks)) = record.payload() {
+                blocks.data = arena.copy(&blocks.data);
+            }
+            if state.accepts(&record) {
+                state.apply(record);
+            } else {
+                is_sound = false;
+            }
+        }
+    })?;
+    Ok(is_sound && found == root.logs)
 }
 
 impl Loader {
-    fn new(layout: Layout) -> Self {
-        let (slots, extents) = (layout.slots, Extents::new(layout));
-        let chunks = Vec::with_capacity(slots as usize);
-        Self { chunks, sums: Sums::new(slots), extents, logs: Vec::new(), slots, is_intact: true }
+    fn read_image(&mut self, device: &mut dyn Device, root: &Root) -> io::Result<VecDeque<Header>> {
+        let (layout, ImageRoot { start, end, digest, .. }) = (Layout::new(root.shape), root.image);
+        let stream = ImageRoot::stream(&layout, root.salt);
+        let mut reader = Reader::new(device, layout.image(), stream, BLOCK);
+        let mut frames = VecDeque::new();
+        reader.each_frame(start..end, layout.image_bytes(), |header, items| {
+            frames.push_back(header);
+            for item in items {
+                self.is_intact &= self.take(item).is_some();
+            }
+        })?;
+        for changes in std::mem::take(&mut self.changes) {
+            self.is_intact &= self.take_chunks(&changes).is_some();
+        }
+        self.is_intact &= frames.iter().map(Header::crc).fold(0, u64::wrapping_add) == digest;
+        Ok(frames)
     }
 
-    fn take(&mut self, item: ImageItem, is_latest: bool, arena: &mut Arena) {
+    /// Gives nothing if the item makes no sense.
+    fn take(&mut self, item: ImageItem) -> Option<()> {
         match item {
-            ImageItem::Slot { slot, chunk, pages, extents } => {
-                let in_order = |loose: &[(u16, _)]| {
-                    loose.is_sorted_by(|a, b| a.0 < b.0)
-                        && loose.iter().all(|sum| sum.0 < PAGE_SUMS)
-                };
-                if slot.0 >= self.slots || !pages.iter().all(|(_, loose)| in_order(loose)) {
-                    self.is_intact = false;
-                    return;
-                }
-                let at = slot.0 as usize;
-                self.chunks.resize(self.chunks.len().max(at + 1), Chunk::default());
-                self.chunks[at] = chunk;
-                for (at, segment) in slot.segments().into_iter().enumerate() {
-                    self.extents
-                        .exchange(segment, extents.map_or(Extent(segment.0), |all| all[at]));
-                }
-                for (page, (seal, loose)) in slot.pages().into_iter().zip(pages) {
-                    self.sums.set(page, seal, loose);
+            ImageItem::ChangedChunks(bytes) => self.changes.push(bytes),
+            ImageItem::SweptChunks(bytes) => self.take_chunks(&bytes)?,
+            ImageItem::ChangedSums(Change { extent, seal, loose }) => {
+                (extent.0 < self.extents).then_some(())?;
+                seal.into_iter().for_each(|seal| self.sums.load_seal(extent, seal));
+                loose.into_iter().try_for_each(|(at, sum)| self.take_sum(extent, at, sum))?;
+            }
+            ImageItem::SweptSums { first, seals, loose } => {
+                let seals = seals.as_chunks().0;
+                (first.0 as usize + seals.len() <= self.extents as usize).then_some(())?;
+                self.sums.load_seals(first, seals);
+                for &[extent, at, ref sum @ ..] in loose.as_chunks::<10>().0 {
+                    let sum = Checksum(u64::from_le_bytes(*sum));
+                    self.take_sum(Extent(first.0 + u32::from(extent)), at, sum)?;
                 }
             }
-            ImageItem::Log(mut record) if is_latest => {
-                if let Some((_, blocks)) = record.payload() {
-                    blocks.data = arena.copy(&blocks.data);
-                }
-                self.logs.push(record);
-            }
-            ImageItem::Log(_) => {}
         }
+        Some(())
     }
 
-    fn finish(mut self, root: &Root, image: Image) -> Loaded {
-        let (index, repeats) = Index::new(self.slots, root.point.group_bits, self.chunks);
-        repeats.iter().for_each(|&slot| self.sums.empty(slot));
-        let (incarnation, damaged) = (root.point.incarnation, root.point.damaged);
-        let mut is_intact = self.extents.find_spares(root.layout);
-        is_intact &= self.is_intact && repeats.is_empty();
-        let mut state =
-            State { index, extents: self.extents, incarnation, damaged, ..State::default() };
-        for record in self.logs {
-            match state.check(&record) {
-                Ok(()) => state.apply(record),
-                Err(_) => is_intact = false,
+    fn take_sum(&mut self, extent: Extent, at: u8, sum: Checksum) -> Option<()> {
+        let is_valid = extent.0 < self.extents && u16::from(at) < SEGMENT_BLOCKS;
+        is_valid.then(|| self.sums.load_sum(extent.place(at.into()), sum))
+    }
+
+    fn take_chunks(&mut self, bytes: &[u8]) -> Option<()> {
+        let mut records = Records::new(bytes);
+        for (key, body) in &mut records {
+            let exists =
+                packed::unpack(body).filter(|_| body.len() < packed::MAX_BODY_BYTES)?.exists();
+            self.index.set_packed(key, exists.then_some(body));
+        }
+        records.rest.is_empty().then_some(())
+    }
+
+    /// A segment whose extent is another's, as after damage, is left with none.
+    fn take_extents(&mut self, layout: &Layout) -> Extents {
+        let (mut extents, mut losers) = (Extents::new(layout), Vec::new());
+        for (key, chunk) in self.index.iter() {
+            for (segment, mapping) in chunk.segments.iter().enumerate() {
+                if mapping.extent().is_some_and(|extent| !extents.take(extent)) {
+                    losers.push((key, segment));
+                }
             }
         }
-        if !is_intact {
-            // Which entries the chunks have had is unknown, so no position means anything.
-            for group in state.logs.keys().copied().collect::<Vec<_>>() {
-                let (commit, requests) = Default::default();
-                let (stale, is_suspect) = (CopyState::Incomplete, true);
-                state.apply(Record::Reset { group, state: stale, commit, requests, is_suspect });
-            }
+        for (key, segment) in losers {
+            let mut chunk = self.index.get(key);
+            chunk.segments[segment] = Mapping::Absent;
+            self.index.set(key, &chunk);
+            self.is_intact = false;
         }
-        Loaded { state, sums: self.sums, image, is_intact }
+        extents
     }
 }

@@ -1,7 +1,7 @@
 //! Inspecting, formatting and opening a disk.
 //!
-//! Opening reads the root, the image and the journal, and no data but recent direct patches. What
-//! it replays stays in memory as one generation, and goes to the slots once the node is serving.
+//! Opening reads the root, the image, the logs and the journal, and no data but recent patches. What
+//! it replays stays in memory as one generation, and goes to the extents once the node is serving.
 
 mod load;
 mod outside;
@@ -19,13 +19,15 @@ use self::replay::Replay;
 use crate::arena::Arena;
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
+use crate::checkpoint::image::ImageRoot;
 use crate::device::{Device, IoOp, IoResult};
 use crate::frame::crc;
 use crate::journal::Journal;
-use crate::layout::{BLOCK, HEAD_BLOCKS, Layout, ROOTS};
+use crate::layout::{BLOCK, HEAD_BYTES, Layout, ROOTS, Shape};
 use crate::ops::Ops;
+use crate::reclaim::Reclaim;
 use crate::record::Record;
-use crate::root::{FORMAT_VERSION, ImageRoot, Point, Root};
+use crate::root::{FORMAT_VERSION, Root};
 use crate::{Config, Contents, Core, Label, Stats, Store};
 
 #[derive(Debug, thiserror::Error)]
@@ -34,11 +36,19 @@ pub enum OpenError {
     Io(#[from] std::io::Error),
     #[error("the disk holds no Ballast store")]
     NotFormatted,
+    #[error(
+        "the disk is in format {0}, which an older Ballast made, and this one knows only format \
+         {FORMAT_VERSION}. Nothing has been changed. Run the older program on it, and copy the \
+         volumes to a new cluster"
+    )]
+    OlderVersion(u32),
+    #[error("the store was made for sectors of {made} bytes, and this disk's have {found}")]
+    LargerSectors { made: usize, found: usize },
     #[error("the disk is in format {0}, and this program knows only format {FORMAT_VERSION}")]
     UnknownVersion(u32),
     #[error("the disk held a Ballast store, but every copy of its label is damaged")]
     RootDamaged,
-    #[error("a disk of {0} bytes has no room for a journal and a chunk")]
+    #[error("a disk of {0} bytes has no room for a journal and any data")]
     TooSmall(u64),
     #[error("the disk has shrunk to {size} bytes, and its store needs {needed}")]
     Shrunk { size: u64, needed: u64 },
@@ -53,8 +63,8 @@ impl Store {
         if let Some(root) = Root::newest(&read_roots(device)?)? {
             return Ok(Contents::Store(root.label));
         }
-        for block in [0, device.size() / BLOCK - HEAD_BLOCKS] {
-            let bytes = salvage::read(device, block * BLOCK, HEAD_BLOCKS as usize * BLOCK_SIZE)?;
+        for offset in [0, device.size() / BLOCK * BLOCK - HEAD_BYTES] {
+            let bytes = salvage::read(device, offset, HEAD_BYTES as usize)?;
             if bytes.chunks(BLOCK_SIZE).any(|block| block != [0; BLOCK_SIZE]) {
                 return Ok(Contents::Foreign);
             }
@@ -65,25 +75,25 @@ impl Store {
     /// Writes only the root. The salt makes whatever else is on the disk meaningless.
     pub fn format(device: &mut dyn Device, label: Label, config: &Config) -> Result<(), OpenError> {
         let size = device.size();
-        let layout =
-            Layout::filling(size, config.journal_bytes).ok_or(OpenError::TooSmall(size))?;
+        let shape = Shape::filling(size, device.sector_size(), config.journal_bytes);
+        let shape = shape.ok_or(OpenError::TooSmall(size))?;
         let [first, second] = read_roots(device)?;
         let salt = crc(&[&first[..], &second, &label.disk.0.to_le_bytes()].concat());
-        let journal = layout.journal();
-        device.prepare(journal.start * BLOCK, (journal.end - journal.start) * BLOCK)?;
-        let (point, image) = (Point::default(), ImageRoot::default());
-        let root = Root { label, layout, salt, number: 0, point, image };
+        device.prepare(shape.journal().start, shape.journal().end - shape.journal().start)?;
+        let (point, image, logs) = Default::default();
+        let root = Root { label, shape, salt, number: 0, point, image, logs };
         ROOTS.into_iter().try_for_each(|at| root.write(device, at))
     }
 
-    /// Recovers. Everything that it returns is durable.
+    /// Recovers, and takes in any room that the disk has gained. All that it returns is durable.
     pub fn open(device: &mut dyn Device, config: &Config) -> Result<Self, OpenError> {
         // A process that was killed may have left writes in the disk's cache.
         device.flush()?;
-        let root = open_root(device)?;
-        let mut arena = Arena::new((root.layout.generation_blocks() * BLOCK) as usize * 5 / 2);
-        let load::Loaded { mut state, sums, image, is_intact } =
-            load::load(device, &root, &mut arena)?;
+        let mut root = open_root(device)?;
+        let layout = Layout::new(root.shape.grown(device.size()).unwrap_or(root.shape));
+        let mut arena = Arena::new(root.shape.generation_bytes() as usize * 5 / 2);
+        let load::Loaded { mut state, sums, mut frames, is_intact } =
+            load::load(device, &root, &layout, &mut arena)?;
         let mut replay = Replay::new(device, &root);
         if is_intact {
             replay.apply(&mut state, &mut arena)?;
@@ -95,12 +105,18 @@ impl Store {
             state.distrust();
         }
         let mut findings = Vec::from_iter(state.damaged.then_some(Record::Damaged));
-        findings.extend(outside::load_tails(device, root.layout, &mut state)?);
-        findings.extend(outside::check_patches(device, root.layout, &state)?);
+        findings.extend(outside::load_tails(device, &layout, &mut state)?);
+        findings.extend(outside::check_patches(device, &layout, &state)?);
         // They are applied before they are journalled, as a full journal means a checkpoint first.
         findings.iter().for_each(|record| state.apply(record.clone()));
 
-        let layout = root.layout;
+        state.extents.forget_discards();
+        let has_grown = layout.shape != root.shape;
+        if has_grown {
+            // The old root stands until the first checkpoint has filled the new region's image.
+            (root.shape, root.image) = (layout.shape, ImageRoot::default());
+            frames.clear();
+        }
         let mut store = Self {
             found: Mark { incarnation: state.incarnation, records: found.last.0 },
             incarnation: state.incarnation,
@@ -111,34 +127,35 @@ impl Store {
                 state,
                 sums,
                 cache: Cache::new(config.checksum_cache_bytes),
-                journal: Journal::new(layout, root.salt, found),
+                journal: Journal::new(root.shape, root.salt, found),
                 ops: Ops::default(),
-                most_loose_sums: config.loose_checksums.min(layout.most_loose_sums()),
+                max_loose_sums: config.loose_checksums.min(root.shape.max_loose_sums()),
             },
-            checkpoints: Checkpoints::new(root, image.frames, found.start),
+            checkpoints: Checkpoints::new(root, frames, found.start / BLOCK),
             reads: Default::default(),
             placing: Default::default(),
             direct: Default::default(),
             scrub: None,
+            reclaim: Reclaim::new(device.can_discard()),
             arena,
             changed: found.last,
             is_faulty: false,
             lacks_space: false,
         };
-        store.settle(device, is_intact, findings)?;
+        store.settle(device, is_intact && !has_grown, findings)?;
         store.core.ops.stats = Stats::default();
         Ok(store)
     }
 
-    /// Replaces an image that was not intact, and makes what recovery found durable.
+    /// Replaces an image that cannot be built on, and makes what recovery found durable.
     fn settle(
         &mut self,
         device: &mut dyn Device,
-        is_intact: bool,
+        is_image_usable: bool,
         findings: Vec<Record>,
     ) -> Result<(), OpenError> {
-        if !is_intact {
-            self.checkpoints.ask_for_new_image(&self.core);
+        if !is_image_usable {
+            self.checkpoints.ask_for_whole_image(&self.core);
             self.run_until(device, |store| !store.checkpoints.is_asked(&store.core))?;
         }
         for record in findings {
@@ -170,7 +187,7 @@ impl Store {
 
 fn read_roots(device: &mut dyn Device) -> Result<[Bytes; 2], OpenError> {
     match device.size() {
-        size if size < HEAD_BLOCKS * BLOCK => Err(OpenError::TooSmall(size)),
+        size if size < HEAD_BYTES => Err(OpenError::TooSmall(size)),
         _ => Root::read_blocks(device),
     }
 }
@@ -179,7 +196,11 @@ fn read_roots(device: &mut dyn Device) -> Result<[Bytes; 2], OpenError> {
 fn open_root(device: &mut dyn Device) -> Result<Root, OpenError> {
     let blocks = read_roots(device)?;
     let root = Root::newest(&blocks)?.ok_or(OpenError::NotFormatted)?;
-    let (size, needed) = (device.size(), root.layout.disk_bytes());
+    let (size, needed) = (device.size(), Layout::new(root.shape).disk_bytes());
+    let (made, found) = (root.shape.sector_size, device.sector_size());
+    if found > made {
+        return Err(OpenError::LargerSectors { made, found });
+    }
     if size < needed {
         return Err(OpenError::Shrunk { size, needed });
     }
@@ -205,6 +226,7 @@ fn perform(device: &mut dyn Device, op: IoOp) -> IoResult {
             }
         }
         IoOp::Flush => device.flush()?,
+        IoOp::Discard { .. } => {}
     }
     Ok(Bytes::new())
 }

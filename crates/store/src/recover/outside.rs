@@ -4,36 +4,32 @@
 use std::io;
 use std::sync::Arc;
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
+use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE, Span};
 use ballast_wire::{Blocks, Checksum, CopyState, Position};
+use bytes::Bytes;
 
 use super::salvage;
+use crate::claims::Grants;
 use crate::device::Device;
-use crate::extents::name_of;
-use crate::layout::{Layout, SEGMENT_BLOCKS, Slot};
+use crate::layout::{Extent, Layout};
 use crate::record::{Record, payload_of};
 use crate::state::State;
-
-const SEGMENT_BYTES: usize = SEGMENT_BLOCKS as usize * BLOCK_SIZE;
 
 /// Reads the bytes of the large entries that are still in tails. They were durable before their
 /// records, so a mismatch is damage.
 pub fn load_tails(
     device: &mut dyn Device,
-    layout: Layout,
+    layout: &Layout,
     state: &mut State,
 ) -> io::Result<Vec<Record>> {
     let mut records = Vec::new();
     for (&group, log) in &mut state.logs {
         for entry in &mut Arc::make_mut(log).tail {
-            let name @ (_, sequence) = name_of(entry);
-            let (Some(holding), Some((key, blocks))) =
-                (state.extents.held.get(&name), payload_of(entry))
-            else {
+            let (holding, sequence) = (state.claims.holding(entry), entry.position.sequence);
+            let (Some(holding), Some((key, blocks))) = (holding, payload_of(entry)) else {
                 continue;
             };
-            blocks.data =
-                salvage::read(device, layout.offset_of_extent(holding.extent), SEGMENT_BYTES)?;
+            blocks.data = read_extent(device, layout, holding.extent)?;
             if !blocks.verify(key) {
                 records
                     .extend([Record::Damaged, Record::Truncate { group, sequence: sequence - 1 }]);
@@ -44,53 +40,61 @@ pub fn load_tails(
     Ok(records)
 }
 
-/// Undoes the direct patches that never reached their slots. A complete copy had them all, so a
+/// Undoes the direct patches that never reached their extents. A complete copy had them all, so a
 /// mismatch there is rot like any other.
 pub fn check_patches(
     device: &mut dyn Device,
-    layout: Layout,
+    layout: &Layout,
     state: &State,
 ) -> io::Result<Vec<Record>> {
     let mut records = Vec::new();
-    for &slot in state.dirty.newest_first().flat_map(|generation| generation.touched.keys()) {
-        let key = state.index.get(slot).key;
+    for &key in state.dirty.newest_first().flat_map(|generation| generation.touched.keys()) {
         let log = state.logs.get(&key.group(state.index.group_bits()));
         if log.is_some_and(|log| log.state == CopyState::Complete) {
             continue;
         }
-        let missing = missing_blocks(device, layout, state, key, slot)?;
+        let missing = missing_blocks(device, layout, state, key)?;
         if !missing.is_empty() {
             // First, so that no crash leaves the chunk synced with a block marked damaged.
             records.push(Record::SetVersion { key, version: Position::UNSYNCED });
         }
-        let damaged = |block| Blocks::filled(Span::block(block), Checksum::DAMAGED);
-        records
-            .extend(missing.into_iter().map(|block| Record::Patch { key, blocks: damaged(block) }));
+        records.extend(missing.into_iter().map(|block| {
+            let blocks = Blocks::filled(Span::block(block), Checksum::DAMAGED);
+            Record::Patch { key, blocks, grants: Grants::new() }
+        }));
     }
     Ok(records)
 }
 
 fn missing_blocks(
     device: &mut dyn Device,
-    layout: Layout,
+    layout: &Layout,
     state: &State,
     key: ChunkKey,
-    slot: Slot,
 ) -> io::Result<Vec<u16>> {
-    let replayed =
-        state.dirty.newest_first().flat_map(|generation| generation.blocks.range(slot.places()));
-    let outside = replayed.filter(|(_, block)| block.sum.has_bytes() && block.bytes.is_none());
     let mut missing = Vec::new();
-    for run in outside.collect::<Vec<_>>().chunk_by(|a, b| a.0.segment() == b.0.segment()) {
-        let extent = state.extents.of(run[0].0.segment());
-        let data = salvage::read(device, layout.offset_of_extent(extent), SEGMENT_BYTES)?;
-        for (place, block) in run {
-            let number = (place.0 - slot.place(0).0) as u16;
-            let bytes = &data[usize::from(number % SEGMENT_BLOCKS) * BLOCK_SIZE..][..BLOCK_SIZE];
+    for (mapping, first) in
+        state.index.get(key).segments.iter().zip((0..).step_by(SEGMENT_BLOCKS.into()))
+    {
+        let Some(extent) = mapping.extent() else { continue };
+        let replayed = state.dirty.newest_first().flat_map(|it| it.blocks.range(extent.places()));
+        let outside = replayed.filter(|(_, block)| block.sum.has_bytes() && block.bytes.is_none());
+        let mut outside = outside.peekable();
+        if outside.peek().is_none() {
+            continue;
+        }
+        let data = read_extent(device, layout, extent)?;
+        for (place, block) in outside {
+            let bytes = &data[usize::from(place.within_extent()) * BLOCK_SIZE..][..BLOCK_SIZE];
+            let number = first + u16::from(place.within_extent());
             if Checksum::of(key, number, bytes) != block.sum {
                 missing.push(number);
             }
         }
     }
     Ok(missing)
+}
+
+fn read_extent(device: &mut dyn Device, layout: &Layout, extent: Extent) -> io::Result<Bytes> {
+    salvage::read(device, layout.offset_of(extent.place(0)), SEGMENT_SIZE as usize)
 }

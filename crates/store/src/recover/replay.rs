@@ -13,14 +13,14 @@ use crate::arena::Arena;
 use crate::device::Device;
 use crate::frame::{Item, Reader};
 use crate::journal::Found;
-use crate::layout::Layout;
+use crate::layout::Shape;
 use crate::record::Record;
 use crate::root::Root;
 use crate::state::State;
 
 pub struct Replay<'a> {
     reader: Reader<'a>,
-    layout: Layout,
+    shape: Shape,
     found: Found,
     /// A record was not one that the store could have written.
     has_refused: bool,
@@ -28,10 +28,10 @@ pub struct Replay<'a> {
 
 impl<'a> Replay<'a> {
     pub fn new(device: &'a mut dyn Device, root: &Root) -> Self {
-        let (layout, point) = (root.layout, root.point);
-        let reader = Reader::new(device, layout.journal(), root.salt);
+        let (shape, point) = (root.shape, root.point);
+        let reader = Reader::new(device, shape.journal(), root.salt, shape.sector_size as u64);
         let (start, last, life) = (point.journal, point.ticket, point.life);
-        Self { reader, layout, found: Found { start, end: start, last, life }, has_refused: false }
+        Self { reader, shape, found: Found { start, end: start, last, life }, has_refused: false }
     }
 
     pub fn apply(&mut self, state: &mut State, arena: &mut Arena) -> io::Result<()> {
@@ -40,9 +40,10 @@ impl<'a> Replay<'a> {
                 if let Some((_, blocks)) = record.payload() {
                     blocks.data = arena.copy(&blocks.data);
                 }
-                match state.check(&record) {
-                    Ok(()) => state.apply(record),
-                    Err(_) => self.has_refused = true,
+                if state.accepts(&record) {
+                    state.apply(record);
+                } else {
+                    self.has_refused = true;
                 }
                 self.found.last.0 += 1;
             }
@@ -54,10 +55,10 @@ impl<'a> Replay<'a> {
     pub fn finish(mut self) -> io::Result<(Found, bool)> {
         let Found { start, end, life, .. } = self.found;
         let mut is_cut_short = self.has_refused;
-        for position in end..start + self.layout.journal_blocks {
-            if let Some(header) = self.reader.header(position % self.layout.journal_blocks)? {
+        for position in (end..start + self.shape.journal_bytes).step_by(self.shape.sector_size) {
+            if let Some(header) = self.reader.header(position % self.shape.journal_bytes)? {
                 let stamp = header.stamp();
-                is_cut_short |= stamp.life >= life && stamp.vouched > end;
+                is_cut_short |= stamp.life >= life && stamp.mark > end;
                 self.found.life = self.found.life.max(stamp.life);
             }
         }
@@ -66,16 +67,17 @@ impl<'a> Replay<'a> {
 
     fn next_batch(&mut self) -> io::Result<Option<Vec<Record>>> {
         let Found { start, end, life, .. } = self.found;
-        let at = end % self.layout.journal_blocks;
+        let sector = self.shape.sector_size as u64;
+        let at = end % self.shape.journal_bytes;
         let header = self.reader.header(at)?.filter(|header| {
             header.stamp().position == end
                 && header.stamp().life >= life
-                && end + header.blocks() <= start + self.layout.journal_blocks
+                && end + header.bytes(sector) <= start + self.shape.journal_bytes
         });
         let Some(header) = header else { return Ok(None) };
         let records = self.reader.items(at, &header)?;
         if records.is_some() {
-            (self.found.end, self.found.life) = (end + header.blocks(), header.stamp().life);
+            (self.found.end, self.found.life) = (end + header.bytes(sector), header.stamp().life);
         }
         Ok(records)
     }

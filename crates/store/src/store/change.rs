@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, GatewayId, GroupId, Incarnation, VolumeSet};
+use ballast_map::{ChunkKey, GatewayId, GroupId, Incarnation, Span, VolumeSet};
 use ballast_wire::{Blocks, CopyState, Entry, MOST_BLOCKS, Op, Position, Requests};
 
+use crate::claims::{Grants, fills_a_segment, name_of};
 use crate::direct::Order;
-use crate::extents::{fills_a_segment, name_of};
 use crate::frame::Item;
 use crate::layout::{BLOCK, Extent};
 use crate::record::Record;
-use crate::state::Refusal;
 use crate::{NoSpace, Store, Ticket};
+
+/// The numbers of some of a chunk's segments.
+type Segments = smallvec::SmallVec<[u8; 2]>;
 
 impl Store {
     pub fn set_incarnation(&mut self, incarnation: Incarnation) -> Ticket {
@@ -68,12 +70,22 @@ impl Store {
         false
     }
 
-    /// Adds to the tail, and reserves a slot if applying the entry could need one.
+    /// Adds to the tail, and sets aside whatever space applying the entry could need.
     pub fn append(&mut self, group: GroupId, entry: Entry) -> Result<Ticket, NoSpace> {
-        match self.core.state.extents.spare.first() {
-            Some(&extent) if fills_a_segment(&entry) => self.place(group, entry, extent),
-            _ => self.try_record(Record::Append { group, entry }),
+        assert!(entry.span().is_none_or(|span| span.is_valid()));
+        let needed: Segments = self.segments_needed(entry.key, &entry.op).collect();
+        if !needed.is_empty() || matches!(entry.op, Op::Mask(_)) {
+            self.check_room(entry.key, needed.len())?;
         }
+        let extents = &self.core.state.extents;
+        if fills_a_segment(&entry.op)
+            && (!needed.is_empty() || extents.can_borrow())
+            && let Some(extent) = extents.first_clean()
+        {
+            return Ok(self.place(group, entry, extent));
+        }
+        let grants = self.grant(needed);
+        Ok(self.record(Record::Append { group, entry, grants }))
     }
 
     /// Discards the entries after `sequence`.
@@ -90,9 +102,12 @@ impl Store {
         }
     }
 
-    /// Sets a version outside the log. [`Position::ZERO`] frees the chunk; any other allocates it.
+    /// Sets a version outside the log. [`Position::ZERO`] frees the chunk; any other creates it.
     pub fn set_version(&mut self, key: ChunkKey, version: Position) -> Result<Ticket, NoSpace> {
-        self.try_record(Record::SetVersion { key, version })
+        if version != Position::ZERO {
+            self.check_room(key, 0)?;
+        }
+        Ok(self.record(Record::SetVersion { key, version }))
     }
 
     /// Overwrites blocks of an allocated chunk outside the log, leaving its version. A hole makes
@@ -101,24 +116,28 @@ impl Store {
     /// While the chunk is unsynced and its group's copy is not complete, the bytes bypass the
     /// journal. A crash may then leave them damaged and the chunk unsynced, whatever version it was
     /// given since, unless the copy was durably declared complete.
-    pub fn patch(&mut self, key: ChunkKey, blocks: Blocks) -> Ticket {
+    pub fn patch(&mut self, key: ChunkKey, blocks: Blocks) -> Result<Ticket, NoSpace> {
         assert!(blocks.span().is_valid());
+        // Piece by piece, since blocks that leave a whole segment uniform may not do so in parts.
+        let pieces = blocks.span().blocks().step_by(MOST_BLOCKS.into()).map(|first| {
+            blocks.slice(Span { first, count: MOST_BLOCKS.min(blocks.span().blocks().end - first) })
+        });
+        let needed = pieces.clone().map(|piece| self.segments_needed_to_patch(key, &piece).count());
+        if needed.sum::<usize>() > self.core.state.extents.available() as usize {
+            return Err(NoSpace);
+        }
         let log = self.log(key.group(self.group_bits()));
         let is_direct = self.version(key) == Position::UNSYNCED
             && log.is_none_or(|log| log.state != CopyState::Complete);
-        let Blocks { first, sums, mut data } = blocks;
-        for (sums, first) in
-            sums.chunks(MOST_BLOCKS.into()).zip((first..).step_by(MOST_BLOCKS.into()))
-        {
-            let len = sums.iter().filter(|sum| sum.has_bytes()).count() * BLOCK_SIZE;
-            let blocks = Blocks { first, sums: sums.into(), data: data.split_to(len) };
+        for blocks in pieces {
+            let grants = self.grant(self.segments_needed_to_patch(key, &blocks).collect());
             if is_direct {
-                self.patch_directly(key, blocks);
+                self.patch_directly(key, blocks, grants);
             } else {
-                self.record(Record::Patch { key, blocks });
+                self.record(Record::Patch { key, blocks, grants });
             }
         }
-        self.core.journal.last()
+        Ok(self.core.journal.last())
     }
 
     /// Frees up to `most` chunks of these volumes, and says how many it freed.
@@ -140,16 +159,8 @@ impl Store {
         self.record(Record::Sync)
     }
 
-    pub(crate) fn record(&mut self, record: Record) -> Ticket {
-        self.try_record(record).expect("it needs no slot")
-    }
-
-    fn try_record(&mut self, mut record: Record) -> Result<Ticket, NoSpace> {
-        match self.core.state.check(&record) {
-            Ok(()) => {}
-            Err(Refusal::NoSpace) => return Err(NoSpace),
-            Err(Refusal::Invalid) => panic!("the caller has checked {record:?}"),
-        }
+    pub(crate) fn record(&mut self, mut record: Record) -> Ticket {
+        assert!(self.core.state.accepts(&record), "the caller has checked {record:?}");
         if let Some((_, blocks)) = record.payload() {
             blocks.data = self.arena.copy(&blocks.data);
         }
@@ -159,20 +170,33 @@ impl Store {
             self.changed = ticket;
         }
         self.core.state.apply(record);
-        Ok(ticket)
+        ticket
+    }
+
+    /// Whether the chunk may exist, and take so many more segments.
+    fn check_room(&self, key: ChunkKey, segments: usize) -> Result<(), NoSpace> {
+        let state = &self.core.state;
+        let may_exist =
+            state.index.count() < self.capacity_segments() || self.version(key) != Position::ZERO;
+        (may_exist && segments <= state.extents.available() as usize).then_some(()).ok_or(NoSpace)
+    }
+
+    fn grant(&mut self, segments: Segments) -> Grants {
+        let extents = self.core.state.extents.choose(segments.len());
+        segments.into_iter().zip(extents).collect()
     }
 
     /// The bytes are not copied, as they are held only until the entry is committed.
-    fn place(&mut self, group: GroupId, entry: Entry, extent: Extent) -> Result<Ticket, NoSpace> {
+    fn place(&mut self, group: GroupId, entry: Entry, extent: Extent) -> Ticket {
         let Op::Write(blocks) = &entry.op else { unreachable!("it fills a segment") };
         let (name, data) = (name_of(&entry), blocks.data.clone());
-        let ticket = self.try_record(Record::Place { group, entry, extent })?;
+        let ticket = self.record(Record::Place { group, entry, extent });
         self.placing.push(ticket, name, extent, data);
-        Ok(ticket)
+        ticket
     }
 
-    fn patch_directly(&mut self, key: ChunkKey, blocks: Blocks) {
-        let ticket = self.record(Record::Direct { key, blocks: blocks.clone() });
+    fn patch_directly(&mut self, key: ChunkKey, blocks: Blocks, grants: Grants) {
+        let ticket = self.record(Record::Direct { key, blocks: blocks.clone(), grants });
         self.core.state.unjournalled += blocks.data.len() as u64 / BLOCK;
         let generation = self.core.state.dirty.open_number();
         let order = Order { ticket, generation, fence: self.reads.fence() };

@@ -30,15 +30,12 @@ impl Store {
 
     /// Verifies the roots and the image on the disk, and rewrites whatever is damaged.
     pub fn scrub_metadata(&mut self) {
-        match &mut self.scrub {
-            Some(scrub) => scrub.renew(&self.checkpoints),
-            None => self.scrub = Some(Scrub::new(&self.checkpoints)),
-        }
+        self.scrub = Some(Scrub::new(&self.checkpoints, self.scrub.as_ref()));
     }
 
     /// What a finished [`Store::scrub_metadata`] found.
     pub fn poll_scrub(&mut self) -> Option<Scrubbed> {
-        let found = self.scrub.as_ref()?.result(&self.core, self.is_faulty)?;
+        let found = self.scrub.as_ref()?.result(self.is_faulty)?;
         self.scrub = None;
         Some(found)
     }
@@ -60,6 +57,7 @@ impl Store {
     pub fn handle_io(&mut self, id: IoId, result: IoResult) {
         let purpose = self.core.ops.complete(id);
         let bytes = match result {
+            _ if matches!(purpose, Purpose::Discard) => return self.handle_discarded(result.err()),
             Ok(bytes) => bytes,
             Err(_) if purpose.is_read() => {
                 self.core.ops.stats.read_errors += 1;
@@ -75,14 +73,13 @@ impl Store {
             Purpose::ReadData(read, piece) => {
                 self.reads.handle_data(read, piece, bytes, &mut core.ops)
             }
-            Purpose::ReadPage(read, page) => {
-                self.reads.handle_page(read, page, &bytes, &mut core.cache)
-            }
+            Purpose::ReadPage(read, offset) => self.reads.handle_page(read, offset, &bytes, core),
             // What the disk says of its writes can no longer be believed.
             _ if self.is_faulty => {}
             Purpose::Journal(position) => self.handle_journalled(position),
             Purpose::Place(ticket) => self.placing.handle_written(ticket, core),
             Purpose::Direct(first) => self.direct.handle_written(first, core),
+            Purpose::Reclaim(segment, extent) => self.handle_thinned_page(segment, extent, &bytes),
             Purpose::Scrub => {
                 self.scrub.as_mut().expect("it is reading").handle_read(&bytes, &self.checkpoints);
             }
@@ -101,10 +98,11 @@ impl Store {
         core.journal.pump(outside, &mut core.ops);
         placing.pump(core);
         direct.pump(core, reads, checkpoints.draining());
-        if let Some(scrub) = scrub {
+        let mut outcome = checkpoints.pump(core, reads, direct);
+        if let Some(scrub) = scrub.as_mut().filter(|_| outcome.is_ok()) {
             scrub.pump(core, checkpoints);
+            outcome = checkpoints.pump(core, reads, direct);
         }
-        let outcome = checkpoints.pump(core, reads, direct);
         // The checkpoint may have made room, or sealed a batch.
         core.journal.pump(outside, &mut core.ops);
         if outcome.is_err() || core.journal.is_jammed() {

@@ -6,22 +6,24 @@ mod drive;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, VolumeId};
-use ballast_wire::{Mark, Position};
+use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, GroupId, Incarnation, VolumeId};
+use ballast_wire::{Blocks, Mark, Op, Position};
 
 use crate::arena::Arena;
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
 use crate::direct::Direct;
+use crate::index::Mapping;
 use crate::journal::Journal;
-use crate::layout::{BLOCK, Layout, Place};
+use crate::layout::{BLOCK, Extent, Layout};
 use crate::ops::Ops;
 use crate::place::Placing;
 use crate::read::Reads;
+use crate::reclaim::Reclaim;
 use crate::scrub::Scrub;
 use crate::state::State;
 use crate::sums::Sums;
-use crate::{Label, Log, Stats, Ticket};
+use crate::{Label, Log, Segment, Stats, Ticket};
 
 /// What reads, patches, checkpoints and scrubs all work on.
 pub(crate) struct Core {
@@ -31,17 +33,19 @@ pub(crate) struct Core {
     pub cache: Cache,
     pub journal: Journal,
     pub ops: Ops,
-    pub most_loose_sums: usize,
+    pub max_loose_sums: usize,
 }
 
 impl Core {
-    pub fn offset_of(&self, place: Place) -> u64 {
-        self.layout.offset_of(place, self.state.extents.of(place.segment()))
+    /// No page from this extent on has any checksum that matters.
+    pub fn sums_end(&self) -> Extent {
+        let last = Extent(self.state.extents.high_water().0.saturating_sub(1));
+        Extent(self.layout.extents_of(self.layout.page_of(last)).fold(0, |_, at| at.0 + 1))
     }
 
     /// Advances as work for checkpoints piles up, in blocks of the journal or their like.
     pub fn clock(&self) -> u64 {
-        self.journal.end() + self.state.unjournalled / 2
+        self.journal.end() / BLOCK + self.state.unjournalled / 2
     }
 }
 
@@ -52,6 +56,7 @@ pub struct Store {
     pub(crate) placing: Placing,
     pub(crate) direct: Direct,
     pub(crate) scrub: Option<Scrub>,
+    pub(crate) reclaim: Reclaim,
     /// For data, which lives until its checkpoint.
     pub(crate) arena: Arena,
     /// The last record that changed anything.
@@ -103,16 +108,53 @@ impl Store {
         self.found
     }
 
-    pub fn capacity_chunks(&self) -> u32 {
-        self.core.layout.slots
+    /// How many segments the disk can store. It can hold as many chunks, too.
+    pub fn capacity_segments(&self) -> u32 {
+        self.core.layout.shape.capacity()
     }
 
-    /// Not counting those reserved by entries in tails.
-    pub fn free_chunks(&self) -> u32 {
-        self.core.state.index.available()
+    /// Those that are stored, or that entries in tails will need.
+    pub fn used_segments(&self) -> u32 {
+        self.core.state.extents.used().min(self.capacity_segments())
     }
 
-    /// The part of the backlog that is patches on their way to their slots.
+    /// How many more can be stored, each in a chunk of its own.
+    pub fn free_segments(&self) -> u32 {
+        let chunks = self.capacity_segments().saturating_sub(self.core.state.index.count());
+        self.core.state.extents.available().min(chunks)
+    }
+
+    /// The segments of the chunk for which an entry would take new space.
+    pub fn segments_needed(&self, key: ChunkKey, op: &Op) -> impl Iterator<Item = u8> {
+        self.core.state.lacking(key, op.stored_segments())
+    }
+
+    /// The same for [`Store::patch`].
+    pub fn segments_needed_to_patch(
+        &self,
+        key: ChunkKey,
+        blocks: &Blocks,
+    ) -> impl Iterator<Item = u8> {
+        self.core.state.lacking_for_patch(key, blocks)
+    }
+
+    /// What each segment of the chunk holds. This takes no I/O.
+    pub fn segments(&self, key: ChunkKey) -> [Segment; CHUNK_SEGMENTS] {
+        self.core.state.index.get(key).segments.map(|mapping| match mapping {
+            Mapping::Absent => Segment::Absent,
+            Mapping::Zeroed => Segment::Zeroed,
+            Mapping::Stored(_) => Segment::Stored,
+        })
+    }
+
+    /// The layers that exist of the chunk at this place in its volume, lowest first.
+    pub fn layers(&self, key: ChunkKey) -> impl Iterator<Item = ChunkKey> {
+        let first = ChunkKey::new(key.volume, key.index);
+        let keys = self.core.state.index.in_group(key.group(self.group_bits()), first);
+        keys.map(|(key, _)| key).take_while(move |&key| ChunkKey { layer: 0, ..key } == first)
+    }
+
+    /// The part of the backlog that is patches on their way to their extents.
     pub fn unwritten_patches(&self) -> usize {
         self.direct.backlog()
     }
@@ -122,7 +164,7 @@ impl Store {
     pub fn backlog(&self) -> usize {
         // Trims fill generations without filling the journal, which otherwise holds them to four.
         let surplus = self.checkpoints.closed().saturating_sub(4);
-        let generation = (self.core.layout.generation_blocks() * BLOCK) as usize;
+        let generation = self.core.layout.shape.generation_bytes() as usize;
         self.core.journal.backlog()
             + self.placing.backlog()
             + self.direct.backlog()
@@ -131,13 +173,13 @@ impl Store {
 
     /// How many bytes of data all tails together should hold.
     pub fn tail_budget(&self) -> usize {
-        (self.core.layout.tail_blocks() * BLOCK) as usize
+        self.core.layout.shape.tail_bytes() as usize
     }
 
     /// How many they may hold: enough for every group to have one entry beyond the budget. The
     /// caller keeps within it, or checkpoints do not fit and the store becomes faulty.
     pub fn tail_limit(&self) -> usize {
-        (self.core.layout.most_tail_blocks() * BLOCK) as usize
+        self.core.layout.shape.max_tail_bytes() as usize
     }
 
     /// How many bytes of data all tails together do hold, with a little added for each entry.
@@ -181,11 +223,11 @@ impl Store {
         group: GroupId,
         after: Option<ChunkKey>,
     ) -> impl Iterator<Item = (ChunkKey, Position)> {
-        let index = &self.core.state.index;
-        index.in_group(group, after).map(|(key, slot)| (key, index.get(slot).version))
+        let chunks = self.core.state.index.in_group(group, after.unwrap_or_default());
+        chunks.skip_while(move |(key, _)| Some(*key) == after)
     }
 
-    /// Whether patches to the group are on their way to their slots. To declare it complete now
+    /// Whether patches to the group are on their way to their extents. To declare it complete now
     /// would hold up every later ticket until they are there.
     pub fn is_patching(&self, group: GroupId) -> bool {
         self.direct.newest_in(group, self.group_bits()).is_some()

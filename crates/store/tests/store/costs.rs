@@ -1,9 +1,14 @@
 //! What the store asks of its disk, and when.
 
+use std::collections::BTreeMap;
+
 use ballast_map::{CHUNK_SIZE, ChunkKey, GroupId, Span};
 use ballast_store::device::{IoClass, IoOp};
+use ballast_store::testing::SimDisk;
 use ballast_store::{Config, Want};
 use ballast_wire::{Checksum, CopyState, Op, Position, Requests};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::rig::{GROUP, KEY, Rig, blocks};
 
@@ -34,15 +39,15 @@ fn a_commit_or_an_idle_checkpoint_writes_nothing() {
 }
 
 #[test]
-fn a_hot_block_goes_to_its_slot_once() {
+fn a_hot_block_goes_to_its_extent_once() {
     let mut rig = roomy();
     (0..100).for_each(|tag| drop(rig.write(KEY, Span::block(0), tag)));
     let before = rig.store.stats().writes;
     rig.store.checkpoint();
     rig.submit();
     rig.checkpoint();
-    // The block, the image and two roots.
-    assert_eq!(rig.store.stats().writes - before, 4);
+    // The block, the image, the logs and two roots.
+    assert_eq!(rig.store.stats().writes - before, 5);
 }
 
 #[test]
@@ -51,7 +56,7 @@ fn a_rebuilt_chunk_is_written_once() {
     rig.store.set_state(GROUP, CopyState::Incomplete);
     rig.store.set_version(KEY, Position::UNSYNCED).unwrap();
     let whole = blocks(KEY, Span::WHOLE, 1);
-    rig.store.patch(KEY, whole.clone());
+    rig.store.patch(KEY, whole.clone()).unwrap();
     assert!(rig.store.backlog() >= CHUNK_SIZE as usize && rig.store.is_patching(GROUP));
     rig.store.set_version(KEY, Position { sequence: 1, ..Position::ZERO }).unwrap();
     rig.store.set_state(GROUP, CopyState::Complete);
@@ -118,24 +123,69 @@ fn a_large_group_is_removed_in_steps_and_is_incomplete_meanwhile() {
     assert!(!rig.store.remove_gradually(GROUP, 3));
     assert_eq!(rig.store.log(GROUP).unwrap().state, CopyState::Incomplete);
     assert!(rig.store.remove_gradually(GROUP, 3) && rig.store.log(GROUP).is_none());
-    assert_eq!(rig.store.free_chunks(), rig.store.capacity_chunks());
+    assert_eq!(rig.store.free_segments(), rig.store.capacity_segments());
 }
 
 #[test]
-fn a_freed_slot_is_free_at_once_and_shows_nothing_of_its_last_tenant() {
+fn a_freed_extent_is_free_at_once_and_shows_nothing_of_its_last_tenant() {
     let mut rig = Rig::tiny();
     let key = |index| ChunkKey { index, ..KEY };
-    let capacity = rig.store.capacity_chunks();
+    let capacity = rig.store.capacity_segments();
     (0..capacity).for_each(|index| drop(rig.write(key(index), Span { first: 0, count: 40 }, 1)));
     rig.checkpoint();
     assert!(rig.store.set_version(key(capacity), Position::UNSYNCED).is_err());
 
     rig.apply(KEY, Op::Zero(Span::WHOLE));
-    assert_eq!(rig.store.free_chunks(), 1);
+    assert_eq!(rig.store.free_segments(), 1);
     rig.write(key(capacity), Span::block(1000), 2);
     for _ in 0..2 {
         let found = rig.read(key(capacity), Span { first: 0, count: 40 }, Want::Data);
         assert!(found.sums.iter().all(|sum| *sum == Checksum::HOLE) && found.data.is_empty());
         rig.checkpoint();
     }
+}
+
+#[test]
+fn a_lone_write_is_journalled_with_one_sector_more() {
+    let mut rig =
+        Rig::on(SimDisk::with_sectors(1 << 30, 512), Config::for_disk(1 << 30)).with_group();
+    rig.apply(KEY, Op::Write(blocks(KEY, Span::block(0), 1)));
+    assert_eq!(rig.store.poll_io().unwrap().op.bytes(), 4096 + 512);
+}
+
+#[test]
+fn no_checkpoint_writes_the_whole_of_a_large_index_and_any_may_be_the_last() {
+    let config = Config { journal_bytes: 1 << 20, ..Config::for_disk(64 << 30) };
+    let mut rig = Rig::format(64 << 30, config).with_group();
+    let (mut rng, mut versions) = (StdRng::seed_from_u64(1), BTreeMap::new());
+    for sequence in 1..1200 {
+        let (before, count) =
+            (rig.store.stats().bytes_written, if sequence < 300 { 200 } else { 20 });
+        // Some of the changes come while the checkpoint is being written.
+        rig.store.checkpoint();
+        for _ in 0..count {
+            let key = ChunkKey { index: rng.random_range(0..100_000) * 99, ..KEY };
+            let known = versions.range(key..).next().map_or(key, |(key, _)| *key);
+            if rng.random_bool(0.1) {
+                rig.store.set_version(known, Position::ZERO).unwrap();
+                versions.remove(&known);
+            } else {
+                let version = Position { sequence, ..Position::ZERO };
+                rig.store.set_version(key, version).unwrap();
+                versions.insert(key, version);
+            }
+            rig.submit();
+        }
+        if sequence % 250 == 0 {
+            rig.store.split(rig.store.group_bits() + 1);
+        }
+        rig.settle();
+        assert!(rig.store.stats().bytes_written - before < 80 << 10);
+        if sequence % 37 == 0 {
+            rig = rig.after_power_cut(sequence);
+            let groups = rig.store.groups().flat_map(|group| rig.store.chunks(group, None));
+            assert!(!rig.store.was_damaged() && groups.collect::<BTreeMap<_, _>>() == versions);
+        }
+    }
+    assert!(versions.len() > 30_000);
 }

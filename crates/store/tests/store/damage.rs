@@ -39,8 +39,8 @@ fn watch(rig: &mut Rig, class: IoClass, lost: usize) -> Vec<u64> {
     offsets
 }
 
-/// Writes one block, and returns where its checkpoint puts the data, page, image and both roots.
-fn write_through(rig: &mut Rig, tag: u64, lost: usize) -> [u64; 5] {
+/// Writes one block, and returns where its checkpoint puts the data, page, image, logs and roots.
+fn write_through(rig: &mut Rig, tag: u64, lost: usize) -> [u64; 6] {
     rig.write(KEY, ONE, tag);
     rig.store.checkpoint();
     watch(rig, IoClass::Apply, lost).try_into().unwrap()
@@ -69,7 +69,7 @@ fn a_flipped_block_reads_damaged_until_it_is_patched() {
     assert!(found.verify(KEY));
     assert_eq!(sum(&mut rig, ONE, Want::Verified), Checksum::DAMAGED);
 
-    rig.store.patch(KEY, written.slice(ONE));
+    rig.store.patch(KEY, written.slice(ONE)).unwrap();
     rig.settle();
     assert_eq!(rig.after_power_cut(0).read(KEY, written.span(), Want::Data), written);
 }
@@ -98,7 +98,7 @@ fn a_damaged_page_is_no_hole_and_heals_block_by_block() {
     let mut rig = rig.after_power_cut(1);
     rig.disk.write(page, &[0; 4096]).unwrap();
     let written = rig.write(KEY, Span::block(4), 2);
-    rig.store.patch(KEY, ballast_wire::Blocks::filled(Span::block(6), Checksum::HOLE));
+    rig.store.patch(KEY, ballast_wire::Blocks::filled(Span::block(6), Checksum::HOLE)).unwrap();
     rig.checkpoint();
     let found = rig.after_power_cut(0).read(KEY, Span { first: 4, count: 3 }, Want::Verified);
     assert_eq!(found.sums[..], [written.sums[0], Checksum::DAMAGED, Checksum::HOLE]);
@@ -141,17 +141,21 @@ fn a_damaged_extent_in_a_tail_is_damage() {
 
 #[test]
 fn a_damaged_image_keeps_the_data_but_trusts_none_of_it() {
-    let mut rig = rig_with_pages();
+    let config = Config { loose_checksums: 0, ..Config::for_disk(1 << 30) };
+    let mut rig = Rig::format(1 << 30, config).with_group();
     write_through(&mut rig, 1, 0);
-    rig.write(ChunkKey { index: 1, ..KEY }, ONE, 2);
+    // So many that the image has several frames, and the damaged one is neither end.
+    for index in 1..3000 {
+        rig.store.set_version(ChunkKey { index, ..KEY }, Position::UNSYNCED).unwrap();
+    }
     rig.store.checkpoint();
-    let image = watch(&mut rig, IoClass::Apply, 0)[2];
+    let image = *watch(&mut rig, IoClass::Apply, 0).iter().nth_back(4).unwrap();
     rig.disk.flip_bit(image + 60, 0);
 
     let mut rig = rig.after_power_cut(0).after_power_cut(0);
     assert!(rig.store.was_damaged());
     assert_eq!(rig.store.log(GROUP).unwrap().state, CopyState::Incomplete);
-    assert_eq!(rig.store.chunks(GROUP, None).collect::<Vec<_>>(), [(KEY, Position::UNSYNCED)]);
+    assert_eq!(rig.store.chunks(GROUP, None).next(), Some((KEY, Position::UNSYNCED)));
     assert_eq!(rig.read(KEY, ONE, Want::Data), blocks(KEY, ONE, 1));
 }
 
@@ -182,7 +186,7 @@ fn a_copy_is_suspect_from_any_lost_record_until_it_is_completed() {
 #[test]
 fn scrub_counts_and_rewrites_damaged_metadata() {
     let mut rig = rig_with_pages();
-    let [_, _, image, root, _] = write_through(&mut rig, 1, 0);
+    let [_, _, image, _, root, _] = write_through(&mut rig, 1, 0);
     assert_eq!(scrub(&mut rig), Scrubbed { checked: 3, repaired: 0 });
     rig.disk.flip_bit(image + 60, 0);
     rig.disk.flip_bit(root + 2000, 0);
@@ -238,8 +242,8 @@ fn no_single_unreadable_sector_keeps_the_store_from_opening() {
     for offset in rig.disk.written() {
         let mut disk = rig.disk.clone();
         disk.spoil_sector(offset);
-        let found = sum(&mut Rig::open(disk, rig.config.clone()), ONE, Want::Data);
-        assert!(found.has_bytes() || found == Checksum::DAMAGED || offset < 4 << 20);
+        let mut rig = Rig::open(disk, rig.config.clone());
+        assert!(sum(&mut rig, ONE, Want::Data) != Checksum::HOLE || rig.store.was_damaged());
     }
 }
 
@@ -274,7 +278,7 @@ fn an_unreadable_sector_of_data_costs_one_block() {
     let found = rig.read(KEY, written.span(), Want::Data);
     assert!(found.sums == expected && found.verify(KEY));
 
-    rig.store.patch(KEY, written.slice(ONE));
+    rig.store.patch(KEY, written.slice(ONE)).unwrap();
     rig.checkpoint();
     assert_eq!(rig.read(KEY, written.span(), Want::Verified).sums, written.sums);
 }
@@ -283,6 +287,11 @@ fn an_unreadable_sector_of_data_costs_one_block() {
 fn an_unreadable_page_of_a_busy_chunk_does_not_stop_the_folding_of_others() {
     let mut rig = rig_with_pages();
     let [_, page, ..] = write_through(&mut rig, 1, 0);
+    // The rest of the page's extents, so that the other chunk's checksums go in another.
+    (1..8).for_each(|segment| drop(rig.write(KEY, Span::block(segment * 64), 1)));
+    rig.checkpoint();
+    let page =
+        rig.disk.written().into_iter().filter(|at| *at > page).min().expect("its other side");
     rig.disk.spoil_sector(page);
     let mut rig = rig.after_power_cut(0);
     for tag in 2..6 {
@@ -290,7 +299,7 @@ fn an_unreadable_page_of_a_busy_chunk_does_not_stop_the_folding_of_others() {
         let other = ChunkKey { index: 1, ..KEY };
         let folded = rig.write(other, Span::block(600), tag).sums[0].0.to_le_bytes();
         rig.checkpoint();
-        let is_page = |at| rig.disk.clone().read(at, 4096).is_ok_and(|it| it[704..712] == folded);
+        let is_page = |at| rig.disk.clone().read(at, 4096).is_ok_and(|it| it[192..200] == folded);
         assert!(rig.disk.written().into_iter().any(is_page), "write {tag}");
     }
 }

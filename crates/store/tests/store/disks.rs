@@ -37,7 +37,7 @@ fn formatting_writes_two_blocks_and_buries_the_old_store() {
     Store::format(&mut rig.disk, LABEL, &rig.config).unwrap();
     let store = rig.after_power_cut(0).store;
     assert!(store.groups().next().is_none() && !store.was_damaged());
-    assert_eq!(store.free_chunks(), store.capacity_chunks());
+    assert_eq!(store.free_segments(), store.capacity_segments());
 }
 
 #[test]
@@ -56,6 +56,12 @@ fn an_unknown_version_is_told_from_a_damaged_label() {
     disk.write(0, &sector.repeat(8)).unwrap();
     assert!(matches!(open(&mut disk), OpenError::UnknownVersion(9)));
     assert!(matches!(Store::inspect(&mut disk), Err(OpenError::UnknownVersion(9))));
+
+    sector[8] = 2;
+    let seal = checksum(CrcAlgorithm::Crc64Nvme, &sector[..504]);
+    sector[504..].copy_from_slice(&seal.to_le_bytes());
+    disk.write(0, &sector.repeat(8)).unwrap();
+    assert!(open(&mut disk).to_string().contains("format 2, which an older Ballast made"));
 }
 
 #[test]

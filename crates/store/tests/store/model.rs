@@ -9,7 +9,7 @@ use ballast_wire::{Blocks, Checksum, CopyState, Entry, Op, Position};
 
 use crate::rig::Rig;
 
-/// The blocks that workloads use. They are two segments, one in each of a chunk's checksum pages.
+/// The blocks that workloads use. They are two segments.
 pub const WINDOW: Span = Span { first: 448, count: 128 };
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -64,12 +64,22 @@ impl Model {
         span.blocks().map(|at| chunk.map_or(Checksum::HOLE, |chunk| chunk.sum(at))).collect()
     }
 
-    /// The chunks that have a slot, or that an entry in a tail will need one for.
-    pub fn claims(&self) -> BTreeSet<ChunkKey> {
+    /// The segments whose blocks differ from each other, or have bytes, and so must take space.
+    pub fn mixed_segments(&self) -> BTreeSet<(ChunkKey, u8)> {
+        let segments =
+            self.chunks.keys().flat_map(|&key| WINDOW.segments().map(move |it| (key, it)));
+        let is_mixed = |&(key, (_, span)): &(ChunkKey, (u8, Span))| {
+            let sums = self.sums(key, span);
+            !sums[0].is_blank() || sums.iter().any(|sum| *sum != sums[0])
+        };
+        segments.filter(is_mixed).map(|(key, (segment, _))| (key, segment)).collect()
+    }
+
+    /// The most segments that the entries in tails can have set aside.
+    pub fn claims(&self) -> usize {
         let entries = self.logs.values().flat_map(|log| &log.tail);
-        let written =
-            entries.filter(|entry| matches!(entry.op, Op::Write(_))).map(|entry| entry.key);
-        written.chain(self.chunks.keys().copied()).collect()
+        let storing = entries.filter(|entry| matches!(entry.op, Op::Write(_) | Op::Mask(_)));
+        storing.flat_map(Entry::span).map(|span| span.segments().count()).sum()
     }
 
     pub fn set_version(&mut self, key: ChunkKey, version: Position) {
@@ -99,6 +109,9 @@ impl Model {
             match entry.op {
                 Op::Write(blocks) => self.put(entry.key, &blocks, false),
                 Op::Zero(span) => self.put(entry.key, &Blocks::filled(span, Checksum::HOLE), false),
+                Op::Mask(span) => {
+                    self.put(entry.key, &Blocks::filled(span, Checksum::ZEROED), false)
+                }
                 Op::Noop => {}
             }
         }

@@ -59,6 +59,9 @@ fn again_and_again() {
                 true => disk.power_cut(run.rng.random()),
                 false => disk.kill(|_| run.rng.random()),
             }
+            if run.rng.random_bool(0.03) {
+                disk.grow(run.rng.random_range(0..5 << 20) / 4096 * 4096);
+            }
             while run.rng.random_bool(0.4) {
                 let mut dying = Dying { disk: &mut disk, flushes: run.rng.random_range(0..5) };
                 drop(Store::open(&mut dying, &run.rig.config));
@@ -84,6 +87,22 @@ fn a_long_run_ends_with_everything_durable() {
     });
 }
 
+#[test]
+fn in_the_end_only_segments_that_need_space_have_any() {
+    for_seeds(200, |seed| {
+        let mut run = Workload::new(seed);
+        run.steps(1000);
+        for group in run.rig.store.groups().collect::<Vec<_>>() {
+            run.rig.store.commit(group, u64::MAX);
+            run.model.commit(group, u64::MAX);
+        }
+        run.rig.settle();
+        run.rig.reclaim();
+        let (store, needed) = (&run.rig.store, run.model.mixed_segments().len() as u32);
+        assert_eq!(store.used_segments(), needed.min(store.capacity_segments()), "seed {seed}");
+    });
+}
+
 /// A disk whose power is cut during recovery, after so many flushes.
 struct Dying<'a> {
     disk: &'a mut SimDisk,
@@ -93,6 +112,10 @@ struct Dying<'a> {
 impl Device for Dying<'_> {
     fn size(&self) -> u64 {
         self.disk.size()
+    }
+
+    fn sector_size(&self) -> usize {
+        self.disk.sector_size()
     }
 
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes> {

@@ -28,7 +28,11 @@ pub struct Rig {
 
 impl Rig {
     pub fn format(size: u64, config: Config) -> Self {
-        let mut disk = SimDisk::new(size);
+        Self::on(SimDisk::new(size), config)
+    }
+
+    /// Formats the disk.
+    pub fn on(mut disk: SimDisk, config: Config) -> Self {
         Store::format(&mut disk, LABEL, &config).unwrap();
         Self::open(disk, config)
     }
@@ -78,6 +82,16 @@ impl Rig {
     pub fn checkpoint(&mut self) {
         self.store.checkpoint();
         self.settle();
+    }
+
+    /// Runs until all space that can be given back has been.
+    pub fn reclaim(&mut self) {
+        for _ in 0..2 {
+            while self.store.reclaim() {
+                self.settle();
+            }
+            self.checkpoint();
+        }
     }
 
     pub fn next_entry(&self, group: GroupId, key: ChunkKey, op: Op) -> Entry {

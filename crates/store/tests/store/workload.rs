@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use ballast_map::{ChunkKey, Epoch, GatewayId, GroupId, Incarnation, Span, VolumeId, VolumeSet};
 use ballast_store::device::IoId;
-use ballast_store::{Config, Log, ReadId, Ticket, Want};
+use ballast_store::testing::SimDisk;
+use ballast_store::{Config, Log, ReadId, Segment, Ticket, Want};
 use ballast_wire::{Blocks, Checksum, CopyState, Op, Position, RequestId, Requests};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::model::{Model, WINDOW};
-use crate::rig::{DISK_SIZE, Rig, blocks};
+use crate::rig::{Rig, blocks};
 
 pub struct Workload {
     pub rig: Rig,
@@ -33,7 +34,11 @@ impl Workload {
     pub fn new(seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let loose_checksums = *[0, 24, 1000].choose(&mut rng).unwrap();
-        let rig = Rig::format(DISK_SIZE, Config { loose_checksums, ..Config::tiny() });
+        let config = Config { loose_checksums, ..Config::tiny() };
+        // Fewer than the sixteen that the workload uses.
+        let size = config.disk_bytes_for(*[5, 12].choose(&mut rng).unwrap());
+        let sector_size = *[512, 4096].choose(&mut rng).unwrap();
+        let rig = Rig::on(SimDisk::with_sectors(size, sector_size), config);
         let disk_speed = *[0.3, 0.55, 0.7, 0.85].choose(&mut rng).unwrap();
         let (model, reads) = (Model::default(), BTreeMap::new());
         let history = [(None, model.clone())].into();
@@ -92,7 +97,10 @@ impl Workload {
     fn check(&mut self) {
         let store = &mut self.rig.store;
         assert!(!store.is_faulty());
-        assert_eq!(store.free_chunks(), store.capacity_chunks() - self.model.claims().len() as u32);
+        let segments = self.model.chunks.keys().flat_map(|&key| store.segments(key));
+        let stored = segments.filter(|segment| *segment == Segment::Stored).count();
+        let least = stored.min(store.capacity_segments() as usize);
+        assert!((least..=stored + self.model.claims()).contains(&(store.used_segments() as usize)));
         while let Some((id, blocks)) = store.poll_read() {
             let (key, want, expected) = self.reads.remove(&id).unwrap();
             assert_eq!(blocks.sums.len(), expected.len());
@@ -132,7 +140,7 @@ impl Workload {
                 tail.retain(|entry| entry.position.sequence <= sequence);
                 Some(self.rig.store.truncate(group, sequence))
             }
-            67..82 => Some(self.patch(key)),
+            67..82 => self.patch(key),
             82..88 => self.set_version(key),
             _ => self.rare_change(group, key),
         }
@@ -175,6 +183,7 @@ impl Workload {
                 assert!(repaired == 0 || self.is_damage_allowed);
                 store.scrub_metadata();
             }
+            15..19 => _ = store.reclaim(),
             _ => return Some(store.sync()),
         }
         None
@@ -198,11 +207,20 @@ impl Workload {
     fn append(&mut self, group: GroupId, key: ChunkKey) -> Option<Ticket> {
         let op = match self.rng.random_range(0..40) {
             0 => Op::Zero(Span::WHOLE),
-            1..5 => Op::Zero(self.span()),
+            1 => Op::Zero(self.segment()),
+            2 if is_masked(key) => Op::Mask(self.segment()),
+            2..5 if is_masked(key) => Op::Mask(self.span()),
+            2..5 => Op::Zero(self.span()),
             5..7 => Op::Noop,
             _ => Op::Write(blocks(key, self.span(), self.tag())),
         };
-        let fits = !matches!(op, Op::Write(_)) || self.has_room_for(key);
+        let needed = self.rig.store.segments_needed(key, &op).count();
+        let fits = self.has_room_for(key, needed) || needed == 0 && !matches!(op, Op::Mask(_));
+        if let Op::Write(blocks) = &op {
+            let mixed = self.model.mixed_segments();
+            let new = blocks.span().segments().filter(|(at, _)| !mixed.contains(&(key, *at)));
+            assert!(needed <= new.count(), "an overwrite takes no space");
+        }
         let mut entry = self.rig.next_entry(group, key, op);
         let (gateway, number) = (GatewayId { number: key.index, lane: 0 }, self.tag());
         let settled = number.saturating_sub(20);
@@ -213,19 +231,26 @@ impl Workload {
         ticket
     }
 
-    fn patch(&mut self, key: ChunkKey) -> Ticket {
+    fn patch(&mut self, key: ChunkKey) -> Option<Ticket> {
         let mut patch = blocks(key, self.span(), self.tag());
         let mut data = Vec::new();
         for (sum, bytes) in patch.sums.iter_mut().zip(patch.data.chunks(4096)) {
             match self.rng.random_range(0..20) {
+                0 if is_masked(key) => *sum = Checksum::ZEROED,
                 0 | 1 => *sum = Checksum::HOLE,
                 2 => *sum = Checksum::DAMAGED,
                 _ => data.extend_from_slice(bytes),
             }
         }
         let patch = Blocks { data: data.into(), ..patch };
-        self.model.patch(key, &patch);
-        self.rig.store.patch(key, patch)
+        let needed = self.rig.store.segments_needed_to_patch(key, &patch).count();
+        let fits = needed <= self.unused_segments();
+        if fits {
+            self.model.patch(key, &patch);
+        }
+        let ticket = self.rig.store.patch(key, patch).ok();
+        assert_eq!(ticket.is_some(), fits);
+        ticket
     }
 
     fn set_version(&mut self, key: ChunkKey) -> Option<Ticket> {
@@ -234,7 +259,7 @@ impl Workload {
             1..5 => Position::UNSYNCED,
             _ => Position { interval: Epoch(1), sequence: self.tag() },
         };
-        let fits = version == Position::ZERO || self.has_room_for(key);
+        let fits = version == Position::ZERO || self.has_room_for(key, 0);
         let ticket = self.rig.store.set_version(key, version).ok();
         assert_eq!(ticket.is_some(), fits);
         if fits {
@@ -243,19 +268,27 @@ impl Workload {
         ticket
     }
 
-    fn has_room_for(&self, key: ChunkKey) -> bool {
-        let claims = self.model.claims();
-        claims.contains(&key) || claims.len() < self.rig.store.capacity_chunks() as usize
+    fn has_room_for(&self, key: ChunkKey, segments: usize) -> bool {
+        let (chunks, capacity) = (&self.model.chunks, self.rig.store.capacity_segments() as usize);
+        segments <= self.unused_segments() && (chunks.contains_key(&key) || chunks.len() < capacity)
     }
 
-    /// One of eight, which is more than the disk has slots.
+    fn unused_segments(&self) -> usize {
+        (self.rig.store.capacity_segments() - self.rig.store.used_segments()) as usize
+    }
+
+    fn segment(&mut self) -> Span {
+        Span { first: WINDOW.first + 64 * self.rng.random_range(0..2), count: 64 }
+    }
+
+    /// One of eight.
     fn key(&mut self) -> ChunkKey {
         ChunkKey::new(VolumeId(self.rng.random_range(1..3)), self.rng.random_range(0..4))
     }
 
     fn span(&mut self) -> Span {
         if self.rng.random_bool(0.05) {
-            return Span { first: WINDOW.first + 64 * self.rng.random_range(0..2), count: 64 };
+            return self.segment();
         }
         let most = *[1, 1, 1, 1, 1, 3, 3, 3, 8, 64].choose(&mut self.rng).unwrap();
         let count = self.rng.random_range(1..=most);
@@ -273,4 +306,9 @@ impl Workload {
         self.tags += 1;
         self.tags
     }
+}
+
+/// Whether its blocks are zeroed rather than trimmed, as those of an upper layer are.
+fn is_masked(key: ChunkKey) -> bool {
+    key.volume == VolumeId(2)
 }

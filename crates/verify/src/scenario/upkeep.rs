@@ -90,7 +90,8 @@ fn rolling_restart(trial: &Trial) -> Result {
 }
 
 fn full(trial: &Trial) -> Result {
-    const CHUNKS: u64 = 2048;
+    // Each write takes a segment of 256 KiB.
+    const CHUNKS: u64 = 32_768;
     let mut hog = Connection::open(&trial.cluster.create_volume("hog", CHUNKS * CHUNK)?)?;
     let mut write = |chunk: u64| hog.exchange(Command::Write, chunk * CHUNK, &mut [7; BLOCK]);
     let answers = (0..CHUNKS).map(&mut write).collect::<Result<Vec<_>, _>>()?;

@@ -37,7 +37,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         rack: config.rack.clone(),
         address: config.listen,
         disk: store.label().disk,
-        capacity_chunks: store.capacity_chunks(),
+        capacity_segments: store.capacity_segments(),
         mark: store.mark(),
         lineage: Lineage(rand::random()),
         behind_marker: false,

@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, Span, Time};
+use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, Span, Time};
+use ballast_store::Segment;
 use ballast_wire::client::{Outcome, Refusal, Write};
 use ballast_wire::{Checksum, Op, Position, RequestId, Requests};
 
@@ -201,8 +202,7 @@ impl Primary {
         key: ChunkKey,
         write: &Write,
     ) -> Result<Op, Obstacle> {
-        let version = replica.next_version(cx, key);
-        if version == Position::UNSYNCED {
+        if replica.next_version(cx, key) == Position::UNSYNCED {
             replica.distrust(cx);
             return Err(Obstacle::Wait);
         }
@@ -210,9 +210,9 @@ impl Primary {
             Write::Fence => return Ok(Op::Noop),
             Write::Zero(span) => return Ok(Op::Zero(*span)),
             Write::Blocks(blocks) => blocks.clone(),
-            // The ragged end of a trim must not take a slot, least of all in a full cluster.
+            // The ragged end of a trim must not take space, least of all in a full cluster.
             Write::Partial { block, data, .. }
-                if version == Position::ZERO && data.iter().all(|&byte| byte == 0) =>
+                if is_unwritten(cx, replica, key, *block) && data.iter().all(|&byte| byte == 0) =>
             {
                 return Ok(Op::Zero(Span::block(*block)));
             }
@@ -220,11 +220,19 @@ impl Primary {
                 self.admission.merges.merge(cx, replica, key, *block, usize::from(*offset), data)?
             }
         };
-        if version == Position::ZERO {
-            self.find_room(cx, replica, key)?;
-        }
-        Ok(Op::Write(blocks))
+        let op = Op::Write(blocks);
+        self.find_room(cx, replica, key, &op)?;
+        Ok(op)
     }
+}
+
+/// Whether the block is known, without a read, to be a hole once the tail is applied.
+fn is_unwritten(cx: &Context, replica: &Replica, key: ChunkKey, block: u16) -> bool {
+    let mut tail = replica.log(cx).tail.iter();
+    let last = tail.rfind(|entry| entry.touches(key, Span::block(block)));
+    let is_absent =
+        || cx.store.segments(key)[usize::from(block / SEGMENT_BLOCKS)] == Segment::Absent;
+    last.map_or_else(is_absent, |entry| matches!(entry.op, Op::Zero(_)))
 }
 
 fn position_in_tail(cx: &Context, replica: &Replica, id: RequestId) -> Option<Position> {

@@ -85,6 +85,7 @@ fn block_after(entry: &Entry, block: Span) -> Blocks {
     match &entry.op {
         Op::Write(blocks) => blocks.slice(block),
         Op::Zero(_) | Op::Noop => Blocks::filled(block, Checksum::HOLE),
+        Op::Mask(_) => Blocks::filled(block, Checksum::ZEROED),
     }
 }
 

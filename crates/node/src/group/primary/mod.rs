@@ -65,7 +65,7 @@ impl Primary {
             Follow::Report(report) => self.handle_report(cx, replica, from, report),
             Follow::Pulled(entry) => self.handle_pulled(cx, replica, from, entry),
             Follow::Ack(ack) => {
-                cx.space.heard(from, ack.free_chunks);
+                cx.space.heard(from, ack.allowance);
                 if ack.feed == FeedId(0) {
                     self.handle_backup_ack(cx, replica, from, ack);
                 } else {
@@ -73,7 +73,9 @@ impl Primary {
                 }
             }
             Follow::WantCommit => self.handle_want_commit(cx, replica, from),
-            Follow::Reserved { key, granted } => self.admission.rooms.handle(key, from, granted),
+            Follow::Reserved { key, segment, granted } => {
+                self.admission.rooms.handle(key, segment, from, granted)
+            }
             Follow::Stray => self.handle_stray(cx, replica, from),
         }
     }

@@ -13,6 +13,7 @@ use ballast_wire::replica::{Ack, Lead};
 use ballast_wire::{Debt, Entry, Op, Position, RequestId, Stake};
 
 use super::Primary;
+use super::room::new_segments;
 use crate::context::{Context, Receipt};
 use crate::group::Replica;
 
@@ -55,7 +56,8 @@ pub(super) struct InFlight {
     pub position: Position,
     pub receipt: Option<Receipt>,
     pub bytes: usize,
-    pub allocates: bool,
+    /// How many segments it may take on a member's disk.
+    pub new_segments: usize,
     arrived: Time,
 }
 
@@ -197,6 +199,7 @@ impl Primary {
         let position =
             Position { interval: replica.interval, sequence: replica.last(cx).sequence + 1 };
         let previous = replica.next_version(cx, key);
+        let new_segments = new_segments(cx, replica, key, &op).len();
         let entry =
             Entry { position, request: origin.as_ref().map(|origin| origin.id), key, previous, op };
         replica.append(cx, entry.clone())?;
@@ -204,7 +207,7 @@ impl Primary {
             position,
             receipt: origin.as_ref().map(|origin| origin.receipt),
             bytes: entry.data_len(),
-            allocates: entry.data_len() > 0 && previous == Position::ZERO,
+            new_segments,
             arrived: origin.map_or(cx.now, |origin| origin.arrived),
         });
         self.admission.merges.follow(&entry);

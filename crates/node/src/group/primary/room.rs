@@ -1,19 +1,22 @@
-//! Making sure that every member has a slot before a chunk's first write. See [`crate::space`].
+//! Making sure that every member has room before a segment's first write. See [`crate::space`].
 
 use std::collections::BTreeMap;
 
 use arrayvec::ArrayVec;
-use ballast_map::{COPIES, ChunkKey, NodeId, Time};
+use ballast_map::{CHUNK_SEGMENTS, COPIES, ChunkKey, NodeId, Time};
+use ballast_store::Segment;
+use ballast_wire::Op;
 use ballast_wire::replica::Lead;
 
 use super::Primary;
 use super::admit::Obstacle;
 use crate::context::Context;
 use crate::group::Replica;
-use crate::space::{RESERVATION, UNANNOUNCED};
+use crate::space::RESERVATION;
 
+/// By chunk and segment.
 #[derive(Default)]
-pub(super) struct Rooms(BTreeMap<ChunkKey, Reservation>);
+pub(super) struct Rooms(BTreeMap<(ChunkKey, u8), Reservation>);
 
 struct Reservation {
     asked: Time,
@@ -22,8 +25,8 @@ struct Reservation {
 }
 
 impl Rooms {
-    pub fn handle(&mut self, key: ChunkKey, from: NodeId, granted: bool) {
-        if let Some(reservation) = self.0.get_mut(&key) {
+    pub fn handle(&mut self, key: ChunkKey, segment: u8, from: NodeId, granted: bool) {
+        if let Some(reservation) = self.0.get_mut(&(key, segment)) {
             reservation.awaited.retain(|node| *node != from);
             reservation.refused |= !granted;
         }
@@ -36,38 +39,64 @@ impl Rooms {
     }
 }
 
+/// The segments for which a member may need new space, once it has applied the tail.
+pub(super) fn new_segments(
+    cx: &Context,
+    replica: &Replica,
+    key: ChunkKey,
+    op: &Op,
+) -> ArrayVec<u8, CHUNK_SEGMENTS> {
+    let is_new = |&segment: &u8| {
+        let mut tail = replica.log(cx).tail.iter().rev().filter(|entry| entry.key == key);
+        let is_stored = tail.find_map(|entry| entry.op.leaves_stored(segment));
+        !is_stored
+            .unwrap_or_else(|| cx.store.segments(key)[usize::from(segment)] == Segment::Stored)
+    };
+    op.stored_segments().filter(is_new).collect()
+}
+
 impl Primary {
     pub(super) fn find_room(
         &mut self,
         cx: &mut Context,
         replica: &Replica,
         key: ChunkKey,
+        op: &Op,
     ) -> Result<(), Obstacle> {
-        let mut others = replica.other_members(cx);
-        others.extend(self.learners.awaited().map(|stream| stream.node));
-        if self.in_flight.iter().filter(|entry| entry.allocates).count() < UNANNOUNCED
-            && cx.space.spare(&cx.store) > 0
-            && others.iter().all(|node| cx.space.is_roomy(*node))
-        {
+        let segments = new_segments(cx, replica, key, op);
+        if segments.is_empty() {
             return Ok(());
         }
-        if !cx.space.reserve(cx.now, &cx.store, key) {
-            return Err(Obstacle::NoSpace);
+        let mut others = replica.other_members(cx);
+        others.extend(self.learners.awaited().map(|stream| stream.node));
+        let theirs = others.iter().map(|node| cx.space.allowance_on(*node));
+        let allowance = theirs.fold(cx.space.allowance(&cx.store), u32::min);
+        let in_flight: usize = self.in_flight.iter().map(|entry| entry.new_segments).sum();
+        if in_flight + segments.len() <= allowance as usize {
+            return Ok(());
         }
-        let reservation = self.admission.rooms.0.entry(key).or_insert_with(|| {
-            for node in &others {
-                cx.peers.expect(cx.now, *node);
-                replica.lead(cx, *node, Lead::Reserve { key });
+        let mut outcome = Ok(());
+        for &segment in &segments {
+            if !cx.space.reserve(cx.now, &cx.store, key, segment) {
+                return Err(Obstacle::NoSpace);
             }
-            Reservation { asked: cx.now, awaited: others, refused: false }
-        });
-        if reservation.refused {
-            return Err(Obstacle::NoSpace);
+            let reservation = self.admission.rooms.0.entry((key, segment)).or_insert_with(|| {
+                for node in &others {
+                    cx.peers.expect(cx.now, *node);
+                    replica.lead(cx, *node, Lead::Reserve { key, segment });
+                }
+                Reservation { asked: cx.now, awaited: others.clone(), refused: false }
+            });
+            if reservation.refused {
+                return Err(Obstacle::NoSpace);
+            }
+            if !reservation.awaited.is_empty() {
+                outcome = Err(Obstacle::Wait);
+            }
         }
-        if !reservation.awaited.is_empty() {
-            return Err(Obstacle::Wait);
+        if outcome.is_ok() {
+            segments.iter().for_each(|&segment| _ = self.admission.rooms.0.remove(&(key, segment)));
         }
-        self.admission.rooms.0.remove(&key);
-        Ok(())
+        outcome
     }
 }

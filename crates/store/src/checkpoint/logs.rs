@@ -1,0 +1,106 @@
+//! A checkpoint's fourth step: write every log, as the records that would make it.
+//!
+//! Tails go too. That is how a stalled group's entries outlive the journal.
+
+use std::sync::Arc;
+
+use ballast_map::GroupId;
+use serde::{Deserialize, Serialize};
+
+use super::{Cut, Step};
+use crate::claims::Claims;
+use crate::frame::{Builder, Header, Stamp};
+use crate::layout::BLOCK;
+use crate::ops::Purpose;
+use crate::record::Record;
+use crate::{Core, Log, pacing};
+
+/// A frame this long takes no more records.
+const FULL_BYTES: usize = 60 << 10;
+
+/// What the root says of the logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogsRoot {
+    pub bytes: u64,
+    /// Of every frame's CRC, so that a frame which was never written is missed.
+    pub digest: u64,
+}
+
+impl LogsRoot {
+    /// Of the checkpoint with this number.
+    pub fn stream(number: u64, salt: u64) -> u64 {
+        salt ^ !number
+    }
+
+    pub fn add(&mut self, frame: &Header) {
+        self.digest = self.digest.wrapping_add(frame.crc());
+        self.bytes += frame.bytes(BLOCK);
+    }
+}
+
+#[derive(Debug)]
+pub struct LogWriter {
+    pub root: LogsRoot,
+    logs: Vec<(GroupId, Arc<Log>)>,
+    /// As they were at the cut, less the extents that have been written down.
+    claims: Claims,
+    /// How many records of the last log are written.
+    records: usize,
+}
+
+impl LogWriter {
+    pub(super) fn new(cut: &mut Cut) -> Self {
+        let (logs, claims) = (cut.logs.drain().collect(), std::mem::take(&mut cut.claims));
+        Self { root: LogsRoot::default(), logs, claims, records: 0 }
+    }
+
+    /// Writes one frame, for the checkpoint with this number.
+    pub fn step(&mut self, number: u64, salt: u64, core: &mut Core) -> Step {
+        let mut frame = Builder::default();
+        while frame.len() < FULL_BYTES
+            && let Some(mut record) = self.next_record()
+        {
+            frame.push(&mut record);
+        }
+        let (area, position) = (core.layout.shape.logs(number), self.root.bytes);
+        if frame.is_empty() {
+            return Step::Done;
+        } else if area.start + position + frame.bytes(BLOCK) > area.end {
+            return Step::Overflow;
+        }
+        let stream = LogsRoot::stream(number, salt);
+        let stamp = Stamp { stream, position, life: core.journal.life(), mark: 0 };
+        let (header, parts) = frame.finish(stamp, BLOCK, &mut core.ops.scratch);
+        let cost = pacing::cost((header.bytes(BLOCK) / BLOCK) as usize);
+        core.ops.write(Purpose::Checkpoint(cost), area.start + position, parts);
+        self.root.add(&header);
+        Step::Wrote(cost)
+    }
+
+    fn next_record(&mut self) -> Option<Record> {
+        let &(group, ref log) = self.logs.last()?;
+        let record = match self.records.checked_sub(1).map(|at| log.tail[at].clone()) {
+            None => {
+                let Log { state, commit, ref requests, is_suspect, .. } = **log;
+                Record::Reset { group, state, commit, requests: requests.clone(), is_suspect }
+            }
+            Some(entry) => match self.claims.holding(&entry) {
+                Some(holding) => Record::Place { group, entry, extent: holding.extent },
+                None => {
+                    let kept = |segment| {
+                        let claim = self.claims.segments.get_mut(&(entry.key, segment))?;
+                        Some((segment, claim.extent.take()?))
+                    };
+                    let grants = entry.op.stored_segments().filter_map(kept).collect();
+                    Record::Append { group, entry, grants }
+                }
+            },
+        };
+        self.records += 1;
+        if self.records > log.tail.len() {
+            self.logs.pop();
+            self.records = 0;
+        }
+        Some(record)
+    }
+}

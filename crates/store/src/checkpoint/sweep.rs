@@ -1,0 +1,89 @@
+//! The round that copies the whole index, and then every seal, into the image a little at a time.
+
+use ballast_map::ChunkKey;
+use serde::{Deserialize, Serialize};
+
+use super::image::{ImageItem, Run};
+use crate::Core;
+use crate::index::HashRange;
+use crate::layout::Extent;
+
+/// A mark says how far the sweep has come in all. Within a lap, the reversed hashes of the index
+/// come first, and then the extents.
+pub const LAP: u64 = 1 << 33;
+const FIRST_EXTENT: u64 = 1 << 32;
+/// How many extents' seals go in one item. With every checksum loose, that is 20 KiB.
+const ITEM_EXTENTS: u32 = 32;
+
+/// Where the sweep goes on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweep {
+    /// Everything before this has been swept.
+    pub mark: u64,
+    /// The shard that begins there, if it has been swept in part, and its next key.
+    within: Option<(HashRange, ChunkKey)>,
+}
+
+impl Sweep {
+    /// At the start of a lap which is more than a lap beyond anything that `self` has written.
+    pub fn afresh(self) -> Self {
+        Self { mark: (self.mark / LAP + 2) * LAP, within: None }
+    }
+
+    /// Nothing from this mark on has been swept.
+    pub fn untouched(&self) -> u64 {
+        self.within.map_or(self.mark, |(shard, _)| self.mark / LAP * LAP + shard.end())
+    }
+
+    /// Moves on a little, and returns what it passed, if that was anything.
+    pub fn step(&mut self, core: &Core) -> Option<ImageItem> {
+        let (lap, at) = (self.mark / LAP * LAP, self.mark % LAP);
+        match u32::try_from(at) {
+            Ok(reversed) => self.step_index(lap, reversed, core),
+            Err(_) => self.step_seals(lap, Extent((at - FIRST_EXTENT) as u32), core),
+        }
+    }
+
+    fn step_index(&mut self, lap: u64, reversed: u32, core: &Core) -> Option<ImageItem> {
+        let (index, within) = (&core.state.index, self.within.take());
+        let Some(shard) = index.next_shard(reversed) else {
+            self.mark = lap + FIRST_EXTENT;
+            return None;
+        };
+        // A shard that has been divided meanwhile is begun again.
+        let from = within.filter(|(old, _)| *old == shard).map(|(_, from)| from);
+        let mut run = Run::default();
+        self.mark = lap + shard.end();
+        for (key, body) in index.in_shard(shard, from.unwrap_or_default()) {
+            if run.is_full() {
+                (self.mark, self.within) = (lap + u64::from(shard.start), Some((shard, key)));
+                break;
+            }
+            match core.state.dirty.at_cut(key) {
+                None => run.push_packed(key, body),
+                Some(chunk) if chunk.exists() => run.push(key, chunk),
+                Some(_) => {}
+            }
+        }
+        run.finish().map(ImageItem::SweptChunks)
+    }
+
+    fn step_seals(&mut self, lap: u64, first: Extent, core: &Core) -> Option<ImageItem> {
+        let end = Extent(first.0.saturating_add(ITEM_EXTENTS).min(core.sums_end().0));
+        if first >= end {
+            self.mark = lap + LAP;
+            return None;
+        }
+        self.mark = lap + FIRST_EXTENT + u64::from(end.0);
+        let seals = (first.0..end.0).flat_map(|at| core.sums.seal(Extent(at)).0.to_le_bytes());
+        let mut loose = Vec::new();
+        let own = core.sums.loose_from(first).take_while(|(at, _)| (first..end).contains(at));
+        for (extent, sums) in own {
+            for (at, sum) in sums {
+                loose.extend([(extent.0 - first.0) as u8, *at]);
+                loose.extend(sum.0.to_le_bytes());
+            }
+        }
+        Some(ImageItem::SweptSums { first, seals: seals.collect(), loose: loose.into() })
+    }
+}

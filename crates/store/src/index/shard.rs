@@ -1,0 +1,168 @@
+//! Chunks in key order, as a tree of small packed leaves.
+
+use std::collections::BTreeMap;
+
+use ballast_map::ChunkKey;
+
+use super::packed::{self, Records};
+
+/// A lookup reads half a leaf, and a leaf costs some 70 bytes besides.
+const LEAF_BYTES: usize = 768;
+/// No key packs into more.
+const MAX_KEY_BYTES: usize = 16;
+
+/// Each leaf is filed under a key that is no greater than any of its own.
+#[derive(Debug, Default)]
+pub struct Shard(BTreeMap<ChunkKey, Leaf>);
+
+#[derive(Debug, Default)]
+struct Leaf {
+    last: ChunkKey,
+    bytes: Vec<u8>,
+}
+
+impl Shard {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The packed body of the chunk.
+    pub fn get(&self, key: ChunkKey) -> Option<&[u8]> {
+        let (_, leaf) = self.0.range(..=key).next_back()?;
+        let (found, body) = Records::new(&leaf.bytes).find(|(found, _)| *found >= key)?;
+        (found == key).then_some(body)
+    }
+
+    /// The chunks from `key` on.
+    pub fn from(&self, key: ChunkKey) -> impl Iterator<Item = (ChunkKey, &[u8])> {
+        let start = self.0.range(..=key).next_back().map_or(key, |(start, _)| *start);
+        let records = self.0.range(start..).flat_map(|(_, leaf)| Records::new(&leaf.bytes));
+        records.skip_while(move |(found, _)| *found < key)
+    }
+
+    /// Sets or removes a chunk, and says whether it was there before.
+    pub fn set(&mut self, key: ChunkKey, body: Option<&[u8]>) -> bool {
+        if let Some(body) = body
+            && self.0.last_key_value().is_none_or(|(_, leaf)| leaf.last < key)
+        {
+            self.append(key, body);
+            return false;
+        }
+        if let Some(first) = self.0.first_entry().filter(|first| key < *first.key()) {
+            let leaf = first.remove();
+            self.0.insert(key, leaf);
+        }
+        let Some((&start, leaf)) = self.0.range_mut(..=key).next_back() else { return false };
+        let was_there = leaf.set(key, body);
+        if leaf.bytes.is_empty() {
+            self.0.remove(&start);
+        } else if leaf.bytes.len() > LEAF_BYTES {
+            let (start, upper) = leaf.split();
+            self.0.insert(start, upper);
+        }
+        was_there
+    }
+
+    /// Adds a chunk after all others, which is how an image is loaded.
+    fn append(&mut self, key: ChunkKey, body: &[u8]) {
+        let has_room =
+            |leaf: &&mut Leaf| leaf.bytes.len() + MAX_KEY_BYTES + body.len() < LEAF_BYTES;
+        match self.0.last_entry().map(|last| last.into_mut()).filter(has_room) {
+            Some(leaf) => leaf.push(key, body),
+            None => {
+                let bytes = Vec::with_capacity(if self.is_empty() { 0 } else { LEAF_BYTES });
+                self.0.entry(key).or_insert(Leaf { bytes, ..Leaf::default() }).push(key, body);
+            }
+        }
+    }
+}
+
+impl Leaf {
+    fn push(&mut self, key: ChunkKey, body: &[u8]) {
+        packed::push(&mut self.bytes, self.last, key, body);
+        self.last = key;
+    }
+
+    fn set(&mut self, key: ChunkKey, body: Option<&[u8]>) -> bool {
+        let mut records = Records::new(&self.bytes);
+        let (before, mut next) = loop {
+            let before = records.clone();
+            match records.next() {
+                Some((found, _)) if found < key => {}
+                next => break (before, next),
+            }
+        };
+        let (start, mut end) = (self.offset_of(&before), self.offset_of(&records));
+        let old = next.take_if(|(found, _)| *found == key).map(|(_, old)| old);
+        if let (Some(old), Some(body)) = (old, body)
+            && old.len() == body.len()
+        {
+            self.bytes[end - body.len()..end].copy_from_slice(body);
+            return true;
+        }
+        // The record after it is packed again, since its key is a step from another.
+        let was_there = old.is_some();
+        if was_there {
+            next = records.next();
+            end = self.offset_of(&records);
+        }
+        let mut middle = Self { last: before.previous, bytes: Vec::new() };
+        body.map(|body| (key, body)).into_iter().chain(next).for_each(|(k, b)| middle.push(k, b));
+        if end == self.bytes.len() {
+            self.last = middle.last;
+        }
+        self.bytes.reserve_exact(middle.bytes.len().saturating_sub(end - start));
+        self.bytes.splice(start..end, middle.bytes);
+        was_there
+    }
+
+    /// Gives up its upper half, and says where that starts.
+    fn split(&mut self) -> (ChunkKey, Self) {
+        let mut records = Records::new(&self.bytes);
+        while records.rest.len() > self.bytes.len() / 2 {
+            records.next();
+        }
+        let (last, len) = (records.previous, self.offset_of(&records));
+        let (start, _) = records.clone().next().expect("no record is half a leaf");
+        let mut upper = Self::default();
+        records.for_each(|(key, body)| upper.push(key, body));
+        upper.bytes.shrink_to_fit();
+        *self = Self { last, bytes: self.bytes[..len].to_vec() };
+        (start, upper)
+    }
+
+    fn offset_of(&self, records: &Records<'_>) -> usize {
+        self.bytes.len() - records.rest.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::VolumeId;
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn it_behaves_as_a_map_does() {
+        let (mut shard, mut model) = (Shard::default(), BTreeMap::new());
+        let mut rng = StdRng::seed_from_u64(1);
+        for step in 0..60_000 {
+            let (volume, layer) = (VolumeId(rng.random_range(0..3)), rng.random_range(0..2));
+            let key = ChunkKey { volume, index: rng.random_range(0..300) << 23, layer };
+            let body = vec![rng.random::<u8>(); [3, 3, 12, 90][rng.random_range(0..4)]];
+            let body = rng.random_bool([0.9, 0.0, 0.5][step / 10_000 % 3]).then_some(body);
+            let was_there = shard.set(key, body.as_deref());
+            assert_eq!(shard.get(key), body.as_deref());
+            let old = match body {
+                Some(body) => model.insert(key, body),
+                None => model.remove(&key),
+            };
+            assert_eq!(was_there, old.is_some());
+            if step % 100 == 0 {
+                assert!(shard.from(key).eq(model.range(key..).map(|(k, b)| (*k, b.as_slice()))));
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Giving space back: from segments that were trimmed piecemeal, and from the store to its device.
+//!
+//! Nobody waits for either, so each call does a little, and the caller's clock sets the pace.
+
+use std::ops::Range;
+
+use ballast_map::{SEGMENT_BLOCKS, SEGMENT_SIZE, Span};
+use ballast_wire::Blocks;
+
+use crate::Store;
+use crate::claims::SegmentKey;
+use crate::device::IoClass;
+use crate::index::Mapping;
+use crate::layout::Extent;
+use crate::ops::Purpose;
+use crate::read::{Source, recall};
+
+/// How many segments one call looks at, and how many of their pages may be being read.
+const MAX_SEGMENTS: usize = 64;
+const MAX_READING: usize = 4;
+
+#[derive(Debug)]
+pub struct Reclaim {
+    reading: usize,
+    discarding: Option<Range<u32>>,
+    /// The device has no use for discards, or has refused one.
+    is_deaf: bool,
+}
+
+impl Reclaim {
+    pub fn new(can_discard: bool) -> Self {
+        Self { reading: 0, discarding: None, is_deaf: !can_discard }
+    }
+}
+
+impl Store {
+    /// Frees a few segments that have no bytes left, and tells the device of up to 4 MiB that is no
+    /// longer in use. Says whether there is more to do.
+    pub fn reclaim(&mut self) -> bool {
+        if self.is_faulty {
+            return false;
+        }
+        for _ in 0..MAX_SEGMENTS {
+            if self.reclaim.reading < MAX_READING
+                && let Some(segment) = self.core.state.thinned.pop_first()
+                && let Some(extent) = self.free_if_empty(segment)
+            {
+                let (layout, side) = (&self.core.layout, self.core.sums.seal(extent).side());
+                let offset = layout.offset_of_page(layout.page_of(extent), side);
+                let (purpose, len) = (Purpose::Reclaim(segment, extent), layout.shape.sector_size);
+                self.core.ops.read(purpose, IoClass::Background, offset, len);
+                self.reclaim.reading += 1;
+            }
+        }
+        self.discard();
+        self.reclaim.discarding.is_some() || !self.core.state.thinned.is_empty()
+    }
+
+    /// `page` is empty after an error.
+    pub(crate) fn handle_thinned_page(&mut self, segment: SegmentKey, extent: Extent, page: &[u8]) {
+        self.reclaim.reading -= 1;
+        let (seal, sums) = (self.core.sums.seal(extent), self.core.layout.sums_in(page, extent));
+        if seal.matches(sums) {
+            self.core.cache.insert(extent, seal, sums);
+            self.free_if_empty(segment);
+        }
+    }
+
+    /// A discard is only advice, so its failure is no fault.
+    pub(crate) fn handle_discarded(&mut self, error: Option<std::io::Error>) {
+        let extents = self.reclaim.discarding.take().expect("it is in flight");
+        self.core.state.extents.end_discard(extents);
+        if let Some(error) = error {
+            tracing::info!(%error, "the disk has refused a discard, and is sent no more");
+            self.reclaim.is_deaf = true;
+        }
+    }
+
+    /// Returns the segment's extent if only its page can tell.
+    fn free_if_empty(&mut self, (key, segment): SegmentKey) -> Option<Extent> {
+        let extent = self.core.state.index.get(key).segments[usize::from(segment)].extent()?;
+        let mut blocks = [const { None }; SEGMENT_BLOCKS as usize];
+        recall(&mut blocks, extent.place(0), Source::Cache, &mut self.core);
+        let mut known = blocks.iter().flatten().map(|block| block.sum);
+        let Some(sum) = known.next() else { return Some(extent) };
+        if Mapping::all(sum).is_none() || known.any(|other| other != sum) {
+            return None;
+        }
+        if blocks.iter().any(Option::is_none) {
+            return Some(extent);
+        }
+        self.patch(key, Blocks::filled(Span::segment(segment), sum)).expect("it takes no space");
+        None
+    }
+
+    fn discard(&mut self) {
+        if self.reclaim.discarding.is_none()
+            && !self.reclaim.is_deaf
+            && let Some(extents) = self.core.state.extents.begin_discard(&self.core.layout)
+        {
+            let offset = self.core.layout.offset_of(Extent(extents.start).place(0));
+            self.core.ops.discard(offset, extents.len() as u64 * SEGMENT_SIZE);
+            self.reclaim.discarding = Some(extents);
+        }
+    }
+}

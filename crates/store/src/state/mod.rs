@@ -1,0 +1,296 @@
+//! The logs and chunks as of the latest record, and what each record does to them.
+
+mod chunks;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation};
+use ballast_wire::{Checksum, CopyState, Entry, Op, Position};
+use rustc_hash::FxHashMap;
+
+use crate::Log;
+use crate::claims::{Claims, Grants, Holding, SegmentKey, fills_a_segment, name_of};
+use crate::dirty::Dirty;
+use crate::extents::{Extents, Release};
+use crate::index::Index;
+use crate::layout::Extent;
+use crate::record::Record;
+
+pub const MAX_GROUP_BITS: u8 = 24;
+/// Far more than a node ever holds. It bounds what one split can allocate.
+const MAX_LOGS: usize = 1 << 18;
+/// What an entry is charged in the tail budget besides its data, which may be none.
+const ENTRY_OVERHEAD: usize = 128;
+
+/// Shared, so that a checkpoint keeps a log as it was at the cost of a pointer.
+pub type Logs = FxHashMap<GroupId, Arc<Log>>;
+
+#[derive(Debug)]
+pub struct State {
+    pub logs: Logs,
+    pub index: Index,
+    pub extents: Extents,
+    pub claims: Claims,
+    pub dirty: Dirty,
+    /// Segments that have lost some blocks, and may have none left. No checkpoint keeps these.
+    pub thinned: BTreeSet<SegmentKey>,
+    pub incarnation: Incarnation,
+    pub damaged: bool,
+    /// No checkpoint keeps this. To forget it is safe.
+    pub is_sealed: bool,
+    pub tail_bytes: usize,
+    /// Counts changes to blocks and chunks that cost memory but next to nothing in the journal.
+    pub unjournalled: u64,
+}
+
+impl State {
+    /// With no logs.
+    pub fn new(index: Index, extents: Extents) -> Self {
+        let (logs, claims, dirty, thinned, incarnation) = Default::default();
+        let (damaged, is_sealed, tail_bytes, unjournalled) = Default::default();
+        Self {
+            logs,
+            index,
+            extents,
+            claims,
+            dirty,
+            thinned,
+            incarnation,
+            damaged,
+            is_sealed,
+            tail_bytes,
+            unjournalled,
+        }
+    }
+
+    /// Whether the store could have written this record now. One from the disk may be forged.
+    pub fn accepts(&self, record: &Record) -> bool {
+        match record {
+            Record::Append { group, entry, grants } => {
+                self.follows(*group, entry)
+                    && self.are_granted(self.lacking(entry.key, entry.op.stored_segments()), grants)
+            }
+            Record::Place { group, entry, extent } => {
+                self.follows(*group, entry)
+                    && fills_a_segment(&entry.op)
+                    && self.extents.is_unused(*extent)
+            }
+            Record::Patch { key, blocks, grants } | Record::Direct { key, blocks, grants } => {
+                blocks.span().is_valid()
+                    && self.are_granted(self.lacking_for_patch(*key, blocks), grants)
+            }
+            Record::Split { group_bits } => {
+                let more = group_bits.saturating_sub(self.index.group_bits());
+                *group_bits <= MAX_GROUP_BITS && self.logs.len() << more <= MAX_LOGS
+            }
+            _ => true,
+        }
+    }
+
+    /// The state must [accept](State::accepts) the record.
+    pub fn apply(&mut self, record: Record) {
+        match record {
+            Record::Append { group, entry, grants } => {
+                for (segment, extent) in grants {
+                    self.extents.take(extent);
+                    self.claims.segments.entry((entry.key, segment)).or_default().extent =
+                        Some(extent);
+                }
+                self.append(group, entry);
+            }
+            Record::Place { group, entry, extent } => {
+                self.hold(&entry, extent);
+                self.append(group, entry);
+            }
+            Record::Commit { group, sequence } => self.commit(group, sequence),
+            Record::Truncate { group, sequence } => self.truncate(group, Some(sequence)),
+            Record::Reset { group, state, commit, requests, is_suspect } => {
+                self.truncate(group, None);
+                let log = Log { state, commit, tail: VecDeque::new(), requests, is_suspect };
+                self.logs.insert(group, Arc::new(log));
+            }
+            Record::SetState { group, state } => {
+                if let Some(log) = self.log_mut(group) {
+                    log.state = state;
+                    log.is_suspect &= state != CopyState::Complete;
+                }
+            }
+            Record::Remove { group } => self.remove(group),
+            Record::Split { group_bits } => self.split(group_bits),
+            Record::SetVersion { key, version } => self.change(key, |_| version, |_, _| {}),
+            Record::Patch { key, blocks, grants } | Record::Direct { key, blocks, grants } => {
+                self.change(key, |same| same, |state, chunk| state.write(chunk, blocks, &grants));
+            }
+            Record::SetIncarnation(incarnation) => {
+                (self.incarnation, self.damaged, self.is_sealed) = (incarnation, false, false);
+            }
+            Record::Damaged => self.damaged = true,
+            Record::Sync => {}
+            Record::Seal => self.is_sealed = true,
+        }
+    }
+
+    /// After damage any chunk may be missing, out of date, or lie over another's bytes. All is kept,
+    /// since catch-up fetches only the blocks that are wrong. No record says this, so the next
+    /// checkpoint must write a whole image.
+    pub fn distrust(&mut self) {
+        self.index.set_every_version(Position::UNSYNCED);
+        for (key, _) in self.index.iter() {
+            let group = key.group(self.index.group_bits());
+            self.logs.entry(group).or_insert_with(|| Arc::new(Log::empty()));
+        }
+        for log in self.logs.values_mut().map(Arc::make_mut) {
+            (log.state, log.is_suspect) = (CopyState::Incomplete, true);
+        }
+        self.damaged = true;
+    }
+
+    fn follows(&self, group: GroupId, entry: &Entry) -> bool {
+        let next = self.logs.get(&group).and_then(|log| log.last().sequence.checked_add(1));
+        let is_own = || entry.key.group(self.index.group_bits()) == group;
+        next == Some(entry.position.sequence)
+            && entry.span().is_none_or(|span| span.is_valid() && is_own())
+    }
+
+    fn are_granted(&self, lacking: impl Iterator<Item = u8>, grants: &Grants) -> bool {
+        let is_own = |(at, (_, extent)): (usize, &(u8, Extent))| {
+            self.extents.is_unused(*extent) && grants[..at].iter().all(|other| other.1 != *extent)
+        };
+        lacking.eq(grants.iter().map(|grant| grant.0)) && grants.iter().enumerate().all(is_own)
+    }
+
+    fn log_mut(&mut self, group: GroupId) -> Option<&mut Log> {
+        self.logs.get_mut(&group).map(Arc::make_mut)
+    }
+
+    fn append(&mut self, group: GroupId, entry: Entry) {
+        self.charge(&entry);
+        self.log_mut(group).expect("checked").tail.push_back(entry);
+    }
+
+    fn hold(&mut self, entry: &Entry, extent: Extent) {
+        let is_borrowed = self.lacking(entry.key, entry.op.stored_segments()).next().is_none();
+        self.extents.take(extent);
+        if is_borrowed {
+            self.extents.borrow();
+        }
+        // An entry comes without its bytes only from the disk.
+        let holding = Holding { extent, is_written: entry.data_len() == 0, is_borrowed };
+        self.claims.held.insert(name_of(entry), holding);
+    }
+
+    fn commit(&mut self, group: GroupId, sequence: u64) {
+        while let Some(log) = self.log_mut(group)
+            && let Some(entry) = log.tail.pop_front_if(|entry| entry.position.sequence <= sequence)
+        {
+            log.commit = entry.position;
+            if let Some(request) = entry.request {
+                log.requests.record(request);
+            }
+            self.apply_entry(&entry);
+            self.leave_tail(&entry);
+        }
+    }
+
+    fn apply_entry(&mut self, entry: &Entry) {
+        if entry.op == Op::Noop {
+            return;
+        }
+        let holding = self.claims.holding(entry);
+        let version = |before| entry.version_after(before);
+        self.change(entry.key, version, |state, chunk| match (&entry.op, holding) {
+            (Op::Write(blocks), Some(holding)) => state.place(chunk, blocks.clone(), holding),
+            (Op::Write(blocks), None) => state.write(chunk, blocks.clone(), &[]),
+            (Op::Zero(span), _) => state.fill(chunk, *span, Checksum::HOLE),
+            (Op::Mask(span), _) => state.fill(chunk, *span, Checksum::ZEROED),
+            (Op::Noop, _) => {}
+        });
+    }
+
+    /// Discards the entries after `sequence`, or all of them.
+    fn truncate(&mut self, group: GroupId, sequence: Option<u64>) {
+        while let Some(log) = self.log_mut(group)
+            && let Some(entry) =
+                log.tail.pop_back_if(|last| Some(last.position.sequence) > sequence)
+        {
+            if let Some(holding) = self.leave_tail(&entry) {
+                self.release(holding.extent, Release::Replaced);
+            }
+        }
+    }
+
+    fn remove(&mut self, group: GroupId) {
+        self.truncate(group, None);
+        self.logs.remove(&group);
+        for (key, _) in self.index.in_group(group, ChunkKey::default()).collect::<Vec<_>>() {
+            self.change(key, |_| Position::ZERO, |_, _| {});
+        }
+    }
+
+    fn split(&mut self, group_bits: u8) {
+        let old_bits = self.index.group_bits();
+        if group_bits <= old_bits {
+            return;
+        }
+        self.index.split(group_bits);
+        for (parent, log) in std::mem::take(&mut self.logs) {
+            let children = (0..1 << (group_bits - old_bits)).map(|at| parent.0 | at << old_bits);
+            for child in children.map(GroupId) {
+                let mut log = Log::clone(&log);
+                for entry in &mut log.tail {
+                    if entry.key.group(group_bits) != child {
+                        entry.op = Op::Noop;
+                    }
+                    self.charge(entry);
+                }
+                self.logs.insert(child, Arc::new(log));
+            }
+            log.tail.iter().for_each(|entry| self.refund(entry));
+        }
+    }
+
+    /// Returns the extent that the entry held, if it held one.
+    fn leave_tail(&mut self, entry: &Entry) -> Option<Holding> {
+        self.refund(entry);
+        let holding = self.claims.holding(entry)?;
+        self.claims.held.remove(&name_of(entry));
+        if holding.is_borrowed {
+            self.extents.repay();
+        }
+        Some(holding)
+    }
+
+    fn charge(&mut self, entry: &Entry) {
+        self.tail_bytes += weight(entry);
+        for segment in self.claimed_by(entry) {
+            self.claims.segments.entry(segment).or_default().entries += 1;
+        }
+    }
+
+    fn refund(&mut self, entry: &Entry) {
+        self.tail_bytes -= weight(entry);
+        for segment in self.claimed_by(entry) {
+            let claim = self.claims.segments.get_mut(&segment).expect("it was charged");
+            claim.entries -= 1;
+            if claim.entries == 0
+                && let Some(extent) = self.claims.segments.remove(&segment).and_then(|it| it.extent)
+            {
+                self.release(extent, Release::Trimmed);
+            }
+        }
+    }
+
+    fn claimed_by(&self, entry: &Entry) -> impl Iterator<Item = SegmentKey> + use<> {
+        let (key, holds) = (entry.key, self.claims.holding(entry).is_some());
+        entry.op.stored_segments().filter(move |_| !holds).map(move |segment| (key, segment))
+    }
+}
+
+/// Not by its bytes, which an entry in an extent lacks while the journal is being replayed.
+fn weight(entry: &Entry) -> usize {
+    match &entry.op {
+        Op::Write(blocks) => ENTRY_OVERHEAD + blocks.sums.len() * BLOCK_SIZE,
+        _ => ENTRY_OVERHEAD,
+    }
+}

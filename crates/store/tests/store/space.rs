@@ -1,0 +1,118 @@
+//! What takes space, and how it is given back.
+
+use ballast_map::{ChunkKey, SEGMENT_SIZE, Span};
+use ballast_store::testing::data_offset;
+use ballast_store::{Config, Segment, Want};
+use ballast_wire::{Checksum, Op};
+
+use crate::rig::{DISK_SIZE, GROUP, KEY, Rig, blocks};
+
+fn key(index: u32) -> ChunkKey {
+    ChunkKey { index, ..KEY }
+}
+
+fn data_blocks(rig: &Rig) -> usize {
+    let start = data_offset(DISK_SIZE, &rig.config);
+    rig.disk.written().into_iter().filter(|offset| *offset >= start).count()
+}
+
+#[test]
+fn a_lone_block_takes_one_segment() {
+    let mut rig = Rig::tiny();
+    (0..3).for_each(|layer| drop(rig.write(ChunkKey { layer, ..KEY }, Span::block(70), 1)));
+    assert_eq!(rig.store.used_segments(), 3);
+    assert_eq!(rig.store.segments(KEY)[..3], [Segment::Absent, Segment::Stored, Segment::Absent]);
+    rig.write(key(1), Span::block(0), 1);
+    assert!(rig.store.layers(KEY).map(|key| key.layer).eq(0..3));
+}
+
+#[test]
+fn zeroed_blocks_are_told_from_absent_ones_and_whole_segments_of_them_are_free() {
+    let mut rig = Rig::tiny();
+    rig.apply(KEY, Op::Mask(Span { first: 63, count: 65 }));
+    assert_eq!(rig.store.segments(KEY)[..3], [Segment::Stored, Segment::Zeroed, Segment::Absent]);
+    let written = rig.write(KEY, Span::block(65), 1).sums[0];
+    let (hole, zeroed) = (Checksum::HOLE, Checksum::ZEROED);
+    for _ in 0..2 {
+        let found = rig.read(KEY, Span { first: 62, count: 5 }, Want::Data).sums;
+        assert_eq!(found[..], [hole, zeroed, zeroed, written, zeroed]);
+        rig.checkpoint();
+        rig = rig.after_power_cut(0);
+    }
+}
+
+#[test]
+fn a_segment_is_freed_and_discarded_however_it_was_trimmed() {
+    let mut rig =
+        Rig::format(DISK_SIZE, Config { loose_checksums: 0, ..Config::tiny() }).with_group();
+    (0..3).for_each(|segment| drop(rig.write(KEY, Span::segment(segment), 1)));
+    rig.checkpoint();
+    rig.apply(KEY, Op::Zero(Span::segment(0)));
+    assert_eq!(rig.store.used_segments(), 2);
+    for block in 64..191 {
+        rig.apply(KEY, Op::Zero(Span::block(block)));
+        if block % 50 == 0 {
+            rig.checkpoint();
+            rig = rig.after_power_cut(0);
+        }
+        rig.reclaim();
+    }
+    assert_eq!((rig.store.used_segments(), data_blocks(&rig)), (1, 64));
+    assert_eq!(rig.read(KEY, Span::block(191), Want::Data), blocks(KEY, Span::block(191), 1));
+}
+
+#[test]
+fn each_call_discards_a_little_and_a_refusal_is_no_fault() {
+    let mut rig = Rig::format(1 << 30, Config::for_disk(1 << 30)).with_group();
+    (0..100).for_each(|index| drop(rig.write(key(index), Span::block(0), 1)));
+    rig.store.remove(GROUP);
+    assert!(!rig.store.reclaim(), "the last checkpoint counts on them");
+    rig.checkpoint();
+    rig.store.reclaim();
+    rig.settle();
+    assert_eq!(rig.store.stats().bytes_discarded, 16 * SEGMENT_SIZE);
+    rig.store.reclaim();
+    let io = rig.store.poll_io().unwrap();
+    rig.store.handle_io(io.id, Err(std::io::ErrorKind::Unsupported.into()));
+    assert!(!rig.store.reclaim() && !rig.store.is_faulty());
+}
+
+#[test]
+fn a_full_disk_takes_overwrites_and_trims_and_a_write_behind_a_trim_keeps_its_room() {
+    let mut rig = Rig::tiny();
+    let capacity = rig.store.capacity_segments();
+    (0..capacity).for_each(|at| drop(rig.write(key(at / 2), Span::block(at as u16 % 2 * 64), 1)));
+    let write = |key, span| Op::Write(blocks(key, span, 2));
+    let is_refused = |rig: &mut Rig| {
+        let entry = rig.next_entry(GROUP, key(999), write(key(999), Span::block(0)));
+        rig.store.append(GROUP, entry).is_err()
+    };
+    assert!(is_refused(&mut rig));
+    (0..40).for_each(|tag| drop(rig.write(KEY, Span::segment(0), tag)));
+    for op in [Op::Zero(Span::segment(0)), write(KEY, Span::block(1))] {
+        rig.store.append(GROUP, rig.next_entry(GROUP, KEY, op)).unwrap();
+    }
+    rig.store.commit(GROUP, rig.store.log(GROUP).unwrap().commit.sequence + 1);
+    assert!(is_refused(&mut rig));
+    rig.store.commit(GROUP, u64::MAX);
+    assert_eq!(rig.read(KEY, Span { first: 0, count: 2 }, Want::Data).sums[0], Checksum::HOLE);
+}
+
+#[test]
+fn a_store_grows_with_its_disk() {
+    let mut rig = Rig::tiny();
+    let mut index = 0;
+    for _ in 0..3 {
+        while rig.store.free_segments() > 0 {
+            rig.write(key(index), Span::block(5), index.into());
+            index += 1;
+        }
+        rig.disk.grow(64 << 20);
+        rig = rig.after_power_cut(0);
+        assert!(rig.store.free_segments() > 240 && !rig.store.was_damaged());
+    }
+    for index in 0..index {
+        let expected = blocks(key(index), Span::block(5), index.into());
+        assert_eq!(rig.read(key(index), Span::block(5), Want::Data), expected);
+    }
+}
