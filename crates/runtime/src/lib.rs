@@ -8,6 +8,7 @@
 mod clock;
 mod disk;
 pub mod fault;
+mod heap;
 mod mailbox;
 mod marker;
 mod net;
@@ -19,6 +20,7 @@ pub mod trust;
 pub use ballast_transport::Counters;
 pub use clock::now;
 pub use disk::{Disk, DiskError, DiskQueue};
+pub use heap::tune_heap;
 pub use mailbox::{Mailbox, Sender, Waker};
 pub use marker::MarkerFile;
 pub use mio::Interest;

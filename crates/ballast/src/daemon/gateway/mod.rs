@@ -34,6 +34,7 @@ use lanes::Lanes;
 use lobby::Lobby;
 
 pub fn run(config: &GatewayConfig) -> anyhow::Result<()> {
+    ballast_runtime::tune_heap()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(serve(config))
 }

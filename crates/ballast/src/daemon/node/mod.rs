@@ -59,6 +59,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
             revival::persist(failure, || claim(&mut disk.try_clone()?))
         })
         .with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
+    ballast_runtime::tune_heap()?;
 
     let injector = config.faults.as_ref().map(|socket| Injector::listen(socket, reactor.waker()));
     let injector = injector.transpose().context("cannot start the fault injector")?;
