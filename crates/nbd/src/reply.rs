@@ -146,6 +146,18 @@ impl Replies {
         }
     }
 
+    /// The first of the bytes that wait, without a copy: whole slices, up to `max_slices` or until
+    /// they reach `max_bytes`. They stay here until [`Buf::advance`] passes them.
+    pub fn share(&mut self, max_slices: usize, max_bytes: usize) -> Vec<Bytes> {
+        self.end_headers();
+        let mut before = 0;
+        let fits = |slice: &&Bytes| {
+            before += slice.len();
+            before - slice.len() < max_bytes
+        };
+        self.slices.iter().take(max_slices).take_while(fits).cloned().collect()
+    }
+
     fn simple(&mut self, ticket: Ticket, errno: u32) {
         self.make_room();
         self.headers.put_u32(SIMPLE_MAGIC);
@@ -182,12 +194,17 @@ impl Replies {
 
     fn push(&mut self, data: Bytes) -> u32 {
         let len = data.len();
-        self.slices_len += self.headers.len() + len;
-        if !self.headers.is_empty() {
-            self.slices.push_back(self.headers.split().freeze());
-        }
+        self.end_headers();
+        self.slices_len += len;
         self.slices.push_back(data);
         len as u32
+    }
+
+    fn end_headers(&mut self) {
+        if !self.headers.is_empty() {
+            self.slices_len += self.headers.len();
+            self.slices.push_back(self.headers.split().freeze());
+        }
     }
 }
 

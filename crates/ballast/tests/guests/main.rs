@@ -8,6 +8,7 @@ mod clients;
 mod common;
 mod full;
 mod isolation;
+mod large;
 mod late;
 mod qemu;
 mod raw;

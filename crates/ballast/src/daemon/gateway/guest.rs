@@ -8,6 +8,7 @@ use ballast_runtime::{Reactor, Ready};
 
 use super::accounts::{Accounts, Holding};
 use super::budget::{Pressure, Verdict};
+use super::writer::Writer;
 
 /// What a guest may read from or write to its socket in one turn, so that a small request never
 /// waits long behind a neighbour's large one.
@@ -33,6 +34,16 @@ pub trait Guest: Send {
 
     /// Sends a turn's worth of replies, and says whether more could be sent at once.
     fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool>;
+
+    /// Gives its replies to the writer instead, if they are large. Says whether the writer has any.
+    fn hand_off(&mut self, _writer: &Writer, _token: u64) -> bool {
+        false
+    }
+
+    /// The writer has finished with them.
+    fn handle_written(&mut self, _result: io::Result<usize>) -> io::Result<()> {
+        Ok(())
+    }
 
     fn resize(&mut self, _size: u64) {}
 

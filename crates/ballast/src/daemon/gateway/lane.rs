@@ -19,6 +19,7 @@ use super::accounts::{Accounts, Holding, Pool};
 use super::budget::{self, Verdict};
 use super::guest::{Guest, Intake, Pulled, TOKENS};
 use super::probe;
+use super::writer::{Writer, Written};
 
 /// Work that another thread wants done on the lane.
 pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
@@ -46,6 +47,7 @@ struct Seat {
 pub struct Lane {
     pub gateway: Gateway,
     pub reactor: Reactor,
+    writer: Writer,
     reservations: FxHashMap<ClientId, Reservation>,
     seats: FxHashMap<ClientId, Seat>,
     lists: FxHashMap<Ticket, Reply<Vec<Listing>>>,
@@ -68,10 +70,11 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn new(gateway: Gateway, reactor: Reactor, pool: Pool) -> Self {
+    pub fn new(gateway: Gateway, reactor: Reactor, writer: Writer, pool: Pool) -> Self {
         Self {
             gateway,
             reactor,
+            writer,
             reservations: FxHashMap::default(),
             seats: FxHashMap::default(),
             lists: FxHashMap::default(),
@@ -101,6 +104,7 @@ impl Lane {
                 keyring.revoke(&self.gateway.map().settings.revoked);
             }
             self.take_readiness(now);
+            self.take_written(now);
             while let Some(order) = orders.take() {
                 order(&mut self, now);
             }
@@ -243,6 +247,17 @@ impl Lane {
         }
     }
 
+    fn take_written(&mut self, now: Time) {
+        while let Some(Written { token, result }) = self.writer.poll_written() {
+            let client = ClientId(token / TOKENS);
+            match self.seats.get_mut(&client).map(|seat| seat.guest.handle_written(result)) {
+                Some(Ok(())) => self.wake(client),
+                Some(Err(error)) => self.fail(now, client, &error),
+                None => {}
+            }
+        }
+    }
+
     /// Gives a turn to each guest in a line. Those who join it meanwhile wait for the next.
     fn each(
         &mut self,
@@ -299,7 +314,8 @@ impl Lane {
     fn flush(&mut self, now: Time, client: ClientId) -> io::Result<()> {
         let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
         seat.dirty = false;
-        if seat.guest.flush(&self.reactor, client.0 * TOKENS)? {
+        let token = client.0 * TOKENS;
+        if !seat.guest.hand_off(&self.writer, token) && seat.guest.flush(&self.reactor, token)? {
             seat.mark_dirty(client, &mut self.to_flush);
         }
         if seat.guest.is_withholding() && self.withholding.insert(client) {

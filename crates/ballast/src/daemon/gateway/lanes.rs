@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::accounts::Pool;
 use super::guest::Guest;
 use super::lane::{Lane, Order};
+use super::writer::Writer;
 use crate::config::GatewayConfig;
 
 const BOOT_LIMIT: Duration = Duration::from_secs(8);
@@ -156,9 +157,10 @@ fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8, pool: Pool) -> any
     if config.never_poll {
         reactor.never_poll();
     }
+    let writer = Writer::spawn(format!("writer-{lane}"), &reactor)?;
     let (door, orders) = reactor.mailbox();
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
-        if let Err(error) = Lane::new(gateway, reactor, pool).run(&orders, &keyring) {
+        if let Err(error) = Lane::new(gateway, reactor, writer, pool).run(&orders, &keyring) {
             tracing::error!(lane, "cannot go on: {error}");
             process::exit(1);
         }

@@ -170,7 +170,7 @@ async fn admit(
     let (mut handshake, first) = Handshake::start(tls);
     match (negotiate(&mut socket, &mut handshake, first, lanes).await?, acceptor) {
         (Outcome::Opened(claim, session), _) => {
-            claim.seat(Connection::new(Stream::Plain(detach(&socket)?), session));
+            claim.seat(Connection::new(Stream::Plain(Arc::new(detach(&socket)?)), session));
         }
         (Outcome::StartTls, Some(acceptor)) => {
             let mut secure = match timeout(STEP_LIMIT, acceptor.accept(socket).into_fallible())

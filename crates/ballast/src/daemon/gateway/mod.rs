@@ -3,7 +3,7 @@
 //! The main thread is the lobby. It accepts connections and sees them through their handshakes,
 //! which may be slow, costly or hostile. A connection that has opened a volume moves to that
 //! volume's lane, a thread that carries each request from the guest's socket to the nodes' links
-//! and back with no hand-off.
+//! and back. Only large replies are handed off, to the lane's writer.
 
 mod accounts;
 mod budget;
@@ -16,6 +16,7 @@ mod nbd;
 mod probe;
 mod stream;
 mod vhost;
+mod writer;
 
 use std::num::NonZero;
 use std::sync::Arc;

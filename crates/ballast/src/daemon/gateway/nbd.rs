@@ -16,6 +16,7 @@ use super::budget;
 use super::guest::{Guest, Intake, Pulled, TURN_BYTES, TURN_REQUESTS};
 use super::probe::Probe;
 use super::stream::{FarEnd, Stream, far_end};
+use super::writer::{self, Writer};
 
 const INPUT_BYTES: usize = 64 << 10;
 const LEAST_READ: usize = 8 << 10;
@@ -26,12 +27,24 @@ struct Pending {
     cost: usize,
 }
 
+/// Whether the lane's writer is sending the first of the replies.
+#[derive(Clone, Copy, PartialEq)]
+enum HandOff {
+    None,
+    UnderWay,
+    /// It began before the latest arrival, so its bytes prove nothing about the client.
+    Outdated,
+    /// It found the socket full. The lane writes next, and watches for room.
+    Refused,
+}
+
 pub struct Connection {
     stream: Stream,
     is_tcp: bool,
     session: Session,
     input: BytesMut,
     replies: Replies,
+    hand_off: HandOff,
     pending: Slab<Pending>,
     pending_bytes: usize,
     /// The cost of a request that has been admitted, and whose payload is still arriving.
@@ -56,6 +69,7 @@ impl Connection {
             session,
             input: BytesMut::new(),
             replies: Replies::default(),
+            hand_off: HandOff::None,
             pending: Slab::new(),
             pending_bytes: 0,
             arriving: None,
@@ -233,7 +247,37 @@ impl Guest for Connection {
         }
     }
 
+    fn hand_off(&mut self, writer: &Writer, token: u64) -> bool {
+        let is_free = self.hand_off == HandOff::None && !self.congested;
+        if is_free
+            && self.replies.remaining() >= writer::MIN_BYTES
+            && let Some(socket) = self.stream.share()
+        {
+            self.replies.advance(self.probe.take_early());
+            writer.write(token, socket, self.replies.share(MOST_SLICES, writer::MAX_BYTES));
+            self.hand_off = HandOff::UnderWay;
+        }
+        matches!(self.hand_off, HandOff::UnderWay | HandOff::Outdated)
+    }
+
+    fn handle_written(&mut self, result: io::Result<usize>) -> io::Result<()> {
+        match result {
+            Ok(sent) => {
+                self.replies.advance(sent);
+                self.note_moved(sent);
+                if self.hand_off == HandOff::UnderWay {
+                    self.probe.handle_sent(sent);
+                }
+                self.hand_off = HandOff::None;
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.hand_off = HandOff::Refused,
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
     fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool> {
+        self.hand_off = HandOff::None;
         let congested = match self.send() {
             Ok(()) => false,
             Err(error) if error.kind() == ErrorKind::WouldBlock => true,
@@ -264,6 +308,9 @@ impl Guest for Connection {
     }
 
     fn handle_arrival(&mut self) {
+        if self.hand_off == HandOff::UnderWay {
+            self.hand_off = HandOff::Outdated;
+        }
         if self.is_tcp {
             self.probe.handle_arrival();
         }

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -12,7 +13,7 @@ use socket2::{SockRef, Socket};
 const RECORD_BYTES: usize = 16 << 10;
 
 pub enum Stream {
-    Plain(Socket),
+    Plain(Arc<Socket>),
     Tls(Box<StreamOwned<ServerConnection, Socket>>),
 }
 
@@ -49,6 +50,14 @@ impl Stream {
         match self {
             Self::Plain(socket) => socket.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL),
             Self::Tls(tls) => tls.write_vectored(slices),
+        }
+    }
+
+    /// The socket, if another thread can write to it.
+    pub fn share(&self) -> Option<Arc<Socket>> {
+        match self {
+            Self::Plain(socket) => Some(socket.clone()),
+            Self::Tls(_) => None,
         }
     }
 
