@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ballast_map::{Incarnation, Lineage, MonitorId};
 use ballast_wire::Mark;
 use bytes::Bytes;
-use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +116,13 @@ impl Log {
         self.base() + self.entries.len() as u64
     }
 
+    /// How far the log itself shows that it is committed. A change of members is proposed only once
+    /// the one before it is committed.
+    fn known_commit(&self) -> u64 {
+        let changes = self.entries.iter().filter(|it| it.entry_type == EntryType::EntryConfChange);
+        changes.rev().nth(1).map_or(self.base(), |entry| entry.index)
+    }
+
     fn offset_of(&self, index: u64) -> usize {
         (index - self.base() - 1) as usize
     }
@@ -190,10 +197,12 @@ impl Log {
 }
 
 impl raft::Storage for Log {
-    /// The commit index is never saved: it is cheaper to learn it again from the leader.
+    /// The commit index is never saved: it is cheaper to learn it again from the leader. But a
+    /// monitor must never be two changes of members behind its log, or its majority and the true one
+    /// need not meet.
     fn initial_state(&self) -> raft::Result<RaftState> {
         let Promises { term, vote, .. } = self.promises;
-        let hard = HardState { term, vote, commit: self.base(), ..HardState::default() };
+        let hard = HardState { term, vote, commit: self.known_commit(), ..HardState::default() };
         Ok(RaftState::new(hard, self.snapshot.get_metadata().get_conf_state().clone()))
     }
 

@@ -5,7 +5,7 @@ use ballast_map::MonitorId;
 use ballast_monitor::admin::{Error, Key, MonitorState, NewVolume, Order, Query, Reply, Request};
 use ballast_monitor::{Monitor, Stored, StoredError};
 
-use crate::harness::{Quorum, info};
+use crate::harness::{Hang, Quorum, info};
 use crate::{create, seconds};
 
 fn volumes(quorum: &mut Quorum, at: u64) -> Result<BTreeSet<String>, Error> {
@@ -128,6 +128,40 @@ fn removals_that_pile_up_do_not_leave_a_lone_monitor() {
     assert!(matches!(answers, [Ok(_), Ok(_), Err(Error::Refused(_))]), "{answers:?}");
     let knowingly = Order::RemoveMonitor { name: info(4).name, leave_one: true };
     assert_eq!(quorum.ask(1, Request::Order(knowingly)), Ok(Reply::Done));
+}
+
+/// One monitor saves both of two removals, and another the first, and each is killed before it has
+/// saved that they were committed. With a third that heard nothing, they are a majority of the old five.
+#[test]
+fn monitors_that_restart_two_changes_of_members_behind_elect_no_second_leader() {
+    let mut confirmed = 0;
+    // Only at some points of the leader's tick do both orders come before the first change.
+    for (phase, (witness, absent)) in (0..5).flat_map(|it| [(it, (4, 5)), (it, (5, 4))]) {
+        let mut quorum = Quorum::new(5, 12);
+        assert_eq!(quorum.leader(), Some(1));
+        quorum.seat(absent).side = 1;
+        quorum.seat(witness).hang = Hang::Snapshots;
+        quorum.seat(3).hang = Hang::All;
+        quorum.run(Duration::from_millis(300 + 5 * phase));
+        [absent, witness].into_iter().for_each(|id| quorum.submit(1, Key(id), remove(id)));
+        quorum.run(Duration::from_millis(300));
+        quorum.seat(3).hang = Hang::Snapshots;
+        quorum.run(Duration::from_millis(200));
+        for id in [3, witness] {
+            (quorum.seat(id).side, quorum.seat(id).hang) = (1, Hang::None);
+            quorum.restart(id);
+        }
+        let is_confirmed = quorum.ask(1, create("kept")).is_ok();
+        quorum.run(seconds(3));
+        quorum.kill(1);
+        (1..=5).for_each(|id| quorum.seat(id).side = 0);
+        quorum.run(seconds(3));
+        quorum.start(1);
+        quorum.run(seconds(3));
+        assert!(volumes(&mut quorum, 3).unwrap().contains("kept") || !is_confirmed, "{phase}");
+        confirmed += usize::from(is_confirmed);
+    }
+    assert!(confirmed > 0, "the removals never got so far");
 }
 
 fn add(quorum: &mut Quorum, id: u64) {

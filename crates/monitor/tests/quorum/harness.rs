@@ -7,15 +7,37 @@ use std::time::Duration;
 use ballast_map::{MonitorId, Peer, Time, mix};
 use ballast_monitor::admin::{Answer, Key, MonitorInfo, MonitorState, Request};
 use ballast_monitor::{Config, Founding, Monitor, Save, Stored};
-use ballast_wire::{Machine, Message};
+use ballast_wire::{Machine, Marker, Message};
 
 const STEP: Duration = Duration::from_millis(5);
+
+/// Which writes a disk never finishes.
+#[derive(Clone, Copy, Default)]
+pub enum Hang {
+    #[default]
+    None,
+    Snapshots,
+    All,
+}
+
+impl Hang {
+    fn holds(self, save: &Save) -> bool {
+        match self {
+            Self::None => false,
+            Self::Snapshots => save.snapshot.is_some(),
+            Self::All => true,
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Seat {
     pub monitor: Option<Monitor>,
     pub disk: Stored,
     pub is_cut_off: bool,
+    /// It hears only those on the same side.
+    pub side: u8,
+    pub hang: Hang,
     /// Those that its configuration names besides the founders.
     pub also_named: Vec<u64>,
     writing: Option<Save>,
@@ -74,7 +96,17 @@ impl Quorum {
     }
 
     pub fn start(&mut self, id: u64) {
-        let (config, now) = (self.config(id), self.now);
+        self.start_with(id, None);
+    }
+
+    /// Kills a monitor and starts it on the same host, where its marker proves its disk.
+    pub fn restart(&mut self, id: u64) {
+        let marker = self.seat(id).monitor.as_ref().map(Monitor::marker);
+        self.start_with(id, marker);
+    }
+
+    fn start_with(&mut self, id: u64, marker: Option<Marker>) {
+        let (config, now) = (Config { marker, ..self.config(id) }, self.now);
         let seat = self.seat(id);
         (seat.monitor, seat.writing) =
             (Some(Monitor::new(config, seat.disk.clone(), now).unwrap()), None);
@@ -132,7 +164,8 @@ impl Quorum {
             self.now = self.now + STEP;
             while let Some(next) = self.network.first_entry().filter(|it| it.key().0 <= self.now) {
                 let (from, to, message) = next.remove();
-                if !self.seat(from).is_cut_off && !self.seat(to).is_cut_off {
+                let is_parted = self.seat(from).side != self.seat(to).side;
+                if !is_parted && !self.seat(from).is_cut_off && !self.seat(to).is_cut_off {
                     self.deliver(to, Peer::Monitor(MonitorId(from)), message);
                 }
             }
@@ -142,11 +175,12 @@ impl Quorum {
 
     fn turn(&mut self, id: u64) {
         let is_written = self.random().is_multiple_of(2);
-        let Some(Seat { monitor: Some(monitor), disk, writing, .. }) = self.seats.get_mut(&id)
+        let Some(Seat { monitor: Some(monitor), disk, writing, hang, .. }) =
+            self.seats.get_mut(&id)
         else {
             return;
         };
-        if let Some(save) = writing.take_if(|_| is_written) {
+        if let Some(save) = writing.take_if(|save| is_written && !hang.holds(save)) {
             disk.apply(save);
             monitor.handle_saved(self.now);
         }
