@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use ballast_verify::cluster::{Cluster, Injector, Options};
 use ballast_vhost::front_end::{FrontEnd, request};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::SockRef;
 
 use crate::bad_input::peak_memory;
@@ -167,4 +168,15 @@ fn a_large_request_gets_its_turn_beside_small_ones_that_use_up_the_limit() {
             small.send(&read);
         }
     });
+}
+
+#[test]
+fn one_volume_s_connections_leave_places_for_others() {
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let cluster = start(1);
+    let [greedy, other] = ["greedy", "other"].map(|it| cluster.create_volume(it, SIZE).unwrap());
+    let held: Vec<_> = (0..5000).map_while(|_| Raw::open(&greedy).ok()).collect();
+    assert!(held.len() >= 1000, "{}", held.len());
+    assert_eq!(Raw::open(&other).unwrap().write(0, b"served"), 0);
 }

@@ -132,6 +132,13 @@ impl Lane {
         self.seats.len() + self.reservations.len()
     }
 
+    /// How many of the guests have, or are opening, this volume.
+    pub fn guests_of(&self, volume: &str) -> usize {
+        let seated = self.seats.values().map(|seat| &seat.volume);
+        let reserved = self.reservations.values().map(|reservation| &reservation.volume);
+        seated.chain(reserved).filter(|name| *name == volume).count()
+    }
+
     pub fn list(&mut self, now: Time, reply: Reply<Vec<Listing>>) {
         self.lists.insert(self.gateway.list(now), reply);
     }

@@ -25,7 +25,8 @@ const BOOT_LIMIT: Duration = Duration::from_secs(8);
 const BOOT_POLL: Duration = Duration::from_millis(5);
 /// How long a stop waits for writes that a stalled group holds up.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
-/// Each guest has a reserve of memory, so their number needs a bound too.
+/// Each guest has a reserve of memory, so their number needs a bound too. A volume's own count
+/// twice when it asks for another, so that it never takes more places than it leaves.
 const MOST_GUESTS_ON_A_LANE: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]
@@ -129,7 +130,7 @@ impl Lanes {
     async fn choose(&self, volume: &str) -> Result<&Door, OpenError> {
         let volume = volume.to_owned();
         let rank = move |lane: &mut Lane, _| {
-            let is_crowded = lane.guest_count() >= MOST_GUESTS_ON_A_LANE;
+            let is_crowded = lane.guest_count() + lane.guests_of(&volume) >= MOST_GUESTS_ON_A_LANE;
             (!lane.gateway.holds(&volume), is_crowded, lane.gateway.volume_count())
         };
         let ranks = self.ask_all(rank).await;
