@@ -3,12 +3,14 @@
 
 mod client;
 mod error;
+mod line;
 mod members;
 mod routes;
 mod server;
 mod session;
 
 pub use client::{Client, ClientError};
+pub use line::Line;
 pub use members::{Application, Certified, NewMonitor, NewToken};
 pub use routes::{Report, ScrubRound, openapi};
 pub use server::{Api, Ask, serve};

@@ -11,7 +11,7 @@ use ballast_runtime::Keyring;
 use ballast_runtime::trust::Authority;
 use tokio::sync::Semaphore;
 
-use super::routes;
+use super::{Line, routes};
 use crate::config::{MonitorConfig, Ports};
 use crate::http::Server;
 use crate::{dashboard, files, metrics};
@@ -29,6 +29,9 @@ pub struct Api {
     pub ask: Ask,
     pub keyring: Keyring,
     pub(super) joins: Arc<Semaphore>,
+    pub(super) readers: Line,
+    /// Apart from the readers, so that a busy one does not silence the alerts.
+    scrapes: Line,
     authority: Option<PathBuf>,
 }
 
@@ -44,7 +47,15 @@ impl Api {
 pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Result<()> {
     let server = Server::start(&keyring, &config.credential)?;
     let joins = Arc::new(Semaphore::new(MAX_JOINS));
-    let api = Arc::new(Api { ask, keyring, joins, authority: config.authority.clone() });
+    let (readers, scrapes) = Default::default();
+    let api = Arc::new(Api {
+        ask,
+        keyring,
+        joins,
+        readers,
+        scrapes,
+        authority: config.authority.clone(),
+    });
     if api.authority.is_some() {
         api.authority()?;
     }
@@ -63,6 +74,8 @@ pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Resu
     }
     metrics::serve(&server, config.metrics, move || {
         let api = api.clone();
-        async move { metrics::monitor::scrape(&api.ask, api.keyring.identity().number).await }
+        async move {
+            metrics::monitor::scrape(&api.scrapes, &api.ask, api.keyring.identity().number).await
+        }
     })
 }

@@ -82,9 +82,10 @@ impl Session {
 
     async fn ask(&self, key: Key, request: Request) -> Result<Reply, ApiError> {
         let api = match (self.role, &request) {
-            (Role::Admin | Role::ReadOnly, Request::Query(query)) if *query != Query::Backup => {
-                &self.api
+            (Role::ReadOnly, Request::Query(query)) if *query != Query::Backup => {
+                return Ok(self.api.readers.ask(&self.api.ask, query.clone()).await?);
             }
+            (Role::Admin, Request::Query(query)) if *query != Query::Backup => &self.api,
             // It is for when there is no leader to ask.
             (Role::Admin, Request::DeclareMonitorLost(_)) => &self.api,
             _ => self.as_admin().await?,

@@ -3,20 +3,19 @@
 
 use std::time::Duration;
 
-use ballast_monitor::admin::{Key, MonitorState, NodeCondition, Query, Reply, Request, Status};
+use ballast_monitor::admin::{MonitorState, NodeCondition, Query, Reply, Status};
 use tokio::time::timeout;
 
 use super::Page;
-use crate::api::Ask;
+use crate::api::{Ask, Line};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
-pub async fn scrape(ask: &Ask, id: u64) -> Page {
-    let status =
-        match timeout(PATIENCE, ask(Key(rand::random()), Request::Query(Query::Status))).await {
-            Ok(Ok(Reply::Status(status))) => Some(status),
-            _ => None,
-        };
+pub async fn scrape(line: &Line, ask: &Ask, id: u64) -> Page {
+    let status = match timeout(PATIENCE, line.ask(ask, Query::Status)).await {
+        Ok(Ok(Reply::Status(status))) => Some(status),
+        _ => None,
+    };
     let mut page = Page::default();
     page.single(
         "monitor_quorum",

@@ -1,7 +1,8 @@
-//! A gateway with a true credential that talks to every monitor, on many lanes, as fast as it can.
+//! Holders of a true credential that talk to every monitor, on many connections, as fast as they can.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::io::{Write, copy, sink};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use ballast_verify::cluster::Options;
 use ballast_wire::control::FromGateway;
 use ballast_wire::{Machine, Message, Outbox};
 
-use crate::{MIB, config_of, eventually, io, options};
+use crate::{MIB, config_of, eventually, io, options, path_of, start};
 
 const LANES: u8 = 64;
 const BATCH: u32 = 1 << 12;
@@ -92,5 +93,34 @@ fn a_gateway_that_floods_the_monitors_holds_up_nobody_and_can_be_revoked() {
         io(&cluster.create_volume("honest", MIB).unwrap(), "write -P 1 0 4K");
         cluster.run("status").unwrap();
         cluster.run("credential revoke gateway-1").unwrap();
+    });
+}
+
+/// The dashboard's port has the rights of a read-only credential.
+#[test]
+fn a_reader_that_floods_the_monitors_holds_up_no_order_and_no_guest() {
+    let cluster = start();
+    cluster.run("volume create many --count 20000 --size 4M").unwrap();
+    let (stop, asked) = (AtomicBool::new(false), AtomicUsize::new(0));
+    let flood = |address: &str| {
+        while !stop.load(Ordering::Relaxed) {
+            let mut socket = TcpStream::connect(address).unwrap();
+            socket.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+            let request = "GET /v1/volumes HTTP/1.0\r\nHost: localhost\r\n\r\n";
+            _ = socket.write_all(request.as_bytes()).and_then(|()| copy(&mut socket, &mut sink()));
+            asked.fetch_add(1, Ordering::Relaxed);
+        }
+    };
+    let ports = cluster.names("monitor").into_iter().map(|it| path_of(&cluster, &it, "dashboard"));
+    let ports: Vec<_> = ports.collect();
+    thread::scope(|scope| {
+        let _stop = Stop(&stop);
+        for port in ports.iter().cycle().take(600) {
+            scope.spawn(|| flood(port.trim_start_matches("http://").trim_end_matches('/')));
+        }
+        eventually("the flood", || (asked.load(Ordering::Relaxed) >= 1200).then_some(()));
+        for name in ["first", "second", "third"] {
+            io(&cluster.create_volume(name, MIB).unwrap(), "write -P 1 0 4K");
+        }
     });
 }
