@@ -29,7 +29,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     let for_strangers = OpenApiRouter::new().routes(routes!(join));
     OpenApiRouter::new()
         .merge(for_strangers.layer(DefaultBodyLimit::max(MAX_JOIN_BYTES)))
-        .routes(routes!(add_token))
+        .routes(routes!(add_token, withdraw_tokens))
         .routes(routes!(list_credentials, issue))
         .routes(routes!(revoke))
         .routes(routes!(revoke_holder))
@@ -61,6 +61,12 @@ async fn add_token(session: Session, Json(token): Json<NewToken>) -> Answer {
     }
     let lifetime = Duration::from_secs(seconds);
     session.order(Order::AddToken { hash: hash(&secret), role, lifetime, uses }).await
+}
+
+/// End every token. Members that have joined keep their credentials
+#[utoipa::path(delete, path = "/v1/tokens", responses((status = OK)))]
+async fn withdraw_tokens(session: Session) -> Answer {
+    session.order(Order::WithdrawTokens).await
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -47,6 +47,8 @@ pub enum Credential {
         #[arg(long, conflicts_with = "name")]
         serial: Option<u64>,
     },
+    /// End every join token; members that have joined keep their credentials
+    WithdrawTokens,
     /// Replace the cluster's signing key, in three steps; see docs/deploy.md
     ReplaceAuthority { step: Step },
     /// Replace a lost or expired admin credential, using the signing key in the cluster's directory
@@ -71,6 +73,10 @@ impl Credential {
                 Ok(())
             }
             Self::Revoke { name, serial } => revoke(options, &options.client()?, name, serial),
+            Self::WithdrawTokens => {
+                options.client()?.delete(&["tokens"])?;
+                options.done("No token admits anybody now.".into())
+            }
             Self::ReplaceAuthority { step } => {
                 options.done(replace_authority(&cluster, &options.credential()?, step)?)
             }

@@ -74,6 +74,23 @@ fn a_replayed_join_gets_the_same_certificate_or_none() {
 }
 
 #[test]
+fn tokens_are_withdrawn_on_an_order_and_when_an_admin_is_revoked() {
+    let cluster = start();
+    let leaked = token_for_one(&cluster, "a", 600);
+    cluster.run("credential withdraw-tokens").unwrap();
+    assert_eq!(Join::new(&leaked, "mole").send(&cluster).0, 401);
+
+    let thief = cluster.scratch("thief.pem");
+    cluster.run(&format!("credential issue admin thief -o {}", thief.display())).unwrap();
+    let kept = token_for_one(&cluster, "b", 600);
+    let back_door = token_for_one(&cluster, "c", 1 << 32);
+    cluster.run("credential revoke node-0").unwrap();
+    Join::new(&kept, "honest").serial(&cluster);
+    cluster.run("credential revoke thief").unwrap();
+    assert_eq!(Join::new(&back_door, "mole").send(&cluster).0, 401);
+}
+
+#[test]
 fn revoking_a_name_covers_the_certificate_that_the_cluster_was_made_with() {
     let cluster = start();
     let (stolen, alice) = (cluster.scratch("stolen.pem"), cluster.scratch("alice.pem"));

@@ -99,7 +99,11 @@ impl Order {
             Self::AddMonitor { monitor, .. } => check_length(&monitor.name),
             Self::Enrol(enrolment) => check_name(&enrolment.name),
             Self::Certify(it) => check_name(&it.name).and(check_length(&it.role)),
-            Self::Set(_) | Self::Scrub | Self::AddToken { .. } | Self::Revoke { .. } => Ok(()),
+            Self::Set(_)
+            | Self::Scrub
+            | Self::AddToken { .. }
+            | Self::WithdrawTokens
+            | Self::Revoke { .. } => Ok(()),
         }
     }
 }

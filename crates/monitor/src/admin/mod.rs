@@ -100,6 +100,8 @@ pub enum Order {
         lifetime: Duration,
         uses: u32,
     },
+    /// Ends every token, however long it had to live.
+    WithdrawTokens,
     /// Numbers a member and notes its certificate. Answered by [`Reply::Enrolled`].
     Enrol(Enrolment),
     /// Notes a person's certificate, so that it can be revoked by name.
@@ -108,7 +110,8 @@ pub enum Order {
     Revoke {
         serial: u64,
     },
-    /// Revokes every certificate that has been signed for this name.
+    /// Revokes every certificate that has been signed for this name. If it is an admin's, every
+    /// token is withdrawn too.
     RevokeHolder {
         name: String,
     },

@@ -101,8 +101,8 @@ impl State {
     }
 
     pub(super) fn revoke_holder(&mut self, name: String) -> Result<(), Error> {
-        let held = self.certificates().into_iter().filter(|it| it.name == name);
-        let mut serials: Vec<u64> = held.map(|it| it.serial).collect();
+        let held: Vec<_> = self.certificates().into_iter().filter(|it| it.name == name).collect();
+        let mut serials: Vec<u64> = held.iter().map(|it| it.serial).collect();
         if serials.is_empty() {
             return Err(Error::NotFound(format!("holder of a credential: {name}")));
         }
@@ -110,7 +110,17 @@ impl State {
         serials.push(first_serial(&name));
         self.change_settings(|settings| settings.revoked.extend(serials));
         self.record(EventKind::Ordered, name, "credentials revoked");
+        // A token does not say who made it, and would let that admin back in as a member.
+        if held.iter().any(|it| it.role == "admin" && !it.revoked) {
+            self.withdraw_tokens();
+        }
         Ok(())
+    }
+
+    pub(super) fn withdraw_tokens(&mut self) {
+        if !std::mem::take(&mut self.members.tokens).is_empty() {
+            self.record(EventKind::Ordered, String::new(), "all tokens withdrawn");
+        }
     }
 
     pub(super) fn add_token(&mut self, hash: [u8; 32], role: Role, lifetime: Duration, uses: u32) {

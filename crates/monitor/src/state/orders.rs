@@ -32,6 +32,7 @@ impl State {
             Order::AddToken { hash, role, lifetime, uses } => {
                 self.add_token(hash, role, lifetime, uses)
             }
+            Order::WithdrawTokens => self.withdraw_tokens(),
             Order::Enrol(enrolment) => return self.enrol(enrolment).map(Reply::Enrolled),
             Order::Certify(certificate) => self.certify(certificate),
             Order::Revoke { serial } => self.revoke(serial),
