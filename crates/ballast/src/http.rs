@@ -1,16 +1,18 @@
 //! Every daemon's one thread for what is not its job: HTTP, and looking after its credential.
 //! Nothing here runs on a data path's thread, or can hold one up.
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, future, thread};
 
 use anyhow::Context;
 use axum::{Extension, Router};
 use ballast_runtime::Keyring;
-use ballast_runtime::trust::Credential;
+use ballast_runtime::trust::{Credential, Role};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -23,6 +25,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 const MOST_CONNECTIONS: usize = 256;
+/// How many of those one address is sure to keep, apart from admins' connections.
+const MAX_FROM_ONE_ADDRESS: usize = 16;
 /// How long a connection keeps its place while others wait for one. It is longer than a monitor takes
 /// to say that it has no quorum, and shorter than a command waits for an answer.
 const TENURE: Duration = Duration::from_secs(5);
@@ -95,45 +99,73 @@ async fn follow_renewals(keyring: Keyring, path: PathBuf) {
     }
 }
 
+/// A connection that is being served.
+struct Place {
+    since: Instant,
+    source: IpAddr,
+    is_admin: Arc<AtomicBool>,
+    task: JoinHandle<()>,
+}
+
 async fn accept(listener: TcpListener, router: Router, tls: Option<Keyring>) {
-    let mut open = VecDeque::new();
+    let mut open = Vec::new();
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, source)) = listener.accept().await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
         make_room(&mut open).await;
-        let connection = greet(stream, router.clone(), tls.clone());
+        let is_admin = Arc::new(AtomicBool::new(false));
+        let connection = greet(stream, router.clone(), tls.clone(), is_admin.clone());
         let task = tokio::spawn(async move {
             if let Err(error) = connection.await {
                 tracing::debug!("an HTTP connection failed: {error}");
             }
         });
-        open.push_back((Instant::now(), task));
+        open.push(Place { since: Instant::now(), source: source.ip(), is_admin, task });
     }
 }
 
-/// The oldest connection gives way. No timeout covers a client that stops in the middle of a body,
-/// or never reads its answers, and it needs no credential to do either.
-async fn make_room(open: &mut VecDeque<(Instant, JoinHandle<()>)>) {
+/// No timeout covers a client that stops in the middle of a body, or never reads its answers, and it
+/// needs no credential to do either.
+async fn make_room(open: &mut Vec<Place>) {
     loop {
-        open.retain(|(_, task)| !task.is_finished());
+        open.retain(|place| !place.task.is_finished());
         if open.len() < MOST_CONNECTIONS {
             return;
         }
-        match open.pop_front_if(|(since, _)| since.elapsed() >= TENURE) {
-            Some((_, oldest)) => oldest.abort(),
+        match next_to_leave(open) {
+            Some(at) => open.remove(at).task.abort(),
             None => sleep(ROOM_POLL).await,
         }
     }
 }
 
-async fn greet(stream: TcpStream, router: Router, tls: Option<Keyring>) -> anyhow::Result<()> {
+/// An address that crowds the port gives way at once, or everybody would queue behind its flood.
+/// Otherwise the oldest connection does, once it has had its time.
+fn next_to_leave(open: &[Place]) -> Option<usize> {
+    let others =
+        || open.iter().enumerate().filter(|(_, place)| !place.is_admin.load(Ordering::Relaxed));
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    others().for_each(|(_, place)| *counts.entry(place.source).or_default() += 1);
+    let crowding = others().find(|(_, place)| counts[&place.source] > MAX_FROM_ONE_ADDRESS);
+    crowding.map(|(at, _)| at).or((open.first()?.since.elapsed() >= TENURE).then_some(0))
+}
+
+async fn greet(
+    stream: TcpStream,
+    router: Router,
+    tls: Option<Keyring>,
+    is_admin: Arc<AtomicBool>,
+) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
     let Some(keyring) = tls else { return converse(stream, router, Caller::Plain).await };
     let acceptor = TlsAcceptor::from(keyring.server_config_for_strangers());
     let stream = timeout(PATIENCE, acceptor.accept(stream)).await??;
-    let caller = Caller::Tls(stream.get_ref().1.peer_certificates().map(<[_]>::to_vec));
+    let chain = stream.get_ref().1.peer_certificates();
+    let role = keyring.identify(chain).map(|identity| identity.role);
+    is_admin.store(matches!(role, Ok(Role::Admin)), Ordering::Relaxed);
+    let caller = Caller::Tls(chain.map(<[_]>::to_vec));
     converse(stream, router, caller).await
 }
 
@@ -176,5 +208,20 @@ mod tests {
         let (mut honest, mut answer) = (promise_two_bytes(address, "ok").await, [0; 12]);
         timeout(12 * TENURE, honest.read_exact(&mut answer)).await.unwrap().unwrap();
         assert_eq!(&answer, b"HTTP/1.1 200");
+    }
+
+    #[tokio::test]
+    async fn a_flood_gives_way_at_once_but_not_admins_or_a_crowd_of_hosts() {
+        let place = |host: u8, is_admin: bool| Place {
+            since: Instant::now() + 100 * TENURE,
+            source: IpAddr::from([10, 0, 0, host]),
+            is_admin: Arc::new(is_admin.into()),
+            task: tokio::spawn(async {}),
+        };
+        let mut open: Vec<_> = (0..100).map(|host| place(host, false)).collect();
+        open.extend((0..100).map(|_| place(200, true)));
+        assert_eq!(next_to_leave(&open), None);
+        open.extend((0..56).map(|_| place(200, false)));
+        assert_eq!(next_to_leave(&open), Some(200));
     }
 }
