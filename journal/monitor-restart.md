@@ -81,6 +81,8 @@ and A is rolled back to the sealed copy. A and C see just what they would have s
 latest incarnation; here only B did. A seal that counted only once a majority of the others had answered would spare five monitors one case, two rebooted beside a dead one, and
 would do nothing for three. We did not build that. So a reboot, unlike a restart, still needs `declare-lost` while one of three is dead, or `trust-disks`.
 
+The model has no changes of members, and the rule opened a hole there: see [second-attack.md](second-attack.md).
+
 ## Smaller findings of the same review
 
 **A floor that nobody could reach.** A monitor took its floor from an entry that only the leader had, and the leader died. `declare-lost` said "done" and changed nothing, since the floor was

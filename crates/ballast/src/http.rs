@@ -221,6 +221,8 @@ mod tests {
         let mut open: Vec<_> = (0..100).map(|host| place(host, false)).collect();
         open.extend((0..100).map(|_| place(200, true)));
         assert_eq!(next_to_leave(&open), None);
+        open[0].since = Instant::now() - TENURE;
+        assert_eq!(next_to_leave(&open), Some(0));
         open.extend((0..56).map(|_| place(200, false)));
         assert_eq!(next_to_leave(&open), Some(200));
     }
