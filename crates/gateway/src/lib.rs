@@ -96,6 +96,7 @@ pub struct Gateway {
     liveness: Liveness,
     overdue: Overdue,
     slowest_write: retry::Slowest,
+    retry_budget: retry::Budget,
 
     timers: BinaryHeap<Reverse<(Time, Timer)>>,
     attachments_due: Time,
@@ -136,6 +137,7 @@ impl Gateway {
             liveness: Liveness::default(),
             overdue: Overdue::default(),
             slowest_write: retry::Slowest::default(),
+            retry_budget: retry::Budget::default(),
             timers: BinaryHeap::new(),
             attachments_due: Time::NEVER,
             sweep_due: Time::NEVER,

@@ -129,6 +129,7 @@ impl Gateway {
         if !piece.is_read() {
             self.groups.begin_write(piece.key, number);
         }
+        self.retry_budget.earn();
         self.send_try(now, number, &mut piece);
         piece.first_epoch = piece.latest_epoch;
         if piece.is_read() {

@@ -3,6 +3,9 @@
 //! At once in a new interval; soon after a refusal or a broken link; and otherwise only after a wait
 //! that doubles, and only to a node that has been heard from since, so that a slow or silent node
 //! is not buried under copies of what it already has.
+//!
+//! The transport delivers what it is given, so a request that is merely late has nearly always been
+//! queued, and not lost. Tries that answer no news therefore come out of a [`Budget`].
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -16,6 +19,9 @@ use crate::{CommandError, Gateway, Timer};
 pub const SWEEP: Duration = Duration::from_millis(10);
 /// The first and longest waits after a refusal or a broken link.
 const REFUSED: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(64));
+/// The same once the budget is spent.
+const REFUSED_IN_OVERLOAD: (Duration, Duration) =
+    (Duration::from_millis(16), Duration::from_secs(1));
 /// The first and longest waits for an answer to a write.
 const WRITE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
 /// The same for a read, which is small and has other members to go to.
@@ -42,6 +48,34 @@ impl Slowest {
     }
 }
 
+/// Allows one retry for every twenty pieces, and a trickle besides.
+#[derive(Default)]
+pub struct Budget {
+    /// When all retries so far will have been paid for.
+    paid_at: Time,
+}
+
+impl Budget {
+    /// The trickle is one retry in this long.
+    const PRICE: Duration = Duration::from_millis(40);
+    /// Enough for all that is in flight at a node as it fails.
+    const BURST: u32 = 256;
+    const PIECES_FOR_EACH: u32 = 20;
+
+    /// A piece has been sent for the first time.
+    pub fn earn(&mut self) {
+        self.paid_at = self.paid_at - Self::PRICE / Self::PIECES_FOR_EACH;
+    }
+
+    fn spend(&mut self, now: Time) -> bool {
+        let is_allowed = self.paid_at - now < Self::PRICE * Self::BURST;
+        if is_allowed {
+            self.paid_at = self.paid_at.max(now) + Self::PRICE;
+        }
+        is_allowed
+    }
+}
+
 fn backoff((first, longest): (Duration, Duration), tries: u8) -> Duration {
     (first * (1 << tries.saturating_sub(1).min(16))).min(longest)
 }
@@ -55,7 +89,11 @@ impl Gateway {
         }
         let has_others =
             piece.is_read() && piece.asked.len() < piece.group(self.feed.map()).acting.len();
-        let due = if has_others { now } else { now + backoff(REFUSED, piece.tries) };
+        let due = match has_others {
+            true => now,
+            false if self.retry_budget.spend(now) => now + backoff(REFUSED, piece.tries),
+            false => now + backoff(REFUSED_IN_OVERLOAD, piece.tries),
+        };
         piece.alarm = Some(Alarm::Retry(due));
         self.timers.push(Reverse((due, Timer::Piece(number))));
     }
@@ -90,7 +128,7 @@ impl Gateway {
             if piece.is_read() && self.jobs[piece.job.0].error.is_some() {
                 let piece = self.take_piece(number);
                 self.finish(now, piece, Err(CommandError::Denied));
-            } else if self.seems_lost(now, piece) {
+            } else if self.seems_lost(now, piece) && self.retry_budget.spend(now) {
                 self.retry(now, number);
             } else if self.feed.term().is_none() {
                 self.look_for_news(now, number);
@@ -141,5 +179,22 @@ impl Gateway {
         let mut numbers: Vec<_> = found.map(|(number, _)| *number).collect();
         numbers.sort_unstable();
         numbers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn when_everything_is_late_about_one_piece_in_twenty_is_tried_again() {
+        let (mut budget, mut retries) = (Budget::default(), 0);
+        // A minute of 2,000 pieces a second, each of which would like three more tries.
+        for piece in 0..120_000 {
+            let now = Time(0) + Duration::from_micros(500) * piece;
+            budget.earn();
+            retries += (0..3).filter(|_| budget.spend(now)).count();
+        }
+        assert!((6000..8000).contains(&retries), "{retries}");
     }
 }
