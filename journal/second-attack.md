@@ -40,6 +40,7 @@ queued behind the flood. An address that crowds the port now gives way at once, 
 | its tests of the store and of stuck repair | they pass, but for one: a damaged image still leaves right checksums over wrong bytes. Every such copy is now incomplete and suspect, and a scrub after catch-up found 0 corrupt blocks in place of 3,584 |
 | clients that pipeline writes, trims and zeroes over TCP or a Unix socket, paced or not, and then close, reset or shut down; a successor then writes | no late write in 1,228 rounds |
 | five frames of a killed node's journal and images spoilt at random, and half the time a second kill during catch-up | ten rounds, with seven boots that found damage. Every scrub was clean and every byte right |
+| the same, on the format that allocates by the segment | ten rounds, with six such boots, and the same outcome |
 | 4,095 unfinished writes to one volume, to spend the pool through each connection's reserve | a neighbour's 32 MiB read took 0.15 s |
 
 By reading only: the leader's applying ahead of its disk, hand-over, messages in pieces, founders, removed nodes, the replay of joins, the forgetting of ended gateways' requests,
