@@ -28,10 +28,26 @@ pub fn reseal(block: &mut [u8], mut edit: impl FnMut(&mut Vec<u8>)) -> bool {
     crate::root::reseal(block, &mut edit).or_else(|| crate::frame::reseal(block, edit)).is_some()
 }
 
-/// Where tenants' blocks begin on a disk of this size that has never grown.
-pub fn data_offset(disk_bytes: u64, config: &Config) -> u64 {
+/// Where each part of a store begins.
+#[derive(Clone, Copy, Debug)]
+pub struct Areas {
+    /// Before it lie the roots, the journal and the logs.
+    pub image: u64,
+    /// The checksum pages.
+    pub pages: u64,
+    /// Tenants' blocks.
+    pub data: u64,
+}
+
+/// For a disk of this size that has never grown.
+pub fn areas(disk_bytes: u64, config: &Config) -> Areas {
     let shape = Shape::filling(disk_bytes, BLOCK_SIZE, config.journal_bytes);
-    Layout::new(shape.expect("the disk is large enough")).offset_of(Place(0))
+    let layout = Layout::new(shape.expect("the disk is large enough"));
+    Areas {
+        image: layout.image().start,
+        pages: layout.image().end,
+        data: layout.offset_of(Place(0)),
+    }
 }
 
 /// What becomes of a write that the disk reports as done.

@@ -6,7 +6,7 @@
 
 use ballast_map::{BLOCK_SIZE, Epoch, NodeId, Peer};
 use ballast_monitor::admin::{NodeOrder, Order, Request};
-use ballast_store::testing::{Mishap, data_offset};
+use ballast_store::testing::{Mishap, areas};
 
 use super::nemesis::busy_members;
 use super::outage::Remedy;
@@ -69,7 +69,7 @@ impl Damage {
 
 /// Rots some data on every node. Guests may then get errors, but still never a wrong answer.
 pub(super) fn rot_everywhere(cluster: &mut Cluster, dice: &mut Dice) {
-    let data = data_offset(cluster.spec.disk_bytes, &cluster.spec.store);
+    let data = areas(cluster.spec.disk_bytes, &cluster.spec.store).data;
     cluster.note(format_args!("data rots on every node"));
     cluster.ledger.may_have_lost_blocks = true;
     for node in cluster.nodes().collect::<Vec<_>>() {

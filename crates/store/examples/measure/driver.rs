@@ -3,16 +3,17 @@
 use std::collections::VecDeque;
 
 use ballast_map::{ChunkKey, ClusterId, DiskId, Epoch, GroupId, NodeId, VolumeId};
+use ballast_store::device::Device;
 use ballast_store::{Config, Label, Store, Ticket};
-use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
-
-use crate::disk::Disk;
+use ballast_wire::{CopyState, Entry, Op, Position, Requests};
 
 const GROUP_BITS: u8 = 7;
+/// That of a group that has been at work for long, since longer numbers take more room.
+const START: Position = Position { interval: Epoch(1000), sequence: 1 << 30 };
 
-/// Chunks are numbered across volumes of 4 GiB.
+/// Chunks are numbered across volumes of 256 GiB.
 pub fn key(chunk: u32) -> ChunkKey {
-    ChunkKey::new(VolumeId(chunk >> 10), chunk & 1023)
+    ChunkKey::new(VolumeId(chunk >> 16), chunk & 0xffff)
 }
 
 pub struct Driver {
@@ -22,23 +23,35 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn format(disk: &mut Disk, config: Config) -> Self {
+    pub fn format(disk: &mut dyn Device, config: Config) -> Self {
         let label = Label { cluster: ClusterId(1), node: NodeId(1), disk: DiskId(1) };
         Store::format(disk, label, &config).expect("it formats");
         let mut store = Store::open(disk, &config).expect("it opens");
-        store.reset(GroupId(0), CopyState::Complete, Position::ZERO, Requests::default());
+        store.reset(GroupId(0), CopyState::Complete, START, Requests::default());
         store.split(GROUP_BITS);
         Self { store, config, tail: VecDeque::new() }
     }
 
-    pub fn write(&mut self, chunk: u32, blocks: Blocks) {
+    /// Commits whatever was in the tails.
+    pub fn open(disk: &mut dyn Device, config: Config) -> Self {
+        let mut store = Store::open(disk, &config).expect("it opens");
+        assert!(!store.was_damaged());
+        store.groups().collect::<Vec<_>>().into_iter().for_each(|it| store.commit(it, u64::MAX));
+        Self { store, config, tail: VecDeque::new() }
+    }
+
+    pub fn outstanding(&self) -> usize {
+        self.tail.len()
+    }
+
+    pub fn append(&mut self, chunk: u32, op: Op) {
         let key = key(chunk);
         let group = key.group(GROUP_BITS);
         let log = self.store.log(group).expect("every group has a log");
-        let position = Position { interval: Epoch(1), sequence: log.last().sequence + 1 };
+        let position = Position { sequence: log.last().sequence + 1, ..START };
         let earlier = log.tail.iter().rfind(|entry| entry.key == key);
         let previous = earlier.map_or_else(|| self.store.version(key), |entry| entry.position);
-        let entry = Entry { position, request: None, key, previous, op: Op::Write(blocks) };
+        let entry = Entry { position, request: None, key, previous, op };
         let ticket = self.store.append(group, entry).expect("the data fits");
         self.tail.push_back((ticket, group, position.sequence));
     }
@@ -49,8 +62,7 @@ impl Driver {
         done.map(|(_, group, sequence)| self.store.commit(group, sequence)).is_some()
     }
 
-    pub fn recover(&mut self, disk: &mut Disk) {
-        self.store = Store::open(disk, &self.config).expect("it opens");
-        assert!(!self.store.was_damaged());
+    pub fn recover(&mut self, disk: &mut dyn Device) {
+        *self = Self::open(disk, self.config.clone());
     }
 }

@@ -1,4 +1,7 @@
 //! Random reads and writes, at a rate or at a depth.
+//!
+//! The bytes go to a real file, and every read is checked. Latency is in simulated time, on a disk
+//! that serves one operation at a time, so it is the same on any machine. CPU time is real.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
@@ -6,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, Span};
 use ballast_store::{Config, ReadId, Want};
-use ballast_wire::Blocks;
+use ballast_wire::{Blocks, Op};
 use hdrhistogram::Histogram;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -204,7 +207,7 @@ impl<'a> Load<'a> {
         let (chunk, span) = locate(block, count);
         let data = self.issued.to_le_bytes().repeat(count * BLOCK_SIZE / 4);
         let blocks = Blocks::seal(key(chunk), span.first, data.into());
-        self.call(|driver| driver.write(chunk, blocks));
+        self.call(|driver| driver.append(chunk, Op::Write(blocks)));
         self.writes.push_back(Request { arrival: self.now, block, count, tag: self.issued });
     }
 

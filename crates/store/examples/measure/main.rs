@@ -1,11 +1,8 @@
 //! Measures the store by itself. `cargo run --release -p ballast-store --example measure -- --help`
-//!
-//! The bytes go to a real file, and every read is checked. Latency is in simulated time, on a disk
-//! that serves one operation at a time, so it is the same on any machine. CPU time is real.
 
+mod aged;
 mod disk;
 mod driver;
-mod full_index;
 mod load;
 
 use clap::Parser;
@@ -14,13 +11,13 @@ use clap::Parser;
 enum Command {
     /// Fill a disk, load it, and report latency, disk traffic and CPU for each request.
     Load(load::Options),
-    /// Fill a sparse disk's index, crash under load, and report memory and the time to open.
-    FullIndex(full_index::Options),
+    /// Age a store of 10 TB, load it and crash it. Report its writes, latency, memory and recovery.
+    Aged(aged::Options),
 }
 
 fn main() {
     match Command::parse() {
         Command::Load(options) => load::run(&options),
-        Command::FullIndex(options) => full_index::run(&options),
+        Command::Aged(options) => aged::run(&options),
     }
 }

@@ -1,7 +1,7 @@
 //! What takes space, and how it is given back.
 
 use ballast_map::{ChunkKey, SEGMENT_SIZE, Span};
-use ballast_store::testing::data_offset;
+use ballast_store::testing::areas;
 use ballast_store::{Config, Segment, Want};
 use ballast_wire::{Checksum, Op};
 
@@ -12,7 +12,7 @@ fn key(index: u32) -> ChunkKey {
 }
 
 fn data_blocks(rig: &Rig) -> usize {
-    let start = data_offset(DISK_SIZE, &rig.config);
+    let start = areas(DISK_SIZE, &rig.config).data;
     rig.disk.written().into_iter().filter(|offset| *offset >= start).count()
 }
 
