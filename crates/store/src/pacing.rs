@@ -5,12 +5,12 @@
 //! It takes more of the disk's queue only as it falls behind, which is how a slow disk with many
 //! channels keeps up, while on a first-come-first-served one clients wait behind very little.
 
-/// The longest writes to slots, in blocks.
+/// The longest writes to extents, in blocks.
 const MOST_DRAIN_BLOCKS: usize = 32;
 pub const MOST_DIRECT_BLOCKS: usize = 16;
 
-/// The cost of a frame of slots, which is mostly the time that the thread takes to encode it.
-pub const SLOT_FRAME_COST: usize = 16;
+/// The cost of a frame of the image, which is mostly the time that the thread takes to encode it.
+pub const IMAGE_FRAME_COST: usize = 32;
 
 const LEAST_DEPTH: usize = 2;
 const MOST_DEPTH: usize = 256;

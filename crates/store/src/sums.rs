@@ -9,10 +9,12 @@
 //! random write. It stays *loose*, in memory and in the image, until the page has gathered enough.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use ballast_map::SEGMENT_BLOCKS;
 use ballast_wire::Checksum;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::frame::crc;
 use crate::layout::{Extent, Place, SUMS_BYTES};
@@ -57,8 +59,8 @@ pub fn sum_in(sums: &[u8], at: u8) -> Checksum {
     Checksum(u64::from_le_bytes(sums.as_chunks().0[usize::from(at)]))
 }
 
-/// By position in the extent, in order.
-pub type Loose = Vec<(u8, Checksum)>;
+/// By position in the extent, in order. On a large disk most extents never get a second.
+pub type Loose = SmallVec<[(u8, Checksum); 1]>;
 
 /// What has become of one extent's checksums since the last checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,8 +78,8 @@ pub struct Sums {
     loose: BTreeMap<Extent, Loose>,
     ripe: BTreeSet<Extent>,
     weight: usize,
-    /// Whether each has a new seal, and a bit for each of its new loose checksums.
-    changed: BTreeMap<Extent, (bool, u64)>,
+    /// The new seal and loose checksums of each, as in a [`Change`].
+    changed: BTreeMap<Extent, (Option<Seal>, Loose)>,
 }
 
 impl Sums {
@@ -91,7 +93,7 @@ impl Sums {
     }
 
     pub fn loose(&self, extent: Extent) -> &[(u8, Checksum)] {
-        self.loose.get(&extent).map_or(&[], Vec::as_slice)
+        self.loose.get(&extent).map_or(&[], Loose::as_slice)
     }
 
     /// Whether the page on the disk has anything left to say of the extent.
@@ -114,14 +116,23 @@ impl Sums {
     }
 
     /// The extents with loose checksums from `first` on, going round once.
-    pub fn loose_from(&self, first: Extent) -> impl Iterator<Item = (Extent, &Loose)> {
-        let round = self.loose.range(first..).chain(self.loose.range(..first));
-        round.map(|(&extent, loose)| (extent, loose))
+    pub fn loose_from(&self, first: Extent) -> impl Iterator<Item = Extent> {
+        let earlier = std::iter::once_with(move || self.loose.range(..first)).flatten();
+        self.loose.range(first..).chain(earlier).map(|(&extent, _)| extent)
+    }
+
+    /// The loose checksums of some consecutive extents.
+    pub fn loose_in(&self, extents: Range<Extent>) -> impl Iterator<Item = (Extent, &Loose)> {
+        self.loose.range(extents).map(|(&extent, loose)| (extent, loose))
+    }
+
+    pub fn seals_of(&self, extents: Range<Extent>) -> &[u32] {
+        &self.seals[extents.start.0 as usize..extents.end.0 as usize]
     }
 
     pub fn put(&mut self, place: Place, sum: Checksum) {
         self.load_sum(place, sum);
-        self.changed.entry(place.extent()).or_default().1 |= 1 << place.within_extent();
+        self.changed.entry(place.extent()).or_default().1.push((place.within_extent(), sum));
     }
 
     /// Gives every block of the extent this checksum, which has no bytes.
@@ -135,14 +146,12 @@ impl Sums {
     /// The seal takes the place of the extent's loose checksums.
     pub fn set(&mut self, extent: Extent, seal: Seal) {
         self.load_seal(extent, seal);
-        self.changed.insert(extent, (true, 0));
+        self.changed.insert(extent, (Some(seal), Loose::new()));
     }
 
     /// For the image.
     pub fn pop_change(&mut self) -> Option<Change> {
-        let (extent, (is_sealed, new)) = self.changed.pop_first()?;
-        let loose = self.loose(extent).iter().filter(|(at, _)| new >> at & 1 == 1).copied();
-        Some(Change { extent, seal: is_sealed.then(|| self.seal(extent)), loose: loose.collect() })
+        self.changed.pop_first().map(|(extent, (seal, loose))| Change { extent, seal, loose })
     }
 
     /// [`Sums::put`], for what the image holds already.
@@ -152,10 +161,6 @@ impl Sums {
             Ok(found) => loose[found].1 = sum,
             Err(before) => {
                 self.weight += if loose.is_empty() { 1 + EXTENT_WEIGHT } else { 1 };
-                if loose.is_empty() {
-                    // On a large disk most extents never get a second.
-                    loose.reserve_exact(1);
-                }
                 loose.insert(before, (place.within_extent(), sum));
             }
         }

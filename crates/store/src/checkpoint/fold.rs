@@ -88,7 +88,7 @@ impl Fold {
         if core.sums.weight() - self.leaving <= core.max_loose_sums {
             return None;
         }
-        let mut pages = core.sums.loose_from(self.cursor).map(|(at, _)| core.layout.page_of(at));
+        let mut pages = core.sums.loose_from(self.cursor).map(|at| core.layout.page_of(at));
         let page = pages.find(|page| self.may_start(page))?;
         self.cursor = Extent(core.layout.extents_of(page).last()?.0 + 1);
         Some(page)

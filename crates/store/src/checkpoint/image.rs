@@ -21,9 +21,9 @@ use crate::ops::Purpose;
 use crate::sums::Change;
 use crate::{Core, pacing};
 
-/// A frame this long takes no more items. It is nearly four blocks, and 0.1 ms of encoding.
-const FULL_BYTES: usize = 15 << 10;
-const FULL_RUN_BYTES: usize = 900;
+/// A frame this long takes no more items. It is nearly two blocks, and 0.1 ms of encoding.
+const FULL_BYTES: usize = 7 << 10;
+const FULL_RUN_BYTES: usize = 800;
 /// The sweep writes this many bytes for each byte of changes. More would shorten the image, and so
 /// the time to start, at the cost of more writing.
 const SWEEP_RATIO: usize = 4;
@@ -71,11 +71,18 @@ impl ImageRoot {
 }
 
 /// Chunks that are being packed into one item.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Run {
     last: ChunkKey,
     bytes: Vec<u8>,
     scratch: Vec<u8>,
+}
+
+impl Default for Run {
+    fn default() -> Self {
+        let bytes = Vec::with_capacity(FULL_RUN_BYTES + 2 * packed::MAX_BODY_BYTES);
+        Self { last: ChunkKey::default(), bytes, scratch: Vec::new() }
+    }
 }
 
 impl Run {
@@ -159,7 +166,7 @@ impl ImageWriter {
         let stamp = Stamp { stream, position, life, mark };
         let (header, parts) = frame.finish(stamp, BLOCK, &mut core.ops.scratch);
         let (offset, cost) =
-            (ImageRoot::offset_of(position, &core.layout), pacing::SLOT_FRAME_COST);
+            (ImageRoot::offset_of(position, &core.layout), pacing::IMAGE_FRAME_COST);
         core.ops.write(Purpose::Checkpoint(cost), offset, parts);
         self.end += header.bytes(BLOCK);
         self.added.push(header);

@@ -96,8 +96,8 @@ pub struct Checkpoints {
     progress: Progress,
     drain: Drain,
     fold: Fold,
-    /// By this checkpoint so far, or by the last: the estimate for the next.
-    folded: u64,
+    /// The work after the drain: by this checkpoint so far, or by the last, as the next's estimate.
+    later_work: u64,
     /// The cost of frames, the flush or the roots.
     in_flight: usize,
 }
@@ -115,7 +115,7 @@ impl Checkpoints {
             progress: Progress::default(),
             drain: Drain::default(),
             fold: Fold::default(),
-            folded: 0,
+            later_work: 0,
             in_flight: 0,
         }
     }
@@ -191,10 +191,10 @@ impl Checkpoints {
                 }
                 Phase::Draining if self.drain(core) => (Phase::Folding, false),
                 Phase::Folding if self.fold(core) => (self.begin_image(core), false),
-                Phase::Imaging(image) if self.has_room(core) => {
+                Phase::Imaging(image) if self.in_flight < self.depth(core) => {
                     (self.write_image(image, core)?, false)
                 }
-                Phase::Logging(image, logs) if self.has_room(core) => {
+                Phase::Logging(image, logs) if self.in_flight < self.depth(core) => {
                     (self.write_logs(image, logs, core)?, false)
                 }
                 Phase::Written(next) if is_idle => (self.flush(next, core), false),
@@ -248,7 +248,7 @@ impl Checkpoints {
         let generation = core.state.dirty.oldest();
         let total = (generation.emptied.len() + generation.blocks.len()) as u64;
         self.progress = Progress {
-            total: total + std::mem::take(&mut self.folded),
+            total: total + std::mem::take(&mut self.later_work),
             generation: core.layout.shape.generation_bytes() / BLOCK,
             ..Progress::default()
         };
@@ -286,14 +286,15 @@ impl Checkpoints {
                 return self.fold.load() == 0;
             }
             self.progress.done += 1;
-            self.folded += 1;
+            self.later_work += 1;
         }
         false
     }
 
-    /// For another frame.
-    fn has_room(&self, core: &Core) -> bool {
-        self.in_flight == 0 || self.in_flight < self.depth(core)
+    fn count_frame(&mut self, cost: usize) {
+        self.in_flight += cost;
+        self.progress.done += cost as u64;
+        self.later_work += cost as u64;
     }
 
     fn begin_image(&mut self, core: &mut Core) -> Phase {
@@ -303,7 +304,7 @@ impl Checkpoints {
 
     fn write_image(&mut self, mut image: ImageWriter, core: &mut Core) -> Result<Phase, Overflow> {
         match image.step(self.root.salt, core) {
-            Step::Wrote(cost) => self.in_flight += cost,
+            Step::Wrote(cost) => self.count_frame(cost),
             Step::Done => return Ok(Phase::Logging(image, LogWriter::new(&mut self.cuts[0]))),
             Step::Overflow => return Err(Overflow),
         }
@@ -318,7 +319,7 @@ impl Checkpoints {
     ) -> Result<Phase, Overflow> {
         let (number, point) = (self.root.number + 1, self.cuts[0].point);
         match logs.step(number, self.root.salt, core) {
-            Step::Wrote(cost) => self.in_flight += cost,
+            Step::Wrote(cost) => self.count_frame(cost),
             Step::Done => {
                 let (image, frames) = (image.root(&self.frames), image.into_frames());
                 let root = Root { number, point, image, logs: logs.root, ..self.root };

@@ -12,8 +12,9 @@ use crate::layout::Extent;
 /// come first, and then the extents.
 pub const LAP: u64 = 1 << 33;
 const FIRST_EXTENT: u64 = 1 << 32;
-/// How many extents' seals go in one item. With every checksum loose, that is 20 KiB.
-const ITEM_EXTENTS: u32 = 32;
+/// An item takes the seals of up to this many extents, and ends sooner if it has many loose checksums.
+const ITEM_EXTENTS: u32 = 128;
+const ITEM_LOOSE_BYTES: usize = 400;
 
 /// Where the sweep goes on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,21 +70,29 @@ impl Sweep {
     }
 
     fn step_seals(&mut self, lap: u64, first: Extent, core: &Core) -> Option<ImageItem> {
-        let end = Extent(first.0.saturating_add(ITEM_EXTENTS).min(core.sums_end().0));
+        let mut end = Extent(first.0.saturating_add(ITEM_EXTENTS).min(core.sums_end().0));
         if first >= end {
             self.mark = lap + LAP;
             return None;
         }
-        self.mark = lap + FIRST_EXTENT + u64::from(end.0);
-        let seals = (first.0..end.0).flat_map(|at| core.sums.seal(Extent(at)).0.to_le_bytes());
-        let mut loose = Vec::new();
-        let own = core.sums.loose_from(first).take_while(|(at, _)| (first..end).contains(at));
-        for (extent, sums) in own {
+        let mut loose = Vec::with_capacity(2 * ITEM_LOOSE_BYTES);
+        for (extent, sums) in core.sums.loose_in(first..end) {
+            if loose.len() >= ITEM_LOOSE_BYTES {
+                end = extent;
+                break;
+            }
             for (at, sum) in sums {
-                loose.extend([(extent.0 - first.0) as u8, *at]);
-                loose.extend(sum.0.to_le_bytes());
+                loose.extend_from_slice(&[(extent.0 - first.0) as u8, *at]);
+                loose.extend_from_slice(&sum.0.to_le_bytes());
             }
         }
-        Some(ImageItem::SweptSums { first, seals: seals.collect(), loose: loose.into() })
+        self.mark = lap + FIRST_EXTENT + u64::from(end.0);
+        let seals: Vec<_> =
+            core.sums.seals_of(first..end).iter().map(|it| it.to_le_bytes()).collect();
+        Some(ImageItem::SweptSums {
+            first,
+            seals: seals.into_flattened().into(),
+            loose: loose.into(),
+        })
     }
 }
