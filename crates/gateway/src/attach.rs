@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
-use ballast_map::{Incarnation, Time, VolumeId};
+use ballast_map::{ChunkKey, Incarnation, Time, VolumeId};
 use ballast_wire::control::{AttachError, FromGateway, Grant};
 
 use crate::command::Client;
 use crate::drain::Drain;
+use crate::layers::Layers;
 use crate::schedule::Backlog;
 use crate::session::ASK_AGAIN;
 use crate::stats::VolumeMeter;
@@ -38,6 +39,7 @@ pub struct Volume {
     pub abandoned: u64,
     pub backlog: Backlog,
     pub drain: Drain,
+    pub layers: Layers,
     pub meter: VolumeMeter,
     /// A grant that waits for its map.
     offered: Option<Grant>,
@@ -67,6 +69,12 @@ impl Volume {
         }
     }
 
+    /// The chunk that holds byte `offset`.
+    pub fn key_at(&self, offset: u64) -> ChunkKey {
+        let grant = self.grant().expect("a volume with jobs is attached");
+        ChunkKey::at(self.layers.owner().unwrap_or(grant.volume), offset)
+    }
+
     pub fn is_unused(&self) -> bool {
         self.clients.is_empty() && self.opening.is_empty() && self.jobs == 0
     }
@@ -94,6 +102,16 @@ impl Volume {
 impl Gateway {
     /// Answered by [`Event::Opened`].
     pub fn open(&mut self, now: Time, name: &str) -> ClientId {
+        // Such an export is the cluster's own.
+        if name.starts_with('@') {
+            let (client, result) = (ClientId(self.next_number()), Err(AttachError::Unknown));
+            self.events.push_back(Event::Opened { client, result });
+            return client;
+        }
+        self.open_export(now, name)
+    }
+
+    pub(crate) fn open_export(&mut self, now: Time, name: &str) -> ClientId {
         let client = ClientId(self.next_number());
         let slot = *self.names.entry(name.to_owned()).or_insert_with(|| {
             VolumeSlot(self.volumes.insert(Volume { name: name.to_owned(), ..Volume::default() }))
@@ -154,15 +172,15 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn handle_changed(&mut self, now: Time, incarnation: Incarnation, grant: Grant) {
+    pub(crate) fn handle_changed(&mut self, now: Time, grant: Grant) {
         let holds = |volume: &Volume| volume.newest_grant().map(|own| own.volume);
         let found = self.volumes.iter_mut().find(|(_, volume)| holds(volume) == Some(grant.volume));
-        let Some((_, volume)) = found else { return self.disown(grant.volume) };
+        let Some((slot, volume)) = found else { return self.disown(grant.volume) };
         if volume.newest_grant().is_some_and(|own| own.revision < grant.revision) {
             volume.offered = Some(grant);
             self.attachments_due = now;
-        } else if let Some(&Grant { volume, revision, .. }) = volume.grant() {
-            self.tell_monitor(FromGateway::Heeded { incarnation, volume, revision });
+        } else {
+            self.heed(VolumeSlot(slot));
         }
     }
 
@@ -185,7 +203,7 @@ impl Gateway {
         let slots: Vec<_> = self.names.values().copied().collect();
         for slot in slots {
             if let Some(incarnation) = self.session.incarnation() {
-                self.accept_offer(now, incarnation, slot);
+                self.accept_offer(now, slot);
                 self.serve_clients(slot);
                 self.ask_monitor(now, incarnation, slot);
             }
@@ -200,14 +218,14 @@ impl Gateway {
         }
     }
 
-    fn accept_offer(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
+    fn accept_offer(&mut self, now: Time, slot: VolumeSlot) {
         let volume = &mut self.volumes[slot.0];
         let Some(offered) = &volume.offered else { return };
         self.feed.want(now, offered.epoch, self.feed.monitor());
         let map = self.feed.map();
         let is_usable = |grant: &mut Grant| grant.epoch <= map.epoch && !map.groups.is_empty();
         let Some(grant) = volume.offered.take_if(is_usable) else { return };
-        let Grant { volume: id, revision, size, limits, .. } = grant;
+        let Grant { volume: id, size, limits, .. } = grant;
         if volume.grant().is_some_and(|old| old.size != size) {
             let resized = volume.clients.iter().map(|&client| Event::Resized { client, size });
             self.events.extend(resized);
@@ -218,7 +236,7 @@ impl Gateway {
         }
         volume.backlog.set_limits(now, limits);
         self.wake_volume(slot);
-        self.tell_monitor(FromGateway::Heeded { incarnation, volume: id, revision });
+        self.follow_grant(now, slot);
     }
 
     fn serve_clients(&mut self, slot: VolumeSlot) {
@@ -268,6 +286,7 @@ impl Gateway {
     /// for it have lost nothing, and wait for the next.
     pub(crate) fn drop_volume(&mut self, slot: VolumeSlot) {
         self.forget_jobs(slot);
+        self.layering.forget(slot);
         let Volume { name, opening, clients, .. } = std::mem::take(&mut self.volumes[slot.0]);
         self.volumes[slot.0] = Volume { name, opening, ..Volume::default() };
         for client in clients {

@@ -161,7 +161,13 @@ impl Gateway {
         let Some(state) = self.clients.get_mut(&client) else { return };
         let volume = &mut self.volumes[state.volume.0];
         let size = volume.grant().expect("a volume with clients is attached").size;
-        let (kind, whole) = match interpret(command, size) {
+        let work = interpret(command, size).and_then(|work| match work {
+            Some((kind, _)) if kind.is_write() && volume.layers.is_read_only() => {
+                Err(CommandError::ReadOnly)
+            }
+            work => Ok(work),
+        });
+        let (kind, whole) = match work {
             Ok(Some(work)) => work,
             nothing => {
                 let result = nothing.map(|_| Answer::Done);

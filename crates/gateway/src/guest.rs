@@ -80,6 +80,8 @@ pub enum CommandError {
     Unreadable,
     #[error("the volume is no longer open to this gateway")]
     Denied,
+    #[error("a snapshot cannot be written")]
+    ReadOnly,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

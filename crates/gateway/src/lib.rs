@@ -14,6 +14,7 @@ mod drain;
 mod groups;
 mod guest;
 mod hedge;
+mod layers;
 mod limit;
 mod liveness;
 mod overdue;
@@ -46,6 +47,7 @@ pub use guest::{
     Answer, ClientId, Command, CommandError, Event, Extent, MOST_BYTES, Opened, Segment, Ticket,
 };
 use hedge::Hedging;
+use layers::Layering;
 use limit::Debts;
 pub use limit::Throttle;
 use liveness::Liveness;
@@ -89,6 +91,7 @@ pub struct Gateway {
     /// By the number that their requests carry.
     pieces: FxHashMap<u64, Piece>,
 
+    layering: Layering,
     groups: Groups,
     steering: Steering,
     hedging: Hedging,
@@ -130,6 +133,7 @@ impl Gateway {
             outstanding: 0,
             ready: VecDeque::new(),
             pieces: FxHashMap::default(),
+            layering: Layering::default(),
             groups: Groups::default(),
             steering: Steering::default(),
             hedging: Hedging::default(),
@@ -234,6 +238,7 @@ impl Gateway {
             ToGateway::Described { token, result } => {
                 self.events.extend(self.catalogue.handle_described(token, result));
             }
+            ToGateway::Flatten { name, done } => self.handle_flatten(now, name, done),
             ToGateway::Renewed { incarnation, .. }
             | ToGateway::Ended { incarnation }
             | ToGateway::Attached { incarnation, .. }
@@ -246,9 +251,7 @@ impl Gateway {
             ToGateway::Ended { .. } => self.end_incarnation(now),
             ToGateway::Attached { token, result, .. } => self.handle_attached(now, token, result),
             ToGateway::Done { token, .. } => self.handle_detached(now, token),
-            ToGateway::Changed { incarnation, grant } => {
-                self.handle_changed(now, incarnation, grant);
-            }
+            ToGateway::Changed { grant, .. } => self.handle_changed(now, grant),
         }
     }
 
@@ -382,6 +385,7 @@ impl Machine for Gateway {
         self.watch_nodes(now);
         self.talk_to_monitor(now);
         self.report_traffic(now);
+        self.advance_layers(now);
     }
 
     fn poll_timeout(&self) -> Time {
@@ -392,6 +396,7 @@ impl Machine for Gateway {
         let monitor = self.feed.poll_timeout().min(self.session.poll_timeout());
         let volumes = self.catalogue.poll_timeout().min(self.attachments_due);
         let nodes = self.sweep_due.min(self.overdue.poll_timeout());
+        let volumes = volumes.min(self.layering.poll_timeout());
         timer.min(nodes).min(monitor).min(volumes).min(self.meter.poll_timeout())
     }
 

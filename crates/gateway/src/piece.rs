@@ -16,6 +16,7 @@ use ballast_wire::{Message, Position};
 
 use crate::attach::VolumeSlot;
 use crate::command::JobSlot;
+use crate::layers::Path;
 use crate::read::Salvage;
 use crate::{CommandError, Gateway, cut};
 
@@ -29,6 +30,12 @@ pub struct Piece {
     /// In bytes of the volume.
     pub range: Range<u64>,
     pub work: Work,
+    /// Nothing if the volume had only its bottom layer when the piece was launched.
+    pub path: Option<Path>,
+    /// The volume's view has changed since then.
+    pub is_older: bool,
+    /// Of the volume's grant at that time.
+    pub revision: u64,
     /// Its share of the volume's window.
     pub window_blocks: u16,
     /// The nodes that were sent it in `interval`, and when, the latest last.
@@ -74,6 +81,9 @@ impl Piece {
             key,
             range,
             work,
+            path: None,
+            is_older: false,
+            revision: 0,
             window_blocks: 0,
             asked: ArrayVec::new(),
             interval: Epoch(0),
@@ -81,6 +91,14 @@ impl Piece {
             alarm: None,
             first_epoch: Epoch(0),
             latest_epoch: Epoch(0),
+        }
+    }
+
+    /// Makes it ready to be launched as a new request.
+    pub fn begin_again(&mut self) {
+        (self.interval, self.alarm) = (Epoch(0), None);
+        if let Work::Read { salvage, .. } = &mut self.work {
+            *salvage = None;
         }
     }
 
@@ -115,6 +133,11 @@ impl Piece {
 impl Gateway {
     /// Gives `piece` its number and its first try.
     pub(crate) fn launch(&mut self, now: Time, mut piece: Piece) {
+        let volume = &self.volumes[piece.volume.0];
+        if piece.path.is_none() && volume.layers.is_layered() {
+            return self.launch_layered(now, piece);
+        }
+        piece.revision = volume.grant().map_or(0, |grant| grant.revision);
         if let Work::Read { sums_only, .. } = piece.work
             && self.needs_fence(&piece)
         {
@@ -142,6 +165,7 @@ impl Gateway {
     /// and committed what it inherited. Any other has to be asked.
     fn needs_fence(&self, piece: &Piece) -> bool {
         let fence = self.volumes[piece.volume.0].grant().map_or(Epoch(0), |grant| grant.fence);
+        let fence = piece.path.as_ref().map_or(fence, |path| path.level().fence);
         piece.group(self.feed.map()).interval < fence && self.groups.fenced(piece.key) < fence
     }
 
@@ -165,7 +189,10 @@ impl Gateway {
         piece.alarm = None;
         piece.latest_epoch = group.interval.max(grant.epoch);
 
-        let confirm = !(grant.exclusive && self.session.holds_lease(now));
+        let level = piece.path.as_ref().map(Path::level);
+        // Nobody else can have written it since the grant's map.
+        let is_ours = grant.exclusive || level.is_some_and(|level| level.snapshot.is_some());
+        let confirm = !(is_ours && self.session.holds_lease(now));
         self.counters.confirmed_reads += u64::from(confirm && piece.is_read());
         let (acknowledged, settled) = self.groups.progress(piece.key);
         let request = Request {
@@ -173,12 +200,13 @@ impl Gateway {
             incarnation: self.session.incarnation().expect("volumes end with their incarnation"),
             epoch: piece.latest_epoch,
             key: piece.key,
-            pass: grant.pass,
+            stack: level.map(|level| level.stack.clone()),
+            pass: level.map_or(grant.pass, |level| level.pass),
             acknowledged,
             lockstep: self.metronome.is_in_lockstep(),
             flood: volume.backlog.window.is_flooding(now)
                 || self.jobs[piece.job.0].data_len() >= STREAM_BYTES,
-            action: piece.action(settled, confirm, grant.fence),
+            action: piece.action(settled, confirm, level.map_or(grant.fence, |it| it.fence)),
         };
         self.out.push_back((Peer::Node(node), Message::Request(request)));
     }
@@ -203,6 +231,10 @@ impl Gateway {
         let (is_read, is_latest) = (piece.is_read(), epoch == piece.latest_epoch);
         match outcome {
             Outcome::Read(blocks) if is_read => self.handle_blocks(now, number, from, blocks),
+            Outcome::Layered { blocks, absent } if is_read => {
+                self.note_absent(number, absent);
+                self.handle_blocks(now, number, from, blocks);
+            }
             Outcome::Written(position) if !is_read => {
                 self.slowest_write.record(now, now - piece.latest().1);
                 self.overdue.handle_written(now, piece.latest().1);
@@ -227,7 +259,7 @@ impl Gateway {
         self.groups.acknowledge(piece.key, position, fenced);
         if let Work::Fence { sums_only } = piece.work {
             piece.work = Work::Read { sums_only, salvage: None };
-            piece.interval = Epoch(0);
+            piece.begin_again();
             return self.launch(now, piece);
         }
         self.finish(now, piece, Ok(()));
@@ -260,6 +292,9 @@ impl Gateway {
 
     pub(crate) fn finish(&mut self, now: Time, piece: Piece, result: Result<(), CommandError>) {
         self.release_window(now, &piece);
+        if piece.is_older {
+            self.retire_older(now, &piece);
+        }
         let job = &mut self.jobs[piece.job.0];
         job.pieces -= 1;
         job.error = job.error.or(result.err());

@@ -4,54 +4,43 @@
 
 use std::ops::Range;
 
-use ballast_map::{BLOCK_SIZE, Epoch, Members, NodeId, Time};
+use ballast_map::{Epoch, Members, NodeId, Span, Time};
 use ballast_wire::{Blocks, Checksum};
 
-use crate::command::Kind;
+use crate::command::{JobSlot, Kind};
 use crate::cut::{self, BLOCK};
 use crate::piece::Work;
 use crate::{CommandError, Extent, Gateway, Segment};
 
 /// The good blocks of the answers so far, none of which was whole.
 pub struct Salvage {
-    blocks: Vec<Option<Segment>>,
+    blocks: Blocks,
     /// The members that have answered in `interval`.
     answered: Members,
     interval: Epoch,
 }
 
 impl Salvage {
-    fn new(blocks: usize) -> Box<Self> {
-        Box::new(Self { blocks: vec![None; blocks], answered: Members::new(), interval: Epoch(0) })
+    fn new(span: Span) -> Box<Self> {
+        let blocks = Blocks::filled(span, Checksum::DAMAGED);
+        Box::new(Self { blocks, answered: Members::new(), interval: Epoch(0) })
     }
 
-    fn add(&mut self, interval: Epoch, from: NodeId, answer: &Blocks) {
+    fn add(&mut self, interval: Epoch, from: NodeId, answer: Blocks) {
         if self.interval != interval {
             (self.interval, self.answered) = (interval, Members::new());
         }
         if !self.answered.contains(&from) {
             self.answered.push(from);
         }
-        for (place, (_, sum, bytes)) in self.blocks.iter_mut().zip(answer.iter()) {
-            match sum {
-                Checksum::DAMAGED => {}
-                Checksum::HOLE | Checksum::ZEROED => {
-                    *place = Some(Segment::Hole(BLOCK_SIZE as u32))
-                }
-                _ => *place = Some(Segment::Data(answer.data.slice_ref(bytes))),
-            }
-        }
-    }
-
-    fn is_whole(&self) -> bool {
-        self.blocks.iter().all(Option::is_some)
+        self.blocks = answer.filled_from(&self.blocks, Checksum::DAMAGED);
     }
 }
 
-/// The runs of holes and of other blocks, each with its length in bytes.
+/// The runs of blocks that read as zeroes and of other blocks, each with its length in bytes.
 fn extents(blocks: &Blocks) -> impl Iterator<Item = Extent> {
-    let runs = blocks.sums.chunk_by(|a, b| a.is_blank() == b.is_blank());
-    runs.map(|run| Extent { len: run.len() as u64 * BLOCK, is_hole: run[0].is_blank() })
+    let runs = blocks.runs(Checksum::is_blank);
+    runs.map(|(span, is_hole)| Extent { len: u64::from(span.count) * BLOCK, is_hole })
 }
 
 fn segments(blocks: &Blocks) -> impl Iterator<Item = Segment> {
@@ -100,7 +89,13 @@ impl Clipper {
 }
 
 impl Gateway {
-    pub(crate) fn handle_blocks(&mut self, now: Time, number: u64, from: NodeId, blocks: Blocks) {
+    pub(crate) fn handle_blocks(
+        &mut self,
+        now: Time,
+        number: u64,
+        from: NodeId,
+        mut blocks: Blocks,
+    ) {
         let piece = self.pieces.get_mut(&number).expect("the piece is in flight");
         let members = piece.group(self.feed.map()).acting.len();
         let Work::Read { sums_only, salvage } = &mut piece.work else { return };
@@ -109,29 +104,35 @@ impl Gateway {
             self.counters.bad_answers += 1;
             return self.retry_soon(now, number, from);
         }
-        let mut clipper = Clipper::new(piece.range.clone());
-        let mut result = Ok(());
-        match &mut self.jobs[piece.job.0].kind {
-            Kind::Status(found) => found.extend(extents(&blocks).map(|it| clipper.extent(it))),
-            Kind::Read(found) if !blocks.is_damaged() => {
-                found.extend(segments(&blocks).map(|it| clipper.segment(it)));
+        if blocks.is_damaged() && !*sums_only {
+            self.counters.bad_answers += 1;
+            let salvage = salvage.get_or_insert_with(|| Salvage::new(blocks.span()));
+            salvage.add(piece.interval, from, blocks);
+            if salvage.blocks.is_damaged() && salvage.answered.len() < members {
+                return self.retry_soon(now, number, from);
             }
-            Kind::Read(found) => {
-                self.counters.bad_answers += 1;
-                let salvage = salvage.get_or_insert_with(|| Salvage::new(blocks.sums.len()));
-                salvage.add(piece.interval, from, &blocks);
-                if salvage.is_whole() {
-                    found.extend(salvage.blocks.drain(..).flatten().map(|it| clipper.segment(it)));
-                } else if salvage.answered.len() < members {
-                    return self.retry_soon(now, number, from);
-                } else {
-                    result = Err(CommandError::Unreadable);
-                }
-            }
-            Kind::Write(_) | Kind::Zero => unreachable!("only reads are cut into reads"),
+            blocks = std::mem::take(&mut salvage.blocks);
         }
+        let is_unreadable = blocks.is_damaged() && !*sums_only;
         let piece = self.take_piece(number);
         self.steering.handle_answer(now, number, from, &piece);
-        self.finish(now, piece, result);
+        if is_unreadable {
+            self.finish(now, piece, Err(CommandError::Unreadable));
+        } else if piece.path.is_some() {
+            self.handle_layered(now, piece, blocks);
+        } else {
+            self.keep_found(piece.job, piece.range.clone(), &blocks);
+            self.finish(now, piece, Ok(()));
+        }
+    }
+
+    /// Adds the bytes of `range`, which lie in `blocks`, to the answer of a read or a status.
+    pub(crate) fn keep_found(&mut self, job: JobSlot, range: Range<u64>, blocks: &Blocks) {
+        let mut clipper = Clipper::new(range);
+        match &mut self.jobs[job.0].kind {
+            Kind::Status(found) => found.extend(extents(blocks).map(|it| clipper.extent(it))),
+            Kind::Read(found) => found.extend(segments(blocks).map(|it| clipper.segment(it))),
+            Kind::Write(_) | Kind::Zero => unreachable!("only reads are cut into reads"),
+        }
     }
 }

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use ballast_map::{ChunkKey, Time};
+use ballast_map::Time;
 use ballast_wire::MOST_BLOCKS;
 use ballast_wire::control::Limits;
 
@@ -65,7 +65,11 @@ impl Gateway {
             return;
         }
         let backlog = &mut self.volumes[piece.volume.0].backlog;
-        backlog.window.handle_answer(now, piece.window_blocks, now - piece.latest().1);
+        backlog.window.handle_answer(
+            now,
+            piece.window_blocks,
+            now - piece.asked.last().map_or(now, |it| it.1),
+        );
         if backlog.next_large().is_some() {
             self.wake_volume(piece.volume);
         }
@@ -158,9 +162,8 @@ impl Gateway {
             job.cursor = job.range.end;
             return None;
         }
-        let grant = self.volumes[job.volume.0].grant().expect("a volume with jobs is attached");
         let range = cut::first_piece(&job.kind, job.cursor..job.range.end, most_blocks);
-        let key = ChunkKey::at(grant.volume, range.start);
+        let key = self.volumes[job.volume.0].key_at(range.start);
         let work = match &job.kind {
             Kind::Read(_) => Work::Read { sums_only: false, salvage: None },
             Kind::Status(_) => Work::Read { sums_only: true, salvage: None },

@@ -43,6 +43,8 @@ pub struct Counters {
     pub confirmed_reads: u64,
     pub retries: u64,
     pub fences: u64,
+    /// Reads of a clone's ancestors that no node was asked for.
+    pub cached_reads: u64,
     /// Answers to reads that had damaged blocks, or failed their checksums here.
     pub bad_answers: u64,
 }

@@ -24,7 +24,7 @@ pub const CHUNK_SEGMENTS: usize = (CHUNK_BLOCKS / SEGMENT_BLOCKS) as usize;
 pub struct ChunkKey {
     pub volume: VolumeId,
     pub index: u32,
-    /// Room for snapshots and clones; zero today. It is not hashed, so layers share a group.
+    /// Zero until the volume has a snapshot. It is not hashed, so a chunk's layers share a group.
     pub layer: u32,
 }
 
@@ -36,6 +36,19 @@ impl ChunkKey {
     /// The chunk that holds byte `offset` of `volume`.
     pub fn at(volume: VolumeId, offset: u64) -> Self {
         Self::new(volume, u32::try_from(offset / CHUNK_SIZE).expect("volumes are under 16 PiB"))
+    }
+
+    /// The same chunk in another layer.
+    pub fn in_layer(self, layer: u32) -> Self {
+        Self { layer, ..self }
+    }
+
+    /// The first key after all the layers of this chunk.
+    pub fn following(self) -> Self {
+        match self.index.checked_add(1) {
+            Some(index) => Self::new(self.volume, index),
+            None => Self::new(VolumeId(self.volume.0.saturating_add(1)), 0),
+        }
     }
 
     /// Where `block` of this chunk starts in its volume.

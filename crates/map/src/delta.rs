@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo, Settings,
-    VolumeId,
+    Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo, Reclaim,
+    Settings, VolumeId,
 };
 
 /// Groups stop splitting here: a million would serve 24,000 nodes.
@@ -33,6 +33,11 @@ pub enum Change {
     Settings(Settings),
     /// The node has begun to lag, or keeps up again.
     Lagging(NodeId, bool),
+    /// The next round of merging and freeing layers, in place of the last.
+    Reclaim(Reclaim),
+    /// The volume's layers have changed. That is not in the map, but it moves the epoch on, so that
+    /// monitors which have all forgotten it are found out.
+    Layers(VolumeId),
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,6 +79,8 @@ impl Map {
                 self.groups.extend_from_within(..);
             }
             Change::DeleteVolume(volume) => self.deleted.insert(*volume),
+            Change::Reclaim(reclaim) => self.reclaim.clone_from(reclaim),
+            Change::Layers(_) => {}
             Change::Settings(settings) => self.settings.clone_from(settings),
         }
     }

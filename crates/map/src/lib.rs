@@ -3,6 +3,7 @@
 mod chunk;
 mod delta;
 mod id;
+mod layers;
 mod map;
 pub mod placement;
 mod time;
@@ -17,6 +18,7 @@ pub use id::{
     ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, Lineage, MonitorId, NodeId, Peer,
     VolumeId,
 };
+pub use layers::{LayerSet, Reclaim, ReclaimPlan};
 pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, Settings};
 pub use placement::FailureDomain;
 pub use time::Time;

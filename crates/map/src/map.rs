@@ -6,7 +6,9 @@ use std::net::SocketAddr;
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkKey, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, VolumeSet};
+use crate::{
+    ChunkKey, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Reclaim, VolumeSet,
+};
 
 pub const COPIES: usize = 3;
 
@@ -26,6 +28,8 @@ pub struct Map {
     pub groups: Vec<Group>,
     /// Nodes free these volumes' chunks, each in its own time.
     pub deleted: VolumeSet,
+    /// The layers that primaries are to merge or free.
+    pub reclaim: Reclaim,
     pub settings: Settings,
 }
 

@@ -46,6 +46,7 @@ mod answer {
 
 mod export {
     pub const HAS_FLAGS: u16 = 1 << 0;
+    pub const READ_ONLY: u16 = 1 << 1;
     pub const FLUSH: u16 = 1 << 2;
     pub const FUA: u16 = 1 << 3;
     pub const TRIM: u16 = 1 << 5;
@@ -132,6 +133,7 @@ pub struct Handshake {
     /// The volume for which the client chose `base:allocation`.
     allocation_for: Option<String>,
     block_status: bool,
+    is_read_only: bool,
     output: Vec<u8>,
 }
 
@@ -146,6 +148,7 @@ impl Handshake {
             structured: false,
             allocation_for: None,
             block_status: false,
+            is_read_only: false,
             output: [&SERVER_MAGIC[..], OPTION_MAGIC, &flags.to_be_bytes()].concat(),
         };
         (handshake, Step::Read(4))
@@ -174,6 +177,11 @@ impl Handshake {
             }
             Err(refusal) => self.refuse(&refusal),
         }
+    }
+
+    /// Whether the volume that is about to be answered for refuses writes.
+    pub fn set_read_only(&mut self, is_read_only: bool) {
+        self.is_read_only = is_read_only;
     }
 
     pub fn handle_volume(&mut self, size: Result<u64, Refusal>) -> Step {
@@ -303,7 +311,8 @@ impl Handshake {
     /// nothing to promise.
     fn export_flags(&self) -> u16 {
         use export::*;
-        let always = HAS_FLAGS | FLUSH | FUA | TRIM | WRITE_ZEROES | MULTI_CONN | FAST_ZERO;
+        let access = if self.is_read_only { READ_ONLY } else { TRIM | WRITE_ZEROES | FAST_ZERO };
+        let always = HAS_FLAGS | FLUSH | FUA | MULTI_CONN | access;
         if self.structured { always | DONT_FRAGMENT } else { always }
     }
 

@@ -59,13 +59,15 @@ pub enum Failure {
     Unreadable,
     #[error("the volume may no longer be used through this gateway")]
     Denied,
+    #[error("a snapshot cannot be written")]
+    ReadOnly,
 }
 
 impl Failure {
     /// The protocol's numbers, which are Linux's.
     pub fn errno(self) -> u32 {
         match self {
-            Self::Denied => 1,
+            Self::Denied | Self::ReadOnly => 1,
             Self::Unreadable => 5,
             Self::NoSpace | Self::WriteOutOfRange => 28,
             Self::NotFast => 95,

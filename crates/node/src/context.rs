@@ -1,6 +1,6 @@
 //! What all of a node's groups share: the disk, the map, the clock and the way out.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ballast_map::{
@@ -10,12 +10,14 @@ use ballast_map::{
 use ballast_store::{ReadId, Store, Ticket, Want};
 use ballast_wire::client::{Outcome, Refusal, Reply, Request};
 use ballast_wire::control::{Complaint, FromNode, GroupStatus, Promotion, Trouble};
+use ballast_wire::layers::GroupCount;
 use ballast_wire::{Allowance, Blocks, Complaints, MapFeed, Message, Outbox};
 use rustc_hash::FxHashMap;
 
 use crate::Config;
 use crate::group::Reader;
 use crate::health::Health;
+use crate::layers::LayeredReads;
 use crate::notices::Notices;
 use crate::pacing::Pacer;
 use crate::peers::{Overdue, Peers};
@@ -48,6 +50,8 @@ pub(crate) struct Context {
     pub pacer: Pacer,
     pub repairs: Repairs,
     pub retained: Retained,
+    pub layered_reads: LayeredReads,
+    next_reclaim: Time,
     pub news: News,
     /// A request that is worth staying awake for, and until when.
     pub awaited: Option<(Receipt, Time)>,
@@ -69,6 +73,8 @@ pub(crate) struct News {
     pub promotions: Vec<Promotion>,
     pub complaints: Complaints,
     pub allowance: Allowance,
+    /// Answers to the monitor's censuses, by token and group bits. They need no allowance.
+    pub censuses: BTreeMap<(u64, u8), Vec<GroupCount>>,
 }
 
 impl News {
@@ -115,6 +121,8 @@ impl Context {
             pacer: Pacer::default(),
             repairs: Repairs::default(),
             retained: Retained::new(config.max_retained_bytes),
+            layered_reads: LayeredReads::default(),
+            next_reclaim: Time(0),
             news: News::default(),
             awaited: None,
             must_purge: false,
@@ -194,13 +202,21 @@ impl Context {
 
     pub fn read(&mut self, group: GroupId, reader: Reader, key: ChunkKey, span: Span, want: Want) {
         let id = ReadId(self.token());
-        match reader {
-            Reader::Gateway { .. } | Reader::Merge { .. } => self.store.read(id, key, span, want),
-            Reader::Repair { .. } | Reader::Peer(_) => {
-                self.store.read_background(id, key, span, want)
-            }
+        if reader.is_background() {
+            self.store.read_background(id, key, span, want);
+        } else {
+            self.store.read(id, key, span, want);
         }
         self.reading.insert(id, (group, reader));
+    }
+
+    /// When a primary may next take a step to win back space.
+    pub fn next_reclaim(&mut self) -> Time {
+        self.next_reclaim
+    }
+
+    pub fn charge_reclaim(&mut self, blocks: u16) {
+        self.next_reclaim = self.now + Duration::from_micros(50) * blocks.into();
     }
 
     pub fn poll_read(&mut self) -> Option<(GroupId, Reader, Blocks)> {

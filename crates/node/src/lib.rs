@@ -9,6 +9,7 @@ mod crowd;
 mod group;
 mod health;
 mod held;
+mod layers;
 mod membership;
 mod notices;
 mod pacing;
@@ -206,9 +207,7 @@ impl Node {
             );
         };
         let id = cx.map().group_of(request.key);
-        if request.pass != key.pass(gateway.number, request.incarnation, request.key.volume)
-            || cx.map().deleted.contains(request.key.volume)
-        {
+        if !key.allows(gateway.number, &request) || cx.map().deleted.contains(request.key.volume) {
             cx.refuse(receipt, Refusal::Denied);
         } else if cx.has_ended(receipt) {
             cx.refuse(receipt, Refusal::Ended);

@@ -10,6 +10,7 @@ use ballast_map::{Epoch, GroupId, Lineage, Time};
 use ballast_store::Ticket;
 use ballast_wire::client::PassKey;
 use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, ToNode};
+use ballast_wire::layers::CensusAnswer;
 use ballast_wire::{CopyState, Position, Requests};
 
 use crate::context::{Context, News};
@@ -123,6 +124,14 @@ impl Session {
             ToNode::Welcome { .. } | ToNode::Rejected { .. } => {}
             ToNode::Inquire { inquiry } => (self.inquiry, self.next_heartbeat) = (inquiry, cx.now),
             ToNode::ReportGroups => self.next_report = cx.now,
+            ToNode::Census(census) if census.epoch > cx.map().epoch => {
+                cx.feed.want(cx.now, census.epoch, cx.feed.monitor());
+            }
+            ToNode::Census(census) => {
+                for &id in &census.groups {
+                    groups.stir(id).into_iter().for_each(|group| group.handle_census(cx, &census));
+                }
+            }
             ToNode::Salvage { group, interval } => {
                 groups.stir(group).into_iter().for_each(|group| group.salvage(cx, interval))
             }
@@ -173,8 +182,12 @@ impl Session {
                 _ => {
                     let heartbeat = self.heartbeat(cx, groups);
                     cx.tell_monitor(FromNode::Heartbeat(heartbeat));
+                    report_reclaimed(cx, groups);
                 }
             }
+        }
+        while let Some(((token, group_bits), groups)) = cx.news.censuses.pop_first() {
+            cx.tell_monitor(FromNode::Census(CensusAnswer { token, group_bits, groups }));
         }
         if cx.now >= self.next_report {
             self.next_report = cx.now + FULL_REPORT;
@@ -255,8 +268,16 @@ fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
     cx.store.set_incarnation(cx.incarnation)
 }
 
+fn report_reclaimed(cx: &mut Context, groups: &Groups) {
+    if !cx.map().reclaim.plans.is_empty() {
+        let finished = groups.iter().filter(|group| group.has_reclaimed(cx));
+        let groups = finished.map(|group| group.replica.id).collect();
+        cx.tell_monitor(FromNode::Reclaimed { round: cx.map().reclaim.round, groups });
+    }
+}
+
 fn tell_news(cx: &mut Context) {
-    let News { statuses, promotions, complaints, allowance } = &mut cx.news;
+    let News { statuses, promotions, complaints, allowance, .. } = &mut cx.news;
     allowance.spend(cx.now, cx.feed.map());
     let (complaints, statuses, promotions) =
         (complaints.take_digest(), take(statuses), take(promotions));

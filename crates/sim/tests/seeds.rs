@@ -1,6 +1,6 @@
 //! Random runs. See `docs/simulator.md`.
 
-use ballast_sim::seed::{FIRST_DATAGRAM_SEED, run, search};
+use ballast_sim::seed::{FIRST_DATAGRAM_SEED, FIRST_SNAPSHOT_SEED, run, search};
 use ballast_sim::world::Trace;
 
 fn cores() -> usize {
@@ -39,5 +39,16 @@ fn seeds_pass_over_the_real_transport_and_replay_exactly() {
     let summary = search(FIRST_DATAGRAM_SEED..FIRST_DATAGRAM_SEED + 500, cores(), 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     let [once, again] = [(); 2].map(|()| run(FIRST_DATAGRAM_SEED, Trace::default()));
+    assert_eq!(once, again);
+}
+
+#[test]
+fn seeds_pass_with_snapshots_and_clones_and_replay_exactly() {
+    let summary = search(FIRST_SNAPSHOT_SEED..FIRST_SNAPSHOT_SEED + 1000, cores(), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for deed in ["Create", "Delete", "Clone", "Flatten", "Rollback", "Diff"] {
+        assert!(summary.reached.contains_key(&format!("deed {deed}")), "no seed did {deed}");
+    }
+    let [once, again] = [(); 2].map(|()| run(FIRST_SNAPSHOT_SEED, Trace::default()));
     assert_eq!(once, again);
 }

@@ -37,7 +37,7 @@ pub mod testing;
 
 use std::collections::VecDeque;
 
-use ballast_map::{ClusterId, DiskId, NodeId};
+use ballast_map::{ChunkKey, ClusterId, DiskId, NodeId};
 use ballast_wire::{CopyState, Entry, Position, Requests};
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,17 @@ pub enum Segment {
     Zeroed,
     /// Blocks of any kind.
     Stored,
+}
+
+/// One layer of a chunk, as the index has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layer {
+    /// The chunk, with the layer's number.
+    pub key: ChunkKey,
+    /// See [`Store::version`].
+    pub version: Position,
+    /// See [`Store::segments`].
+    pub segments: [Segment; ballast_map::CHUNK_SEGMENTS],
 }
 
 /// Too few segments are free.

@@ -98,7 +98,9 @@ impl Blocks {
         let (before, rest) = self.sums.split_at(usize::from(span.first - self.first));
         let sums = &rest[..usize::from(span.count)];
         let start = bytes_in(before);
-        let data = self.data.slice(start..start + bytes_in(sums));
+        let has_data = !self.data.is_empty();
+        let data =
+            if has_data { self.data.slice(start..start + bytes_in(sums)) } else { Bytes::new() };
         Self { first: span.first, sums: sums.into(), data }
     }
 
@@ -109,6 +111,38 @@ impl Blocks {
             sums: SmallVec::from_elem(sum, span.count.into()),
             data: Bytes::new(),
         }
+    }
+
+    /// These blocks, with each whose checksum is `gap` taken from `other`, which has the same span.
+    pub fn filled_from(self, other: &Self, gap: Checksum) -> Self {
+        assert_eq!(self.span(), other.span());
+        if !self.sums.contains(&gap) {
+            return self;
+        }
+        if self.sums.iter().all(|sum| *sum == gap) {
+            return other.clone();
+        }
+        let mut sums = SmallVec::new();
+        let mut data = Vec::with_capacity(self.data.len() + other.data.len());
+        for (own, others) in self.iter().zip(other.iter()) {
+            let (_, sum, bytes) = if own.1 == gap { others } else { own };
+            sums.push(sum);
+            data.extend_from_slice(bytes);
+        }
+        Self { first: self.first, sums, data: data.into() }
+    }
+
+    /// The longest spans in which `class` says the same of every checksum, with what it says.
+    pub fn runs<T: PartialEq>(
+        &self,
+        class: impl Fn(Checksum) -> T + Copy,
+    ) -> impl Iterator<Item = (Span, T)> {
+        let mut first = self.first;
+        self.sums.chunk_by(move |a, b| class(*a) == class(*b)).map(move |run| {
+            let span = Span { first, count: u16::try_from(run.len()).expect("it is in one chunk") };
+            first += span.count;
+            (span, class(run[0]))
+        })
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -1,12 +1,14 @@
 //! Between a gateway and a node.
 
 use std::hash::Hasher;
+use std::sync::Arc;
 
 use ballast_map::{ChunkKey, Epoch, Incarnation, Span, VolumeId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+use crate::layers::Stack;
 use crate::{Blocks, Checksum, Position};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,7 +20,10 @@ pub struct Request {
     /// the epoch of the volume's grant if that is later. A node holds the request until it has that
     /// map, and refuses it if the group has begun a later interval.
     pub epoch: Epoch,
+    /// Its layer is always zero.
     pub key: ChunkKey,
+    /// Nothing for a volume that has only its bottom layer.
+    pub stack: Option<Arc<Stack>>,
     pub pass: Pass,
     /// The last position that the gateway saw this group acknowledge. It saves a backup from
     /// asking for the commit point, and exposes a member whose disk is old.
@@ -62,6 +67,13 @@ pub enum Write {
         #[serde(skip)]
         data: Bytes,
     },
+    /// Part of one block of a clone. `whole` is what the block becomes if it is still absent: the
+    /// parent's, with the `len` new bytes at `offset`.
+    Overlay {
+        offset: u16,
+        len: u16,
+        whole: Blocks,
+    },
     Zero(Span),
     /// Commits a no-op in the key's group, after which no write of an ended gateway can land there.
     Fence,
@@ -84,6 +96,12 @@ pub enum Outcome {
     Written(Position),
     /// Blocks marked damaged are being repaired; another member may have them.
     Read(Blocks),
+    /// The same, from a stack. `absent` has a bit for each segment of the chunk in which the
+    /// stack has nothing at all, so that a clone's gateway need not ask again.
+    Layered {
+        blocks: Blocks,
+        absent: u16,
+    },
     Refused(Refusal),
 }
 
@@ -122,12 +140,47 @@ impl PassKey {
         hasher.write(&incarnation.0.to_le_bytes());
         Pass(hasher.finish())
     }
+
+    /// A pass that is good only for requests that carry `stack`.
+    pub fn layered_pass(
+        &self,
+        gateway_number: u32,
+        incarnation: Incarnation,
+        volume: VolumeId,
+        stack: &Stack,
+    ) -> Pass {
+        let mut hasher = SipHasher13::new_with_key(&self.0);
+        hasher.write(&self.pass(gateway_number, incarnation, volume).0.to_le_bytes());
+        hasher.write(&[stack.has_parent.into(), stack.floor.is_some().into()]);
+        hasher.write(&stack.floor.unwrap_or(0).to_le_bytes());
+        for (first, last) in stack.layers.ranges() {
+            hasher.write(&first.to_le_bytes());
+            hasher.write(&last.to_le_bytes());
+        }
+        Pass(hasher.finish())
+    }
+
+    /// Whether the gateway with this number may make `request`.
+    pub fn allows(&self, gateway_number: u32, request: &Request) -> bool {
+        let Request { incarnation, key, .. } = *request;
+        let pass = match (&request.stack, &request.action) {
+            (None, _) => self.pass(gateway_number, incarnation, key.volume),
+            (Some(stack), Action::Write { write, .. })
+                if stack.floor.is_none() && *write != Write::Fence =>
+            {
+                return false;
+            }
+            (Some(stack), _) => self.layered_pass(gateway_number, incarnation, key.volume, stack),
+        };
+        request.pass == pass && key.layer == 0
+    }
 }
 
 impl Request {
     pub(crate) fn payload_mut(&mut self) -> Option<&mut Bytes> {
         match &mut self.action {
             Action::Write { write: Write::Blocks(blocks), .. } => Some(&mut blocks.data),
+            Action::Write { write: Write::Overlay { whole, .. }, .. } => Some(&mut whole.data),
             Action::Write { write: Write::Partial { data, .. }, .. } => Some(data),
             _ => None,
         }
@@ -137,7 +190,7 @@ impl Request {
 impl Reply {
     pub(crate) fn payload_mut(&mut self) -> Option<&mut Bytes> {
         match &mut self.outcome {
-            Outcome::Read(blocks) => Some(&mut blocks.data),
+            Outcome::Read(blocks) | Outcome::Layered { blocks, .. } => Some(&mut blocks.data),
             _ => None,
         }
     }

@@ -1,6 +1,7 @@
 //! Between the leading monitor and the nodes and gateways.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_map::{
@@ -9,6 +10,7 @@ use ballast_map::{
 use serde::{Deserialize, Serialize};
 
 use crate::client::{Pass, PassKey};
+use crate::layers::{Census, CensusAnswer, View};
 use crate::vitals::{ProbeAnswer, Vitals};
 use crate::{Delay, Mark};
 
@@ -29,6 +31,13 @@ pub enum FromNode {
     Leaving {
         incarnation: Incarnation,
     },
+    /// From a primary, now and then: these groups have done all that this round of
+    /// [`Reclaim`](ballast_map::Reclaim) asks.
+    Reclaimed {
+        round: Epoch,
+        groups: Vec<GroupId>,
+    },
+    Census(CensusAnswer),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -165,6 +174,8 @@ pub enum ToNode {
     },
     /// Asks for the status of every group that the node leads.
     ReportGroups,
+    /// Repeated until answered.
+    Census(Census),
     /// On an operator's word, the primary's stale copy is to be the group's, whatever it lacks.
     Salvage {
         group: GroupId,
@@ -251,6 +262,8 @@ pub enum FromGateway {
     Traffic(crate::Traffic),
     /// These nodes have kept it waiting, even for the answer to a ping.
     Delays(Vec<Delay>),
+    /// Answers each [`ToGateway::Flatten`], and is sent unasked at the end.
+    Flattening(FlattenProgress),
     Complaints(Vec<Complaint>),
 }
 
@@ -297,6 +310,33 @@ pub enum ToGateway {
         token: u64,
         result: Result<Listing, AttachError>,
     },
+    /// Asks it to open this export, and to copy what the parent has from byte `done` on. Repeated
+    /// until that is finished.
+    Flatten {
+        name: String,
+        done: u64,
+    },
+}
+
+/// How far a gateway has come with flattening a clone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FlattenProgress {
+    pub incarnation: Incarnation,
+    /// What it has open for the purpose.
+    pub export: VolumeId,
+    /// Everything below this byte is copied.
+    pub done: u64,
+    /// Why it cannot go on just now.
+    pub obstacle: Option<FlattenObstacle>,
+}
+
+/// What holds a flattening up. It goes on by itself once that is put right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FlattenObstacle {
+    #[error("the cluster is full")]
+    NoSpace,
+    #[error("no good copy is left of one of the parent's blocks")]
+    Unreadable,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -321,6 +361,9 @@ pub struct Grant {
     /// group whose interval is older, so such a group is fenced before its first read.
     pub fence: Epoch,
     pub limits: Limits,
+    /// Nothing for a volume that has only its bottom layer. The gateway heeds a new one only once
+    /// it has the answer to all that it sent under the old.
+    pub view: Option<Arc<View>>,
 }
 
 /// Zero means no limit.

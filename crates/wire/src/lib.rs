@@ -10,6 +10,7 @@ mod edition;
 pub mod frame;
 mod histogram;
 pub mod keys;
+pub mod layers;
 mod log;
 mod machine;
 mod map_feed;

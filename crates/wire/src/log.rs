@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Blocks;
+use crate::layers::Stack;
 
 /// Names one entry. Two logs that hold the same position agree on everything up to it.
 ///
@@ -91,6 +92,11 @@ impl Entry {
 
     pub fn touches(&self, key: ChunkKey, span: Span) -> bool {
         self.key == key && self.span().is_some_and(|own| own.overlaps(span))
+    }
+
+    /// Whether it changes any of `span` in one of the stack's layers of the chunk.
+    pub fn touches_stack(&self, key: ChunkKey, stack: &Stack, span: Span) -> bool {
+        self.touches(key.in_layer(self.key.layer), span) && stack.layers.contains(self.key.layer)
     }
 
     /// The version of a copy of the chunk that was at `version`, once this entry is applied to it.

@@ -36,6 +36,10 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(volume, change_volume))
         .routes(routes!(locate))
+        .routes(routes!(list_snapshots))
+        .routes(routes!(change_snapshot))
+        .routes(routes!(diff))
+        .routes(routes!(usage))
         .routes(routes!(explain_node, change_node))
         .routes(routes!(ok_to_stop))
         .routes(routes!(declare_monitor_lost))
@@ -123,7 +127,7 @@ async fn volume(session: Session, Path(name): Path<String>) -> Answer {
     session.query(Query::Volume { name }).await
 }
 
-/// Delete, resize, share, limit or grant a volume
+/// Delete, resize, share, limit, grant or flatten a volume
 #[utoipa::path(post, path = "/v1/volumes/{name}", responses((status = OK)))]
 async fn change_volume(
     session: Session,
@@ -137,6 +141,37 @@ async fn change_volume(
 #[utoipa::path(get, path = "/v1/volumes/{name}/{offset}", responses((status = OK, body = Location)))]
 async fn locate(session: Session, Path((name, offset)): Path<(String, u64)>) -> Answer {
     session.query(Query::Locate { name, offset }).await
+}
+
+/// A volume's snapshots, oldest first
+#[utoipa::path(get, path = "/v1/snapshots/{volume}", responses((status = OK, body = Vec<SnapshotSummary>)))]
+async fn list_snapshots(session: Session, Path(volume): Path<String>) -> Answer {
+    session.query(Query::Snapshots { volume }).await
+}
+
+/// Take, delete, roll back to or clone a snapshot
+#[utoipa::path(post, path = "/v1/snapshots/{volume}/{name}", responses((status = OK)))]
+async fn change_snapshot(
+    session: Session,
+    Path((volume, name)): Path<(String, String)>,
+    Json(order): Json<SnapshotOrder>,
+) -> Answer {
+    session.order(Order::Snapshot { volume, name, order }).await
+}
+
+/// Where two snapshots may differ, a page at a time; the first page is from byte zero
+#[utoipa::path(get, path = "/v1/diff/{volume}/{old}/{new}/{from}", responses((status = OK, body = Diff)))]
+async fn diff(
+    session: Session,
+    Path((volume, old, new, from)): Path<(String, String, String, u64)>,
+) -> Answer {
+    session.query(Query::Diff { volume, old, new, from }).await
+}
+
+/// The space that a volume and each of its snapshots take
+#[utoipa::path(get, path = "/v1/usage/{volume}", responses((status = OK, body = VolumeUsage)))]
+async fn usage(session: Session, Path(volume): Path<String>) -> Answer {
+    session.query(Query::Usage { volume }).await
 }
 
 /// One node's latency beside its peers', who accused it, its history, and when it may return

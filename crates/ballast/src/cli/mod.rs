@@ -8,6 +8,7 @@ mod monitor;
 mod node;
 mod output;
 mod settings;
+mod snapshot;
 mod status;
 mod top;
 mod verify;
@@ -100,6 +101,9 @@ enum Command {
     /// Make, change and inspect volumes
     #[command(subcommand)]
     Volume(volume::Volume),
+    /// Take, list, compare, roll back to and delete snapshots
+    #[command(subcommand)]
+    Snapshot(snapshot::Snapshot),
     /// Serve volumes to this machine's VMs over vhost-user-blk
     Vhost(vhost::Vhost),
     /// Inspect, drain and remove nodes
@@ -150,6 +154,7 @@ impl Cli {
             Command::Status { wait } => status::status(options, wait),
             Command::Events { follow } => status::events(options, follow),
             Command::Volume(command) => command.run(options),
+            Command::Snapshot(command) => command.run(options),
             Command::Vhost(command) => command.run(options),
             Command::Node(command) => command.run(options),
             Command::Config(command) => command.run(options),

@@ -3,11 +3,16 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ballast_monitor::admin::{Location, NewVolume, VolumeDetail, VolumeOrder, VolumeSummary};
+use ballast_monitor::admin::{
+    Location, NewVolume, SnapshotOrder, Usage, VolumeDetail, VolumeOrder, VolumeSummary,
+    VolumeUsage,
+};
 use ballast_wire::control::Limits;
 
 use super::Options;
 use super::output::{confirm, fields, names_or, table};
+use super::snapshot::SnapshotName;
+use super::wait;
 use crate::api::{Client, ClientError};
 use crate::output::note;
 use crate::units::{count, parse_size, show_size};
@@ -19,6 +24,25 @@ pub const CREATED_AT_ONCE: usize = 1000;
 pub enum Volume {
     /// Make thin volumes
     Create(Create),
+    /// Make thin, writable copies of a snapshot
+    Clone {
+        #[arg(value_name = "VOLUME@NAME")]
+        snapshot: SnapshotName,
+        #[arg(required = true, value_name = "NEW")]
+        names: Vec<String>,
+        /// Make this many, named NEW-0, NEW-1 and so on
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+        count: Option<u32>,
+    },
+    /// Make a clone independent of its parent, even while it is open
+    Flatten {
+        name: String,
+        /// Show progress, and return only when it is done
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Show the space that a volume and each of its snapshots take
+    Usage { name: String },
     /// List every volume
     List,
     /// Show one volume, and where it is open
@@ -29,7 +53,7 @@ pub enum Volume {
         #[arg(long, value_parser = parse_size)]
         size: u64,
     },
-    /// Delete a volume and free its space
+    /// Delete a volume with its snapshots, and free its space
     Delete {
         name: String,
         /// Do not ask first
@@ -95,18 +119,38 @@ impl Volume {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         let client = options.client()?;
         let order = |name: &str, order: VolumeOrder, outcome: &str| {
-            order_patiently(&client, name, &order)?;
+            patiently(|| client.order(&["volumes", name], &order))?;
             options.done(format!("{name} {outcome}."))
         };
         match self {
             Self::Create(create) => create.run(options, &client),
+            Self::Clone { snapshot, names, count: each } => {
+                let names = numbered(&names, each);
+                for batch in names.chunks(CREATED_AT_ONCE) {
+                    snapshot.order(&client, &SnapshotOrder::Clone(batch.to_vec()))?;
+                }
+                options.done(format!("Created {} of {snapshot}.", count(names.len(), "clone")))
+            }
+            Self::Flatten { name, wait: false } => {
+                order(&name, VolumeOrder::Flatten, "is being flattened; see `ballast volume info`")
+            }
+            Self::Flatten { name, wait: true } => {
+                client.order(&["volumes", &name], &VolumeOrder::Flatten)?;
+                wait::until_flat(&client, &name)?;
+                options.done(format!("{name} has no parent."))
+            }
+            Self::Usage { name } => options.show(&client.get(&["usage", &name])?, usage),
             Self::List => options.show::<Vec<_>>(&client.get(&["volumes"])?, |all| list(all)),
             Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),
             Self::Resize { name, size } => {
                 order(&name, VolumeOrder::Resize(size), &format!("now holds {}", show_size(size)))
             }
             Self::Delete { name, yes } => {
-                confirm(yes, &format!("Deleting {name} destroys its data for good."), &name)?;
+                confirm(
+                    yes,
+                    &format!("Deleting {name} destroys its data and its snapshots for good."),
+                    &name,
+                )?;
                 order(&name, VolumeOrder::Delete, "is deleted")
             }
             Self::Locate { name, offset } => {
@@ -134,10 +178,10 @@ impl Volume {
 }
 
 /// A gateway takes a moment to detach a volume whose last client has just left.
-fn order_patiently(client: &Client, name: &str, order: &VolumeOrder) -> Result<(), ClientError> {
+pub fn patiently(order: impl Fn() -> Result<(), ClientError>) -> Result<(), ClientError> {
     let deadline = Instant::now() + Duration::from_secs(2);
     loop {
-        match client.order(&["volumes", name], order) {
+        match order() {
             Err(ClientError::Conflict(_)) if Instant::now() < deadline => {
                 thread::sleep(Duration::from_millis(200));
             }
@@ -157,12 +201,14 @@ impl Create {
     }
 
     fn volumes(&self) -> Vec<NewVolume> {
-        let names = self.names.iter().flat_map(|name| match self.count {
-            None => vec![name.clone()],
-            Some(count) => (0..count).map(|index| format!("{name}-{index}")).collect(),
-        });
+        let names = numbered(&self.names, self.count).into_iter();
         names.map(|name| NewVolume { name, size: self.size, shared: self.shared }).collect()
     }
+}
+
+fn numbered(names: &[String], count: Option<u32>) -> Vec<String> {
+    let Some(count) = count else { return names.to_vec() };
+    names.iter().flat_map(|name| (0..count).map(move |index| format!("{name}-{index}"))).collect()
 }
 
 impl Limit {
@@ -190,10 +236,30 @@ fn describe(volume: &VolumeDetail) -> String {
         ("name", volume.name.clone()),
         ("size", format!("{} ({} bytes)", show_size(volume.size), volume.size)),
         ("shared", yes_or_no(volume.shared)),
+        ("snapshots", volume.snapshots.to_string()),
+        ("parent", parent(volume)),
         ("limits", show(volume.limits)),
         ("granted to", grantees(&volume.granted_to)),
         ("open on", names_or(&volume.open_on, "no gateway")),
     ])
+}
+
+fn parent(volume: &VolumeDetail) -> String {
+    let parent = volume.parent.clone().unwrap_or("none".into());
+    let Some(flattening) = &volume.flattening else { return parent };
+    let (done, total) = (show_size(flattening.done), show_size(flattening.total));
+    let obstacle = flattening.obstacle.as_ref().map_or(String::new(), |it| format!(", but {it}"));
+    format!("{parent}; {done} of {total} flattened{obstacle}")
+}
+
+fn usage(usage: &VolumeUsage) -> String {
+    let row =
+        |name, it: &Usage| [name, show_size(it.size), show_size(it.own), show_size(it.shared)];
+    let snapshots =
+        usage.snapshots.iter().map(|it| row(format!("{}@{}", usage.volume.name, it.name), it));
+    let rows = snapshots.chain([row(usage.volume.name.clone(), &usage.volume)]);
+    let table = table(["NAME", "SIZE", "OWN", "SHARED"], rows);
+    format!("{table}\nOne copy of it all takes {}.", show_size(usage.total))
 }
 
 fn locate(location: &Location) -> String {
@@ -219,6 +285,6 @@ fn show(limits: Limits) -> String {
     format!("{rates} a second, with bursts of {}", humantime::format_duration(limits.burst))
 }
 
-fn yes_or_no(answer: bool) -> String {
+pub fn yes_or_no(answer: bool) -> String {
     if answer { "yes" } else { "no" }.into()
 }

@@ -3,7 +3,8 @@
 use std::thread;
 use std::time::Duration;
 
-use ballast_monitor::admin::Status;
+use anyhow::bail;
+use ballast_monitor::admin::{Flattening, Status, VolumeDetail};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::status::describe_repair;
@@ -17,13 +18,34 @@ pub struct Progress {
     pub message: String,
 }
 
+/// Shown only on a terminal.
+pub fn bar() -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{bar:30} {percent:>3}%  {wide_msg}")?;
+    Ok(ProgressBar::new(1).with_style(style))
+}
+
+/// Follows the flattening of a clone to its end, or to an obstacle.
+pub fn until_flat(client: &Client, name: &str) -> anyhow::Result<()> {
+    let bar = bar()?;
+    while let Some(flattening) = client.get::<VolumeDetail>(&["volumes", name])?.flattening {
+        let Flattening { done, total, obstacle } = flattening;
+        if let Some(obstacle) = obstacle {
+            bail!("cannot flatten {name}: {obstacle}. It reads as before, and goes on when it can");
+        }
+        bar.set_length(total);
+        bar.set_position(done);
+        thread::sleep(POLL);
+    }
+    bar.finish_and_clear();
+    Ok(())
+}
+
 /// Returns the first status for which `progress` has nothing more to report.
 pub fn follow(
     client: &Client,
     mut progress: impl FnMut(&Status) -> Option<Progress>,
 ) -> anyhow::Result<Status> {
-    let style = ProgressStyle::with_template("{bar:30} {percent:>3}%  {wide_msg}")?;
-    let bar = ProgressBar::new(1).with_style(style);
+    let bar = bar()?;
     loop {
         let status = client.status()?;
         let Some(Progress { done, total, message }) = progress(&status) else {

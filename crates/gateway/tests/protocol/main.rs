@@ -96,7 +96,7 @@ fn damaged_blocks_are_made_good_from_other_members() {
         let (node, request) = rig.request();
         rig.reply(node, &request, answer(&request, &blocks));
     }
-    let whole = [1, 2].map(|fill| Segment::Data(vec![fill; BLOCK].into()));
+    let whole = [Segment::Data([[1; BLOCK], [2; BLOCK]].concat().into())];
     assert_eq!(rig.results(), [Ok(Answer::Read(whole.into_iter().collect()))]);
 }
 

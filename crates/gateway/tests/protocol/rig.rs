@@ -27,6 +27,7 @@ pub struct Rig {
 
 pub fn grant() -> Grant {
     Grant {
+        view: None,
         volume: VolumeId(1),
         revision: 1,
         size: 1 << 30,

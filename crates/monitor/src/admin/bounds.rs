@@ -3,7 +3,7 @@
 //! Orders go in the log, and their answers stay in the state for a while. So a request is measured
 //! before it leaves the monitor that took it, and an error that quotes its input is cut short.
 
-use super::{Error, Order, Query, Request, VolumeOrder};
+use super::{Error, Order, Query, Request, SnapshotOrder, VolumeOrder};
 
 /// In bytes, for a volume, a member or a person.
 pub const MAX_NAME: usize = 128;
@@ -70,6 +70,8 @@ impl Query {
             Self::Volume { name } | Self::Locate { name, .. } | Self::Explain { name } => {
                 check_length(name)
             }
+            Self::Snapshots { volume } | Self::Usage { volume } => check_length(volume),
+            Self::Diff { volume, old, new, .. } => check_list([volume, old, new].into_iter(), 3),
             Self::OkToStop { nodes } => check_list(nodes.iter(), MAX_MEMBERS),
             Self::Status
             | Self::Volumes
@@ -96,6 +98,12 @@ impl Order {
             | Self::Node { name, .. }
             | Self::RemoveMonitor { name, .. }
             | Self::RevokeHolder { name } => check_length(name),
+            Self::Snapshot { volume, name, order } => {
+                if let SnapshotOrder::Clone(names) = order {
+                    check_list(names.iter(), MAX_NEW_VOLUMES)?;
+                }
+                check_length(volume).and(check_length(name))
+            }
             Self::AddMonitor { monitor, .. } => check_length(&monitor.name),
             Self::Enrol(enrolment) => check_name(&enrolment.name),
             Self::Certify(it) => check_name(&it.name).and(check_length(&it.role)),

@@ -45,6 +45,19 @@ pub enum Query {
     Volume {
         name: String,
     },
+    Snapshots {
+        volume: String,
+    },
+    /// Where two snapshots may differ, from byte `from` on.
+    Diff {
+        volume: String,
+        old: String,
+        new: String,
+        from: u64,
+    },
+    Usage {
+        volume: String,
+    },
     Locate {
         name: String,
         offset: u64,
@@ -76,6 +89,11 @@ pub enum Order {
     Volume {
         name: String,
         order: VolumeOrder,
+    },
+    Snapshot {
+        volume: String,
+        name: String,
+        order: SnapshotOrder,
     },
     Node {
         name: String,
@@ -166,7 +184,7 @@ pub struct NewVolume {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum VolumeOrder {
-    /// Refused while the volume is open.
+    /// Deletes its snapshots too, and is refused while it or one of them is open.
     Delete,
     /// Only upward.
     Resize(u64),
@@ -176,6 +194,22 @@ pub enum VolumeOrder {
     Limit(Limits),
     /// The names of the gateways that may open it, or nothing for all.
     Grant(Option<Vec<String>>),
+    /// Begins to copy its parent's blocks into a clone, which may be open.
+    Flatten,
+}
+
+/// What to do with one snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SnapshotOrder {
+    /// It holds every write that was acknowledged before the order, and none sent after its answer.
+    Create,
+    /// Refused while the snapshot is open. Its clones read as before.
+    Delete,
+    /// The volume reads as the snapshot again, and has its size. Refused while the volume is open.
+    Rollback,
+    /// Makes thin, writable copies with these names: all of them, or none.
+    Clone(Vec<String>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -239,6 +273,9 @@ pub enum Reply {
     Status(Box<Status>),
     Volumes(Vec<VolumeSummary>),
     Volume(VolumeDetail),
+    Snapshots(Vec<SnapshotSummary>),
+    Diff(Diff),
+    Usage(VolumeUsage),
     Locate(Location),
     OkToStop(StopAdvice),
     Explain(Box<Explanation>),

@@ -228,6 +228,77 @@ pub struct VolumeDetail {
     pub open_on: Vec<String>,
     /// Nothing while it is idle.
     pub activity: Option<VolumeActivity>,
+    /// How many snapshots it has.
+    pub snapshots: u32,
+    /// What a clone still reads from: `VOLUME@NAME`, or "a deleted snapshot".
+    pub parent: Option<String>,
+    /// Nothing unless it is being flattened.
+    pub flattening: Option<Flattening>,
+}
+
+/// How far the flattening of a clone has come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Flattening {
+    /// In bytes of the parent, holes included.
+    pub done: u64,
+    pub total: u64,
+    /// Why it cannot go on just now.
+    pub obstacle: Option<String>,
+}
+
+/// One snapshot of a volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotSummary {
+    /// What follows the `@`.
+    pub name: String,
+    /// The volume's, when it was taken.
+    pub size: u64,
+    /// No other snapshot or volume of this cluster ever has this number.
+    pub id: u32,
+    /// When it was taken.
+    pub unix_ms: u64,
+    /// How many clones read from it.
+    pub clones: u32,
+    /// Whether some gateway has it open.
+    pub open: bool,
+}
+
+/// One page of the places in which two snapshots may differ.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Diff {
+    /// In order. They cover every write and every zeroing, at a grain of 64 KiB.
+    pub extents: Vec<Extent>,
+    /// The byte from which to ask for the next page, unless this is the last.
+    pub next: Option<u64>,
+}
+
+/// A run of a volume's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Extent {
+    pub offset: u64,
+    pub length: u64,
+}
+
+/// The space that a volume and its snapshots take, in bytes of one copy. A parent's is not counted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeUsage {
+    /// Of all its layers.
+    pub total: u64,
+    pub volume: Usage,
+    /// Oldest first.
+    pub snapshots: Vec<Usage>,
+}
+
+/// The space that one volume or snapshot rests on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Usage {
+    pub name: String,
+    /// As a guest sees it.
+    pub size: u64,
+    /// In layers that nothing else reads, but its clones.
+    pub own: u64,
+    /// In layers that the volume or another snapshot reads too.
+    pub shared: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

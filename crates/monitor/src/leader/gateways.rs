@@ -42,6 +42,8 @@ pub struct Gateways {
     /// Volumes whose holders may not have heeded a change. At first, any.
     changed: Option<BTreeSet<VolumeId>>,
     last_reminder: Time,
+    /// The revisions that have been sent out of turn since then.
+    announced: BTreeSet<(VolumeId, u64)>,
 }
 
 enum Wish {
@@ -58,7 +60,7 @@ fn find<'a>(
     gateway: GatewayId,
     name: &str,
 ) -> Result<(VolumeId, &'a Volume), AttachError> {
-    let (id, volume) = state.catalogue.find(name).map_err(|_| AttachError::Unknown)?;
+    let (id, volume) = state.catalogue.find_export(name).ok_or(AttachError::Unknown)?;
     let is_granted = volume.is_granted_to(&state.name_of(Peer::Gateway(gateway)));
     is_granted.then_some((id, volume)).ok_or(AttachError::Forbidden)
 }
@@ -75,7 +77,12 @@ impl Gateways {
     }
 
     pub fn is_up(&self, now: Time, life: Life) -> bool {
-        now - self.renewed.get(&life).copied().unwrap_or_default() < LEASE
+        self.silence(now, life) < LEASE
+    }
+
+    /// How long ago it last renewed its lease with this leader.
+    pub fn silence(&self, now: Time, life: Life) -> Duration {
+        now - self.renewed.get(&life).copied().unwrap_or_default()
     }
 
     /// Says whether the request is left for [`Gateways::decide`].
@@ -256,6 +263,15 @@ impl Gateways {
         self.last_reminder = Time(0);
     }
 
+    /// Tells the holders of a change at once, since writes or an order may be waiting for it.
+    pub fn announce(&mut self, world: &mut World, id: VolumeId) {
+        let revision = world.state.catalogue.get(id).map_or(0, |volume| volume.revision);
+        if self.announced.insert((id, revision)) {
+            self.changed.iter_mut().for_each(|changed| _ = changed.insert(id));
+            remind_holders(world, id);
+        }
+    }
+
     /// Tells holders of changes that they have not heeded, and of grants that they may not want.
     pub fn remind(&mut self, world: &mut World) {
         let (now, state) = (world.now, world.state);
@@ -263,22 +279,27 @@ impl Gateways {
             return;
         }
         self.last_reminder = now;
+        self.announced.clear();
         self.renewed
             .retain(|life, at| now - *at < LEASE_WITH_MARGIN || state.is_current(life.0, life.1));
         let all =
             || state.gateways.values().flat_map(|gateway| &gateway.volumes).copied().collect();
-        self.changed.get_or_insert_with(all).retain(|&id| {
-            let Some(volume) = state.catalogue.get(id) else { return false };
-            let behind = state.users_of(volume).filter(|gateway| {
-                let holder = volume.holders[gateway];
-                !holder.accepted || holder.heeded < volume.revision
-            });
-            let remind = |gateway| {
-                let incarnation = volume.holders[&gateway].incarnation;
-                let grant = state.grant(gateway, incarnation, id, volume);
-                world.tell_gateway(gateway, ToGateway::Changed { incarnation, grant });
-            };
-            behind.map(remind).count() > 0
-        });
+        self.changed.get_or_insert_with(all).retain(|&id| remind_holders(world, id));
     }
+}
+
+/// Returns whether any holder is behind.
+fn remind_holders(world: &mut World, id: VolumeId) -> bool {
+    let state = world.state;
+    let Some(volume) = state.catalogue.get(id) else { return false };
+    let behind = state.users_of(volume).filter(|gateway| {
+        let holder = volume.holders[gateway];
+        !holder.accepted || holder.heeded < volume.revision
+    });
+    let remind = |gateway| {
+        let incarnation = volume.holders[&gateway].incarnation;
+        let grant = state.grant(gateway, incarnation, id, volume);
+        world.tell_gateway(gateway, ToGateway::Changed { incarnation, grant });
+    };
+    behind.map(remind).count() > 0
 }

@@ -8,12 +8,14 @@ mod activity;
 mod barrier;
 mod boots;
 mod calm;
+mod census;
 mod cuts;
 mod editions;
 mod gateways;
 mod groups;
 mod growth;
 mod lag;
+mod layers;
 mod liveness;
 mod operator;
 mod outdated;
@@ -98,6 +100,8 @@ pub struct Leader {
     groups: groups::Groups,
     health: Health,
     lag: lag::Lag,
+    layers: layers::Layers,
+    censuses: census::Censuses,
     liveness: liveness::Liveness,
     operator: operator::Operator,
     overrule: overrule::Overrule,
@@ -125,6 +129,8 @@ impl Leader {
             groups: Default::default(),
             health: Health::default(),
             lag: Default::default(),
+            layers: Default::default(),
+            censuses: census::Censuses::new(term),
             liveness: liveness::Liveness::new(term),
             operator: Default::default(),
             overrule: Default::default(),
@@ -172,6 +178,9 @@ impl Leader {
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Traffic(traffic))) => {
                 self.tenants.hear(world.now, gateway, traffic);
             }
+            (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Flattening(progress))) => {
+                self.layers.hear_progress(world.state, gateway, progress);
+            }
             (Peer::Gateway(gateway), Message::FromGateway(request)) => {
                 self.gateways.note(world, gateway, &request);
                 self.barrier.defer(Deferred::Gateway(gateway, request));
@@ -193,6 +202,7 @@ impl Leader {
                     self.cuts.hear_answer(world.now, node);
                     self.has_news |= self.liveness.is_calling_roll(world.now);
                 }
+                self.layers.hear_epoch(node, heartbeat.epoch);
                 self.progress.hear(node, heartbeat);
             }
             FromNode::Delays(delays) if world.state.map.is_alive(node) => {
@@ -203,6 +213,10 @@ impl Leader {
                 self.health.handle_probed(world.now, world.state, (node, answer), world.outbox);
             }
             FromNode::Groups(statuses) => self.groups.hear(world, node, statuses),
+            FromNode::Reclaimed { round, groups } => {
+                self.layers.hear_reclaimed(world.state, round, groups);
+            }
+            FromNode::Census(answer) => self.has_news |= self.censuses.hear(world, node, answer),
             FromNode::Promote(promotions) => {
                 self.groups.hear_promotions(world.state, node, promotions);
                 self.has_news = true;
@@ -344,7 +358,9 @@ impl Leader {
         self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
         self.health.decide_lagging(world.now, world.state, &mut commands);
         self.gateways.decide(world, &mut commands);
+        self.layers.decide(world, &mut self.gateways, has_ticked, &mut commands);
         self.serve_operator(world, &mut commands);
+        self.censuses.advance(world);
         self.overrule.decide(world.state, &mut commands);
         roll_call::hold_back_drops(world.state, &mut commands, |it| self.liveness.is_linked(it));
         commands

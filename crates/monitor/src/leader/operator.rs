@@ -6,6 +6,7 @@ use std::time::Duration;
 use ballast_map::{MonitorId, NodeId, Time};
 use postcard::experimental::serialized_size;
 
+use super::layers::{MAX_SNAPSHOT_WAIT, UNSPREAD};
 use super::{Leader, World, outdated};
 use crate::admin::{Answer, Error, Key, MonitorState, Order, Query, Reply, Request};
 use crate::desk::Errand;
@@ -45,6 +46,9 @@ impl Leader {
                 if leader.awaits_reports(world, REPORTS_WAIT) =>
             {
                 None
+            }
+            Request::Query(query @ (Query::Diff { .. } | Query::Usage { .. })) => {
+                leader.censuses.pursue(world, key, query).transpose()
             }
             Request::Query(query) => Some(leader.answer(world, query)),
             Request::Order(order) => leader.pursue(world, key, order, since, commands),
@@ -109,11 +113,13 @@ impl Leader {
     ) -> Option<Answer> {
         let state = world.state;
         let volume = match order {
-            Order::Volume { name, order } => state.catalogue.find(name).ok().zip(Some(order)),
+            Order::Volume { name, .. } | Order::Snapshot { volume: name, .. } => {
+                state.catalogue.find(name).ok().map(|(id, _)| id)
+            }
             _ => None,
         };
         if let Some(answer) = state.answer_to(key) {
-            volume.into_iter().for_each(|((id, _), _)| self.gateways.volume_changed(id));
+            volume.into_iter().for_each(|id| self.gateways.volume_changed(id));
             return Some(answer.clone());
         }
         if let Order::Enrol(enrolment) = order
@@ -121,8 +127,14 @@ impl Leader {
         {
             return Some(answer.map(Reply::Enrolled));
         }
+        if state.must_wait(order) {
+            self.layers.wants_spread = true;
+            let is_pending = volume.is_some_and(|id| state.pending_of(id).is_some());
+            let is_overdue = !is_pending && world.now - since >= MAX_SNAPSHOT_WAIT;
+            return is_overdue.then(|| Err(Error::Refused(UNSPREAD.into())));
+        }
         // An order that is refused for an open volume first waits to see if it really is open.
-        let holders = volume.map_or(Vec::new(), |((_, it), order)| state.in_the_way(it, order));
+        let holders: Vec<_> = state.obstacles(order).into_iter().map(|(_, life)| life).collect();
         let user = self.gateways.contend(world.now, &holders, since, commands);
         let all_answer = holders.iter().all(|&life| self.gateways.is_up(world.now, life));
         if !holders.is_empty() && (user.is_none() || !all_answer) {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use ballast_map::{ChunkKey, NodeId, Peer};
+use ballast_map::{ChunkKey, NodeId, Peer, VolumeId};
 
 use super::{Leader, World};
 use crate::admin::{
-    Answer, Error, Location, Query, Reply, Settings, StopAdvice, VolumeDetail, VolumeSummary,
+    Answer, Error, Flattening, Location, Query, Reply, Settings, SnapshotSummary, StopAdvice,
+    VolumeDetail, VolumeSummary,
 };
 use crate::durable::seal;
 use crate::state::{State, Volume};
@@ -20,9 +21,13 @@ impl Leader {
                 Reply::Volumes(state.catalogue.after(None).map(|it| summary(state, it)).collect())
             }
             Query::Volume { name } => {
-                let activity = self.tenants.of_volume(world, state.catalogue.find(name)?.0);
-                Reply::Volume(VolumeDetail { activity, ..detail(state, name)? })
+                let (id, _) = state.catalogue.find(name)?;
+                let (activity, flattening) =
+                    (self.tenants.of_volume(world, id), self.flattening(state, id));
+                Reply::Volume(VolumeDetail { activity, flattening, ..detail(state, name)? })
             }
+            Query::Snapshots { volume } => Reply::Snapshots(snapshots(state, volume)?),
+            Query::Diff { .. } | Query::Usage { .. } => unreachable!("the nodes are asked for it"),
             Query::Activity => Reply::Activity(self.tenants.activity(world)),
             Query::Locate { name, offset } => Reply::Locate(locate(state, name, *offset)?),
             Query::OkToStop { nodes } => Reply::OkToStop(self.advise_on_stopping(state, nodes)?),
@@ -44,6 +49,16 @@ impl Leader {
             Query::Certificates => Reply::Certificates(state.certificates()),
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
             Query::Backup => Reply::Backup(seal(state)),
+        })
+    }
+
+    fn flattening(&self, state: &State, volume: VolumeId) -> Option<Flattening> {
+        let export = state.flattening_of(volume)?;
+        let obstacle = self.layers.progress_of(export).and_then(|progress| progress.obstacle);
+        Some(Flattening {
+            done: state.forest.flattening[&export],
+            total: state.catalogue.get(export)?.size,
+            obstacle: obstacle.map(|obstacle| obstacle.to_string()),
         })
     }
 
@@ -75,12 +90,31 @@ fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
         id: id.0,
         limits: volume.limits,
         activity: None,
+        flattening: None,
+        snapshots: state.snapshots_of(id).count().try_into().unwrap_or(u32::MAX),
+        parent: state.forest.ancestors(id).next().map(|parent| {
+            let export = state.catalogue.get(parent.snapshot);
+            export.map_or("a deleted snapshot".into(), |export| export.name.clone())
+        }),
         granted_to: volume.granted_to.clone(),
         open_on: state
             .users_of(volume)
             .map(|gateway| state.name_of(Peer::Gateway(gateway)))
             .collect(),
     })
+}
+
+fn snapshots(state: &State, volume: &str) -> Result<Vec<SnapshotSummary>, Error> {
+    let all = state.snapshots_of(state.catalogue.find(volume)?.0);
+    let summaries = all.map(|(id, name, snapshot)| SnapshotSummary {
+        name: name.to_owned(),
+        size: snapshot.size,
+        id: id.0,
+        unix_ms: snapshot.unix_ms,
+        clones: snapshot.clones.len().try_into().unwrap_or(u32::MAX),
+        open: state.catalogue.get(id).is_some_and(|it| state.users_of(it).next().is_some()),
+    });
+    Ok(summaries.collect())
 }
 
 fn locate(state: &State, name: &str, offset: u64) -> Result<Location, Error> {

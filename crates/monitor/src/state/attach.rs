@@ -114,6 +114,7 @@ impl State {
             exclusive: !volume.is_shared(),
             fence: volume.fence,
             limits: volume.limits,
+            view: self.view((gateway, life), id, volume),
         }
     }
 
@@ -146,6 +147,11 @@ impl State {
                 self.gateway_mut(id).note_detach(volume, token);
                 if self.holder_mut(id, life, volume).is_some_and(|holder| holder.token <= token) {
                     self.release(id, volume);
+                }
+            }
+            GatewayCommand::Flattened { volume, done } => {
+                if self.holder(id, life, volume).is_some() {
+                    self.note_flattened(volume, done);
                 }
             }
             GatewayCommand::Heeded { volume, revision } => {
@@ -192,6 +198,7 @@ impl State {
     fn fence(&mut self, id: GatewayId, incarnation: Incarnation) {
         for volume in self.held_by(id, incarnation) {
             self.catalogue.get_mut(volume).expect("it is held").fence = self.step.epoch;
+            self.forest.note_fence(volume, self.step.epoch);
         }
     }
 

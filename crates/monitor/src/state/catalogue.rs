@@ -20,6 +20,8 @@ pub struct Catalogue {
     volumes: BTreeMap<VolumeId, Volume>,
     ids: BTreeMap<String, VolumeId>,
     last_id: VolumeId,
+    /// How many of the entries have an [owner](Volume::owner).
+    exports: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,6 +36,8 @@ pub struct Volume {
     /// See [`Grant::fence`](ballast_wire::control::Grant::fence).
     pub fence: Epoch,
     pub holders: BTreeMap<GatewayId, Holder>,
+    /// Set if this is no volume, but the export of a snapshot of that one, or of its flattening.
+    pub owner: Option<VolumeId>,
 }
 
 impl Volume {
@@ -48,7 +52,7 @@ impl Volume {
 
 impl Catalogue {
     pub fn count(&self) -> usize {
-        self.volumes.len()
+        self.volumes.len() - self.exports
     }
 
     pub fn last_id(&self) -> VolumeId {
@@ -64,14 +68,34 @@ impl Catalogue {
     }
 
     pub fn find(&self, name: &str) -> Result<(VolumeId, &Volume), Error> {
-        let id = self.ids.get(name).ok_or_else(|| Error::NotFound(format!("volume: {name}")))?;
-        Ok((*id, &self.volumes[id]))
+        let found = self.find_export(name).filter(|(_, volume)| volume.owner.is_none());
+        found.ok_or_else(|| Error::NotFound(format!("volume: {name}")))
+    }
+
+    /// Anything that a gateway can open.
+    pub fn find_export(&self, name: &str) -> Option<(VolumeId, &Volume)> {
+        self.ids.get(name).map(|id| (*id, &self.volumes[id]))
+    }
+
+    pub(super) fn volume_ids(&self) -> impl Iterator<Item = VolumeId> {
+        self.volumes.iter().filter(|(_, volume)| volume.owner.is_none()).map(|(id, _)| *id)
+    }
+
+    /// It opens on the same gateways as its owner.
+    pub(super) fn add_export(&mut self, owner: VolumeId, new: Volume) -> Result<VolumeId, Error> {
+        self.last_id.0 = self.last_id.0.checked_add(1).ok_or_else(out_of_numbers)?;
+        let granted_to = self.volumes[&owner].granted_to.clone();
+        self.ids.insert(new.name.clone(), self.last_id);
+        self.volumes.insert(self.last_id, Volume { owner: Some(owner), granted_to, ..new });
+        self.exports += 1;
+        Ok(self.last_id)
     }
 
     /// In order of name.
     pub fn after(&self, name: Option<&str>) -> impl Iterator<Item = &Volume> {
         let start = name.map_or(Bound::Unbounded, Bound::Excluded);
-        self.ids.range::<str, _>((start, Bound::Unbounded)).map(|(_, id)| &self.volumes[id])
+        let all = self.ids.range::<str, _>((start, Bound::Unbounded));
+        all.map(|(_, id)| &self.volumes[id]).filter(|volume| volume.owner.is_none())
     }
 
     pub(super) fn create(&mut self, volumes: Vec<NewVolume>) -> Result<(), Error> {
@@ -84,7 +108,7 @@ impl Catalogue {
             }
         }
         if volumes.len() > (u32::MAX - self.last_id.0) as usize {
-            return Err(Error::Refused("the cluster has run out of volume numbers".into()));
+            return Err(out_of_numbers());
         }
         for NewVolume { name, size, shared } in volumes {
             self.last_id.0 += 1;
@@ -99,6 +123,7 @@ impl Catalogue {
     pub(super) fn remove(&mut self, id: VolumeId) {
         if let Some(volume) = self.volumes.remove(&id) {
             self.ids.remove(&volume.name);
+            self.exports -= usize::from(volume.owner.is_some());
         }
     }
 
@@ -106,6 +131,10 @@ impl Catalogue {
     pub(super) fn skip_lost_ids(&mut self) {
         self.last_id.0 = self.last_id.0.saturating_add(LOST_IDS);
     }
+}
+
+fn out_of_numbers() -> Error {
+    Error::Refused("the cluster has run out of volume numbers".into())
 }
 
 pub(super) fn check_size(size: u64) -> Result<(), Error> {

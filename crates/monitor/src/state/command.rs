@@ -54,7 +54,21 @@ pub enum Command {
         name: String,
     },
     Gateway(GatewayId, Incarnation, GatewayCommand),
+    Layers(LayerCommand),
     Order(Key, Order),
+}
+
+/// About snapshots and clones.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LayerCommand {
+    /// Every acting member of every group has had this map.
+    Spread(Epoch),
+    /// Take the changes to this volume's layers as far as is safe.
+    Settle(VolumeId),
+    /// The snapshot that this order began has waited too long.
+    GiveUp { volume: VolumeId, key: Key, reason: String },
+    /// Begin a new round of reclaiming. Every group has done the one that is `finished`.
+    Reclaim { finished: Option<Epoch> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +127,11 @@ pub enum GatewayCommand {
     Heeded {
         volume: VolumeId,
         revision: u64,
+    },
+    /// It has copied everything below `done` for the flattening whose export it holds.
+    Flattened {
+        volume: VolumeId,
+        done: u64,
     },
     /// Its leases have run out, with a wide margin.
     End,

@@ -17,8 +17,11 @@ mod nodes;
 mod orders;
 mod plan;
 mod restore;
+mod settle;
+mod snapshots;
 #[cfg(test)]
 mod tests;
+mod tree;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -35,10 +38,13 @@ use crate::Config;
 use crate::admin::{Answer, Error, Event, EventKind, Key, MonitorInfo};
 pub use attach::{Gateway, Holder};
 pub use catalogue::{Catalogue, Volume};
-pub use command::{Command, GatewayCommand, GroupCommand, NodeCommand, Progress, Proposal};
+pub use command::{
+    Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,
+};
 pub use nodes::{Node, Presence};
 pub use plan::Doubts;
 pub use restore::{Inventory, RestoreError};
+pub use settle::MAX_PLANS;
 
 const EVENTS_KEPT: usize = 4096;
 /// How many orders are remembered, so that a retry gets the first answer.
@@ -60,6 +66,7 @@ pub struct State {
     pub detours: BTreeSet<(Peer, NodeId)>,
     pub gateways: BTreeMap<GatewayId, Gateway>,
     pub catalogue: Catalogue,
+    pub forest: tree::Forest,
     pub members: members::Members,
     pub events: VecDeque<Event>,
     /// By incarnations that are over.
@@ -167,9 +174,12 @@ impl State {
                 self.boot_gateway(gateway, nonce, name)
             }
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
+            Command::Layers(command) => self.command_layers(command),
             Command::Order(key, order) => {
-                if self.answer_to(key).is_none() {
-                    let answer = self.obey(order).map_err(Error::abridged);
+                if self.answer_to(key).is_none()
+                    && let Some(answer) = self.take_order(key, order)
+                {
+                    let answer = answer.map_err(Error::abridged);
                     push_bounded(&mut self.answers, (key, answer), ANSWERS_KEPT);
                 }
             }

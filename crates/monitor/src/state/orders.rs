@@ -5,13 +5,31 @@ use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer};
 use super::catalogue::check_size;
 use super::nodes::Sideline;
 use super::{Doubts, GroupCommand, Presence, State, Volume};
-use crate::admin::{Answer, Error, EventKind, NodeOrder, Order, Reply, Role, Setting, VolumeOrder};
+use crate::admin::{
+    Answer, Error, EventKind, Key, NodeOrder, Order, Reply, Role, Setting, SnapshotOrder,
+    VolumeOrder,
+};
 
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
 
 impl State {
+    /// Nothing if the answer comes later, or if the order must be given again.
+    pub(super) fn take_order(&mut self, key: Key, order: Order) -> Option<Answer> {
+        match &order {
+            _ if self.must_wait(&order) => None,
+            Order::Snapshot { volume, name, order: SnapshotOrder::Create } => {
+                self.begin_snapshot(key, volume, name).err().map(Err)
+            }
+            _ => Some(self.obey(order)),
+        }
+    }
+
     pub(super) fn obey(&mut self, order: Order) -> Answer {
+        self.check_obstacles(&order)?;
         match order {
+            Order::Snapshot { volume, name, order } => {
+                self.order_snapshot(&volume, &name, order)?
+            }
             Order::CreateVolumes(volumes) => self.catalogue.create(volumes)?,
             Order::Volume { name, order } => self.order_volume(&name, order)?,
             Order::Node { name, order } => self.order_node(self.find_node(&name)?, order)?,
@@ -42,7 +60,7 @@ impl State {
     }
 
     /// The holders that must let go of `volume` before `order` can be obeyed.
-    pub fn in_the_way(
+    pub(super) fn in_the_way(
         &self,
         volume: &Volume,
         order: &VolumeOrder,
@@ -57,21 +75,14 @@ impl State {
     }
 
     fn order_volume(&mut self, name: &str, order: VolumeOrder) -> Result<(), Error> {
-        let (id, volume) = self.catalogue.find(name)?;
-        let users = self.in_the_way(volume, &order);
-        if !users.is_empty() {
-            let users: Vec<_> = users.iter().map(|it| self.name_of(Peer::Gateway(it.0))).collect();
-            return Err(Error::Refused(format!("{name} is open on {}", users.join(" and "))));
-        }
+        let (id, _) = self.catalogue.find(name)?;
         let volume = self.catalogue.get_mut(id).expect("just found");
         match order {
             VolumeOrder::Delete => {
-                let holders: Vec<GatewayId> = volume.holders.keys().copied().collect();
-                holders.into_iter().for_each(|gateway| self.release(gateway, id));
-                self.catalogue.remove(id);
-                self.change(Change::DeleteVolume(id));
+                self.delete_volume(id);
                 return Ok(());
             }
+            VolumeOrder::Flatten => return self.begin_flattening(id),
             VolumeOrder::Resize(size) if size < volume.size => {
                 let why = format!("{name} has {} bytes, and a volume can only grow", volume.size);
                 return Err(Error::Refused(why));
@@ -83,6 +94,10 @@ impl State {
             VolumeOrder::Grant(names) => volume.granted_to = names,
         }
         volume.revision += 1;
+        if volume.is_shared() {
+            self.forest.pause(id);
+        }
+        self.pass_on_grant(id);
         Ok(())
     }
 

@@ -99,6 +99,7 @@ impl State {
         }
         self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
         self.step.homes_outdated = true;
+        (0..leaps.min(u8::MAX.into())).for_each(|_| self.adopt_lost_layers());
     }
 
     /// The disk is judged by its copies' positions, and not by what the backup remembers of it.

@@ -15,6 +15,7 @@ mod table;
 use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Time};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::GroupStatus;
+use ballast_wire::layers::Census;
 use ballast_wire::replica::Body;
 use ballast_wire::{Blocks, CopyState, Debt, Position, Requests};
 
@@ -24,6 +25,7 @@ use self::read::Reads;
 pub(crate) use self::replica::Replica;
 pub(crate) use self::table::Groups;
 use crate::context::{Context, Receipt};
+use crate::layers;
 use crate::repair::{self, Errand};
 
 pub(crate) struct Group {
@@ -44,26 +46,45 @@ pub(crate) enum Reader {
         receipt: Receipt,
         key: ChunkKey,
         interval: Epoch,
+        /// For a layered read: the segments in which its stack has nothing.
+        absent: Option<u16>,
         arrived: Time,
     },
     /// The primary, to make a partial block whole.
-    Merge {
-        token: u64,
-    },
+    Merge { token: u64 },
+    /// A layered read, of which this is one layer.
+    Layer { token: u64, place: usize, key: ChunkKey, is_background: bool },
+    /// The primary, to move a segment down a layer.
+    Reclaim { token: u64 },
+    /// The primary, to say where a chunk has changed.
+    Census { token: u64, index: u32 },
     /// One of our own repairs.
-    Repair {
-        token: u64,
-    },
+    Repair { token: u64 },
     /// Another node's repair.
     Peer(Errand),
 }
 
 impl Reader {
+    /// Whether no tenant is waiting for it.
+    pub fn is_background(&self) -> bool {
+        match self {
+            Self::Gateway { .. } | Self::Merge { .. } => false,
+            Self::Layer { is_background, .. } => *is_background,
+            Self::Reclaim { .. } | Self::Census { .. } | Self::Repair { .. } | Self::Peer(_) => {
+                true
+            }
+        }
+    }
+
     pub fn abandon(self, cx: &mut Context) {
         match self {
             Self::Gateway { receipt, .. } => cx.refuse_as_stale(receipt),
             Self::Peer(_) => cx.repairs.errands.finished(),
-            Self::Merge { .. } | Self::Repair { .. } => {}
+            Self::Layer { token, .. } => layers::abandon(cx, token),
+            Self::Merge { .. }
+            | Self::Reclaim { .. }
+            | Self::Census { .. }
+            | Self::Repair { .. } => {}
         }
     }
 }
@@ -103,7 +124,7 @@ impl Group {
     }
 
     pub fn handle_request(&mut self, cx: &mut Context, receipt: Receipt, request: Request) {
-        let Request { key, acknowledged, action, .. } = request;
+        let Request { key, stack, acknowledged, action, .. } = request;
         let replica = &mut self.replica;
         if receipt.epoch < replica.interval || !replica.is_member(cx) {
             return cx.refuse_as_stale(receipt);
@@ -116,10 +137,10 @@ impl Group {
                 if matches!(role, Role::Follower(_)) && replica.is_active(cx) {
                     replica.learn_commit(cx, acknowledged);
                 }
-                self.reads.begin(cx, receipt, key, read);
+                self.reads.begin(cx, receipt, (key, stack), read);
             }
             (Action::Write { settled, write }, Role::Primary(primary)) => {
-                primary.write(cx, receipt, key, settled, write);
+                primary.write(cx, receipt, (key, stack), settled, write);
             }
             (Action::Write { .. }, Role::Follower(_)) => cx.refuse_as_stale(receipt),
         }
@@ -150,14 +171,28 @@ impl Group {
     pub fn handle_read(&mut self, cx: &mut Context, reader: Reader, blocks: Blocks) {
         let replica = &mut self.replica;
         match (reader, &mut self.role) {
-            (Reader::Gateway { receipt, key, interval, arrived }, _)
+            (Reader::Gateway { receipt, key, interval, absent, arrived }, _)
                 if interval == replica.interval =>
             {
-                read::finish(cx, replica, receipt, key, blocks);
+                read::finish(cx, replica, receipt, key, blocks, absent);
                 cx.pacer.observe(cx.now, cx.now - arrived);
             }
             (Reader::Merge { token }, Role::Primary(primary)) => {
                 primary.merge_read(cx, replica, token, blocks)
+            }
+            (Reader::Layer { token, place, key, .. }, _) => {
+                if replica.is_complete(cx) && replica.is_member(cx) {
+                    replica.mend(cx, key, &blocks);
+                }
+                if let Some((reader, blocks)) = layers::handle_read(cx, token, place, blocks) {
+                    self.handle_read(cx, reader, blocks);
+                }
+            }
+            (Reader::Reclaim { token }, Role::Primary(primary)) => {
+                primary.reclaimer.handle_read(cx, replica, token, &blocks)
+            }
+            (Reader::Census { token, index }, Role::Primary(primary)) => {
+                primary.counts.handle_read(token, index, &blocks)
             }
             (Reader::Repair { token }, _) => repair::handle_read(cx, replica, token, blocks),
             (Reader::Peer(errand), _) => errand.finish(cx, replica, blocks),
@@ -196,6 +231,17 @@ impl Group {
     pub fn debts(&self) -> impl Iterator<Item = Debt> {
         let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
         primary.into_iter().flat_map(|primary| primary.debts())
+    }
+
+    pub fn handle_census(&mut self, cx: &mut Context, census: &Census) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.counts.begin(cx, &self.replica, census);
+        }
+    }
+
+    /// Whether this node leads the group, and has won back all the space that the map asks.
+    pub fn has_reclaimed(&self, cx: &Context) -> bool {
+        matches!(&self.role, Role::Primary(primary) if primary.reclaimer.is_finished(cx))
     }
 
     fn nominee(&self) -> Option<NodeId> {

@@ -10,17 +10,20 @@
 //! reads no flush, and they go on while another member holds the group up.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_map::{ChunkKey, NodeId, Time};
+use ballast_map::{ChunkKey, NodeId, Span, Time};
 use ballast_store::Want;
 use ballast_wire::client::{Outcome, Read, Refusal};
+use ballast_wire::layers::Stack;
 use ballast_wire::replica::Follow;
-use ballast_wire::{Blocks, MOST_BLOCKS, Position};
+use ballast_wire::{Blocks, Entry, MOST_BLOCKS, Position};
 
 use super::confirm::Confirmations;
 use super::{Reader, Replica};
 use crate::context::{Context, Receipt};
+use crate::layers::{self, LayeredRead};
 
 /// By then the gateway has asked again, here or elsewhere. Kept longer, reads would pile up for as
 /// long as two backups are cut off from each other, or the group is stalled.
@@ -36,6 +39,7 @@ pub(super) struct Reads {
 struct Waiting {
     receipt: Receipt,
     key: ChunkKey,
+    stack: Option<Arc<Stack>>,
     read: Read,
     arrived: Time,
     /// Zero if the read needs no confirming.
@@ -45,7 +49,13 @@ struct Waiting {
 }
 
 impl Reads {
-    pub fn begin(&mut self, cx: &mut Context, receipt: Receipt, key: ChunkKey, read: Read) {
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        receipt: Receipt,
+        (key, stack): (ChunkKey, Option<Arc<Stack>>),
+        read: Read,
+    ) {
         if !read.span.is_valid() || (read.span.count > MOST_BLOCKS && !read.sums_only) {
             return cx.refuse(receipt, Refusal::Denied);
         }
@@ -53,7 +63,15 @@ impl Reads {
             return cx.refuse(receipt, Refusal::Busy);
         }
         let round = if read.confirm { self.confirmations.next_round() } else { 0 };
-        self.waiting.push_back(Waiting { receipt, key, read, arrived: cx.now, round, after: None });
+        self.waiting.push_back(Waiting {
+            receipt,
+            key,
+            stack,
+            read,
+            arrived: cx.now,
+            round,
+            after: None,
+        });
     }
 
     pub fn advance(&mut self, cx: &mut Context, replica: &mut Replica, nominee: Option<NodeId>) {
@@ -78,7 +96,11 @@ impl Reads {
         self.waiting.retain_mut(|waiting| {
             let Waiting { receipt, key, read, arrived, .. } = *waiting;
             let log = replica.log(cx);
-            let last_touch = || log.tail.iter().rev().find(|entry| entry.touches(key, read.span));
+            let touches = |entry: &&Entry| match &waiting.stack {
+                None => entry.touches(key, read.span),
+                Some(stack) => entry.touches_stack(key, stack, read.span),
+            };
+            let last_touch = || log.tail.iter().rev().find(touches);
             let may_go_early =
                 || !read.confirm && replica.is_sure(cx, read.fence) && last_touch().is_none();
             if !is_active && !may_go_early() {
@@ -93,9 +115,16 @@ impl Reads {
                 return true;
             }
             cx.end_waiting(size_of::<Waiting>());
-            let reader = Reader::Gateway { receipt, key, interval: replica.interval, arrived };
+            let stack = waiting.stack.take();
+            let absent = stack.as_ref().map(|stack| absent_segments(cx, replica, key, stack));
+            let reader =
+                Reader::Gateway { receipt, key, absent, interval: replica.interval, arrived };
             let want = if read.sums_only { Want::Sums } else { Want::Data };
-            cx.read(replica.id, reader, key, read.span, want);
+            let (group, span) = (replica.id, read.span);
+            match stack {
+                None => cx.read(group, reader, key, span, want),
+                Some(stack) => LayeredRead { group, reader, key, stack, span, want }.begin(cx),
+            }
             false
         });
     }
@@ -126,6 +155,14 @@ impl Reads {
     }
 }
 
+/// A bit for each segment in which the stack has nothing, not even in the tail.
+fn absent_segments(cx: &Context, replica: &Replica, key: ChunkKey, stack: &Stack) -> u16 {
+    let tail = replica.log(cx).tail.iter();
+    let spans = tail.filter(|it| it.touches_stack(key, stack, Span::WHOLE)).filter_map(Entry::span);
+    let applied = layers::absent_segments(&cx.store, key, &stack.layers);
+    spans.flat_map(Span::segments).fold(applied, |absent, (segment, _)| absent & !(1 << segment))
+}
+
 /// Answers with what the store found. Damaged blocks go without bytes, and are mended.
 pub(super) fn finish(
     cx: &mut Context,
@@ -133,15 +170,27 @@ pub(super) fn finish(
     receipt: Receipt,
     key: ChunkKey,
     blocks: Blocks,
+    absent: Option<u16>,
 ) {
     if cx.map().deleted.contains(key.volume) {
         return cx.refuse(receipt, Refusal::Denied);
     }
-    if cx.store.version(key) == Position::UNSYNCED {
+    // Its layers may have been merged or freed since the read came.
+    if absent.is_some() && cx.has_ended(receipt) {
+        return cx.refuse(receipt, Refusal::Ended);
+    }
+    let is_unsynced = match absent {
+        None => cx.store.version(key) == Position::UNSYNCED,
+        Some(_) => layers::is_unsynced(&cx.store, key),
+    };
+    if is_unsynced {
         replica.distrust(cx);
     }
     if !replica.is_complete(cx) || !replica.witness {
         return cx.refuse(receipt, Refusal::Busy);
+    }
+    if let Some(absent) = absent {
+        return cx.reply(receipt, Outcome::Layered { blocks, absent });
     }
     replica.mend(cx, key, &blocks);
     cx.reply(receipt, Outcome::Read(blocks));

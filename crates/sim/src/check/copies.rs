@@ -25,6 +25,12 @@ pub(crate) fn message(
             Action::Read(_) | Action::Write { write: Write::Fence, .. } => {}
             Action::Write { .. } => {
                 ledger.sent.insert((from, request.incarnation, request.number), request.key);
+                if let Some(stack) = &request.stack {
+                    let known = ledger.stacks.entry(request.key.volume).or_default();
+                    if known.top() < stack.layers.top() {
+                        known.clone_from(&stack.layers);
+                    }
+                }
             }
         },
         Message::Reply(reply) => {

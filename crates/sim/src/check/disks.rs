@@ -4,15 +4,18 @@
 //! guests were told. That trusts nothing that the node keeps in memory, and no position or version.
 
 use ballast_history::Stamp;
-use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, ChunkKey, NodeId, Span, Time};
+use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, ChunkKey, LayerSet, NodeId, Span, Time};
 use ballast_store::device::IoOp;
 use ballast_store::testing::SimDisk;
 use ballast_store::{OpenError, ReadId, Store, Want};
-use ballast_wire::{Blocks, CopyState, Op};
+use ballast_wire::{Blocks, Checksum, CopyState, Op};
 
 use super::sector::{self, BLOCK_SECTORS};
-use super::{Intent, Request, copies};
+use super::{Intent, Request, copies, volume_of};
 use crate::world::{Cluster, Image};
+
+/// No run takes this many snapshots, though a restore makes room for far more.
+const MAX_LAYER: u32 = 1000;
 
 /// A store, recovered from a copy of a node's disk.
 pub(super) struct Autopsy {
@@ -60,16 +63,27 @@ impl Autopsy {
         }
     }
 
-    /// The block's stamps once the whole tail is applied, or nothing if it is damaged.
-    fn latest(&mut self, key: ChunkKey, block: u16) -> Option<Vec<Stamp>> {
+    /// One layer's block once the whole tail is applied.
+    fn latest_in_layer(&mut self, key: ChunkKey, block: u16) -> Blocks {
         let span = Span::block(block);
         let log = self.store.log(key.group(self.store.group_bits()));
         let last = log.and_then(|log| log.tail.iter().rfind(|entry| entry.touches(key, span)));
-        let blocks = match last.map(|entry| &entry.op) {
-            Some(Op::Write(blocks)) => blocks.clone(),
-            Some(_) => Blocks::default(),
-            None => Some(self.read(key, span, Want::Data)).filter(|it| !it.is_damaged())?,
-        };
+        match last.map(|entry| &entry.op) {
+            Some(Op::Write(blocks)) => blocks.slice(span),
+            Some(Op::Mask(_)) => Blocks::filled(span, Checksum::ZEROED),
+            Some(_) => Blocks::filled(span, Checksum::HOLE),
+            None => self.read(key, span, Want::Data),
+        }
+    }
+
+    /// The stamps that `layers` then show in the block, or nothing if it is damaged.
+    fn latest(&mut self, key: ChunkKey, layers: &LayerSet, block: u16) -> Option<Vec<Stamp>> {
+        let numbers = layers.ranges().iter().flat_map(|&(first, last)| first..=last.min(MAX_LAYER));
+        let mut found = numbers.rev().map(|it| self.latest_in_layer(key.in_layer(it), block));
+        let blocks = found.find(|blocks| blocks.sums[0] != Checksum::HOLE).unwrap_or_default();
+        if blocks.is_damaged() {
+            return None;
+        }
         let found = blocks.iter().find(|(at, sum, _)| *at == block && sum.has_bytes());
         let bytes = found.map_or(&[0; BLOCK_SIZE][..], |(.., bytes)| bytes);
         let first = key.offset_of(block) / BLOCK_SIZE as u64 * BLOCK_SECTORS;
@@ -87,13 +101,23 @@ impl Cluster {
         assert!(!autopsy.store.was_damaged(), "a power cut damaged node {node}");
         copies::check_store(self, node, &autopsy.store);
         for ((volume, block), requests) in self.history.by_block(Intent::Write) {
-            let Some(id) = self.ledger.volume(volume) else { continue };
+            let name = volume_of(volume);
+            let is_present = *self.history.genealogy.life_of(name) == *volume
+                && !self.ledger.rolling_back.contains(name);
+            let Some(id) = self.ledger.volume(name).filter(|_| is_present) else { continue };
+            let layers = match self.ledger.stacks.get(&id) {
+                Some(_) if self.ledger.deleting.contains(name) => continue,
+                Some(layers) => layers.clone(),
+                None => LayerSet::up_to(0),
+            };
             let key = ChunkKey::at(id, block * BLOCK_SIZE as u64);
             if !copies::members(self, key).any(|member| member == node) {
                 continue;
             }
             let place = format_args!("block {block} of {volume} on node {node}");
-            let Some(stamps) = autopsy.latest(key, (block % u64::from(CHUNK_BLOCKS)) as u16) else {
+            let Some(stamps) =
+                autopsy.latest(key, &layers, (block % u64::from(CHUNK_BLOCKS)) as u16)
+            else {
                 let is_excused = self.ledger.may_have_lost_blocks;
                 assert!(is_excused, "an acting member has a damaged block: {place}");
                 continue;

@@ -10,6 +10,7 @@ use ballast_history::{Kind, Op, Outcome, Stamp, Violation, check_block};
 use ballast_map::{GatewayId, Time};
 
 use super::sector::{self, BLOCK_SECTORS, SECTOR_SIZE};
+use super::snapshots::{Genealogy, volume_of};
 use crate::world::Connection;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,7 +36,9 @@ pub struct Request {
     pub seen: Vec<Stamp>,
 }
 
+#[derive(Clone)]
 struct Session {
+    /// See [`Genealogy::life_of`].
     volume: Arc<str>,
     gateway: GatewayId,
     /// Zero if it fences nobody.
@@ -52,6 +55,7 @@ pub struct History {
     requests: Vec<Request>,
     /// On these volumes a connection fences only its forerunners on the same gateway.
     pub(crate) ever_shared: BTreeSet<String>,
+    pub(crate) genealogy: Genealogy,
 }
 
 /// The requests that touched each block that matters.
@@ -88,8 +92,29 @@ impl History {
 
     /// Panics unless every block was linearizable, and no gateway wrote behind its successor.
     pub fn check(&self) {
+        self.check_rollbacks();
+        self.with_snapshots().check_blocks();
+    }
+
+    /// The volume or snapshot that a request was for. See [`Genealogy::life_of`].
+    pub(super) fn life_of(&self, request: &Request) -> &str {
+        &self.sessions[request.connection.0].volume
+    }
+
+    /// A copy that lacks the requests to some volumes, so its requests are no longer found by number.
+    pub(super) fn without(&self, is_left_out: impl Fn(&str) -> bool) -> Self {
+        let kept = self.requests.iter().filter(|request| !is_left_out(self.life_of(request)));
+        let (sessions, ever_shared) = (self.sessions.clone(), self.ever_shared.clone());
+        Self { sessions, requests: kept.cloned().collect(), ever_shared, ..Self::default() }
+    }
+
+    pub(super) fn add_request(&mut self, request: Request) {
+        self.requests.push(request);
+    }
+
+    fn check_blocks(&self) {
         for ((volume, block), requests) in self.by_block(Intent::Read) {
-            if self.ever_shared.contains(volume) {
+            if self.ever_shared.contains(volume_of(volume)) {
                 let gateways = requests.iter().map(|it| self.sessions[it.connection.0].gateway);
                 for gateway in gateways.collect::<BTreeSet<_>>() {
                     self.check_block(volume, block, &requests, Some(gateway));
@@ -120,6 +145,10 @@ impl History {
     }
 
     pub(crate) fn connect(&mut self, volume: Arc<str>, gateway: GatewayId) -> Connection {
+        self.add_session(self.genealogy.life_of(&volume), gateway)
+    }
+
+    pub(super) fn add_session(&mut self, volume: Arc<str>, gateway: GatewayId) -> Connection {
         let (opened, fenced, fenced_locally) = (Time(0), Time::NEVER, Time::NEVER);
         self.sessions.push(Session { volume, gateway, opened, fenced, fenced_locally });
         Connection(self.sessions.len() - 1)

@@ -8,15 +8,15 @@ use ballast_wire::control::AttachError;
 
 use super::nemesis::Nemesis;
 use super::outage::Remedy;
-use super::padding;
 use super::workload::Workload;
+use super::{dismantle, padding};
 use crate::check::Intent;
 use crate::world::{
     Cluster, Connection, ConnectionState, Notice, gateway, millis, name_of, seconds,
 };
 
 /// How long each step of healing may take, on disks that need 5 ms and links that need 2.
-const PATIENCE: Duration = seconds(60);
+pub(super) const PATIENCE: Duration = seconds(60);
 
 pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut Nemesis) {
     cluster.note(format_args!("the faults end"));
@@ -40,6 +40,9 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     judge_answers(cluster, workload);
     cluster.live_connections().collect::<Vec<_>>().into_iter().for_each(|it| cluster.hang_up(it));
     workload.forget_guests();
+    if workload.has_snapshots() {
+        dismantle::finish_with_snapshots(cluster, workload);
+    }
     read_back(cluster, workload);
     come_to_rest(cluster);
     judge_answers(cluster, workload);
@@ -102,7 +105,7 @@ fn salvage(cluster: &mut Cluster) {
     }
 }
 
-fn come_to_rest(cluster: &mut Cluster) {
+pub(super) fn come_to_rest(cluster: &mut Cluster) {
     let limit = cluster.now() + PATIENCE;
     while !(cluster.becomes_clean(seconds(1))
         && cluster.run_until(seconds(1), |it| it.unrest().is_none()))
@@ -115,7 +118,7 @@ fn come_to_rest(cluster: &mut Cluster) {
     }
 }
 
-fn revive(cluster: &mut Cluster) {
+pub(super) fn revive(cluster: &mut Cluster) {
     // The order to take one back may have gone to a leader that has since been replaced.
     for node in cluster.map().lagging.clone() {
         if cluster.ledger.ordered_to_lag.contains(&node) {
@@ -132,7 +135,7 @@ fn revive(cluster: &mut Cluster) {
 }
 
 /// Meanwhile nodes that exit are started again, as their supervisor would.
-fn wait(cluster: &mut Cluster, complaint: &str, mut done: impl FnMut(&Cluster) -> bool) {
+pub(super) fn wait(cluster: &mut Cluster, complaint: &str, mut done: impl FnMut(&Cluster) -> bool) {
     let limit = cluster.now() + PATIENCE;
     while !cluster.run_until(seconds(1), &mut done) {
         if cluster.now() > limit {
@@ -161,13 +164,18 @@ fn read_back(cluster: &mut Cluster, workload: &Workload) {
         panic!("not a list")
     };
     for name in volumes.into_iter().map(|volume| volume.name) {
-        // The gateway may have been ended during the faults, and find that out only now.
-        let is_read = (0..2).any(|_| read_volume(cluster, &name, workload));
-        assert!(is_read, "a gateway was ended after the faults");
+        read_all_of(cluster, &name, workload);
         if !workload.uses(&name) {
             insist(cluster, Request::Order(Order::Volume { name, order: VolumeOrder::Delete }));
         }
     }
+}
+
+/// Of a volume or a snapshot.
+pub(super) fn read_all_of(cluster: &mut Cluster, name: &str, workload: &Workload) {
+    // The gateway may have been ended during the faults, and find that out only now.
+    let is_read = (0..2).any(|_| read_volume(cluster, name, workload));
+    assert!(is_read, "a gateway was ended after the faults");
 }
 
 /// False if the gateway dropped the connection.
@@ -177,7 +185,10 @@ fn read_volume(cluster: &mut Cluster, name: &str, workload: &Workload) -> bool {
         cluster.submit(connection, Intent::Read, window);
     }
     wait(cluster, "a final read is left waiting", |cluster| cluster.waiting().next().is_none());
-    if cluster.ledger.may_have_lost_blocks && is_open(cluster, connection) {
+    if cluster.ledger.may_have_lost_blocks
+        && is_open(cluster, connection)
+        && !workload.has_snapshots()
+    {
         cluster.perform(connection, Intent::Zero, workload.whole_volume());
     }
     let is_read = is_open(cluster, connection);
@@ -201,7 +212,7 @@ fn open(cluster: &mut Cluster, name: &str, workload: &Workload) -> Option<Connec
     }
 }
 
-fn insist(cluster: &mut Cluster, request: Request) -> Reply {
+pub(super) fn insist(cluster: &mut Cluster, request: Request) -> Reply {
     let limit = cluster.now() + PATIENCE;
     loop {
         match cluster.ask(request.clone()) {

@@ -12,7 +12,7 @@ use super::lags::Pattern;
 use super::nemesis::Fault;
 use super::operator::Chore;
 use super::outage::Outage;
-use super::workload::Shape;
+use super::workload::{Deed, Shape};
 use crate::world::{Cpu, Dice, DiskModel, Latency, Spec, micros, millis, seconds};
 
 /// How many of the guests' chunks fit on each disk: the fewest of which a node holds some back, both
@@ -58,6 +58,10 @@ pub struct Mix {
     pub longest_burst: u64,
     /// The share of bursts before which a guest hangs up or moves.
     pub churn: f64,
+
+    /// What is done with snapshots, and how often. Empty in a seed that has none.
+    pub(super) deeds: Vec<(Deed, u64)>,
+    pub deed_gap: Duration,
 }
 
 impl Mix {
@@ -88,7 +92,20 @@ impl Mix {
             burst_gap: round / dice.pick(&[100, 300, 600]) * longest_burst as u32 / 2,
             longest_burst,
             churn: dice.pick(&[0.0, 0.02, 0.2]),
+            deeds: Vec::new(),
+            deed_gap: round,
             lags: dice.chance(0.6).then(|| Pattern::draw(dice, round)),
+        }
+    }
+
+    /// Disks that are meant to have ample room are given enough for the layers too.
+    pub fn add_snapshots(&mut self, dice: &mut Dice) {
+        self.deeds = some_of(dice, &Deed::ALL);
+        self.deeds.extend([(Deed::Create, 8), (Deed::Read, 6)]);
+        self.deed_gap = self.round / dice.pick(&[15, 40, 100]);
+        if self.room == Room::Ample {
+            let segments = 4 * CHUNKS * segments_per_chunk(self.window);
+            self.spec.disk_bytes = self.spec.store.disk_bytes_for(segments);
         }
     }
 }

@@ -4,6 +4,7 @@
 //! right, and the cluster must answer every request and converge.
 
 mod damage;
+mod dismantle;
 mod heal;
 mod lags;
 mod losses;
@@ -40,12 +41,18 @@ pub struct Report {
 /// This seed and all higher ones run the real transport: see [`Spec::datagrams`](crate::world::Spec).
 pub const FIRST_DATAGRAM_SEED: u64 = 1_000_000_000_000;
 
+/// Seeds come in runs of this many, and those of every second run take snapshots and make clones.
+pub const FIRST_SNAPSHOT_SEED: u64 = FIRST_DATAGRAM_SEED / 2;
+
 /// Panics if the seed breaks an invariant.
 pub fn run(seed: u64, mut trace: Trace) -> Report {
     let mut dice = Dice::new(seed);
     let mut mix = Mix::draw(&mut dice);
     if seed >= FIRST_DATAGRAM_SEED {
         mix.spec.datagrams = Some(dice.pick(&[1472, 8972, ballast_transport::MAX_DATAGRAM]));
+    }
+    if seed / FIRST_SNAPSHOT_SEED % 2 == 1 {
+        mix.add_snapshots(&mut dice);
     }
     trace.note(Time(0), format_args!("{mix:?}"));
     let mut cluster = Cluster::new(mix.spec.clone(), trace);
@@ -71,11 +78,12 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     let lags = (nemesis.lags.count > 0).then(|| ("fault Lag".to_owned(), nemesis.lags.count));
     let kinds = cluster.traffic.by_kind.iter();
     let messages = kinds.map(|(kind, tally)| (format!("message {kind}"), tally.messages));
+    let deeds = workload.archive.done.iter().map(|deed| (format!("deed {deed:?}"), 1));
     Report {
         digest: cluster.trace.digest(),
         simulated: cluster.now() - Time(0),
         requests: cluster.history.requests().len(),
-        reached: faults.chain(lags).chain(messages).collect(),
+        reached: faults.chain(deeds).chain(lags).chain(messages).collect(),
     }
 }
 

@@ -2,12 +2,16 @@
 //!
 //! They use a window of blocks at the end of each chunk, so a long request crosses into the next.
 
+pub(super) mod snapshots;
+
 use std::ops::Range;
 
 use ballast_gateway::CommandError;
 use ballast_map::{CHUNK_SIZE, Time};
 use ballast_monitor::admin::{NewVolume, Order, VolumeOrder};
 
+use self::snapshots::Archive;
+pub(super) use self::snapshots::Deed;
 use super::{Mix, Room};
 use crate::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent, RequestNumber};
 use crate::world::{Agenda, Cluster, Connection, ConnectionState, Dice, gateway};
@@ -46,6 +50,7 @@ struct Volume {
 
 enum Task {
     Burst,
+    Archive,
     Request { volume: usize, chunk: u64 },
 }
 
@@ -55,6 +60,7 @@ pub(super) struct Workload {
     volumes: Vec<Volume>,
     made: usize,
     tasks: Agenda<Task>,
+    pub archive: Archive,
 }
 
 impl Shape {
@@ -70,15 +76,22 @@ impl Shape {
 
 impl Workload {
     pub fn new(cluster: &mut Cluster, mix: &Mix, dice: Dice) -> Self {
-        let (volumes, made, tasks) = Default::default();
-        let mut workload = Self { mix: mix.clone(), dice, volumes, made, tasks };
+        let (volumes, made, tasks, archive) = Default::default();
+        let mut workload = Self { mix: mix.clone(), dice, volumes, made, tasks, archive };
         for _ in 0..mix.volumes {
             let (volume, order) = workload.new_volume();
             workload.volumes.push(volume);
             cluster.order(order);
         }
         workload.tasks.add(cluster.now(), Task::Burst);
+        if workload.has_snapshots() {
+            workload.tasks.add(cluster.now() + mix.deed_gap, Task::Archive);
+        }
         workload
+    }
+
+    pub fn has_snapshots(&self) -> bool {
+        !self.mix.deeds.is_empty()
     }
 
     pub fn next_due(&self) -> Time {
@@ -86,12 +99,18 @@ impl Workload {
     }
 
     pub fn act(&mut self, cluster: &mut Cluster) {
+        self.hear_archive(cluster);
         while let Some((_, task)) = self.tasks.pop(cluster.now()) {
             match task {
                 Task::Burst => {
                     let next = cluster.now() + self.dice.exponential(self.mix.burst_gap);
                     self.tasks.add(next, Task::Burst);
                     self.burst(cluster);
+                }
+                Task::Archive => {
+                    let next = cluster.now() + self.dice.exponential(self.mix.deed_gap);
+                    self.tasks.add(next, Task::Archive);
+                    self.archive_something(cluster);
                 }
                 Task::Request { volume, chunk } => self.request(cluster, volume, chunk),
             }
@@ -101,6 +120,10 @@ impl Workload {
     /// Some requests to one volume, the first at once and the rest within a few round trips.
     pub fn burst(&mut self, cluster: &mut Cluster) {
         let volume = self.dice.below(self.volumes.len());
+        self.burst_on(cluster, volume);
+    }
+
+    fn burst_on(&mut self, cluster: &mut Cluster, volume: usize) {
         self.manage_connections(cluster, volume);
         let round_trip = 2 * self.mix.spec.link.spread + self.mix.spec.disk.write.spread;
         let spread = round_trip * self.dice.pick(&[0, 1, 4, 16]);
@@ -118,6 +141,7 @@ impl Workload {
     /// No error may reach a guest, unless the disks are full or have all rotted.
     pub fn answered(&mut self, cluster: &mut Cluster, number: RequestNumber) {
         let request = cluster.history.request(number);
+        let is_layered = self.has_snapshots();
         let mut guests = self.volumes.iter_mut().flat_map(|volume| &mut volume.guests);
         let guest = guests.find(|guest| guest.connection == request.connection);
         match request.answer {
@@ -126,6 +150,10 @@ impl Workload {
                 if cluster.ledger.is_deleted(cluster.volume_of(request.connection)) => {}
             Some((_, Err(CommandError::NoSpace)))
                 if self.mix.room != Room::Ample && request.intent == Intent::Write => {}
+            // A trim that hides what lies beneath takes space for its ragged ends.
+            Some((_, Err(CommandError::NoSpace)))
+                if self.mix.room != Room::Ample && request.intent == Intent::Zero && is_layered => {
+            }
             Some((_, Err(CommandError::Unreadable))) if cluster.ledger.may_have_lost_blocks => {}
             Some((_, Err(_))) if cluster.forger.is_none() => {
                 panic!("an error reached a guest: {request}")
@@ -139,6 +167,7 @@ impl Workload {
 
     /// A guest that has just connected is quick to look at what its predecessor left.
     pub fn changed(&mut self, cluster: &mut Cluster, connection: Connection) {
+        self.read_if_snapshot(cluster, connection);
         let holds = |volume: &Volume| volume.guests.iter().any(|it| it.connection == connection);
         let Some(volume) = self.volumes.iter().position(holds) else { return };
         if cluster.has_room(connection) {
@@ -160,14 +189,28 @@ impl Workload {
     /// Abandons a volume, and returns the orders that delete it and make its successor.
     pub fn replace_volume(&mut self, cluster: &mut Cluster) -> Vec<Order> {
         let at = self.dice.below(self.volumes.len());
+        self.replace_volume_at(cluster, at)
+    }
+
+    /// The same for every volume.
+    pub fn replace_volumes(&mut self, cluster: &mut Cluster) -> Vec<Order> {
+        (0..self.volumes.len()).flat_map(|at| self.replace_volume_at(cluster, at)).collect()
+    }
+
+    fn replace_volume_at(&mut self, cluster: &mut Cluster, at: usize) -> Vec<Order> {
         let (new, create) = self.new_volume();
+        vec![create, self.abandon(cluster, at, new)]
+    }
+
+    /// Puts `new` in the place of a volume, and returns the order that deletes that one.
+    fn abandon(&mut self, cluster: &mut Cluster, at: usize, new: Volume) -> Order {
         let old = std::mem::replace(&mut self.volumes[at], new);
         for Guest { connection, .. } in old.guests {
             if cluster.is_running(cluster.gateway_of(connection)) {
                 cluster.hang_up(connection);
             }
         }
-        vec![create, Order::Volume { name: old.name, order: VolumeOrder::Delete }]
+        Order::Volume { name: old.name, order: VolumeOrder::Delete }
     }
 
     /// The sectors that guests use in and just after each chunk.
@@ -182,6 +225,11 @@ impl Workload {
     /// For when every connection has been closed.
     pub fn forget_guests(&mut self) {
         self.volumes.iter_mut().for_each(|volume| volume.guests.clear());
+    }
+
+    /// A coin toss.
+    pub fn chance(&mut self, probability: f64) -> bool {
+        self.dice.chance(probability)
     }
 
     pub fn uses(&self, name: &str) -> bool {
@@ -221,6 +269,7 @@ impl Workload {
             && guests.len() < MOST_CONNECTIONS
             && there < 2
             && cluster.is_running(id)
+            && !self.archive.is_rolling_back(name)
         {
             guests.push(Guest { connection: cluster.connect(id, name), outstanding: 0 });
         }

@@ -26,6 +26,11 @@ impl Cluster {
         key
     }
 
+    /// Hands a request in again, under the key that it was first given.
+    pub fn repeat_admin(&mut self, monitor: MonitorId, key: Key, request: Request) {
+        self.give(monitor, Input::Admin(key, request));
+    }
+
     pub fn answer(&mut self, key: Key) -> Option<Answer> {
         self.answers.remove(&key)
     }
@@ -118,6 +123,9 @@ impl Cluster {
             }
             Order::Volume { name, order: VolumeOrder::Share(true) } => {
                 self.history.ever_shared.insert(name.clone());
+            }
+            Order::Volume { name, order: VolumeOrder::Delete } => {
+                self.ledger.deleting.insert(name.clone());
             }
             _ => {}
         }

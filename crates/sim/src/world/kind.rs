@@ -15,8 +15,10 @@ pub fn kind_of(message: &Message) -> &'static str {
         },
         Message::Reply(reply) => match &reply.outcome {
             Outcome::Written(_) => "Written",
-            Outcome::Read(blocks) if blocks.is_damaged() => "DamagedData",
-            Outcome::Read(_) => "Data",
+            Outcome::Read(blocks) | Outcome::Layered { blocks, .. } if blocks.is_damaged() => {
+                "DamagedData"
+            }
+            Outcome::Read(_) | Outcome::Layered { .. } => "Data",
             Outcome::Refused(refusal) => variant_of(refusal),
         },
         Message::Replica(envelope) => match &envelope.body {

@@ -23,7 +23,7 @@ use crate::reclaim::Reclaim;
 use crate::scrub::Scrub;
 use crate::state::State;
 use crate::sums::Sums;
-use crate::{Label, Log, Segment, Stats, Ticket};
+use crate::{Label, Layer, Log, Segment, Stats, Ticket};
 
 /// What reads, patches, checkpoints and scrubs all work on.
 pub(crate) struct Core {
@@ -148,10 +148,11 @@ impl Store {
     }
 
     /// The layers that exist of the chunk at this place in its volume, lowest first.
-    pub fn layers(&self, key: ChunkKey) -> impl Iterator<Item = ChunkKey> {
+    pub fn layers(&self, key: ChunkKey) -> impl Iterator<Item = Layer> {
         let first = ChunkKey::new(key.volume, key.index);
-        let keys = self.core.state.index.in_group(key.group(self.group_bits()), first);
-        keys.map(|(key, _)| key).take_while(move |&key| ChunkKey { layer: 0, ..key } == first)
+        let chunks = self.chunks_from(key.group(self.group_bits()), first);
+        let own = chunks.take_while(move |(key, _)| key.in_layer(0) == first);
+        own.map(|(key, version)| Layer { key, version, segments: self.segments(key) })
     }
 
     /// The part of the backlog that is patches on their way to their extents.
@@ -225,6 +226,15 @@ impl Store {
     ) -> impl Iterator<Item = (ChunkKey, Position)> {
         let chunks = self.core.state.index.in_group(group, after.unwrap_or_default());
         chunks.skip_while(move |(key, _)| Some(*key) == after)
+    }
+
+    /// The same, from `first` on.
+    pub fn chunks_from(
+        &self,
+        group: GroupId,
+        first: ChunkKey,
+    ) -> impl Iterator<Item = (ChunkKey, Position)> {
+        self.core.state.index.in_group(group, first)
     }
 
     /// Whether patches to the group are on their way to their extents. To declare it complete now

@@ -23,7 +23,7 @@ fn a_lone_block_takes_one_segment() {
     assert_eq!(rig.store.used_segments(), 3);
     assert_eq!(rig.store.segments(KEY)[..3], [Segment::Absent, Segment::Stored, Segment::Absent]);
     rig.write(key(1), Span::block(0), 1);
-    assert!(rig.store.layers(KEY).map(|key| key.layer).eq(0..3));
+    assert!(rig.store.layers(KEY).map(|it| it.key.layer).eq(0..3));
 }
 
 #[test]

@@ -236,6 +236,7 @@ impl Lane {
 
     /// Takes no more requests, and drops `stopped` when every volume is drained and detached.
     pub fn stop(&mut self, now: Time, stopped: oneshot::Sender<()>) {
+        self.gateway.stop_flattening(now);
         self.stopping = Some(stopped);
         for client in self.reservations.keys().copied().collect::<Vec<_>>() {
             self.close(now, client);

@@ -212,6 +212,10 @@ async fn negotiate(
         timeout(STEP_LIMIT, socket.write_all(&handshake.take_output())).await??;
         timeout(STEP_LIMIT, socket.flush()).await??;
         drop(listing.take());
+        if let Step::Describe(name) | Step::Open(name) = &step {
+            // Only a snapshot's name has one.
+            handshake.set_read_only(name.contains('@'));
+        }
         step = match step {
             Step::Read(len) => {
                 let mut bytes = vec![0; len];

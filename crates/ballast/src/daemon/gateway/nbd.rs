@@ -369,5 +369,6 @@ fn failure(error: CommandError) -> Failure {
         CommandError::NoSpace => Failure::NoSpace,
         CommandError::Unreadable => Failure::Unreadable,
         CommandError::Denied => Failure::Denied,
+        CommandError::ReadOnly => Failure::ReadOnly,
     }
 }

@@ -4,10 +4,12 @@
 //! retry finds it there or in the tail, on whichever member is primary by then.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, Span, Time};
 use ballast_store::Segment;
 use ballast_wire::client::{Outcome, Refusal, Write};
+use ballast_wire::layers::Stack;
 use ballast_wire::{Checksum, Op, Position, RequestId, Requests};
 
 use super::Primary;
@@ -35,6 +37,7 @@ struct Waiting {
     receipt: Receipt,
     id: RequestId,
     key: ChunkKey,
+    stack: Option<Arc<Stack>>,
     write: Write,
     arrived: Time,
 }
@@ -50,7 +53,7 @@ impl Waiting {
     fn entry_bytes(&self) -> usize {
         match &self.write {
             Write::Blocks(blocks) => blocks.data.len(),
-            Write::Partial { .. } => BLOCK_SIZE,
+            Write::Partial { .. } | Write::Overlay { .. } => BLOCK_SIZE,
             Write::Zero(_) | Write::Fence => 0,
         }
     }
@@ -58,7 +61,7 @@ impl Waiting {
     fn bytes(&self) -> usize {
         size_of::<Self>()
             + match &self.write {
-                Write::Blocks(blocks) => blocks.data.len(),
+                Write::Blocks(blocks) | Write::Overlay { whole: blocks, .. } => blocks.data.len(),
                 Write::Partial { data, .. } => data.len(),
                 Write::Zero(_) | Write::Fence => 0,
             }
@@ -69,8 +72,12 @@ impl Admission {
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &Context) -> bool {
         self.merges.tick(|key, wanted| {
-            let is_part =
-                |write: &Write| matches!(write, Write::Partial { block, .. } if *block == wanted);
+            let key = key.in_layer(0);
+            let is_part = |write: &Write| match write {
+                Write::Partial { block, .. } => *block == wanted,
+                Write::Overlay { whole, .. } => whole.first == wanted,
+                _ => false,
+            };
             self.waiting.iter().any(|waiting| waiting.key == key && is_part(&waiting.write))
         });
         self.rooms.tick(cx.now);
@@ -90,16 +97,16 @@ impl Primary {
         &mut self,
         cx: &mut Context,
         receipt: Receipt,
-        key: ChunkKey,
+        (key, stack): (ChunkKey, Option<Arc<Stack>>),
         settled: u64,
         write: Write,
     ) {
-        if let Err(refusal) = check(key, &write) {
+        if let Err(refusal) = check(key, stack.as_deref(), &write) {
             return cx.refuse(receipt, refusal);
         }
         let Receipt { gateway, incarnation, number, .. } = receipt;
         let id = RequestId { gateway, incarnation, number, settled };
-        let waiting = Waiting { receipt, id, key, write, arrived: cx.now };
+        let waiting = Waiting { receipt, id, key, stack, write, arrived: cx.now };
         let queue = &mut self.admission.waiting;
         if let Some(earlier_try) = queue.iter_mut().find(|other| is_same(other.id, id)) {
             earlier_try.receipt = receipt;
@@ -115,7 +122,7 @@ impl Primary {
     pub(super) fn admit_waiting(&mut self, cx: &mut Context, replica: &mut Replica) {
         let mut passed = Vec::new();
         while let Some(next) = self.admission.waiting.front()
-            && self.has_room_in_tail(cx, replica, next)
+            && self.has_room_in_tail(cx, replica, next.entry_bytes())
             && let Some(waiting) = self.admission.waiting.pop_front()
         {
             if self.admit(cx, replica, &waiting) {
@@ -128,10 +135,9 @@ impl Primary {
     }
 
     /// Our tails are about a third of those on our disk; the backups' primaries use the rest.
-    fn has_room_in_tail(&self, cx: &Context, replica: &Replica, next: &Waiting) -> bool {
+    pub(super) fn has_room_in_tail(&self, cx: &Context, replica: &Replica, bytes: usize) -> bool {
         let budget = cx.store.tail_budget();
-        (replica.is_within_reserve(cx, next.entry_bytes())
-            && cx.store.tail_bytes() < cx.store.tail_limit())
+        (replica.is_within_reserve(cx, bytes) && cx.store.tail_bytes() < cx.store.tail_limit())
             || (self.in_flight.len() < MOST_ENTRIES_IN_FLIGHT
                 && cx.store.tail_bytes() < budget / 2
                 && self.in_flight.iter().map(|entry| entry.bytes).sum::<usize>()
@@ -155,7 +161,11 @@ impl Primary {
             return true;
         }
         let origin = Some(Origin { receipt, id, arrived });
-        let proposed = self.prepare(cx, replica, key, &waiting.write).and_then(|op| {
+        let prepared = match &waiting.stack {
+            None => self.prepare(cx, replica, key, &waiting.write).map(|op| (key, op)),
+            Some(stack) => self.prepare_layered(cx, replica, key, stack, &waiting.write),
+        };
+        let proposed = prepared.and_then(|(key, op)| {
             self.propose(cx, replica, origin, key, op).map_err(|_| Obstacle::NoSpace)
         });
         let (failed, refusal) = match proposed {
@@ -210,6 +220,7 @@ impl Primary {
             Write::Fence => return Ok(Op::Noop),
             Write::Zero(span) => return Ok(Op::Zero(*span)),
             Write::Blocks(blocks) => blocks.clone(),
+            Write::Overlay { .. } => unreachable!("one without a stack is refused"),
             // The ragged end of a trim must not take space, least of all in a full cluster.
             Write::Partial { block, data, .. }
                 if is_unwritten(cx, replica, key, *block) && data.iter().all(|&byte| byte == 0) =>
@@ -246,12 +257,18 @@ fn is_same(one: RequestId, other: RequestId) -> bool {
     RequestId { settled: other.settled, ..one } == other
 }
 
-fn check(key: ChunkKey, write: &Write) -> Result<(), Refusal> {
+fn check(key: ChunkKey, stack: Option<&Stack>, write: &Write) -> Result<(), Refusal> {
     let (makes_sense, intact) = match write {
         Write::Blocks(blocks) => (blocks.span().is_valid(), blocks.is_sealed(key)),
         Write::Partial { block, offset, sum, data } => (
             Span::block(*block).is_valid() && usize::from(*offset) + data.len() <= BLOCK_SIZE,
             *sum == Checksum::of(key, *block, data),
+        ),
+        Write::Overlay { offset, len, whole } => (
+            stack.is_some()
+                && whole.sums.len() == 1
+                && usize::from(*offset) + usize::from(*len) <= BLOCK_SIZE,
+            whole.is_sealed(key),
         ),
         Write::Zero(span) => (span.is_valid(), true),
         Write::Fence => (true, true),

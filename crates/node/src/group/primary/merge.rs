@@ -33,15 +33,23 @@ impl Merges {
         offset: usize,
         part: &[u8],
     ) -> Result<Blocks, Obstacle> {
+        Ok(overwrite(key, &self.sound_base(cx, replica, key, block)?, offset, part))
+    }
+
+    /// The block of one layer, as it will be once the tail is applied.
+    pub fn sound_base(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        key: ChunkKey,
+        block: u16,
+    ) -> Result<Blocks, Obstacle> {
         let base = self.base(cx, replica, key, block).ok_or(Obstacle::Wait)?;
         if base.is_damaged() {
             let is_lost = cx.repairs.lost.contains(&(key, block));
             return Err(if is_lost { Obstacle::Unreadable } else { Obstacle::Wait });
         }
-        let mut bytes = base.data.to_vec();
-        bytes.resize(BLOCK_SIZE, 0);
-        bytes[offset..offset + part.len()].copy_from_slice(part);
-        Ok(Blocks::seal(key, block, bytes.into()))
+        Ok(base)
     }
 
     /// The block as it will be once the tail is applied.
@@ -79,6 +87,14 @@ impl Merges {
             !base.found.as_ref().is_some_and(Blocks::is_damaged) && is_wanted(base.key, base.block)
         });
     }
+}
+
+/// The block `base`, with `part` at `offset`.
+pub(super) fn overwrite(key: ChunkKey, base: &Blocks, offset: usize, part: &[u8]) -> Blocks {
+    let mut bytes = base.data.to_vec();
+    bytes.resize(BLOCK_SIZE, 0);
+    bytes[offset..offset + part.len()].copy_from_slice(part);
+    Blocks::seal(key, base.first, bytes.into())
 }
 
 fn block_after(entry: &Entry, block: Span) -> Blocks {

@@ -4,12 +4,18 @@
 //! - `admit` turns requests into entries, with `merge` for parts of blocks and `room` for new chunks;
 //! - `replicate` sends entries to the members and commits them;
 //! - `feed` sends the log to a learner, and `promote` asks to make it a member, which ends the interval.
+//!
+//! For volumes with snapshots, `layers` chooses where a write goes, `reclaim` merges the layers of
+//! deleted ones, and `census` tells the monitor what they hold.
 
 mod admit;
+mod census;
 mod feed;
+mod layers;
 mod merge;
 mod peer;
 mod promote;
+mod reclaim;
 mod replicate;
 mod room;
 
@@ -20,8 +26,10 @@ use ballast_wire::control::GroupStatus;
 use ballast_wire::replica::{FeedId, Follow};
 
 use self::admit::Admission;
+use self::census::Counts;
 use self::peer::Peering;
 use self::promote::Learners;
+use self::reclaim::Reclaimer;
 use self::replicate::{Backup, InFlight};
 use super::Replica;
 use crate::context::Context;
@@ -33,6 +41,8 @@ pub(super) struct Primary {
     backups: Vec<Backup>,
     learners: Learners,
     admission: Admission,
+    pub reclaimer: Reclaimer,
+    pub counts: Counts,
     /// One for each entry of this interval in the tail.
     in_flight: VecDeque<InFlight>,
     status: Option<GroupStatus>,
@@ -48,6 +58,8 @@ impl Primary {
             backups: Vec::new(),
             learners: Learners::default(),
             admission: Admission::default(),
+            reclaimer: Reclaimer::default(),
+            counts: Counts::default(),
             in_flight: VecDeque::new(),
             status: None,
             told_down: 0,
@@ -92,6 +104,10 @@ impl Primary {
         if self.peering.is_done() && self.stale.is_empty() && replica.is_complete(cx) {
             self.admit_waiting(cx, replica);
         }
+        if self.is_active(cx, replica) {
+            self.reclaim(cx, replica);
+            self.counts.advance(cx, replica);
+        }
         self.announce(cx, replica);
     }
 
@@ -101,6 +117,7 @@ impl Primary {
             | self.tick_backups(cx, replica)
             | self.learners.tick(cx, replica)
             | self.admission.tick(cx)
+            | !self.reclaimer.is_finished(cx)
     }
 
     pub fn refuse_all(&mut self, cx: &mut Context) {

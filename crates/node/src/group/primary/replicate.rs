@@ -211,6 +211,7 @@ impl Primary {
             arrived: origin.map_or(cx.now, |origin| origin.arrived),
         });
         self.admission.merges.follow(&entry);
+        self.reclaimer.follow(&entry);
         self.backups.iter_mut().for_each(|backup| backup.stream.send(cx, replica, entry.clone()));
         self.learners.feeds.iter_mut().for_each(|feed| feed.handle_proposed(cx, replica));
         Ok(())

@@ -1,0 +1,140 @@
+//! Reading through a clone to its ancestors.
+//!
+//! A block that is absent from one level is asked of the next. The ancestors never change, so the
+//! read takes effect at the moment when the clone itself was found not to have the block.
+
+use ballast_map::{BLOCK_SIZE, ChunkKey, Span, Time};
+use ballast_wire::client::Write;
+use ballast_wire::{Blocks, Checksum};
+
+use super::Path;
+use crate::piece::{Piece, Work};
+use crate::{Gateway, cut};
+
+impl Gateway {
+    /// Sends a read to the first level from `path` on that may have some of its blocks.
+    pub(super) fn read_from(&mut self, now: Time, mut piece: Piece, mut path: Path) {
+        let span = cut::span_of(&piece.range);
+        while path.has_more() && self.is_known_absent(now, &piece, &path, span) {
+            path.depth += 1;
+        }
+        piece.key.volume = path.level().volume;
+        let parent = path.level().snapshot.filter(|_| path.depth > 0);
+        let cached = parent.and_then(|it| self.layering.cache.get(it, piece.key.index, span));
+        piece.path = Some(path);
+        match cached {
+            Some(blocks) => {
+                self.counters.cached_reads += 1;
+                self.layering.cached.push_back((piece, blocks));
+            }
+            None => self.launch(now, piece),
+        }
+    }
+
+    fn is_known_absent(&self, now: Time, piece: &Piece, path: &Path, span: Span) -> bool {
+        let volume = &self.volumes[piece.volume.0];
+        match path.level().snapshot {
+            Some(snapshot) => {
+                self.layering.absences.covers(ChunkKey::new(snapshot, piece.key.index), span)
+            }
+            None => {
+                volume.grant().is_some_and(|grant| grant.exclusive)
+                    && self.session.holds_lease(now)
+                    && volume
+                        .layers
+                        .absences
+                        .covers(ChunkKey { volume: path.level().volume, ..piece.key }, span)
+            }
+        }
+    }
+
+    /// A node has said which segments of a read's chunk are `absent` from its level.
+    pub(crate) fn note_absent(&mut self, number: u64, absent: u16) {
+        let piece = &self.pieces[&number];
+        let Some(path) = piece.path.as_ref().filter(|path| path.has_more()) else { return };
+        let volume = &mut self.volumes[piece.volume.0];
+        match path.level().snapshot {
+            Some(snapshot) => {
+                self.layering.absences.learn(ChunkKey::new(snapshot, piece.key.index), absent);
+            }
+            // Only if the lane has been the sole holder ever since it asked.
+            None if volume
+                .grant()
+                .is_some_and(|it| it.exclusive && it.revision == piece.revision) =>
+            {
+                volume.layers.absences.note_absent(piece.key, absent);
+            }
+            None => {}
+        }
+    }
+
+    /// Takes a node's whole answer to a layered read.
+    pub(crate) fn handle_layered(&mut self, now: Time, piece: Piece, blocks: Blocks) {
+        let path = piece.path.as_ref().expect("it is layered");
+        if let Some(snapshot) = path.level().snapshot.filter(|_| path.depth > 0)
+            && matches!(piece.work, Work::Read { sums_only: false, .. })
+        {
+            self.layering.cache.insert(snapshot, piece.key.index, &blocks);
+        }
+        self.pass_through(now, piece, &blocks);
+    }
+
+    /// Keeps what this level has, and asks the next for the rest.
+    pub(super) fn pass_through(&mut self, now: Time, mut piece: Piece, blocks: &Blocks) {
+        let mut path = piece.path.take().expect("it is layered");
+        let has_more = path.has_more();
+        let is_beneath = |sum| has_more && sum == Checksum::HOLE;
+        if blocks.sums.iter().all(|sum| is_beneath(*sum)) {
+            path.depth += 1;
+            piece.begin_again();
+            return self.read_from(now, piece, path);
+        }
+        if let Some(write) = path.then {
+            if std::mem::take(&mut piece.is_older) {
+                self.retire_older(now, &piece);
+            }
+            piece.begin_again();
+            piece.key.volume = path.view.levels[0].volume;
+            piece.work = Work::Write(with_base(piece.key, *write, blocks));
+            return self.launch_write(now, piece);
+        }
+        let Work::Read { sums_only, .. } = piece.work else { unreachable!("it has been answered") };
+        for (span, is_beneath) in blocks.runs(is_beneath) {
+            let start = piece.key.offset_of(span.first);
+            let end = start + u64::from(span.count) * cut::BLOCK;
+            let range = start.max(piece.range.start)..end.min(piece.range.end);
+            if !is_beneath {
+                self.keep_found(piece.job, range, &blocks.slice(span));
+                continue;
+            }
+            let work = Work::Read { sums_only, salvage: None };
+            let mut rest = Piece::new(piece.job, piece.volume, piece.key, range, work);
+            rest.is_older = piece.is_older;
+            self.volumes[piece.volume.0].layers.older += usize::from(piece.is_older);
+            self.jobs[piece.job.0].pieces += 1;
+            let (view, depth) = (path.view.clone(), path.depth + 1);
+            self.read_from(now, rest, Path { view, depth, then: None });
+        }
+        self.finish(now, piece, Ok(()));
+    }
+}
+
+/// A partial write, with the block that it is to make if the clone still lacks one.
+fn with_base(key: ChunkKey, partial: Write, base: &Blocks) -> Write {
+    let Write::Partial { block, offset, data, .. } = partial else {
+        unreachable!("only a partial write needs a base")
+    };
+    let mut bytes = base.data.to_vec();
+    bytes.resize(BLOCK_SIZE, 0);
+    bytes[offset.into()..][..data.len()].copy_from_slice(&data);
+    let len = u16::try_from(data.len()).expect("it is part of a block");
+    Write::Overlay { offset, len, whole: Blocks::seal(key, block, bytes.into()) }
+}
+
+/// Undoes [`with_base`].
+pub(super) fn without_base(key: ChunkKey, overlay: &Write) -> Write {
+    let &Write::Overlay { offset, len, ref whole } = overlay else { return overlay.clone() };
+    let (block, data) =
+        (whole.first, whole.data.slice(usize::from(offset)..usize::from(offset + len)));
+    Write::Partial { block, offset, sum: Checksum::of(key, block, &data), data }
+}

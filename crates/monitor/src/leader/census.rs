@@ -1,0 +1,221 @@
+//! Diffs and usage, which only the nodes know. Each group's primary is asked, and the answers added.
+//!
+//! A primary looks only at the chunks that the layers in question have, so a diff costs what changed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{CHUNK_SIZE, ChunkKey, Epoch, GroupId, LayerSet, NodeId, Time, VolumeId};
+use ballast_wire::control::ToNode;
+use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusAnswer, CensusTopic};
+
+use super::World;
+use crate::admin::{Diff, Error, Extent, Key, Query, Reply, Usage, VolumeUsage};
+use crate::state::State;
+
+const ASK_AGAIN: Duration = Duration::from_millis(300);
+/// Less than a client waits.
+const PATIENCE: Duration = Duration::from_secs(6);
+/// How many chunks one page of a diff covers: 256 GiB.
+const PAGE_CHUNKS: u32 = 1 << 16;
+/// A page ends early once it has this many extents.
+const MAX_EXTENTS: usize = 1 << 16;
+/// Further queries wait their turn.
+const MAX_UNDER_WAY: usize = 8;
+
+pub struct Censuses {
+    last_token: u64,
+    /// By the key of the query.
+    under_way: BTreeMap<Key, UnderWay>,
+}
+
+struct UnderWay {
+    /// Its epoch and groups are filled in each time that it is sent.
+    question: Census,
+    group_bits: u8,
+    /// The groups that have answered, and those that have yet to.
+    answers: BTreeMap<GroupId, Option<Vec<(u32, u64)>>>,
+    began: Time,
+    due: Time,
+}
+
+impl Censuses {
+    pub fn new(term: u64) -> Self {
+        Self { last_token: term << 40, under_way: BTreeMap::new() }
+    }
+
+    /// Nothing until every group has answered. The names are looked up anew each time, so an answer
+    /// is given only if the snapshots have outlived the asking.
+    pub fn pursue(
+        &mut self,
+        world: &World,
+        key: Key,
+        query: &Query,
+    ) -> Result<Option<Reply>, Error> {
+        let (state, earlier) = (world.state, self.under_way.remove(&key));
+        let (volume, topic) = topic_of(state, query)?;
+        let is_same = |it: &UnderWay| {
+            (it.question.volume, &it.question.topic) == (volume, &topic)
+                && it.group_bits == state.map.group_bits()
+        };
+        let census = match earlier.filter(is_same) {
+            Some(census) => census,
+            None if self.under_way.len() >= MAX_UNDER_WAY => return Ok(None),
+            None => self.begin(world, volume, topic),
+        };
+        let silent = census.answers.values().filter(|answer| answer.is_none()).count();
+        if silent == 0 {
+            return conclude(state, query, census).map(Some);
+        }
+        if world.now - census.began >= PATIENCE {
+            let why = format!("{silent} groups of the volume did not answer; see `ballast status`");
+            return Err(Error::Refused(why));
+        }
+        self.under_way.insert(key, census);
+        Ok(None)
+    }
+
+    fn begin(&mut self, world: &World, volume: VolumeId, topic: CensusTopic) -> UnderWay {
+        let map = &world.state.map;
+        let answers = match topic {
+            _ if map.groups.is_empty() => BTreeMap::new(),
+            CensusTopic::Changes { first, last, .. } => {
+                (first..=last).map(|it| (map.group_of(ChunkKey::new(volume, it)), None)).collect()
+            }
+            CensusTopic::Usage => map.all_groups().map(|(id, _)| (id, None)).collect(),
+        };
+        self.last_token += 1;
+        let (token, groups) = (self.last_token, Vec::new());
+        let question = Census { token, epoch: Epoch(0), volume, topic, groups };
+        let (began, due) = (world.now, world.now);
+        UnderWay { question, group_bits: map.group_bits(), answers, began, due }
+    }
+
+    /// Asks the primaries of the groups that have not answered.
+    pub fn advance(&mut self, world: &mut World) {
+        let (now, map) = (world.now, &world.state.map);
+        self.under_way.retain(|_, census| now - census.began < 2 * PATIENCE);
+        for census in self.under_way.values_mut().filter(|census| now >= census.due) {
+            census.due = now + ASK_AGAIN;
+            let mut by_node = BTreeMap::<NodeId, Vec<GroupId>>::new();
+            for (&id, _) in census.answers.iter().filter(|(_, answer)| answer.is_none()) {
+                by_node.entry(map.groups[id.0 as usize].primary()).or_default().push(id);
+            }
+            for (node, groups) in by_node {
+                let question = Census { epoch: map.epoch, groups, ..census.question.clone() };
+                world.tell_node(node, ToNode::Census(question));
+            }
+        }
+    }
+
+    /// Returns whether a query was waiting for this.
+    pub fn hear(&mut self, world: &World, from: NodeId, answer: CensusAnswer) -> bool {
+        let mut all = self.under_way.values_mut();
+        let asked =
+            all.find(|it| (it.question.token, it.group_bits) == (answer.token, answer.group_bits));
+        let Some(census) = asked else { return false };
+        for (id, found) in answer.groups {
+            if world.state.map.group(id).is_some_and(|group| group.acting.contains(&from)) {
+                census.answers.entry(id).and_modify(|answer| *answer = Some(found));
+            }
+        }
+        true
+    }
+}
+
+fn topic_of(state: &State, query: &Query) -> Result<(VolumeId, CensusTopic), Error> {
+    match query {
+        Query::Diff { volume, old, new, from } => {
+            let ((id, _, old), (.., new)) =
+                (state.find_snapshot(volume, old)?, state.find_snapshot(volume, new)?);
+            if *from >= new.size || !from.is_multiple_of(CHUNK_SIZE) {
+                return Err(Error::Invalid("a page begins at zero, or where the last said".into()));
+            }
+            let (first, end) = (ChunkKey::at(id, *from), ChunkKey::at(id, new.size - 1));
+            let (first, last) = (first.index, end.index.min(first.index + PAGE_CHUNKS - 1));
+            Ok((
+                id,
+                CensusTopic::Changes { layers: old.layers.differing(&new.layers), first, last },
+            ))
+        }
+        Query::Usage { volume } => Ok((state.catalogue.find(volume)?.0, CensusTopic::Usage)),
+        _ => unreachable!("no other query needs a census"),
+    }
+}
+
+fn conclude(state: &State, query: &Query, census: UnderWay) -> Result<Reply, Error> {
+    let mut found: Vec<_> = census.answers.into_values().flatten().flatten().collect();
+    Ok(match (query, census.question.topic) {
+        (Query::Diff { volume, new, .. }, CensusTopic::Changes { first, last, .. }) => {
+            found.retain(|(index, _)| (first..=last).contains(index));
+            found.sort_unstable();
+            Reply::Diff(diff(&found, last, state.find_snapshot(volume, new)?.2.size))
+        }
+        _ => Reply::Usage(usage(state, census.question.volume, &found)),
+    })
+}
+
+/// Joins the changed grains of `chunks`, up to the `last` that was asked about, into extents.
+fn diff(chunks: &[(u32, u64)], last: u32, size: u64) -> Diff {
+    let mut extents = Vec::<Extent>::new();
+    for &(index, grains) in chunks {
+        let start = u64::from(index) * CHUNK_SIZE;
+        if extents.len() >= MAX_EXTENTS {
+            return Diff { extents, next: Some(start) };
+        }
+        let changed = (0..u64::from(u64::BITS)).filter(|grain| grains >> grain & 1 == 1);
+        for offset in changed.map(|grain| start + grain * CHANGE_GRAIN).filter(|it| *it < size) {
+            let length = CHANGE_GRAIN.min(size - offset);
+            match extents.last_mut() {
+                Some(last) if last.offset + last.length == offset => last.length += length,
+                _ => extents.push(Extent { offset, length }),
+            }
+        }
+    }
+    Diff { extents, next: Some((u64::from(last) + 1) * CHUNK_SIZE).filter(|next| *next < size) }
+}
+
+fn usage(state: &State, id: VolumeId, found: &[(u32, u64)]) -> VolumeUsage {
+    let (volume, tree) =
+        (state.catalogue.get(id).expect("just found"), state.forest.trees.get(&id));
+    let head = tree.and_then(|tree| tree.head.clone()).unwrap_or(LayerSet::up_to(0));
+    let frozen = || tree.into_iter().flat_map(|it| it.snapshots.values()).map(|it| &it.layers);
+    // For each layer: its bytes, and how many views read it.
+    let mut layers = BTreeMap::<u32, (u64, usize)>::new();
+    for &(layer, bytes) in found {
+        let readers = || frozen().chain([&head]).filter(|view| view.contains(layer)).count();
+        let (total, _) = layers.entry(layer).or_insert_with(|| (0, readers()));
+        *total = total.saturating_add(bytes);
+    }
+    let bytes_where = |is_wanted: &dyn Fn(u32, usize) -> bool| {
+        let wanted = layers.iter().filter(|(layer, (_, readers))| is_wanted(**layer, *readers));
+        wanted.fold(0u64, |sum, (_, (bytes, _))| sum.saturating_add(*bytes))
+    };
+    let of = |name: &str, size, view: &LayerSet| Usage {
+        name: name.to_owned(),
+        size,
+        own: bytes_where(&|layer, readers| view.contains(layer) && readers == 1),
+        shared: bytes_where(&|layer, readers| view.contains(layer) && readers > 1),
+    };
+    VolumeUsage {
+        total: bytes_where(&|_, _| true),
+        volume: of(&volume.name, volume.size, &head),
+        snapshots: state
+            .snapshots_of(id)
+            .map(|(_, name, it)| of(name, it.size, &it.layers))
+            .collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn grains_join_across_chunks_and_stop_at_the_end_of_the_volume() {
+        let Diff { extents, next } = diff(&[(0, 1 | 1 << 63), (1, 0b11)], 1, CHUNK_SIZE + 512);
+        let across = Extent { offset: CHUNK_SIZE - CHANGE_GRAIN, length: CHANGE_GRAIN + 512 };
+        assert_eq!(extents, [Extent { offset: 0, length: CHANGE_GRAIN }, across]);
+        assert_eq!(next, None);
+    }
+}

@@ -1,0 +1,197 @@
+//! Driving snapshots, deletions and flattenings to their ends.
+//!
+//! What is owed is all in the state, so a new leader takes the work up where the last left it. This
+//! only notices when the next step has become safe, and finds gateways for the flattenings.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ballast_map::{Epoch, GatewayId, GroupId, Incarnation, NodeId, Peer, Time, VolumeId};
+use ballast_wire::control::{FlattenProgress, ToGateway};
+
+use super::World;
+use super::gateways::Gateways;
+use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, State, Volume};
+
+/// How long writes to a shared volume stay paused for a holder that does not answer.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// How long any other snapshot is waited for: enough to end a dead holder, and less than a client waits.
+pub const MAX_SNAPSHOT_WAIT: Duration = Duration::from_millis(6500);
+/// How long background work waits for a silent holder, before that is ended and its guests dropped.
+const MAX_SILENCE: Duration = Duration::from_secs(15);
+/// How often flattenings are handed out, and a round of reclaiming that is not over is added to.
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+
+type Life = (GatewayId, Incarnation);
+
+#[derive(Default)]
+pub struct Layers {
+    /// The latest map that each node is known to have.
+    epochs: BTreeMap<NodeId, Epoch>,
+    /// An order waits for a map to spread.
+    pub wants_spread: bool,
+    /// For each unsettled volume: its highest layer, and since when it has waited with that.
+    waiting: BTreeMap<VolumeId, (u32, Time)>,
+    /// The round of reclaiming, when it was first seen, and the groups that have finished it.
+    round: (Epoch, Time, BTreeSet<GroupId>),
+    /// The last word on each flattening.
+    flattenings: BTreeMap<VolumeId, (Life, FlattenProgress)>,
+    /// Those that have been handed to a gateway since then.
+    offered: BTreeSet<VolumeId>,
+    next_review: Time,
+}
+
+impl Layers {
+    pub fn hear_epoch(&mut self, node: NodeId, epoch: Epoch) {
+        self.epochs.insert(node, epoch);
+    }
+
+    pub fn hear_reclaimed(&mut self, state: &State, round: Epoch, groups: Vec<GroupId>) {
+        if round == self.round.0 {
+            self.round.2.extend(groups.into_iter().filter(|it| state.map.group(*it).is_some()));
+        }
+    }
+
+    pub fn hear_progress(&mut self, state: &State, gateway: GatewayId, progress: FlattenProgress) {
+        let FlattenProgress { incarnation, export, .. } = progress;
+        if state.holder(gateway, incarnation, export).is_some() {
+            self.flattenings.insert(export, ((gateway, incarnation), progress));
+        }
+    }
+
+    /// The last word from the gateway that is flattening through `export`.
+    pub fn progress_of(&self, export: VolumeId) -> Option<FlattenProgress> {
+        self.flattenings.get(&export).map(|(_, progress)| *progress)
+    }
+
+    pub fn decide(
+        &mut self,
+        world: &mut World,
+        gateways: &mut Gateways,
+        has_ticked: bool,
+        commands: &mut Vec<Command>,
+    ) {
+        let state = world.state;
+        if has_ticked {
+            commands.extend(self.spread(state).map(Command::Layers));
+            commands.extend(self.reclaim(world).map(Command::Layers));
+            self.flatten(world, gateways, commands);
+        }
+        self.waiting.retain(|volume, _| state.forest.unsettled.contains(volume));
+        for &volume in &state.forest.unsettled {
+            self.settle(world, gateways, volume, commands);
+        }
+    }
+
+    /// A member has at least the map with which its group's interval began.
+    fn spread(&mut self, state: &State) -> Option<LayerCommand> {
+        let forest = &state.forest;
+        let is_wanted = std::mem::take(&mut self.wants_spread) || !forest.trees.is_empty();
+        if !is_wanted || forest.last_fence <= forest.spread {
+            return None;
+        }
+        let of_node = |node| self.epochs.get(node).copied().unwrap_or_default();
+        let groups = state.map.groups.iter();
+        let of_groups = groups.flat_map(|it| it.acting.iter().map(|n| of_node(n).max(it.interval)));
+        let epoch = of_groups.fold(state.map.epoch, Ord::min);
+        (epoch > forest.spread).then_some(LayerCommand::Spread(epoch))
+    }
+
+    fn settle(
+        &mut self,
+        world: &mut World,
+        gateways: &mut Gateways,
+        volume: VolumeId,
+        commands: &mut Vec<Command>,
+    ) {
+        let (now, state) = (world.now, world.state);
+        if state.can_settle(volume) {
+            return commands.push(Command::Layers(LayerCommand::Settle(volume)));
+        }
+        let layer = state.forest.trees[&volume].last_layer;
+        let waiting = self.waiting.entry(volume).or_insert((layer, now));
+        if waiting.0 != layer {
+            *waiting = (layer, now);
+        }
+        let (waited, pending) = (now - waiting.1, state.pending_of(volume));
+        let (exports, holders): (Vec<_>, Vec<_>) = state.unheeding(volume).into_iter().unzip();
+        exports.into_iter().for_each(|export| gateways.announce(world, export));
+        if pending.is_some() || waited >= MAX_SILENCE {
+            gateways.contend(now, &holders, now, commands);
+        }
+        let Some(pending) = pending else { return };
+        let is_held = |volume: &Volume| state.users_of(volume).next().is_some();
+        let holds_writes = pending.is_paused && state.catalogue.get(volume).is_some_and(is_held);
+        if waited >= if holds_writes { MAX_PAUSE } else { MAX_SNAPSHOT_WAIT } {
+            let reason = match holders.first() {
+                Some(&(gateway, _)) => {
+                    let name = state.name_of(Peer::Gateway(gateway));
+                    format!("{name} did not answer, or could not finish the writes under way")
+                }
+                None => UNSPREAD.into(),
+            };
+            let give_up = LayerCommand::GiveUp { volume, key: pending.key, reason };
+            commands.push(Command::Layers(give_up));
+        }
+    }
+
+    fn reclaim(&mut self, world: &World) -> Option<LayerCommand> {
+        let (map, has_more) = (&world.state.map, !world.state.forest.plans.is_empty());
+        if self.round.0 != map.reclaim.round {
+            self.round = (map.reclaim.round, world.now, BTreeSet::new());
+        }
+        let (round, since, finished) = &self.round;
+        let plans = map.reclaim.plans.len();
+        if plans > 0 && finished.len() == map.groups.len() {
+            return Some(LayerCommand::Reclaim { finished: Some(*round) });
+        }
+        let has_room = plans == 0 || plans < MAX_PLANS && world.now - *since >= REVIEW_EVERY;
+        (has_more && has_room).then_some(LayerCommand::Reclaim { finished: None })
+    }
+
+    fn flatten(&mut self, world: &mut World, gateways: &Gateways, commands: &mut Vec<Command>) {
+        let (now, state) = (world.now, world.state);
+        let flattening = &state.forest.flattening;
+        self.flattenings.retain(|export, _| flattening.contains_key(export));
+        for (&volume, &(life, FlattenProgress { done, .. })) in &self.flattenings {
+            if done > flattening[&volume] && state.is_current(life.0, life.1) {
+                let flattened = GatewayCommand::Flattened { volume, done };
+                commands.push(Command::Gateway(life.0, life.1, flattened));
+            }
+        }
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_EVERY;
+            self.offered.clear();
+        }
+        for (&id, &done) in flattening.iter().filter(|(id, _)| self.offered.insert(**id)) {
+            let export = state.catalogue.get(id).expect("a flattening is an export");
+            if let Some(gateway) = choose_flattener(world, gateways, id, export) {
+                world.tell_gateway(gateway, ToGateway::Flatten { name: export.name.clone(), done });
+            }
+        }
+    }
+}
+
+/// Why an order that waited for a map to spread has failed.
+pub const UNSPREAD: &str = "the volume was taken from a gateway, and a node of a group that is \
+    stalled has yet to hear of that; see `ballast status`";
+
+/// Whoever is doing it, unless that one has long been silent, or else any that may open the clone.
+fn choose_flattener(
+    world: &World,
+    gateways: &Gateways,
+    id: VolumeId,
+    export: &Volume,
+) -> Option<GatewayId> {
+    let state = world.state;
+    let silence = |gateway| gateways.silence(world.now, (gateway, state.map.gateways[&gateway]));
+    if let Some(holder) = state.users_of(export).find(|it| silence(*it) < MAX_SILENCE) {
+        return Some(holder);
+    }
+    let fit = state.map.gateways.iter().filter(|&(&gateway, &incarnation)| {
+        gateways.is_up(world.now, (gateway, incarnation))
+            && export.is_granted_to(&state.gateways[&gateway].name)
+    });
+    let fit: Vec<_> = fit.map(|(gateway, _)| *gateway).collect();
+    fit.get((id.0 as usize).checked_rem(fit.len())?).copied()
+}

@@ -1,0 +1,104 @@
+//! Telling the monitor what a volume's layers hold in this group, for a diff or for its usage.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_SIZE, Span, VolumeId};
+use ballast_store::{Segment, Want};
+use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusTopic, Stack};
+use ballast_wire::{Blocks, Checksum};
+
+use crate::context::Context;
+use crate::group::{Reader, Replica};
+use crate::layers::LayeredRead;
+
+/// For each count.
+const MAX_READING: usize = 4;
+/// The monitor asks again for any that is turned away.
+const MAX_COUNTS: usize = 16;
+
+#[derive(Default)]
+pub(in crate::group) struct Counts(Vec<Count>);
+
+struct Count {
+    token: u64,
+    /// Tells its reads from those of an earlier count for the same question.
+    reader: u64,
+    volume: VolumeId,
+    topic: CensusTopic,
+    /// It begins once this entry is applied: a write of an ended gateway may still be in the tail.
+    after: u64,
+    /// The chunks whose checksums are still to be read, once it has begun.
+    unread: Option<(Arc<Stack>, Vec<u32>)>,
+    reading: usize,
+    found: Vec<(u32, u64)>,
+}
+
+impl Counts {
+    pub fn begin(&mut self, cx: &mut Context, replica: &Replica, census: &Census) {
+        let Census { token, volume, ref topic, .. } = *census;
+        if self.0.len() < MAX_COUNTS && self.0.iter().all(|count| count.token != token) {
+            let (reader, topic, after) = (cx.token(), topic.clone(), replica.last(cx).sequence);
+            let (unread, reading, found) = Default::default();
+            self.0.push(Count { token, reader, volume, topic, after, unread, reading, found });
+        }
+    }
+
+    pub fn handle_read(&mut self, reader: u64, index: u32, blocks: &Blocks) {
+        let Some(count) = self.0.iter_mut().find(|count| count.reader == reader) else { return };
+        let grain_blocks = usize::try_from(CHANGE_GRAIN).expect("it is small") / BLOCK_SIZE;
+        let grains = blocks.sums.chunks(grain_blocks).enumerate();
+        let changed = grains.filter(|(_, sums)| sums.iter().any(|sum| *sum != Checksum::HOLE));
+        count.found.push((index, changed.fold(0, |bits, (grain, _)| bits | 1 << grain)));
+        count.reading -= 1;
+    }
+
+    /// For an active group.
+    pub fn advance(&mut self, cx: &mut Context, replica: &Replica) {
+        self.0.retain_mut(|count| {
+            if replica.log(cx).commit.sequence < count.after || !count.advance(cx, replica) {
+                return true;
+            }
+            let groups = cx.news.censuses.entry((count.token, cx.map().group_bits())).or_default();
+            groups.push((replica.id, std::mem::take(&mut count.found)));
+            false
+        });
+    }
+}
+
+impl Count {
+    /// Returns whether it is finished.
+    fn advance(&mut self, cx: &mut Context, replica: &Replica) -> bool {
+        let volume = self.volume;
+        let chunks_from = |first| {
+            let keys = cx.store.chunks_from(replica.id, ChunkKey::new(volume, first));
+            keys.map(|(key, _)| key).take_while(|key| key.volume == volume)
+        };
+        let CensusTopic::Changes { ref layers, first, last } = self.topic else {
+            let mut bytes = BTreeMap::new();
+            for key in chunks_from(0) {
+                let stored = cx.store.segments(key).into_iter().filter(|it| *it == Segment::Stored);
+                *bytes.entry(key.layer).or_default() += stored.count() as u64 * SEGMENT_SIZE;
+            }
+            self.found.extend(bytes);
+            return true;
+        };
+        let (stack, unread) = self.unread.get_or_insert_with(|| {
+            let keys = chunks_from(first).take_while(|key| key.index <= last);
+            let mut touched: Vec<_> =
+                keys.filter(|it| layers.contains(it.layer)).map(|it| it.index).collect();
+            touched.dedup();
+            (Arc::new(Stack { layers: layers.clone(), ..Stack::default() }), touched)
+        });
+        while self.reading < MAX_READING
+            && let Some(index) = unread.pop()
+        {
+            self.reading += 1;
+            let (group, key, stack) = (replica.id, ChunkKey::new(volume, index), stack.clone());
+            let reader = Reader::Census { token: self.reader, index };
+            LayeredRead { group, reader, key, stack, span: Span::WHOLE, want: Want::Sums }
+                .begin(cx);
+        }
+        self.reading == 0
+    }
+}

@@ -1,0 +1,118 @@
+//! Turning a write to a layered volume into an entry for one layer.
+//!
+//! A write goes to the highest layer that the chunk has, if only the writer reads that one, and
+//! otherwise starts the lowest such layer. So nothing is ever copied first, and once a deleted
+//! snapshot's layers have been merged, the chunk is overwritten in place again.
+//!
+//! A trim leaves a block absent only where nothing can lie beneath it. Elsewhere it masks.
+
+use ballast_map::{ChunkKey, Span};
+use ballast_store::Segment;
+use ballast_wire::client::Write;
+use ballast_wire::layers::Stack;
+use ballast_wire::{Blocks, Checksum, Op};
+use smallvec::SmallVec;
+
+use super::Primary;
+use super::admit::Obstacle;
+use super::merge::overwrite;
+use crate::context::Context;
+use crate::group::Replica;
+use crate::layers;
+
+/// The layers that the chunk will have of the stack once the tail is applied, highest first.
+fn layers_after_tail(
+    cx: &Context,
+    replica: &Replica,
+    key: ChunkKey,
+    stack: &Stack,
+) -> SmallVec<[u32; 8]> {
+    let applied = layers::of(&cx.store, key, &stack.layers);
+    let mut numbers: SmallVec<[u32; 8]> = applied.map(|layer| layer.key.layer).collect();
+    for entry in replica.log(cx).tail.iter().filter(|it| it.touches_stack(key, stack, Span::WHOLE))
+    {
+        match (&entry.op, numbers.binary_search(&entry.key.layer)) {
+            (Op::Zero(Span::WHOLE), Ok(at)) => _ = numbers.remove(at),
+            (Op::Write(_) | Op::Mask(_), Err(at)) => numbers.insert(at, entry.key.layer),
+            _ => {}
+        }
+    }
+    numbers.reverse();
+    numbers
+}
+
+impl Primary {
+    pub(super) fn prepare_layered(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        key: ChunkKey,
+        stack: &Stack,
+        write: &Write,
+    ) -> Result<(ChunkKey, Op), Obstacle> {
+        let Some(floor) = stack.floor.filter(|_| *write != Write::Fence) else {
+            return Ok((key, Op::Noop));
+        };
+        if layers::is_unsynced(&cx.store, key) {
+            replica.distrust(cx);
+            return Err(Obstacle::Wait);
+        }
+        let numbers = layers_after_tail(cx, replica, key, stack);
+        let target = key.in_layer(numbers.first().map_or(floor, |top| floor.max(*top)));
+        let is_bare = !stack.has_parent && numbers.iter().all(|layer| *layer == target.layer);
+        // A layer that is ever masked may be given holes only by being freed.
+        let zero = |span| match target.layer == 0
+            || is_bare && (span == Span::WHOLE || numbers.is_empty())
+        {
+            true => Op::Zero(span),
+            false => Op::Mask(span),
+        };
+        let op = match write {
+            Write::Fence => Op::Noop,
+            Write::Zero(span) => zero(*span),
+            Write::Blocks(blocks) => Op::Write(blocks.clone()),
+            Write::Partial { block, offset, data, .. } => {
+                let base = self.layered_base(cx, replica, key, &numbers, *block)?;
+                if !base.sums[0].has_bytes() && data.iter().all(|&byte| byte == 0) {
+                    zero(Span::block(*block))
+                } else {
+                    Op::Write(overwrite(key, &base, (*offset).into(), data))
+                }
+            }
+            Write::Overlay { offset, len, whole } => {
+                let base = self.layered_base(cx, replica, key, &numbers, whole.first)?;
+                let part = &whole.data[usize::from(*offset)..][..usize::from(*len)];
+                Op::Write(match base.sums[0] {
+                    Checksum::HOLE => whole.clone(),
+                    _ => overwrite(key, &base, (*offset).into(), part),
+                })
+            }
+        };
+        self.find_room(cx, replica, target, &op)?;
+        Ok((target, op))
+    }
+
+    /// The block as these layers will show it once the tail is applied.
+    fn layered_base(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        key: ChunkKey,
+        numbers: &[u32],
+        block: u16,
+    ) -> Result<Blocks, Obstacle> {
+        let span = Span::block(block);
+        let (segment, _) = span.segments().next().expect("a block lies in a segment");
+        for key in numbers.iter().map(|&layer| key.in_layer(layer)) {
+            if cx.store.segments(key)[usize::from(segment)] != Segment::Absent
+                || replica.log(cx).tail.iter().any(|entry| entry.touches(key, span))
+            {
+                let base = self.admission.merges.sound_base(cx, replica, key, block)?;
+                if base.sums[0] != Checksum::HOLE {
+                    return Ok(base);
+                }
+            }
+        }
+        Ok(Blocks::filled(span, Checksum::HOLE))
+    }
+}

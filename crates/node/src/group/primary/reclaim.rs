@@ -1,0 +1,260 @@
+//! Winning back space after a snapshot is deleted or a volume rolled back, as the map's plans say.
+//!
+//! A dead layer is freed. Two layers of a run are merged a segment at a time: the upper one's
+//! blocks are written to the lower, and then its segment is freed. That costs what was written
+//! between two snapshots and never what lies beneath, and takes at most one segment of space.
+//!
+//! Every entry is an ordinary one, and none changes what any reader sees. So the work can stop
+//! anywhere, and whichever member is primary next finds what is left by looking.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ballast_map::{ChunkKey, Epoch, ReclaimPlan, SEGMENT_BLOCKS, Span, Time};
+use ballast_store::{Layer, Segment, Want};
+use ballast_wire::{Blocks, Checksum, Entry, Op};
+
+use super::Primary;
+use super::admit::Obstacle;
+use crate::context::Context;
+use crate::group::{Reader, Replica};
+
+/// How many chunks are looked at in one turn.
+const SCAN_STEP: usize = 64;
+const SCAN_EVERY: Duration = Duration::from_micros(200);
+/// How soon segments that were busy, damaged or short of room are tried again.
+const PASS_AGAIN: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(in crate::group) struct Reclaimer {
+    round: Epoch,
+    /// The chunk that this pass has come to, and the segments of it that it has had to leave.
+    cursor: (ChunkKey, u16),
+    /// This pass has left something.
+    has_left_some: bool,
+    is_finished: bool,
+    /// Nothing is looked at until this entry is applied, nor before this time.
+    after: (u64, Time),
+    step: Option<Step>,
+}
+
+/// The move of one segment down a layer.
+struct Step {
+    upper: ChunkKey,
+    lower: ChunkKey,
+    segment: u8,
+    token: u64,
+    /// The entries that are still to be made. Nothing while the segment is being read.
+    entries: Option<VecDeque<(ChunkKey, Op)>>,
+}
+
+enum Chore {
+    Free(ChunkKey),
+    Move {
+        upper: ChunkKey,
+        lower: ChunkKey,
+        segment: u8,
+    },
+    /// Something is left to do here, but not in this pass.
+    Later,
+}
+
+/// The next thing to do to a chunk with these `layers`, lowest first, without touching `left` segments.
+fn next_chore(plan: &ReclaimPlan, layers: &[Layer], left: u16) -> Option<Chore> {
+    if let Some(dead) = layers.iter().find(|layer| plan.dead.contains(layer.key.layer)) {
+        return Some(Chore::Free(dead.key));
+    }
+    let mut chore = None;
+    for run in &plan.runs {
+        let mut own = layers.iter().filter(|layer| run.contains(layer.key.layer));
+        let (Some(lower), Some(upper)) = (own.next(), own.next()) else { continue };
+        let present = (0..).zip(upper.segments).filter(|(_, it)| *it != Segment::Absent);
+        let mut present = present.map(|(segment, _): (u8, _)| segment).peekable();
+        if present.peek().is_none() {
+            return Some(Chore::Free(upper.key));
+        }
+        if let Some(segment) = present.find(|segment| left >> segment & 1 == 0) {
+            return Some(Chore::Move { upper: upper.key, lower: lower.key, segment });
+        }
+        chore = Some(Chore::Later);
+    }
+    chore
+}
+
+impl Step {
+    fn plan_entries(&mut self, blocks: &Blocks) {
+        let class = |sum: Checksum| Some(sum).filter(|sum| !sum.has_bytes());
+        let copies = blocks.runs(class).filter_map(|(span, class)| match class {
+            None => Some(Op::Write(blocks.slice(span))),
+            Some(Checksum::HOLE) => None,
+            Some(_) if self.lower.layer == 0 => Some(Op::Zero(span)),
+            Some(_) => Some(Op::Mask(span)),
+        });
+        let free = (self.upper, Op::Zero(Span::segment(self.segment)));
+        self.entries = Some(copies.map(|op| (self.lower, op)).chain([free]).collect());
+    }
+}
+
+impl Reclaimer {
+    /// Whether the group has done all that the map asks.
+    pub fn is_finished(&self, cx: &Context) -> bool {
+        let reclaim = &cx.map().reclaim;
+        reclaim.plans.is_empty() || self.round == reclaim.round && self.is_finished
+    }
+
+    /// A step whose segment is written meanwhile must not free it.
+    pub fn follow(&mut self, entry: &Entry) {
+        let is_overtaken = |step: &Step| entry.touches(step.upper, Span::segment(step.segment));
+        if entry.request.is_some() && self.step.as_ref().is_some_and(is_overtaken) {
+            self.leave_step();
+        }
+    }
+
+    pub fn handle_read(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        token: u64,
+        blocks: &Blocks,
+    ) {
+        let Some(step) = self.step.as_mut().filter(|step| step.token == token) else { return };
+        if blocks.is_damaged() {
+            replica.mend(cx, step.upper, blocks);
+            return self.leave_step();
+        }
+        step.plan_entries(blocks);
+    }
+
+    fn leave_step(&mut self) {
+        self.cursor.1 |= self.step.take().map_or(0, |step| 1 << step.segment);
+    }
+
+    /// Moves the cursor on to the next chunk that has something to do, if one is near.
+    fn scan(&mut self, cx: &Context, replica: &Replica) -> Option<Chore> {
+        for _ in 0..SCAN_STEP {
+            let from = self.cursor.0;
+            let mut plans = cx.map().reclaim.plans.range(from.volume..);
+            let Some((&volume, plan)) = plans.next() else {
+                self.is_finished = !std::mem::take(&mut self.has_left_some);
+                (self.cursor, self.after.1) = (Default::default(), cx.now + PASS_AGAIN);
+                return None;
+            };
+            let from = from.max(ChunkKey::new(volume, 0));
+            let first =
+                cx.store.chunks_from(replica.id, from).next().map(|(key, _)| key.in_layer(0));
+            let Some(key) =
+                first.filter(|it| it.volume == volume && !cx.map().deleted.contains(volume))
+            else {
+                self.cursor = (ChunkKey { volume, index: u32::MAX, layer: 0 }.following(), 0);
+                continue;
+            };
+            if key != self.cursor.0 {
+                self.cursor = (key, 0);
+            }
+            let layers: Vec<_> = cx.store.layers(key).collect();
+            match next_chore(plan, &layers, self.cursor.1) {
+                Some(Chore::Later) => self.has_left_some = true,
+                Some(chore) => return Some(chore),
+                None => {}
+            }
+            self.cursor = (key.following(), 0);
+        }
+        None
+    }
+}
+
+impl Primary {
+    /// For an active group, after the tenants' writes have had their turn.
+    pub(super) fn reclaim(&mut self, cx: &mut Context, replica: &mut Replica) {
+        if self.reclaimer.is_finished(cx) {
+            return;
+        }
+        let round = cx.map().reclaim.round;
+        if self.reclaimer.round != round {
+            let after = (replica.last(cx).sequence, cx.now);
+            self.reclaimer = Reclaimer { round, after, ..Reclaimer::default() };
+        }
+        if self.reclaimer.step.is_some() {
+            return self.go_on_with_step(cx, replica);
+        }
+        if replica.log(cx).commit.sequence < self.reclaimer.after.0 {
+            return;
+        }
+        let due = self.reclaimer.after.1.max(cx.next_reclaim());
+        if due > cx.now {
+            return cx.stir_at(due, replica.id);
+        }
+        match self.reclaimer.scan(cx, replica) {
+            Some(Chore::Free(key)) => self.free_layer(cx, replica, key),
+            Some(Chore::Move { upper, lower, segment }) => {
+                self.begin_step(
+                    cx,
+                    replica,
+                    Step { upper, lower, segment, token: 0, entries: None },
+                );
+            }
+            Some(Chore::Later) | None => {}
+        }
+        cx.stir_at(cx.now + SCAN_EVERY, replica.id);
+    }
+
+    fn free_layer(&mut self, cx: &mut Context, replica: &mut Replica, key: ChunkKey) {
+        let is_busy = replica.log(cx).tail.iter().any(|entry| entry.touches(key, Span::WHOLE));
+        if is_busy || self.propose_in_background(cx, replica, key, Op::Zero(Span::WHOLE)).is_err() {
+            self.reclaimer.has_left_some = true;
+            self.reclaimer.cursor = (key.following(), 0);
+        }
+        cx.charge_reclaim(1);
+    }
+
+    fn begin_step(&mut self, cx: &mut Context, replica: &mut Replica, step: Step) {
+        let Step { upper, segment, .. } = step;
+        let (span, token) = (Span::segment(segment), cx.token());
+        self.reclaimer.step = Some(Step { token, ..step });
+        if replica.log(cx).tail.iter().any(|entry| entry.touches(upper, span)) {
+            return self.reclaimer.leave_step();
+        }
+        cx.charge_reclaim(SEGMENT_BLOCKS);
+        cx.read(replica.id, Reader::Reclaim { token }, upper, span, Want::Data);
+    }
+
+    fn go_on_with_step(&mut self, cx: &mut Context, replica: &mut Replica) {
+        while let Some(Step { entries: Some(entries), .. }) = &mut self.reclaimer.step {
+            let Some((key, op)) = entries.front().cloned() else {
+                self.reclaimer.step = None;
+                return;
+            };
+            match self.propose_in_background(cx, replica, key, op) {
+                Ok(()) => self
+                    .reclaimer
+                    .step
+                    .iter_mut()
+                    .flat_map(|it| &mut it.entries)
+                    .for_each(|it| drop(it.pop_front())),
+                Err(Obstacle::Wait) => return,
+                Err(Obstacle::NoSpace | Obstacle::Unreadable) => self.reclaimer.leave_step(),
+            }
+        }
+    }
+
+    fn propose_in_background(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        key: ChunkKey,
+        op: Op,
+    ) -> Result<(), Obstacle> {
+        if crate::layers::is_unsynced(&cx.store, key) {
+            replica.distrust(cx);
+            return Err(Obstacle::Wait);
+        }
+        let bytes = if let Op::Write(blocks) = &op { blocks.data.len() } else { 0 };
+        if !self.has_room_in_tail(cx, replica, bytes) {
+            return Err(Obstacle::Wait);
+        }
+        self.find_room(cx, replica, key, &op)?;
+        self.propose(cx, replica, None, key, op).map_err(|_| Obstacle::NoSpace)?;
+        self.reclaimer.after.0 = replica.last(cx).sequence;
+        Ok(())
+    }
+}

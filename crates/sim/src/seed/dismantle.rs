@@ -1,0 +1,91 @@
+//! The end of a round with snapshots: they are all read, and often all taken apart.
+//!
+//! Once every snapshot is deleted and every clone flattened, each chunk must be down to one layer,
+//! and nothing may be left of a parent that was deleted. The volumes must still read as before.
+
+use std::collections::BTreeSet;
+
+use ballast_map::VolumeId;
+use ballast_monitor::admin::{Error, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder};
+
+use super::heal::{PATIENCE, come_to_rest, insist, read_all_of, revive, wait};
+use super::workload::{Workload, snapshots};
+use crate::world::{Cluster, millis};
+
+pub(super) fn finish_with_snapshots(cluster: &mut Cluster, workload: &mut Workload) {
+    let limit = cluster.now() + PATIENCE;
+    while workload.archive.is_waiting() {
+        assert!(cluster.now() < limit, "no convergence: an order about a snapshot has no answer");
+        cluster.run_for(millis(50));
+        revive(cluster);
+        workload.hear_archive(cluster);
+    }
+    cluster.live_connections().collect::<Vec<_>>().into_iter().for_each(|it| cluster.hang_up(it));
+    for snapshot in workload.archive.snapshots.clone() {
+        read_all_of(cluster, &snapshot, workload);
+    }
+    if cluster.ledger.may_have_lost_blocks {
+        start_afresh(cluster, workload);
+    } else if workload.chance(0.6) {
+        take_apart(cluster, workload);
+    }
+}
+
+fn volumes(cluster: &mut Cluster) -> Vec<String> {
+    let Reply::Volumes(all) = insist(cluster, Request::Query(Query::Volumes)) else {
+        panic!("not a list")
+    };
+    all.into_iter().map(|volume| volume.name).collect()
+}
+
+/// A block that is lost from a snapshot cannot be overwritten, so every volume is read and replaced.
+fn start_afresh(cluster: &mut Cluster, workload: &mut Workload) {
+    volumes(cluster).iter().for_each(|name| read_all_of(cluster, name, workload));
+    for order in workload.replace_volumes(cluster) {
+        if let Order::CreateVolumes(_) = order {
+            insist_on_creating(cluster, order);
+        }
+    }
+    workload.archive.snapshots.clear();
+}
+
+fn insist_on_creating(cluster: &mut Cluster, order: Order) {
+    let limit = cluster.now() + PATIENCE;
+    while cluster.ask(Request::Order(order.clone())) == Err(Error::NoQuorum) {
+        assert!(cluster.now() < limit, "no convergence: no volume can be made");
+        cluster.run_for(millis(100));
+    }
+}
+
+fn take_apart(cluster: &mut Cluster, workload: &mut Workload) {
+    for snapshot in std::mem::take(&mut workload.archive.snapshots) {
+        insist(cluster, snapshots::order(&snapshot, SnapshotOrder::Delete));
+    }
+    let mut live = BTreeSet::new();
+    for name in volumes(cluster) {
+        let flatten = Order::Volume { name: name.clone(), order: VolumeOrder::Flatten };
+        insist(cluster, Request::Order(flatten));
+        let limit = cluster.now() + PATIENCE;
+        let query = Request::Query(Query::Volume { name });
+        while let Reply::Volume(volume) = insist(cluster, query.clone()) {
+            live.insert(VolumeId(volume.id));
+            if volume.parent.is_none() {
+                break;
+            }
+            assert!(cluster.now() < limit, "no convergence: a flattening never ends: {volume:?}");
+            cluster.run_for(millis(100));
+            revive(cluster);
+        }
+    }
+    come_to_rest(cluster);
+    wait(cluster, "space is not won back", |cluster| is_all_flat(cluster, &live));
+}
+
+fn is_all_flat(cluster: &Cluster, live: &BTreeSet<VolumeId>) -> bool {
+    cluster.map().all_groups().all(|(id, group)| {
+        cluster.node(group.primary()).map(|node| node.store()).is_some_and(|store| {
+            let mut keys = store.chunks(id, None).map(|(key, _)| key);
+            keys.all(|key| live.contains(&key.volume) && store.layers(key).count() == 1)
+        })
+    })
+}
