@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use ballast_map::{Change, Delta, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::{Complaint, FromGateway, FromNode, ToGateway, ToNode, Trouble};
-use ballast_wire::{Complaints, MapMessage, Message, Outbox};
+use ballast_wire::{Complaints, Delay, MapMessage, Message, Outbox};
 
 use crate::admin::{Key, Request};
 use crate::consensus::{Consensus, TICK};
@@ -173,6 +173,9 @@ impl Leader {
                 self.hear_complaints(world, from, complaints);
             }
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Delays(delays))) => {
+                for delay in delays.iter().take(Delay::MAX_IN_REPORT) {
+                    self.publisher.handle_waiting(world, from, delay.node);
+                }
                 self.health.handle_delays(world.now, world.state, (from, delays), world.outbox);
             }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Traffic(traffic))) => {

@@ -308,7 +308,8 @@ fn a_late_acknowledgement_does_not_vouch_for_a_copy_that_has_since_been_emptied(
     s.write(block(0, 0));
     let acks = s.hold(Route::between(c, a).only("Ack"));
     s.lag(c);
-    s.run_for(millis(5));
+    // It answers several probes, so that some answer outlives its process.
+    s.run_for(seconds(2));
     s.lose(Route::out_of(c).only("AskChunks"));
     s.replace_disk(c, None);
     s.start(c);
