@@ -1,0 +1,95 @@
+# A return that costs what was missed
+
+**The problem.** A drop took 3 ms, but the way back was a catch-up: the copy was marked incomplete and listed every chunk, which
+takes 29 s on a full 10 TB node. Every new interval began that again, and a drop threw a scrub away. So a node could be left out only
+on a sure verdict, and every shorter stall reached tenants whole. A reflex needs a return as cheap as the drop.
+
+Unless they say otherwise, the figures here are from the simulator, which charges nothing for listing chunks or for encoding messages.
+
+## What to send a node that comes back
+
+| option | cost of a return | why not |
+| --- | --- | --- |
+| catch up, as before | what is stored | 29 s on a full node |
+| remember which chunks were written, and catch up those | two round trips and a read of checksums for each chunk | The copy is incomplete meanwhile, so it is no use as a former member. Not built. |
+| read the missed entries back from the journal | what was missed | Checkpoints free the journal within moments, and holding them back would stall tenants. Not built. |
+| **keep applied entries in memory, and resume by position** | what was missed | Chosen. It costs a copy of each write while a group is short, and up to 64 MiB. |
+
+Three nodes with 1 ms writes, 4,000 requests a second, 30 pauses of 100 ms. The time is from the order until every group has three members:
+
+| | chunks on each node | median | worst | listings |
+| --- | --- | --- | --- | --- |
+| nothing retained | 128 | 3.8 ms | 29 ms | 1,015 |
+| nothing retained | 16,384 | 3.8 ms | 27 ms | 969 |
+| retained | 128 | 3.5 ms | 12 ms | 0 |
+| retained | 16,384 | 3.2 ms | 12 ms | 0 |
+
+The last column is the one that matters, as listings are what cost seconds on a real node. No return was timed on a real 10 TB index.
+On real processes and a busy machine, 15 s of stalls once a second gave 61 lags, copied nothing and rebuilt nothing.
+
+**Which entries go when memory is short.** Taking from the largest group would let quiet groups survive a long absence, but gives a busy
+one no promise at all. Taking the oldest of any group gives every group the same window of time, and a stall is a length of time.
+
+**A cursor, not a stream.** The old primary pushed every entry at a learner and gave up on it at 8 MiB behind, and one lost message cost a
+catch-up. A feed is now a cursor with a window, so a stall, a lost message and a return are one case.
+
+## What a change of interval costs tenants
+
+The same cluster, with 128 and with 16,384 chunks on each node. These are p99s over the 10 ms after each order to drop:
+
+| | writes | reads |
+| --- | --- | --- |
+| no change | 1.8 ms | 1.2 and 0.3 ms |
+| writes wait for the no-op to commit | 3.0 and 3.0 ms | |
+| reads wait for it | | 2.2 and 2.1 ms |
+| **neither waits** | 2.6 and 3.0 ms | 1.2 and 0.6 ms |
+
+We expected the larger gain from letting writes follow the no-op at once, since that saves a round trip and a flush on paper. It is
+barely visible: the tail is made of writes that were in flight, and those need the no-op's flush whatever we do. That flush cannot go.
+Without it a discarded tail of a later interval could still win a peering. The gain was in reads, which never needed peering at all.
+
+A primary that is a witness could also open the interval without waiting for its backups' reports. They send those unasked when the map
+arrives, and the gateway's retry takes as long, so this would save nothing. It was not built.
+
+## Long work
+
+Only a repair's open questions end with the interval. We thought of letting questions and answers cross intervals, but an answer from a
+log that two old disks have since lost would then be believed. Asking again costs at most 16 pieces for each change.
+
+With a stall each second among nine nodes, a rebuild took 15.9 s against 20.5 s when calm, and a scrub 39.5 s against 42.3 s. That they
+were quicker is no merit of the protocol: repair is paced by tenants' latency, and we did not look into why the pace rose.
+
+## What went wrong
+
+- **Catch-ups that survive a change got a start on urgent ones.** After a second death they asked at once, while a group with one copy
+  still had to begin its feed. That group got its second copy in 425 ms instead of 400. Other repair now yields from the map on.
+- **A starved host was sent everything.** Its feed used to be dropped and begun again with a slow catch-up. Resuming sent it all that it had
+  missed instead. A sidelined node's feed now begins again with a window of one entry.
+- **A quiet group never fed its laggard.** The primary looked at its learners just before the no-op committed, and nothing made it look
+  again. Thousands of seeds passed, since any later message cured it. A story that expected a joiner found it.
+- **A lag during a drain would have moved data.** Only home nodes were learners, so a member away from home would have been dropped for good by one hiccup.
+- **The monitor could keep a stale mark for ever.** A member that finished its catch-up just as the interval ended, beside a dead third, was sound to its
+  primary and stale to the monitor. The group waited for the dead node. This was so before lagging, and a model of the protocol pointed to it.
+- **Five of the first 26 sabotage patches were not caught.** Two were too weak, and three had no story or the wrong one. A rule that
+  seeds do not catch within 3,000 runs now has a story.
+
+## What does not scale
+
+Planning a lag costs only its own groups, and a change goes at once only to those whom it concerns. But the map is one sequence of
+deltas, and every process needs all of them in the end. A lag changes each of about 160 groups three times or more, which is 10 kB for each process.
+`examples/lags.rs`, with 300 nodes and 200 gateways:
+
+| lags a second | epochs a second | at the monitors | p99 | longest wait |
+| --- | --- | --- | --- | --- |
+| 0 | 0 | 0.4 MB/s | 0.67 ms | 0.8 ms |
+| 3 | 21 | 16 MB/s | 0.60 ms | 1.1 ms |
+| 30 | 117 | 153 MB/s | 0.69 ms | 25 ms |
+| 100 | 210 | 364 MB/s | 231 ms | 519 ms |
+
+At 100 a second the leader runs into the window that protects its Raft heartbeats from its own sends. The target has 5,500 processes, so its
+expected 30 lags a second would need 1.7 GB/s. **The goal of hundreds a second at 1,500 nodes is missed,** by a factor of about a hundred.
+
+Packing a change into 5 bytes and merging the deltas of a round would give about ten times, which is not enough. Sending fewer groups to each
+process would be, and needs three things at once. A node gets only its own groups, and so can no longer pass the map on while the monitors are down.
+A gateway learns a group's layout from the node that answers it, since asking the leader would put most cold requests through one
+machine. And a node with a stray copy has to ask after it. None of this has been built.
