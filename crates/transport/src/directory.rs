@@ -1,6 +1,9 @@
 //! The nodes' secrets, at a monitor, so that one TLS link gives a peer its tickets for every node.
 //!
 //! It is only a cache, and is kept in memory alone. A peer that finds nothing here asks the node.
+//!
+//! When a node restarts, its new ticket travels ahead of the next message for each peer. So it
+//! arrives before the map that brings the node back, and no request waits for a monitor.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +22,9 @@ pub(crate) struct Directory {
     deposits: BTreeMap<NodeId, Deposit>,
     /// Counts deposits.
     version: u64,
-    /// The version at which each linked peer was last answered.
-    answered: FxHashMap<Peer, u64>,
+    /// The nodes whose secrets were new when they were deposited, by version.
+    news: BTreeMap<u64, NodeId>,
+    holders: FxHashMap<Peer, Holder>,
 }
 
 struct Deposit {
@@ -29,35 +33,76 @@ struct Deposit {
     version: u64,
 }
 
+/// A node or a lane that has a link to this monitor.
+struct Holder {
+    name: Name,
+    serial: u64,
+    /// It has been sent every ticket up to this version.
+    answered: u64,
+    /// And the news up to this one.
+    told: u64,
+}
+
+impl Holder {
+    fn tickets<'a>(
+        &self,
+        is_answer: bool,
+        deposits: impl Iterator<Item = (&'a NodeId, &'a Deposit)>,
+    ) -> KeyMessage {
+        let issue = |(&node, &Deposit { secret, node_serial, .. }): (_, &Deposit)| {
+            let key = ticket_key(&secret, self.name, self.serial);
+            Ticket { node, node_serial, secret: secret.id, key }
+        };
+        let tickets = deposits.map(issue).collect();
+        KeyMessage::Tickets { is_answer, holder_serial: self.serial, tickets }
+    }
+}
+
 impl Directory {
-    /// Takes a message from the holder of the certificate `serial`, and returns any answer.
-    pub fn handle(&mut self, from: Peer, serial: u64, message: KeyMessage) -> Option<KeyMessage> {
+    /// Some message has come from `peer`, which showed the certificate `serial`.
+    pub fn hear(&mut self, peer: Peer, serial: u64) {
+        if let Some(name) = Name::of(peer) {
+            let new = Holder { name, serial, answered: 0, told: self.version };
+            self.holders.entry(peer).or_insert(new).serial = serial;
+        }
+    }
+
+    /// Returns any answer.
+    pub fn handle(&mut self, from: Peer, message: KeyMessage) -> Option<KeyMessage> {
+        let holder = self.holders.get_mut(&from)?;
         match (from, message) {
-            (Peer::Node(node), KeyMessage::Deposit(secret)) => {
+            (Peer::Node(node), KeyMessage::Deposit { secret, is_new }) => {
                 self.version += 1;
-                let deposit = Deposit { secret, node_serial: serial, version: self.version };
-                self.deposits.insert(node, deposit);
+                let deposit = Deposit { secret, node_serial: holder.serial, version: self.version };
+                if let Some(old) = self.deposits.insert(node, deposit) {
+                    self.news.remove(&old.version);
+                }
+                self.news.extend(is_new.then_some((self.version, node)));
                 None
             }
             (_, KeyMessage::Want(nodes)) if nodes.len() <= MAX_WANTED => {
-                let holder = Name::of(from)?;
-                let known = self.answered.insert(from, self.version).unwrap_or(0);
+                let known = holder.answered;
+                (holder.answered, holder.told) = (self.version, self.version);
                 let is_due = |(node, deposit): &(&NodeId, &Deposit)| {
                     deposit.version > known || nodes.contains(node)
                 };
-                let issue = |(&node, &Deposit { secret, node_serial, .. }): (_, &Deposit)| {
-                    let key = ticket_key(&secret, holder, serial);
-                    Ticket { node, node_serial, secret: secret.id, key }
-                };
-                let tickets = self.deposits.iter().filter(is_due).map(issue).collect();
-                Some(KeyMessage::Tickets { holder_serial: serial, tickets })
+                Some(holder.tickets(true, self.deposits.iter().filter(is_due)))
             }
             _ => None,
         }
     }
 
+    /// The tickets for the nodes that have started since `peer` was last told.
+    pub fn take_news(&mut self, peer: Peer) -> Option<KeyMessage> {
+        let holder = self.holders.get_mut(&peer)?;
+        let told = std::mem::replace(&mut holder.told, self.version);
+        let mut nodes = self.news.range(told + 1..).map(|(_, node)| node).peekable();
+        nodes.peek()?;
+        Some(holder.tickets(false, nodes.filter_map(|node| self.deposits.get_key_value(node))))
+    }
+
     pub fn handle_link_loss(&mut self, peer: Peer) {
-        self.answered.remove(&peer);
+        self.holders.remove(&peer);
     }
 
     pub fn revoke(&mut self, serials: &BTreeSet<u64>) {

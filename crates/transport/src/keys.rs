@@ -21,11 +21,14 @@ const PATIENCE: Duration = Duration::from_millis(50);
 const MAX_HANDSHAKES_IN_A_STEP: usize = 16;
 /// How often a node that does not answer is asked again.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
+/// A node that has just started finds the leader within this long.
+const NEW_FOR: Duration = Duration::from_secs(5);
 
 pub(crate) struct Keys {
     me: Peer,
     /// Only a node has one.
     secret: Option<Secret>,
+    first_deposit: Option<Time>,
     /// The monitors that have been given the secret over their present link.
     deposited: BTreeSet<MonitorId>,
     /// The certificates of all that ever were.
@@ -65,6 +68,7 @@ impl Keys {
         Self {
             me,
             secret: matches!(me, Peer::Node(_)).then(|| new_secret(random)),
+            first_deposit: None,
             deposited: BTreeSet::new(),
             confidants: BTreeSet::new(),
             monitor: None,
@@ -131,13 +135,14 @@ impl Keys {
     }
 
     /// A message has come from the monitor, which showed the certificate `serial`.
-    pub fn handle_monitor(&mut self, monitor: MonitorId, serial: u64) {
+    pub fn handle_monitor(&mut self, now: Time, monitor: MonitorId, serial: u64) {
         self.monitor = Some(monitor);
         if let Some(secret) = self.secret
             && self.deposited.insert(monitor)
         {
             self.confidants.insert(serial);
-            self.send(monitor.into(), KeyMessage::Deposit(secret));
+            let is_new = now - *self.first_deposit.get_or_insert(now) < NEW_FOR;
+            self.send(monitor.into(), KeyMessage::Deposit { secret, is_new });
         }
     }
 
@@ -163,11 +168,11 @@ impl Keys {
     pub fn handle(&mut self, from: Peer, serial: u64, message: KeyMessage) -> Vec<NodeId> {
         match message {
             KeyMessage::Want(_) => self.issue(from, serial),
-            KeyMessage::Deposit(_) => {}
-            KeyMessage::Tickets { holder_serial, tickets } => {
+            KeyMessage::Deposit { .. } => {}
+            KeyMessage::Tickets { is_answer, holder_serial, tickets } => {
                 let accept = |ticket| self.accept(from, serial, holder_serial, ticket);
                 let arrived = tickets.into_iter().filter_map(accept).collect();
-                if let Peer::Monitor(_) = from {
+                if is_answer && matches!(from, Peer::Monitor(_)) {
                     self.stop_waiting_for_monitor();
                 }
                 return arrived;
@@ -182,7 +187,7 @@ impl Keys {
             let key = ticket_key(&secret, holder, holder_serial);
             // The holder takes our serial from the link.
             let tickets = vec![Ticket { node, node_serial: 0, secret: secret.id, key }];
-            self.send(to, KeyMessage::Tickets { holder_serial, tickets });
+            self.send(to, KeyMessage::Tickets { is_answer: true, holder_serial, tickets });
         }
     }
 
@@ -224,7 +229,7 @@ impl Keys {
         self.revoked.extend(serials);
         self.tickets.retain(|_, ticket| !serials.contains(&ticket.peer_serial));
         if !self.confidants.is_disjoint(serials) {
-            self.secret = Some(new_secret(random));
+            (self.secret, self.first_deposit) = (Some(new_secret(random)), None);
             self.confidants.clear();
             self.deposited.clear();
         }

@@ -9,12 +9,19 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum KeyMessage {
     /// From a node to a monitor, which can then issue tickets for it.
-    Deposit(Secret),
+    Deposit {
+        /// The node's.
+        secret: Secret,
+        /// It was drawn moments ago, so nobody has a ticket from it yet.
+        is_new: bool,
+    },
     /// Asks a node for its ticket. A monitor answers with the tickets of these nodes, and of all
     /// whose secrets it has been given since it last answered on this link.
     Want(Vec<NodeId>),
-    /// Answers [`KeyMessage::Want`].
+    /// Answers [`KeyMessage::Want`], or brings news from a monitor of nodes that have restarted.
     Tickets {
+        /// Which of the two it is.
+        is_answer: bool,
         /// The certificate that the asker showed. The tickets end when it is revoked.
         holder_serial: u64,
         /// A node whose secret the sender lacks is left out.

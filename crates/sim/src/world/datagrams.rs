@@ -80,15 +80,15 @@ impl Transport {
         self.endpoint.poll_timeout()
     }
 
-    /// Queues a message for a peer that is reached by datagrams.
+    /// Takes the machine's message, if any. Returns those that must go over links.
     pub fn send(
         &mut self,
         now: Time,
-        output: (Peer, Message),
+        output: Option<(Peer, Message)>,
         address: Option<SocketAddr>,
-    ) -> Option<(Peer, Message)> {
-        self.endpoint
-            .poll_link_message(now, &mut Tap { inputs: Vec::new(), output: Some(output), address })
+    ) -> Vec<(Peer, Message)> {
+        let mut tap = Tap { inputs: Vec::new(), output, address };
+        std::iter::from_fn(|| self.endpoint.poll_link_message(now, &mut tap)).collect()
     }
 }
 
@@ -149,11 +149,9 @@ impl Cluster {
 
     /// Sends what the transport has to say at the end of a turn.
     pub(super) fn send_datagrams(&mut self, me: Peer, local: Time) {
-        let Some(Transport { endpoint, sealed }) = self.process(me).transport.as_deref_mut() else {
-            return;
-        };
-        let linked = std::iter::from_fn(|| endpoint.poll_link_message(local, &mut Tap::default()));
-        let linked: Vec<_> = linked.collect();
+        let Some(transport) = self.process(me).transport.as_deref_mut() else { return };
+        let linked = transport.send(local, None, None);
+        let Transport { endpoint, sealed } = transport;
         endpoint.transmit(local, sealed);
         for (address, bytes) in std::mem::take(&mut sealed.datagrams) {
             self.send_packet(Packet { from: me, to: peer_at(address), bytes, is_returned: false });

@@ -66,14 +66,17 @@ impl Cluster {
             let machine = self.process(from).role.machine().expect("it is up");
             let Some((to, message)) = machine.poll_transmit() else { break };
             let address = machine.address_of(to);
-            if self.travels_in_datagrams(from, to, &message) {
-                let (message, ..) = self.observe(from, to, message);
-                let transport = self.process(from).transport.as_mut().expect("it is up");
-                if let Some((to, request)) = transport.send(local, (to, message), address) {
-                    self.send(from, to, request);
+            let is_datagram = self.travels_in_datagrams(from, to, &message);
+            if !is_datagram && address.is_none() && !self.network.is_linked(from, to) {
+                continue;
+            }
+            let message = if is_datagram { self.observe(from, to, message).0 } else { message };
+            match self.process(from).transport.as_mut() {
+                Some(transport) if is_datagram || !Endpoint::uses_datagrams(from, to) => {
+                    let linked = transport.send(local, Some((to, message)), address);
+                    linked.into_iter().for_each(|(to, message)| self.send(from, to, message));
                 }
-            } else if address.is_some() || self.network.is_linked(from, to) {
-                self.send(from, to, message);
+                _ => self.send(from, to, message),
             }
         }
         self.send_datagrams(from, local);

@@ -87,12 +87,14 @@ impl Endpoint {
         message: Message,
         machine: &mut (impl Machine + ?Sized),
     ) {
-        if let Peer::Monitor(monitor) = from {
-            self.keys.handle_monitor(monitor, serial);
+        match (from, self.me) {
+            (_, Peer::Monitor(_)) => self.directory.hear(from, serial),
+            (Peer::Monitor(monitor), _) => self.keys.handle_monitor(now, monitor, serial),
+            _ => {}
         }
         match message {
             Message::Keys(message) if matches!(self.me, Peer::Monitor(_)) => {
-                let answer = self.directory.handle(from, serial, message);
+                let answer = self.directory.handle(from, message);
                 self.keys.out.extend(answer.map(|answer| (from, Message::Keys(answer))));
             }
             Message::Keys(message) => {
@@ -176,11 +178,17 @@ impl Endpoint {
         now: Time,
         machine: &mut (impl Machine + ?Sized),
     ) -> Option<(Peer, Message)> {
-        while let Some((to, message)) = machine.poll_transmit() {
-            if !Self::uses_datagrams(self.me, to) {
-                return Some((to, message));
+        while self.keys.out.is_empty()
+            && let Some((to, message)) = machine.poll_transmit()
+        {
+            if Self::uses_datagrams(self.me, to) {
+                self.queue(now, to, message, machine);
+            } else {
+                self.keys
+                    .out
+                    .extend(self.directory.take_news(to).map(|news| (to, Message::Keys(news))));
+                self.keys.out.push_back((to, message));
             }
-            self.queue(now, to, message, machine);
         }
         self.keys.advance(now);
         self.keys.out.pop_front()

@@ -218,3 +218,16 @@ fn a_large_transfer_goes_on_through_heavy_loss() {
         assert!(took < millis(limit), "{took:?} at {mtu} bytes and a loss of {lost}");
     }
 }
+
+#[test]
+fn a_restarted_node_is_reached_at_once_by_whoever_has_heard_from_a_monitor_since() {
+    let mut rig = acquainted();
+    rig.run_for(millis(2000));
+    rig.take_turn(LANE);
+    rig.start(A);
+    rig.run_for(millis(1));
+    rig.send(MONITOR, LANE, pong(7));
+    rig.run_for(millis(1));
+    rig.host(MONITOR).is_paused = true;
+    assert!(rig.ping(LANE, A) <= 3 * crate::rig::ONE_WAY);
+}
