@@ -1,9 +1,6 @@
-//! Aligned memory for what goes through the journal.
+//! Aligned memory for what the store itself writes: the heads of frames, and checksum pages.
 //!
-//! A block is copied once, into a slab, and those bytes then serve the tail, the journal, readers
-//! and the write to the extent. Uncopied, it would pin a whole network buffer until its checkpoint,
-//! and direct I/O would need two copies. Slabs come free in about the order they were filled, and
-//! are used again: fresh memory costs a page fault for each block.
+//! Slabs come free in about the order in which they were filled, and are used again.
 
 use std::collections::VecDeque;
 
@@ -12,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 
 use crate::device::{MIN_SECTOR_SIZE, align, aligned};
 
-const SLAB_BYTES: usize = 256 << 10;
+const SLAB_BYTES: usize = 64 << 10;
 
 #[derive(Debug)]
 pub struct Arena {
@@ -44,9 +41,7 @@ impl Arena {
             self.current.extend_from_slice(piece);
         }
         self.current.resize(len, 0);
-        let joined = self.current.split().freeze();
-        prefetch_next_block(&mut self.current);
-        joined
+        self.current.split().freeze()
     }
 
     fn next_slab(&mut self) -> BytesMut {
@@ -57,15 +52,5 @@ impl Arena {
             self.used.pop_front();
         }
         free.map_or_else(|| aligned(SLAB_BYTES), align)
-    }
-}
-
-/// A slab was last touched a checkpoint ago, so a copy into it would wait for main memory.
-fn prefetch_next_block(_slab: &mut BytesMut) {
-    #[cfg(target_arch = "x86_64")]
-    for line in _slab.spare_capacity_mut().chunks(64).take(BLOCK_SIZE / 64) {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        // SAFETY: every x86-64 has the instruction, and it reads and writes nothing.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) }
     }
 }

@@ -4,19 +4,19 @@ use std::mem::take;
 
 use ballast_map::Peer;
 use ballast_wire::Message;
+use ballast_wire::buffer::Buffer;
 use ballast_wire::frame::{self, FrameError, PREFIX_LEN};
-use bytes::Bytes;
 
 /// A length from a peer reserves no more than this; the rest grows as the bytes arrive.
 const MAX_RESERVED: usize = 1 << 20;
 
-/// Each payload gets an allocation of its own, so one that waits in a tail pins nothing else.
 /// Between frames it holds no memory.
 pub struct Assembler {
     max_len: usize,
     /// The prefix and head of a frame that has come in part.
     front: Vec<u8>,
-    payload: Vec<u8>,
+    /// Its payload, once the head is whole.
+    payload: Option<Buffer>,
     /// What is still to come of a frame that was discarded.
     to_skip: usize,
 }
@@ -24,19 +24,19 @@ pub struct Assembler {
 impl Assembler {
     /// For the frames of `sender`, whose role limits their length.
     pub fn new(sender: Peer) -> Self {
-        Self { max_len: frame::max_len(sender), front: Vec::new(), payload: Vec::new(), to_skip: 0 }
+        Self { max_len: frame::max_len(sender), front: Vec::new(), payload: None, to_skip: 0 }
     }
 
     /// The memory that an unfinished frame takes.
     pub fn held(&self) -> usize {
-        self.front.capacity() + self.payload.capacity()
+        self.front.capacity() + self.payload.as_ref().map_or(0, Buffer::held)
     }
 
     /// Gives up an unfinished frame. Those that follow it are read as usual.
     pub fn discard(&mut self) {
         if let Some(Ok((head, payload))) = self.front.first_chunk().copied().map(frame::lengths) {
-            let arrived = take(&mut self.front).len() + take(&mut self.payload).len();
-            self.to_skip = PREFIX_LEN + head + payload - arrived;
+            let payload = self.payload.take().map_or(payload, |buffer| buffer.missing());
+            self.to_skip = PREFIX_LEN + head + payload - take(&mut self.front).len();
         }
     }
 
@@ -47,18 +47,19 @@ impl Assembler {
         if self.front.is_empty()
             && let Some((head, payload)) = split_whole_frame(input, self.max_len)?
         {
-            return frame::decode(head, Bytes::copy_from_slice(payload)).map(Some);
+            return frame::decode(head, Buffer::copy(payload)).map(Some);
         }
         fill(&mut self.front, PREFIX_LEN, input);
         let Some(&prefix) = self.front.first_chunk() else { return Ok(None) };
         let (head_len, payload_len) = lengths(prefix, self.max_len)?;
-        if !fill(&mut self.front, PREFIX_LEN + head_len, input)
-            || !fill(&mut self.payload, payload_len, input)
-        {
+        if !fill(&mut self.front, PREFIX_LEN + head_len, input) {
             return Ok(None);
         }
-        let (front, payload) = (take(&mut self.front), take(&mut self.payload));
-        frame::decode(&front[PREFIX_LEN..], payload.into()).map(Some)
+        self.payload.get_or_insert_with(|| Buffer::new(payload_len)).fill(input);
+        let Some(payload) = self.payload.take_if(|buffer| buffer.missing() == 0) else {
+            return Ok(None);
+        };
+        frame::decode(&take(&mut self.front)[PREFIX_LEN..], payload.freeze()).map(Some)
     }
 }
 
@@ -101,6 +102,8 @@ fn fill(buffer: &mut Vec<u8>, len: usize, input: &mut &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+
     use super::*;
 
     const SENDER: Peer = Peer::Node(ballast_map::NodeId(1));

@@ -4,6 +4,7 @@
 //! and is retried by the side that wants the answer.
 
 mod block;
+pub mod buffer;
 pub mod client;
 pub mod control;
 mod edition;

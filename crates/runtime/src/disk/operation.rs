@@ -3,7 +3,9 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice};
 
+use ballast_map::BLOCK_SIZE;
 use ballast_store::device::{IoOp, IoResult, aligned, is_aligned};
+use ballast_wire::buffer::Page;
 use bytes::{Bytes, BytesMut};
 use rustix::io::{ReadWriteFlags, pread, pwritev2, retry_on_intr};
 
@@ -12,29 +14,39 @@ use super::device;
 const MOST_PARTS: usize = libc::UIO_MAXIOV as usize;
 
 pub enum Operation {
-    /// `buffer` is empty, with room for `len` bytes.
-    Read {
-        offset: u64,
-        len: usize,
-        buffer: BytesMut,
-    },
-    Write {
-        offset: u64,
-        parts: Vec<Bytes>,
-        flags: ReadWriteFlags,
-    },
+    Read { offset: u64, len: usize, buffer: ReadBuffer },
+    Write { offset: u64, parts: Vec<Bytes>, flags: ReadWriteFlags },
     Flush,
-    Discard {
-        offset: u64,
-        len: u64,
-    },
+    Discard { offset: u64, len: u64 },
+}
+
+/// Aligned room for what a read brings. It stays where it is when this is moved.
+pub enum ReadBuffer {
+    Page(Page),
+    /// It is empty until the read is over.
+    Heap(BytesMut),
+}
+
+impl ReadBuffer {
+    fn new(len: usize) -> Self {
+        let page = if len == BLOCK_SIZE { Page::take() } else { None };
+        page.map_or_else(|| Self::Heap(aligned(len)), Self::Page)
+    }
+
+    /// Where the room begins.
+    pub fn as_mut_ptr(&mut self) -> *mut u8 {
+        match self {
+            Self::Page(page) => page.as_mut().as_mut_ptr(),
+            Self::Heap(heap) => heap.spare_capacity_mut().as_mut_ptr().cast(),
+        }
+    }
 }
 
 impl Operation {
     /// Direct I/O needs memory that is aligned to the disk's sectors. Other I/O gives 1.
     pub fn new(op: IoOp, alignment: usize) -> Self {
         match op {
-            IoOp::Read { offset, len } => Self::Read { offset, len, buffer: aligned(len) },
+            IoOp::Read { offset, len } => Self::Read { offset, len, buffer: ReadBuffer::new(len) },
             IoOp::Write { offset, mut parts, durable } => {
                 if parts.len() > MOST_PARTS || !parts.iter().all(|p| is_aligned(p, alignment)) {
                     parts = vec![gather(&parts)];
@@ -50,10 +62,13 @@ impl Operation {
     /// Blocks until it is done.
     pub fn run(mut self, file: &File) -> IoResult {
         let transferred = retry_on_intr(|| match &mut self {
-            Self::Read { offset, len, buffer } => {
-                let room = &mut buffer.spare_capacity_mut()[..*len];
-                pread(file, room, *offset).map(|(filled, _)| filled.len())
-            }
+            Self::Read { offset, len, buffer } => match buffer {
+                ReadBuffer::Page(page) => pread(file, page.as_mut(), *offset),
+                ReadBuffer::Heap(heap) => {
+                    pread(file, &mut heap.spare_capacity_mut()[..*len], *offset)
+                        .map(|(filled, _)| filled.len())
+                }
+            },
             Self::Write { offset, parts, flags } => {
                 let slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
                 pwritev2(file, &slices, *offset, *flags)
@@ -71,7 +86,10 @@ impl Operation {
     /// If this is a read, the first `transferred` bytes of its buffer's room have been filled.
     pub unsafe fn finish(self, transferred: usize) -> IoResult {
         match self {
-            Self::Read { len, mut buffer, .. } if transferred == len => {
+            Self::Read { len, buffer: ReadBuffer::Page(page), .. } if transferred == len => {
+                Ok(Bytes::from_owner(page))
+            }
+            Self::Read { len, buffer: ReadBuffer::Heap(mut buffer), .. } if transferred == len => {
                 // SAFETY: the caller says that they are filled.
                 unsafe { buffer.set_len(len) };
                 Ok(buffer.freeze())

@@ -41,6 +41,8 @@ impl Pool {
 
 impl Shared {
     fn work(&self) {
+        // There are too many of these threads for each to keep pages.
+        ballast_wire::buffer::set_pool_limit(0);
         while let Some(io) = self.next_job() {
             _ = self.done.send((io.id, Operation::new(io.op, self.alignment).run(&self.file)));
         }

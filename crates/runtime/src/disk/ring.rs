@@ -117,7 +117,7 @@ impl InFlight {
     fn entry(&mut self, fd: Fd) -> Entry {
         match &mut self.operation {
             Operation::Read { offset, len, buffer } => {
-                let room = buffer.spare_capacity_mut().as_mut_ptr().cast();
+                let room = buffer.as_mut_ptr();
                 opcode::Read::new(fd, room, *len as u32).offset(*offset).build()
             }
             Operation::Write { offset, parts, flags } => {

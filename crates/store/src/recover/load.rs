@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::io;
 
 use ballast_map::SEGMENT_BLOCKS;
+use ballast_wire::buffer::Buffer;
 use ballast_wire::{Checksum, CopyState};
 use bytes::Bytes;
 
-use crate::arena::Arena;
 use crate::checkpoint::image::{ImageItem, ImageRoot};
 use crate::checkpoint::logs::LogsRoot;
 use crate::device::Device;
@@ -40,12 +40,7 @@ struct Loader {
 }
 
 /// `layout` is the root's, or what that is about to grow into.
-pub fn load(
-    device: &mut dyn Device,
-    root: &Root,
-    layout: &Layout,
-    arena: &mut Arena,
-) -> io::Result<Loaded> {
+pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result<Loaded> {
     let mut loader = Loader {
         index: Index::new(root.point.group_bits),
         sums: Sums::new(layout.extents_end()),
@@ -57,7 +52,7 @@ pub fn load(
     let extents = loader.take_extents(layout);
     let mut state = State::new(loader.index, extents);
     (state.incarnation, state.damaged) = (root.point.incarnation, root.point.damaged);
-    let is_intact = read_logs(device, root, &mut state, arena)? && loader.is_intact;
+    let is_intact = read_logs(device, root, &mut state)? && loader.is_intact;
     if !is_intact {
         // Which entries the chunks have had is unknown, so no position means anything.
         for group in state.logs.keys().copied().collect::<Vec<_>>() {
@@ -70,12 +65,7 @@ pub fn load(
 }
 
 /// Says whether they were all there.
-fn read_logs(
-    device: &mut dyn Device,
-    root: &Root,
-    state: &mut State,
-    arena: &mut Arena,
-) -> io::Result<bool> {
+fn read_logs(device: &mut dyn Device, root: &Root, state: &mut State) -> io::Result<bool> {
     let (start, stream) =
         (root.shape.logs(root.number).start, LogsRoot::stream(root.number, root.salt));
     let mut reader = Reader::new(device, start..start + root.logs.bytes, stream, BLOCK);
@@ -84,7 +74,7 @@ fn read_logs(
         found.add(&header);
         for mut record in records {
             if let Some((_, blocks)) = record.payload() {
-                blocks.data = arena.copy(&blocks.data);
+                blocks.data = Buffer::copy(&blocks.data);
             }
             if state.accepts(&record) {
                 state.apply(record);

@@ -16,7 +16,6 @@ use ballast_wire::Mark;
 use bytes::Bytes;
 
 use self::replay::Replay;
-use crate::arena::Arena;
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::image::ImageRoot;
@@ -91,12 +90,11 @@ impl Store {
         device.flush()?;
         let mut root = open_root(device)?;
         let layout = Layout::new(root.shape.grown(device.size()).unwrap_or(root.shape));
-        let mut arena = Arena::new(root.shape.generation_bytes() as usize * 5 / 2);
         let load::Loaded { mut state, sums, mut frames, is_intact } =
-            load::load(device, &root, &layout, &mut arena)?;
+            load::load(device, &root, &layout)?;
         let mut replay = Replay::new(device, &root);
         if is_intact {
-            replay.apply(&mut state, &mut arena)?;
+            replay.apply(&mut state)?;
         }
         let (found, is_cut_short) = replay.finish()?;
         // Lost records may have been written to their places already, beneath older checksums.
@@ -137,7 +135,6 @@ impl Store {
             direct: Default::default(),
             scrub: None,
             reclaim: Reclaim::new(device.can_discard()),
-            arena,
             changed: found.last,
             is_faulty: false,
             lacks_space: false,

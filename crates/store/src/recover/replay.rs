@@ -7,9 +7,9 @@
 //! Those left behind are never replayed later: their life is lower than that of the batch that
 //! the next opening puts before them.
 
+use ballast_wire::buffer::Buffer;
 use std::io;
 
-use crate::arena::Arena;
 use crate::device::Device;
 use crate::frame::{Item, Reader};
 use crate::journal::Found;
@@ -34,11 +34,11 @@ impl<'a> Replay<'a> {
         Self { reader, shape, found: Found { start, end: start, last, life }, has_refused: false }
     }
 
-    pub fn apply(&mut self, state: &mut State, arena: &mut Arena) -> io::Result<()> {
+    pub fn apply(&mut self, state: &mut State) -> io::Result<()> {
         while let Some(records) = self.next_batch()? {
             for mut record in records {
                 if let Some((_, blocks)) = record.payload() {
-                    blocks.data = arena.copy(&blocks.data);
+                    blocks.data = Buffer::copy(&blocks.data);
                 }
                 if state.accepts(&record) {
                     state.apply(record);

@@ -7,7 +7,6 @@ use ballast_wire::{Blocks, CopyState, Entry, MOST_BLOCKS, Op, Position, Requests
 
 use crate::claims::{Grants, fills_a_segment, name_of};
 use crate::direct::Order;
-use crate::frame::Item;
 use crate::layout::{BLOCK, Extent};
 use crate::record::Record;
 use crate::{NoSpace, Store, Ticket};
@@ -71,6 +70,9 @@ impl Store {
     }
 
     /// Adds to the tail, and sets aside whatever space applying the entry could need.
+    ///
+    /// The entry's bytes are held as they are until a checkpoint, so they should be a
+    /// [`Buffer`](ballast_wire::buffer::Buffer): aligned, and no part of anything larger.
     pub fn append(&mut self, group: GroupId, entry: Entry) -> Result<Ticket, NoSpace> {
         assert!(entry.span().is_none_or(|span| span.is_valid()));
         let needed: Segments = self.segments_needed(entry.key, &entry.op).collect();
@@ -161,9 +163,6 @@ impl Store {
 
     pub(crate) fn record(&mut self, mut record: Record) -> Ticket {
         assert!(self.core.state.accepts(&record), "the caller has checked {record:?}");
-        if let Some((_, blocks)) = record.payload() {
-            blocks.data = self.arena.copy(&blocks.data);
-        }
         self.checkpoints.cut_if_due(&mut self.core);
         let ticket = self.core.journal.push(&mut record);
         if !matches!(record, Record::Sync) {
@@ -186,7 +185,6 @@ impl Store {
         segments.into_iter().zip(extents).collect()
     }
 
-    /// The bytes are not copied, as they are held only until the entry is committed.
     fn place(&mut self, group: GroupId, entry: Entry, extent: Extent) -> Ticket {
         let Op::Write(blocks) = &entry.op else { unreachable!("it fills a segment") };
         let (name, data) = (name_of(&entry), blocks.data.clone());

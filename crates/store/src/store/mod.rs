@@ -9,7 +9,6 @@ use std::sync::Arc;
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, GroupId, Incarnation, VolumeId};
 use ballast_wire::{Blocks, Mark, Op, Position};
 
-use crate::arena::Arena;
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
 use crate::direct::Direct;
@@ -58,7 +57,6 @@ pub struct Store {
     pub(crate) scrub: Option<Scrub>,
     pub(crate) reclaim: Reclaim,
     /// For data, which lives until its checkpoint.
-    pub(crate) arena: Arena,
     /// The last record that changed anything.
     pub(crate) changed: Ticket,
     /// How far the disk had come before this opening wrote to it.

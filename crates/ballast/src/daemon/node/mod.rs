@@ -49,6 +49,8 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
     let scrapes = serve_metrics(config, &keyring, &reactor)?;
     let mut sizes = ballast_store::Config::for_disk(disk.size());
     sizes.checksum_cache_bytes = config.checksum_cache_bytes.unwrap_or(sizes.checksum_cache_bytes);
+    // Nearly all the blocks that a node holds are in its journal too.
+    ballast_wire::buffer::set_pool_limit(sizes.journal_bytes.try_into()?);
     let marker_file = MarkerFile::open(&identity, &config.disk);
     let mut marker = marker_file.take();
     let claim = |disk: &mut Disk| claim(disk, identity.cluster, id, &sizes, force);
