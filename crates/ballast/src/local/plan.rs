@@ -45,6 +45,9 @@ pub struct UpArgs {
     /// How many threads of each gateway serve volumes
     #[arg(long, value_parser = value_parser!(u8).range(1..))]
     lanes: Option<u8>,
+    /// Have every wait sleep, which saves processor time and slows a guest at depth 1
+    #[arg(long)]
+    never_poll: bool,
     /// The memory that each node keeps checksums in
     #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_size)]
     checksum_cache: Option<u64>,
@@ -78,6 +81,8 @@ pub struct Plan {
     pub racks: Option<u32>,
     pub lanes: Option<u8>,
     pub checksum_cache: Option<u64>,
+    #[serde(default)]
+    pub never_poll: bool,
     pub sparse: bool,
     pub faults: bool,
     disk_size: u64,
@@ -119,6 +124,7 @@ impl Plan {
         plan.gateways = plan.gateways.max(args.gateways.unwrap_or(0));
         plan.lanes = args.lanes.or(plan.lanes);
         plan.checksum_cache = args.checksum_cache.or(plan.checksum_cache);
+        plan.never_poll |= args.never_poll;
         plan.sparse |= args.sparse;
         plan.faults |= args.faults;
         plan.layout.nbd_port = args.nbd_port.unwrap_or(plan.layout.nbd_port);
@@ -142,6 +148,7 @@ impl Plan {
             racks: args.racks,
             lanes: None,
             checksum_cache: None,
+            never_poll: false,
             sparse: false,
             faults: false,
             disk_size: 4 << 30,
