@@ -9,9 +9,8 @@ use std::ops::Range;
 use ballast_map::{BLOCK_SIZE, ChunkKey};
 use ballast_wire::Checksum;
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::index::Chunk;
 use crate::layout::{Extent, Place};
 
 #[derive(Clone, Debug)]
@@ -36,10 +35,33 @@ pub struct Generation {
     /// Extents that changed hands. That came before any of `blocks`, and gave every block this sum.
     pub emptied: BTreeMap<Extent, Checksum>,
     pub blocks: BTreeMap<Place, Block>,
-    /// The chunks that changed, each as it was when the generation began.
-    pub touched: FxHashMap<ChunkKey, Box<Chunk>>,
+    /// The chunks that changed, with where their packed bodies lie in `bodies`.
+    touched: FxHashMap<ChunkKey, Touched>,
+    bodies: Vec<u8>,
     /// Those of them that ceased to exist, if only for a time.
     removed: Vec<ChunkKey>,
+}
+
+/// A chunk as it was when the generation began, and as it is at its end.
+#[derive(Clone, Debug)]
+struct Touched {
+    before: Range<u32>,
+    after: Range<u32>,
+}
+
+impl Generation {
+    pub fn touched(&self) -> impl Iterator<Item = ChunkKey> {
+        self.touched.keys().copied()
+    }
+
+    /// The packed body that the generation left a chunk with, if it touched that chunk.
+    pub fn body_after(&self, key: ChunkKey) -> Option<&[u8]> {
+        self.touched.get(&key).map(|touched| self.body(&touched.after))
+    }
+
+    fn body(&self, at: &Range<u32>) -> &[u8] {
+        &self.bodies[at.start as usize..at.end as usize]
+    }
 }
 
 #[derive(Debug)]
@@ -74,7 +96,11 @@ impl Dirty {
     }
 
     pub fn close(&mut self) {
-        self.generations.push_back(Generation::default());
+        // It is likely to be as large as the last, and a table pauses when it grows.
+        let (chunks, bytes) = (self.open().touched.len(), self.open().bodies.len());
+        let touched = FxHashMap::with_capacity_and_hasher(chunks, FxBuildHasher);
+        let bodies = Vec::with_capacity(bytes + bytes / 8);
+        self.generations.push_back(Generation { touched, bodies, ..Generation::default() });
     }
 
     /// Returns the number of the generation.
@@ -85,8 +111,20 @@ impl Dirty {
         self.retired - 1
     }
 
-    pub fn touch(&mut self, key: ChunkKey, before: &Chunk) {
-        self.open().touched.entry(key).or_insert_with(|| Box::new(*before));
+    /// The bodies are packed.
+    pub fn touch(&mut self, key: ChunkKey, before: &[u8], after: &[u8]) {
+        let Generation { touched, bodies, .. } = self.open();
+        let mut keep = |body: &[u8]| {
+            bodies.extend_from_slice(body);
+            (bodies.len() - body.len()) as u32..bodies.len() as u32
+        };
+        let touched =
+            touched.entry(key).or_insert_with(|| Touched { before: keep(before), after: 0..0 });
+        if touched.after.len() == after.len() {
+            bodies[touched.after.start as usize..][..after.len()].copy_from_slice(after);
+        } else {
+            touched.after = keep(after);
+        }
     }
 
     pub fn note_removal(&mut self, key: ChunkKey) {
@@ -103,10 +141,10 @@ impl Dirty {
         open.blocks.extract_if(extent.places(), |_, _| true).for_each(drop);
     }
 
-    /// The chunk as it was when the oldest generation was closed, if it has changed since.
-    pub fn at_cut(&self, key: ChunkKey) -> Option<&Chunk> {
+    /// The chunk's packed body when the oldest generation was closed, if it has changed since.
+    pub fn at_cut(&self, key: ChunkKey) -> Option<&[u8]> {
         let mut later = self.generations.iter().skip(1);
-        later.find_map(|generation| generation.touched.get(&key)).map(Box::as_ref)
+        later.find_map(|it| it.touched.get(&key).map(|touched| it.body(&touched.before)))
     }
 
     /// The chunks that have been removed since then.

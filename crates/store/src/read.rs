@@ -156,7 +156,7 @@ impl Reads {
 }
 
 /// Takes what memory knows of the blocks from `first` on, newest first. They lie in one extent.
-pub fn recall(blocks: &mut [Option<Block>], first: Place, source: Source, core: &mut Core) {
+pub fn recall(blocks: &mut [Option<Block>], first: Place, source: Source, core: &Core) {
     let extent = first.extent();
     for generation in core.state.dirty.newest_first() {
         for (place, block) in generation.blocks.range(first..first.plus(blocks.len())) {

@@ -80,7 +80,7 @@ impl Store {
     fn free_if_empty(&mut self, (key, segment): SegmentKey) -> Option<Extent> {
         let extent = self.core.state.index.get(key).segments[usize::from(segment)].extent()?;
         let mut blocks = [const { None }; SEGMENT_BLOCKS as usize];
-        recall(&mut blocks, extent.place(0), Source::Cache, &mut self.core);
+        recall(&mut blocks, extent.place(0), Source::Cache, &self.core);
         let mut known = blocks.iter().flatten().map(|block| block.sum);
         let Some(sum) = known.next() else { return Some(extent) };
         if Mapping::all(sum).is_none() || known.any(|other| other != sum) {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Step;
 use super::sweep::{LAP, Sweep};
 use crate::frame::{Builder, Header, Item, Stamp};
-use crate::index::{Chunk, packed};
+use crate::index::packed;
 use crate::layout::{BLOCK, Extent, Layout};
 use crate::ops::Purpose;
 use crate::sums::Change;
@@ -75,13 +75,12 @@ impl ImageRoot {
 pub struct Run {
     last: ChunkKey,
     bytes: Vec<u8>,
-    scratch: Vec<u8>,
 }
 
 impl Default for Run {
     fn default() -> Self {
         let bytes = Vec::with_capacity(FULL_RUN_BYTES + 2 * packed::MAX_BODY_BYTES);
-        Self { last: ChunkKey::default(), bytes, scratch: Vec::new() }
+        Self { last: ChunkKey::default(), bytes }
     }
 }
 
@@ -90,12 +89,7 @@ impl Run {
         self.bytes.len() >= FULL_RUN_BYTES
     }
 
-    pub fn push(&mut self, key: ChunkKey, chunk: &Chunk) {
-        packed::pack(chunk, &mut self.scratch);
-        packed::push(&mut self.bytes, std::mem::replace(&mut self.last, key), key, &self.scratch);
-    }
-
-    pub fn push_packed(&mut self, key: ChunkKey, body: &[u8]) {
+    pub fn push(&mut self, key: ChunkKey, body: &[u8]) {
         packed::push(&mut self.bytes, std::mem::replace(&mut self.last, key), key, body);
     }
 
@@ -146,7 +140,7 @@ impl ImageWriter {
             end: old.end,
             sweep,
             lap_end: sweep.untouched() + LAP,
-            keys: core.state.dirty.oldest().touched.keys().copied().collect(),
+            keys: core.state.dirty.oldest().touched().collect(),
             changed_bytes: 0,
             added: Vec::new(),
         }
@@ -193,8 +187,9 @@ impl ImageWriter {
         let before = frame.len();
         match self.stage {
             Stage::Changes => {
-                let sums = || core.sums.pop_change().map(ImageItem::ChangedSums);
-                match Self::chunks(&mut self.keys, &mut core.state).or_else(sums) {
+                let generation = &*core.state.dirty.oldest();
+                let chunks = self.chunks(|key| generation.body_after(key));
+                match chunks.or_else(|| core.sums.pop_change().map(ImageItem::ChangedSums)) {
                     Some(mut item) if self.scope == Scope::Changes => frame.push(&mut item),
                     Some(_) => {}
                     None => self.stage = Stage::Sweeping(self.sweep_bytes()),
@@ -208,7 +203,7 @@ impl ImageWriter {
             Stage::Sweeping(_) => {
                 (self.keys, self.stage) = (core.state.dirty.removed_since_cut(), Stage::Removed);
             }
-            Stage::Removed => match Self::chunks(&mut self.keys, &mut core.state) {
+            Stage::Removed => match self.chunks(|key| core.state.dirty.at_cut(key)) {
                 Some(mut item) => frame.push(&mut item),
                 None => return false,
             },
@@ -223,18 +218,13 @@ impl ImageWriter {
         }
     }
 
-    fn chunks(keys: &mut Vec<ChunkKey>, state: &mut crate::state::State) -> Option<ImageItem> {
-        let mut run = Run::default();
-        while !run.is_full()
-            && let Some(key) = keys.pop()
+    fn chunks<'a>(&mut self, body: impl Fn(ChunkKey) -> Option<&'a [u8]>) -> Option<ImageItem> {
+        let mut run = None;
+        while !run.as_ref().is_some_and(Run::is_full)
+            && let Some(key) = self.keys.pop()
         {
-            // Taking them out spreads the cost of freeing the generation.
-            state.dirty.oldest().touched.remove(&key);
-            run.push(
-                key,
-                &state.dirty.at_cut(key).copied().unwrap_or_else(|| state.index.get(key)),
-            );
+            run.get_or_insert_default().push(key, body(key).expect("it was touched"));
         }
-        run.finish().map(ImageItem::ChangedChunks)
+        run?.finish().map(ImageItem::ChangedChunks)
     }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::image::{ImageItem, Run};
 use crate::Core;
-use crate::index::HashRange;
+use crate::index::{HashRange, packed};
 use crate::layout::Extent;
 
 /// A mark says how far the sweep has come in all. Within a lap, the reversed hashes of the index
@@ -60,10 +60,9 @@ impl Sweep {
                 (self.mark, self.within) = (lap + u64::from(shard.start), Some((shard, key)));
                 break;
             }
-            match core.state.dirty.at_cut(key) {
-                None => run.push_packed(key, body),
-                Some(chunk) if chunk.exists() => run.push(key, chunk),
-                Some(_) => {}
+            let body = core.state.dirty.at_cut(key).unwrap_or(body);
+            if body != packed::REMOVED {
+                run.push(key, body);
             }
         }
         run.finish().map(ImageItem::SweptChunks)

@@ -75,7 +75,6 @@ pub struct Index {
     shards: BTreeMap<u32, (u8, Shard)>,
     chunk_counts: FxHashMap<VolumeId, u32>,
     len: u32,
-    scratch: Vec<u8>,
 }
 
 impl Index {
@@ -106,14 +105,12 @@ impl Index {
 
     /// A chunk that does not exist is removed.
     pub fn set(&mut self, key: ChunkKey, chunk: &Chunk) {
-        let mut body = std::mem::take(&mut self.scratch);
-        packed::pack(chunk, &mut body);
-        self.set_packed(key, chunk.exists().then_some(&body));
-        self.scratch = body;
+        self.set_packed(key, &packed::pack(chunk));
     }
 
     /// The body must unpack.
-    pub fn set_packed(&mut self, key: ChunkKey, body: Option<&[u8]>) {
+    pub fn set_packed(&mut self, key: ChunkKey, body: &[u8]) {
+        let body = Some(body).filter(|body| *body != packed::REMOVED);
         let range = HashRange::of(key.group(self.group_bits), self.group_bits);
         if let Some((found, _)) = self.shard_at(range.start).filter(|(found, _)| *found != range) {
             self.divide(found);
@@ -185,13 +182,13 @@ impl Index {
     pub fn set_every_version(&mut self, version: Position) {
         for (_, shard) in self.shards.values_mut() {
             for (key, body) in std::mem::take(shard).from(ChunkKey::default()) {
-                packed::pack(&Chunk { version, ..unpack(body) }, &mut self.scratch);
-                shard.set(key, Some(&self.scratch));
+                shard.set(key, Some(&packed::pack(&Chunk { version, ..unpack(body) })));
             }
         }
     }
 
-    fn body(&self, key: ChunkKey) -> Option<&[u8]> {
+    /// The chunk's packed body, if it exists.
+    pub fn body(&self, key: ChunkKey) -> Option<&[u8]> {
         self.shard_at(key.group(self.group_bits).0.reverse_bits())?.1.get(key)
     }
 
@@ -211,7 +208,8 @@ impl Index {
     }
 }
 
-fn unpack(body: &[u8]) -> Chunk {
+/// For a body that the index has given.
+pub fn unpack(body: &[u8]) -> Chunk {
     packed::unpack(body).expect("the index holds only sound bodies")
 }
 

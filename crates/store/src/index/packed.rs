@@ -4,6 +4,7 @@
 //! about 15, against 80 for a full chunk. A record is its key, mostly as a step from the key before
 //! it, then the length of its body, and the body: the version, and where the segments are.
 
+use arrayvec::ArrayVec;
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, VolumeId};
 use ballast_wire::Position;
 
@@ -21,6 +22,12 @@ const MASKS: u8 = CHUNK_SEGMENTS as u8;
 
 /// No body that [`pack`] makes is this long.
 pub const MAX_BODY_BYTES: usize = 100;
+
+/// The body of a chunk that does not exist.
+pub const REMOVED: &[u8] = &[];
+
+/// A packed body.
+pub type Body = ArrayVec<u8, MAX_BODY_BYTES>;
 
 /// Appends a record whose body is packed already.
 pub fn push(bytes: &mut Vec<u8>, previous: ChunkKey, key: ChunkKey, body: &[u8]) {
@@ -76,11 +83,13 @@ impl<'a> Iterator for Records<'a> {
     }
 }
 
-/// Replaces the contents of `body` with the chunk's.
-pub fn pack(chunk: &Chunk, body: &mut Vec<u8>) {
-    body.clear();
-    put(body, chunk.version.interval.0);
-    put(body, chunk.version.sequence);
+pub fn pack(chunk: &Chunk) -> Body {
+    let mut body = Body::new();
+    if !chunk.exists() {
+        return body;
+    }
+    put(&mut body, chunk.version.interval.0);
+    put(&mut body, chunk.version.sequence);
     let (mut stored, mut zeroed) = (0_u16, 0_u16);
     for (at, mapping) in chunk.segments.iter().enumerate() {
         match mapping {
@@ -93,12 +102,18 @@ pub fn pack(chunk: &Chunk, body: &mut Vec<u8>) {
         body.push(stored.trailing_zeros() as u8);
     } else {
         body.push(MASKS);
-        body.extend([stored, zeroed].map(u16::to_le_bytes).as_flattened());
+        body.extend([stored, zeroed].into_iter().flat_map(u16::to_le_bytes));
     }
-    chunk.extents().for_each(|extent| body.extend(extent.0.to_le_bytes()));
+    for extent in chunk.extents() {
+        body.try_extend_from_slice(&extent.0.to_le_bytes()).expect("a body is short");
+    }
+    body
 }
 
 pub fn unpack(mut body: &[u8]) -> Option<Chunk> {
+    if body == REMOVED {
+        return Some(Chunk::default());
+    }
     let mut chunk = Chunk { version: take_version(&mut body)?, ..Chunk::default() };
     let (stored, zeroed, extents) = match *body {
         [only @ 0..MASKS, ref rest @ ..] => (1 << only, 0, rest),
@@ -125,12 +140,12 @@ pub fn take_version(body: &mut &[u8]) -> Option<Position> {
 }
 
 /// Seven bits to a byte, lowest first.
-fn put(bytes: &mut Vec<u8>, mut number: u64) {
+fn put(bytes: &mut impl Extend<u8>, mut number: u64) {
     while number >= 0x80 {
-        bytes.push(number.to_le_bytes()[0] | 0x80);
+        bytes.extend([number.to_le_bytes()[0] | 0x80]);
         number >>= 7;
     }
-    bytes.push(number.to_le_bytes()[0]);
+    bytes.extend([number.to_le_bytes()[0]]);
 }
 
 #[inline]

@@ -1,6 +1,7 @@
 //! Chunks in key order, as a tree of small packed leaves.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 
 use ballast_map::ChunkKey;
 
@@ -8,6 +9,7 @@ use super::packed::{self, Records};
 
 /// A lookup reads half a leaf, and a leaf costs some 70 bytes besides.
 const LEAF_BYTES: usize = 768;
+const CACHE_LINE_BYTES: usize = 64;
 /// No key packs into more.
 const MAX_KEY_BYTES: usize = 16;
 
@@ -29,6 +31,8 @@ impl Shard {
     /// The packed body of the chunk.
     pub fn get(&self, key: ChunkKey) -> Option<&[u8]> {
         let (_, leaf) = self.0.range(..=key).next_back()?;
+        // Each record's place depends on the one before, so fetch the leaf from memory all at once.
+        black_box(leaf.bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all ^ byte));
         let (found, body) = Records::new(&leaf.bytes).find(|(found, _)| *found >= key)?;
         (found == key).then_some(body)
     }

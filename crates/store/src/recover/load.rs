@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::io;
 
-use ballast_map::SEGMENT_BLOCKS;
+use ballast_map::{GroupId, SEGMENT_BLOCKS};
 use ballast_wire::buffer::Buffer;
 use ballast_wire::{Checksum, CopyState};
-use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
-use crate::checkpoint::image::{ImageItem, ImageRoot};
+use crate::checkpoint::image::{ImageItem, ImageRoot, Run};
 use crate::checkpoint::logs::LogsRoot;
 use crate::device::Device;
 use crate::extents::Extents;
@@ -34,8 +34,8 @@ struct Loader {
     sums: Sums,
     extents: u32,
     /// Applied last. The latest change to a chunk is right, whenever the sweep passed it, and
-    /// meanwhile the sweep's chunks need only be appended.
-    changes: Vec<Bytes>,
+    /// meanwhile the sweep's chunks need only be appended. By group, as one shard fits a cache.
+    changes: FxHashMap<GroupId, Run>,
     is_intact: bool,
 }
 
@@ -45,7 +45,7 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
         index: Index::new(root.point.group_bits),
         sums: Sums::new(layout.extents_end()),
         extents: Layout::new(root.shape).extents_end(),
-        changes: Vec::new(),
+        changes: FxHashMap::default(),
         is_intact: true,
     };
     let frames = loader.read_image(device, root)?;
@@ -98,7 +98,7 @@ impl Loader {
                 self.is_intact &= self.take(item).is_some();
             }
         })?;
-        for changes in std::mem::take(&mut self.changes) {
+        for changes in std::mem::take(&mut self.changes).into_values().filter_map(Run::finish) {
             self.is_intact &= self.take_chunks(&changes).is_some();
         }
         self.is_intact &= frames.iter().map(Header::crc).fold(0, u64::wrapping_add) == digest;
@@ -108,7 +108,14 @@ impl Loader {
     /// Gives nothing if the item makes no sense.
     fn take(&mut self, item: ImageItem) -> Option<()> {
         match item {
-            ImageItem::ChangedChunks(bytes) => self.changes.push(bytes),
+            ImageItem::ChangedChunks(bytes) => {
+                let mut records = Records::new(&bytes);
+                for (key, body) in &mut records {
+                    let group = key.group(self.index.group_bits());
+                    self.changes.entry(group).or_default().push(key, body);
+                }
+                records.rest.is_empty().then_some(())?;
+            }
             ImageItem::SweptChunks(bytes) => self.take_chunks(&bytes)?,
             ImageItem::ChangedSums(Change { extent, seal, loose }) => {
                 (extent.0 < self.extents).then_some(())?;
@@ -138,7 +145,7 @@ impl Loader {
         for (key, body) in &mut records {
             let exists =
                 packed::unpack(body).filter(|_| body.len() < packed::MAX_BODY_BYTES)?.exists();
-            self.index.set_packed(key, exists.then_some(body));
+            self.index.set_packed(key, if exists { body } else { packed::REMOVED });
         }
         records.rest.is_empty().then_some(())
     }

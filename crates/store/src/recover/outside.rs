@@ -11,6 +11,7 @@ use bytes::Bytes;
 use super::salvage;
 use crate::claims::Grants;
 use crate::device::Device;
+use crate::dirty::Generation;
 use crate::layout::{Extent, Layout};
 use crate::record::{Record, payload_of};
 use crate::state::State;
@@ -48,7 +49,7 @@ pub fn check_patches(
     state: &State,
 ) -> io::Result<Vec<Record>> {
     let mut records = Vec::new();
-    for &key in state.dirty.newest_first().flat_map(|generation| generation.touched.keys()) {
+    for key in state.dirty.newest_first().flat_map(Generation::touched) {
         let log = state.logs.get(&key.group(state.index.group_bits()));
         if log.is_some_and(|log| log.state == CopyState::Complete) {
             continue;

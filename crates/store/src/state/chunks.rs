@@ -10,7 +10,8 @@ use super::State;
 use crate::claims::Holding;
 use crate::dirty::Block;
 use crate::extents::Release;
-use crate::index::{Chunk, Mapping};
+use crate::index::packed::{self, Body};
+use crate::index::{Chunk, Mapping, unpack};
 use crate::layout::Extent;
 
 /// Beyond this, a segment that is trimmed piecemeal keeps its extent until it is trimmed again.
@@ -76,7 +77,9 @@ impl State {
         version: impl FnOnce(Position) -> Position,
         edit: impl FnOnce(&mut Self, &mut Open),
     ) {
-        let before = self.index.get(key);
+        let body = Body::try_from(self.index.body(key).unwrap_or(packed::REMOVED));
+        let body = body.expect("a body is short");
+        let before = unpack(&body);
         let mut open = Open { key, chunk: Chunk { version: version(before.version), ..before } };
         if open.chunk.exists() {
             edit(self, &mut open);
@@ -87,8 +90,9 @@ impl State {
         } else {
             return;
         }
-        self.dirty.touch(key, &before);
-        self.index.set(key, &open.chunk);
+        let after = packed::pack(&open.chunk);
+        self.dirty.touch(key, &body, &after);
+        self.index.set_packed(key, &after);
     }
 
     /// The data is missing if it does not have to be written to the extent.

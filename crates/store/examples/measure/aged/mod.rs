@@ -36,7 +36,7 @@ pub struct Options {
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=16))]
     segments: u16,
     /// Poisson arrivals a second. The first rate only warms the store up.
-    #[arg(long, value_delimiter = ',', default_value = "4000,4000,40000")]
+    #[arg(long, value_delimiter = ',', default_value = "40000,4000,40000")]
     rates: Vec<f64>,
     /// At each rate.
     #[arg(long, default_value_t = 1_500_000)]
