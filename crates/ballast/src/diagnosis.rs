@@ -9,6 +9,8 @@ use utoipa::ToSchema;
 
 use crate::units::{count, show_seconds};
 
+/// A shorter lag is no news.
+const LONG_LAG_SECONDS: u64 = 2;
 const NEARLY_FULL_PERCENT: u64 = 85;
 const MOST_NAMES: usize = 5;
 
@@ -40,6 +42,7 @@ pub fn diagnose(status: &Status) -> Vec<Finding> {
         gateways,
         down,
         sidelined,
+        lagging,
         degraded,
         full,
         monitors,
@@ -122,7 +125,34 @@ fn one_copy(status: &Status) -> Option<Finding> {
     ))
 }
 
+/// Whether nothing is amiss but the lags of a moment, which every healthy fleet has all day.
+fn has_only_hiccups(status: &Status) -> bool {
+    let is_well = |node: &NodeStatus| match node.state {
+        NodeCondition::Up => true,
+        NodeCondition::Lagging => node.seconds_in_state < LONG_LAG_SECONDS,
+        NodeCondition::Sidelined | NodeCondition::Down => false,
+    };
+    status.groups.moving == 0
+        && status.nodes.iter().all(is_well)
+        && status.nodes.iter().any(|node| node.lagged_lately)
+}
+
+fn lagging(status: &Status) -> Option<Finding> {
+    let is_long = |node: &NodeStatus| {
+        node.state == NodeCondition::Lagging && node.seconds_in_state >= LONG_LAG_SECONDS
+    };
+    status.nodes.iter().find(|node| is_long(node))?;
+    Some(finding(
+        format!("Lagging: {}.", nodes_that_are(status, NodeCondition::Lagging)?),
+        "Tenants do not wait for it. It returns as soon as it keeps up, or is sidelined.",
+        "See why with `ballast node explain`.",
+    ))
+}
+
 fn degraded(status: &Status) -> Option<Finding> {
+    if has_only_hiccups(status) {
+        return None;
+    }
     let groups = status.groups.degraded.saturating_sub(status.groups.one_copy);
     Some(finding(
         format!("{} on two copies.", groups_are(groups)?),

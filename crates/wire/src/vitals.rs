@@ -37,4 +37,6 @@ pub struct ProbeAnswer {
     pub load: u32,
     /// Work has lately had to queue for its disk or its processor.
     pub is_saturated: bool,
+    /// How long its backups usually take to acknowledge an entry.
+    pub usual_ack: Duration,
 }

@@ -121,6 +121,11 @@ impl Waits {
         }
     }
 
+    /// The median wait, over all nodes.
+    pub fn usual(&self) -> Duration {
+        self.usual.0.unwrap_or_default()
+    }
+
     /// How long an answer may take, from a node that is no slower than most.
     pub fn patience(&self) -> Duration {
         self.usual.patience()

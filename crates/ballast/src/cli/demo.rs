@@ -1,4 +1,4 @@
-//! `ballast demo`: the same sick disk twice, first with isolation off and then with it on.
+//! `ballast demo`: the same hiccups and the same sick disk twice, first with isolation off and then with it on.
 
 use std::fs;
 use std::path::PathBuf;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use ballast_monitor::admin::Explanation;
 use ballast_verify::bench::{Experiment, Figures, Fleet, Layout, Outcome, Pace, Workload};
-use ballast_verify::cluster::{self, Cluster, Injector};
+use ballast_verify::cluster::{self, Action, Cluster, Injector};
 use ballast_verify::plot::{Axis, Plot, Series};
 use serde_json::json;
 
@@ -18,6 +18,7 @@ const NODES: usize = 9;
 const VOLUMES: usize = 16;
 const VOLUME_BYTES: u64 = 16 << 20;
 const SICK_NODE: &str = "node-3";
+const HICCUP: Duration = Duration::from_millis(100);
 const HEALTHY: Duration = Duration::from_secs(4);
 /// A bar is this many characters longer for each tenfold of latency.
 const BAR_PER_DECADE: f64 = 14.0;
@@ -27,8 +28,8 @@ pub struct Demo {
     /// Requests a second, 70% of them writes
     #[arg(long, default_value_t = 4000)]
     rate: u32,
-    /// How long the disk is slow, each time
-    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..))]
+    /// How long disks hiccup, and how long one is then slow, each time
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
     /// Where to draw the plot, as SVG
     #[arg(long, value_name = "FILE", default_value = "demo.svg")]
@@ -65,26 +66,41 @@ impl Demo {
     ) -> anyhow::Result<Outcome> {
         cluster.disk_fault(SICK_NODE, "heal")?;
         cluster.run(&format!("config set isolation {isolation}"))?;
-        let fault = format!("disk {SICK_NODE} slow 50 50 1").parse().map_err(anyhow::Error::msg)?;
+        let sickens = Duration::from_secs(self.seconds);
         let experiment = Experiment {
             workload: Workload { pace: Pace::Rate(self.rate.into()), ..Workload::default() },
             warm_up: Duration::from_secs(2),
             healthy: HEALTHY,
-            duration: Duration::from_secs(self.seconds),
-            steps: vec![(Duration::ZERO, fault)],
+            duration: sickens * 2,
+            steps: self.steps()?,
             until_clean: false,
         };
         say(&format!("\nIsolation {isolation}. The p99 of all tenants' requests, as it happens:"));
-        let mut was_sick = false;
+        let mut news = vec![
+            (sickens, format!("the disk of {SICK_NODE} turns 50 ms slow")),
+            (Duration::ZERO, "disks take turns to stall for a tenth of a second".into()),
+        ];
         let outcome = experiment.run(fleet, Some(cluster), |time, recent| {
-            if time > experiment.onset() + Duration::from_millis(100) && !was_sick {
-                say(&format!("         -- the disk of {SICK_NODE} turns 50 ms slow --"));
-                was_sick = true;
+            if let Some((_, text)) = news.pop_if(|(at, _)| time > experiment.onset() + *at + HICCUP)
+            {
+                say(&format!("         -- {text} --"));
             }
             say(&live_line(time, &recent));
         })?;
         ensure!(outcome.report.tally.failures() == 0, "{}", outcome.report.complaints.join("; "));
         Ok(outcome)
+    }
+
+    /// A hiccup of another disk in each second, and then the sickness.
+    fn steps(&self) -> anyhow::Result<Vec<(Duration, Action)>> {
+        let mut steps = Vec::new();
+        for (second, node) in (0..self.seconds).map(Duration::from_secs).zip((0..NODES).cycle()) {
+            steps.push((second, format!("disk node-{node} stall")));
+            steps.push((second + HICCUP, format!("disk node-{node} heal")));
+        }
+        steps.push((Duration::from_secs(self.seconds), format!("disk {SICK_NODE} slow 50 50 1")));
+        let parse = |(at, words): (_, String)| Ok((at, words.parse().map_err(anyhow::Error::msg)?));
+        steps.into_iter().map(parse).collect()
     }
 
     fn draw(&self, off: &Outcome, on: &Outcome) -> Plot {
@@ -95,14 +111,11 @@ impl Demo {
             let points = points.filter(|(time, _)| *time >= -HEALTHY.as_secs_f64()).collect();
             Series { label: label.into(), points }
         };
-        let title = format!(
-            "One disk of {NODES} turns 50 ms slow: tenants' p99 at {} requests a second",
-            self.rate
-        );
+        let title = format!("Tenants' p99 on {NODES} disks, at {} requests a second", self.rate);
         Plot {
             series: vec![series("isolation off", off), series("isolation on", on)],
-            x: Axis::linear("seconds since the disk turned slow"),
-            marks: vec![(0.0, String::new())],
+            x: Axis::linear("seconds since the first hiccup"),
+            marks: vec![(0.0, "hiccups".into()), (self.seconds as f64, "a slow disk".into())],
             ..Plot::latency_over_time(&title)
         }
     }

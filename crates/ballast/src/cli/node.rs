@@ -173,10 +173,11 @@ fn list(nodes: &[NodeStatus]) -> String {
             node.acting.to_string(),
             show_size(node.used_bytes),
             show_size(node.capacity_bytes),
+            node.times_lagging.to_string(),
             node.times_sidelined.to_string(),
         ]
     };
-    let header = ["NAME", "STATE", "HOST", "RACK", "GROUPS", "USED", "SIZE", "SIDELINED"];
+    let header = ["NAME", "STATE", "HOST", "RACK", "GROUPS", "USED", "SIZE", "LAGS", "SIDELINED"];
     table(header, nodes.iter().map(row))
 }
 
@@ -190,6 +191,7 @@ pub fn explain(explanation: &Explanation) -> String {
         ("reason", node.reason.clone().unwrap_or("none".into())),
         ("outlook", outlook(explanation)),
         ("accused by", if accusers.is_empty() { "nobody".into() } else { accusers.join(", ") }),
+        ("lagged", count(node.times_lagging as usize, "time")),
         ("sidelined", count(node.times_sidelined as usize, "time")),
     ]);
     let row = |(who, disk): (&str, &DiskFigures)| {

@@ -9,7 +9,6 @@ use super::Options;
 use super::output::{fields, word};
 use super::wait::{self, Progress};
 use crate::api::{Client, Report, ScrubRound};
-use crate::diagnosis::Finding;
 use crate::output::Reader;
 use crate::units::{count, show_seconds, show_size};
 
@@ -19,12 +18,18 @@ pub fn status(options: &Options, wait: bool) -> anyhow::Result<()> {
         wait::until_clean(&client)?;
     }
     let report: Report = client.get(&["status"])?;
-    options.show(&report, |report| verdict(&report.findings) + "\n" + &summary(&report.status))
+    options.show(&report, |report| verdict(report) + "\n" + &summary(&report.status))
 }
 
-fn verdict(findings: &[Finding]) -> String {
+fn verdict(Report { findings, status, .. }: &Report) -> String {
     let Some(worst) = findings.first() else {
-        return "Healthy: all data is served, and has three copies.\n".into();
+        return match status.groups.degraded {
+            0 => "Healthy: all data is served, and has three copies.\n".into(),
+            _ => {
+                "Healthy: all data is served. Some has two copies while a node lags for a moment.\n"
+                    .into()
+            }
+        };
     };
     let headline = if worst.urgent { "Needs attention now." } else { "Serving, but not whole." };
     findings.iter().fold(format!("{headline}\n"), |mut text, finding| {

@@ -103,6 +103,7 @@ fn node_table(nodes: &[NodeStatus], most: usize) -> String {
         [
             node.name.clone(),
             word(node.state),
+            node.times_lagging.to_string(),
             node.rack.clone(),
             disk.operations_per_second.to_string(),
             a,
@@ -112,8 +113,18 @@ fn node_table(nodes: &[NodeStatus], most: usize) -> String {
             show_size(node.used_bytes),
         ]
     };
-    let header =
-        ["NODE", "STATE", "RACK", "DISK OPS/s", "READ p50", "p99", "WRITE p50", "p99", "USED"];
+    let header = [
+        "NODE",
+        "STATE",
+        "LAGS",
+        "RACK",
+        "DISK OPS/s",
+        "READ p50",
+        "p99",
+        "WRITE p50",
+        "p99",
+        "USED",
+    ];
     table(header, nodes.into_iter().take(most).map(row))
 }
 

@@ -37,14 +37,14 @@ const volumeTable = volumes => table(['Volume', 'Requests/s', 'p50', 'p99'], vol
 ]), 'No volume is busy.');
 
 function health({findings, nodes, groups, volumes, used_bytes, capacity_bytes}, now) {
-  const [kind, title] = !findings.length ? ['good', 'Healthy: all data is served, and has three copies']
+  const [kind, title] = !findings.length ? ['good', `Healthy: all data is served${groups.degraded ? ', while a node lags for a moment' : ', and has three copies'}`]
     : findings[0].urgent ? ['bad', 'Needs attention now'] : ['warn', 'Serving, but not whole'];
   return card(kind, title,
     findings.map(it => html('p', {}, it.what, ' ', html('span', {class: 'soft'}, withCode(`${it.effect} ${it.advice}`)))),
     figures([
       ['requests a second', number(now?.operations_per_second ?? 0)],
       ['tenants’ p99', latency(now?.p99_us)],
-      ['nodes up', `${number(nodes.filter(node => node.state === 'up').length)} of ${number(nodes.length)}`],
+      ['nodes up', `${number(nodes.filter(node => ['up', 'lagging'].includes(node.state)).length)} of ${number(nodes.length)}`],
       ['groups clean', `${number(groups.clean)} of ${number(groups.total)}`],
       ['volumes', number(volumes)],
       ['used', `${size(used_bytes)} of ${size(capacity_bytes)}`],
@@ -83,7 +83,7 @@ async function node(name) {
   const row = (label, field) => [label, latency(node.disk[field]), latency(peers[field])];
   const history = remember({peers: peers.write_p99_us, write: node.disk.write_p99_us, read: node.disk.read_p99_us});
   return [
-    card({up: 'good', sidelined: 'warn', down: 'bad'}[node.state],
+    card({up: 'good', lagging: 'good', sidelined: 'warn', down: 'bad'}[node.state],
       `${name}: ${node.state} for ${duration(node.seconds_in_state)}${node.draining ? ', draining' : ''}`,
       node.reason && html('p', {}, `Why: ${node.reason}.`),
       accusers.length > 0 && html('p', {}, `Accused by ${accusers.map(it => it.name).join(', ')}.`),
@@ -91,7 +91,8 @@ async function node(name) {
       soft(`On ${node.host} in ${node.rack}, at ${node.address}.`),
       figures([
         ['groups acting', node.acting], ['as primary', node.primaries], ['at home here', node.homes],
-        ['used', `${size(node.used_bytes)} of ${size(node.capacity_bytes)}`], ['times sidelined', node.times_sidelined],
+        ['used', `${size(node.used_bytes)} of ${size(node.capacity_bytes)}`],
+        ['times lagging', node.times_lagging], ['times sidelined', node.times_sidelined],
       ])),
     card('wide', 'Disk p99, since this page was opened', chart(history, {peers: 'peers', write: 'write', read: 'read'}, marked(own))),
     card('third', 'Beside its peers', table(['', 'This disk', 'Median peer'], [

@@ -59,7 +59,7 @@ export function heatMap(nodes) {
         html('div', {class: 'cells'}, members.map(cell))))),
     html('div', {class: 'legend'},
       SHADES.map((times, shade) => key(`heat${shade}`, `to ${latency(Math.round(times * usual))}`)),
-      key(`heat${SHADES.length}`, 'slower'), key('sidelined', 'sidelined'), key('down', 'down')),
+      key(`heat${SHADES.length}`, 'slower'), key('lagging', 'lagging'), key('sidelined', 'sidelined'), key('down', 'down')),
   ];
 }
 

@@ -100,6 +100,8 @@ pub struct NodeStatus {
     pub times_sidelined: u32,
     /// How often it has been left out for a moment. Healthy nodes have such moments too.
     pub times_lagging: u32,
+    /// It lags, or did so within the last few seconds.
+    pub lagged_lately: bool,
     pub id: u32,
     pub host: String,
     pub rack: String,

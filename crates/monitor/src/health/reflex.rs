@@ -24,6 +24,8 @@ const FLOOR: Duration = Duration::from_micros(1500);
 const NEEDLESS_LAG: Duration = Duration::from_millis(10);
 const NEEDLESS_BUDGET: Duration = Duration::from_millis(3);
 const NEEDLESS_MEMORY: Duration = Duration::from_secs(10);
+/// About what a drop and a return cost tenants, so a stall that ends sooner was not worth one.
+const DROP: Duration = Duration::from_millis(3);
 /// No healthy model of disk is more than so many times slower than the median. A past that is
 /// worse than that is of a disk that was sick from its first day.
 const SLOWEST_KIND: u32 = 6;
@@ -46,6 +48,8 @@ pub struct Norms {
     past: Duration,
     /// How much longer than its past the latest probe took.
     excess: Duration,
+    /// How long real entries take to be acknowledged.
+    ack: Duration,
     load: u32,
     routine: Duration,
 }
@@ -59,6 +63,7 @@ impl Norms {
             floor: floor(nodes.map(|node| node.needless_lags), count),
             past: median(timed.clone().map(|(_, past)| past)),
             excess: median(timed.clone().map(|(node, past)| node.took.saturating_sub(past))),
+            ack: median(timed.clone().map(|(node, _)| node.usual_ack)),
             load: median(timed.map(|(node, _)| node.load)),
             routine: (took * ROUTINE_SHARE.max(count.saturating_mul(4)))
                 .clamp(ROUTINE.0, ROUTINE.1),
@@ -93,6 +98,7 @@ pub struct Reflex {
     took: Duration,
     load: u32,
     is_saturated: bool,
+    usual_ack: Duration,
     /// The longest that two probes in a row have lately taken. One alone may have met a stall.
     recent: Duration,
     /// Its load when it was last not saturated.
@@ -192,11 +198,12 @@ impl Reflex {
         let step = (now - std::mem::replace(&mut self.answered, now)).min(CLOSE_WATCH);
         self.recent = (self.recent * 3 / 4).max(took.min(self.took).min(MAX_LEEWAY));
         (self.took, self.load, self.is_saturated) = (took, answer.load, answer.is_saturated);
+        self.usual_ack = answer.usual_ack.min(NEEDLESS_MEMORY);
         if !answer.is_saturated {
             self.calm_load = answer.load;
         }
         if let Some(since) = self.stuck.filter(|since| now - took <= *since) {
-            if (now - since) * 2 < took {
+            if now - since < (took / 2).max(DROP) {
                 self.needless_lags += NEEDLESS_LAG;
             }
             return;
@@ -235,7 +242,9 @@ impl Reflex {
     }
 
     fn stuck_after(&self, control: Duration, norms: &Norms) -> Duration {
-        norms.floor + self.expected(control, norms) * 3 + self.leeway(norms)
+        // Where every write queues, a stall must stand out from that too.
+        let queueing = norms.ack.saturating_sub(norms.past) * 4;
+        norms.floor + self.expected(control, norms) * 3 + self.leeway(norms) + queueing
     }
 
     fn late_after(&self, control: Duration, norms: &Norms) -> Duration {

@@ -164,7 +164,13 @@ impl Groups {
             counts.clean += u32::from(takes_writes && at_home);
             counts.degraded += u32::from(live < ballast_map::COPIES);
             counts.one_copy += u32::from(live == 1);
-            counts.stalled += u32::from(!takes_writes);
+            // A drop or a return takes milliseconds, but the news that it is over may be batched.
+            let is_changing = live == group.acting.len()
+                && self.heard_of(id, group).is_none()
+                && group
+                    .nodes()
+                    .any(|node| state.nodes.get(&node).is_some_and(|it| it.lagged_lately));
+            counts.stalled += u32::from(!takes_writes && !is_changing);
             counts.moving += u32::from(live > 0 && self.copiers(state, id, group) > 0);
         }
         counts

@@ -94,6 +94,7 @@ impl Leader {
             draining: node.draining,
             times_sidelined: node.times_sidelined,
             times_lagging: node.times_lagging,
+            lagged_lately: node.lagged_lately,
             id: id.0,
             host: node.host.clone(),
             rack: node.rack.clone(),

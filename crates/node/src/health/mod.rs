@@ -135,7 +135,8 @@ pub(crate) fn advance(cx: &mut Context, groups: &Groups) {
     let reports = [health.acks.poll_report(now, map), health.own.poll_report(now, map)];
     if let Some(number) = health.probe.poll_done(&cx.store) {
         let (load, is_saturated) = health.load.read(now, health.disk.work);
-        cx.tell_monitor(FromNode::DiskProbed(ProbeAnswer { number, load, is_saturated }));
+        let answer = ProbeAnswer { number, load, is_saturated, usual_ack: health.acks.usual() };
+        cx.tell_monitor(FromNode::DiskProbed(answer));
     }
     for delays in reports.into_iter().flatten() {
         cx.tell_monitor(FromNode::Delays(delays));
