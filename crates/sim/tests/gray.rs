@@ -7,7 +7,7 @@ use std::time::Duration;
 use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{EventKind, NodeOrder};
 use ballast_sim::gray::{Hardware, Outcome, SHAPES, Ward};
-use ballast_sim::load::Profile;
+use ballast_sim::load::{Profile, Samples};
 use ballast_sim::world::{Ailment, Port, gateway, millis, seconds};
 use rayon::prelude::*;
 
@@ -28,13 +28,22 @@ fn time_until(ward: &mut Ward, sidelined: bool, patience: Duration) -> Duration 
 }
 
 /// Runs the load until no write waits for the patient. It must then be sidelined too, and only it.
+/// Meanwhile it may return, but tenants must be as well off as if it could not.
 fn is_dropped_within(ward: &mut Ward, patience: Duration) {
     let start = ward.cluster.now();
     while !ward.is_dropped(ward.patient) {
         assert!(ward.cluster.now() - start < patience, "not dropped from {:?}", ward.hardware);
         ward.run(millis(5), |_, _| {});
     }
-    time_until(ward, true, seconds(20));
+    ward.run(patience.saturating_sub(ward.cluster.now() - start).max(millis(130)), |_, _| {});
+    let mut meanwhile = Samples::default();
+    while !ward.is_sidelined(ward.patient) {
+        assert!(ward.cluster.now() - start < seconds(20), "not sidelined on {:?}", ward.hardware);
+        meanwhile.0.extend(ward.run(millis(10), |_, _| {}).0);
+    }
+    let afterwards = ward.run(seconds(3), |_, _| {});
+    let [meanwhile, afterwards] = [meanwhile, afterwards].map(|it| it.quantile(0.99));
+    assert!(meanwhile < afterwards.mul_f64(1.5), "p99 was {meanwhile:?} on {:?}", ward.hardware);
     assert_eq!(ward.verdicts().len(), 1);
 }
 
@@ -143,7 +152,7 @@ fn nor_are_their_disks_but_one_that_is_slow_among_them_is_found() {
     assert_eq!(ward.verdicts(), []);
     ward.patient = nodes[4];
     ward.sicken(SLOW);
-    time_until(&mut ward, true, seconds(3));
+    is_dropped_within(&mut ward, seconds(1));
 }
 
 #[test]

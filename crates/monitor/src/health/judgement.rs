@@ -15,6 +15,8 @@ const LIMIT: Duration = Duration::from_secs(2);
 const MEMORY: Duration = Duration::from_secs(60);
 /// Each lag counts for at least this long, since tenants feel its beginning.
 const SHORTEST_LAG: Duration = Duration::from_millis(200);
+/// A node that is down for less was only slow to answer.
+const SHORTEST_ABSENCE: Duration = Duration::from_millis(500);
 /// A busy node's lagging counts for so many times less. Lagging sheds load, so load cannot account
 /// for it without end.
 const BUSY_DISCOUNT: u32 = 16;
@@ -48,15 +50,9 @@ struct Lag {
     length: Duration,
     /// It has had one, and so counts only for `length`.
     was_excused: bool,
-    absence: Absence,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Absence {
-    #[default]
-    NotYet,
-    Now,
-    Over,
+    /// How long it has been down or cut off, until it returns; and whether it has before.
+    absence: Duration,
+    has_been_absent: bool,
 }
 
 /// How a node has spent the time since it was last looked at.
@@ -71,8 +67,12 @@ pub enum Circumstance {
 }
 
 impl Lag {
-    const EXCUSED: Self =
-        Self { length: Duration::ZERO, was_excused: true, absence: Absence::NotYet };
+    const EXCUSED: Self = Self {
+        length: Duration::ZERO,
+        was_excused: true,
+        absence: Duration::ZERO,
+        has_been_absent: false,
+    };
 }
 
 impl Conduct {
@@ -84,24 +84,26 @@ impl Conduct {
         }
     }
 
-    /// A crash, a pause or a cut is not slowness. But a node that returns, never keeps up, and goes
-    /// again is not absent: it is that slow.
+    /// A crash, a pause or a cut is not slowness. But a node that is back at once, or that returns,
+    /// never keeps up, and goes again, was not absent: it is that slow.
     pub fn count(&mut self, elapsed: Duration, circumstance: Circumstance) {
-        if matches!(circumstance, Circumstance::Busy | Circumstance::Absent) {
-            self.excuse();
-        }
         let Some(lag) = &mut self.present else { return };
-        match (circumstance, lag.absence) {
-            (Circumstance::Absent, Absence::Over) => lag.length += elapsed,
-            (Circumstance::Absent, _) => lag.absence = Absence::Now,
-            (_, Absence::Now) => lag.absence = Absence::Over,
-            (Circumstance::Unheard, _) => {}
-            (Circumstance::Busy, _) => lag.length += elapsed / BUSY_DISCOUNT,
-            (Circumstance::Plain, _) => lag.length += elapsed,
+        match circumstance {
+            Circumstance::Absent if !lag.has_been_absent => lag.absence += elapsed,
+            Circumstance::Unheard => {}
+            Circumstance::Busy => lag.length += elapsed / BUSY_DISCOUNT,
+            Circumstance::Plain | Circumstance::Absent => lag.length += elapsed,
+        }
+        if lag.absence >= SHORTEST_ABSENCE {
+            *lag = Lag { absence: lag.absence, ..Lag::EXCUSED };
+            lag.has_been_absent = circumstance != Circumstance::Absent;
+        }
+        if circumstance != Circumstance::Absent {
+            lag.absence = Duration::ZERO;
         }
     }
 
-    /// The present lag has another cause than slowness. It takes a moment to find that, so the first
+    /// Load or a restart accounts for the present lag. It takes a moment to find that, so the first
     /// excuse also covers the time before it.
     pub fn excuse(&mut self) {
         if let Some(lag) = self.present.as_mut().filter(|lag| !lag.was_excused) {

@@ -236,7 +236,9 @@ impl Health {
             record.reflex.fade(elapsed);
             record.account.fade(elapsed);
             record.conduct.fade(elapsed);
-            let circumstance = if !node.state().is_alive() || cut_off.contains(&id) {
+            // One that is stuck for the monitor too has more wrong with it than a cut.
+            let is_cut_off = cut_off.contains(&id) && !record.reflex.is_stuck();
+            let circumstance = if !node.state().is_alive() || is_cut_off {
                 Circumstance::Absent
             } else if now - record.heard >= UNHEARD {
                 Circumstance::Unheard

@@ -237,7 +237,11 @@ impl Liveness {
             let news = watch.news(now, record, || acting.contains(&node));
             commands.extend(news.map(|command| world.about(node, command)));
             if record.state().is_alive() {
-                let strain = || self.strain.at(Place::of(world.state, Peer::Node(node)));
+                // A sidelined node is known to be slow, and nobody waits for it.
+                let strain = || match record.sideline {
+                    Some(_) => PATIENCE.1,
+                    None => self.strain.at(Place::of(world.state, Peer::Node(node))),
+                };
                 let cause = watch.cause_of_death(now, &climate);
                 let cause = cause.filter(|_| !watch.may_be_swamped(now, strain()));
                 doomed.extend(cause.map(|cause| (node, cause)));
