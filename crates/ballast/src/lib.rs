@@ -7,6 +7,7 @@
 )]
 
 pub mod api;
+mod backup;
 pub mod cli;
 mod cluster_dir;
 pub mod config;

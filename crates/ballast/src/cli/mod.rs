@@ -22,6 +22,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use ballast_runtime::trust::Credential;
 
+pub(crate) use self::snapshot::SnapshotName;
+pub(crate) use self::volume::patiently;
 use crate::api::Client;
 use crate::cluster_dir::ClusterDir;
 use crate::daemon::Daemon;
@@ -101,7 +103,7 @@ enum Command {
     /// Make, change and inspect volumes
     #[command(subcommand)]
     Volume(volume::Volume),
-    /// Take, list, compare, roll back to and delete snapshots
+    /// Take, compare, back up, roll back to and delete snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
     /// Serve volumes to this machine's VMs over vhost-user-blk

@@ -1,17 +1,23 @@
 //! `ballast snapshot`.
 
 use std::fmt;
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, IsTerminal, Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use ballast_monitor::admin::{Diff, Extent, SnapshotOrder, SnapshotSummary};
+use ballast_verify::cluster::Cluster;
 
-use super::Options;
 use super::output::{confirm, table};
 use super::volume::{patiently, yes_or_no};
+use super::{Options, wait};
 use crate::api::{Client, ClientError};
-use crate::units::show_size;
+use crate::backup::{self, Format};
+use crate::output::note;
+use crate::units::{parse_size, show_size};
 
 #[derive(clap::Subcommand)]
 pub enum Snapshot {
@@ -29,6 +35,10 @@ pub enum Snapshot {
         #[arg(value_name = "VOLUME@NEW")]
         new: SnapshotName,
     },
+    /// Write a snapshot, or what has changed since an earlier one, to a checksummed stream
+    Export(Export),
+    /// Make a volume, or bring one forward, from a stream of ours, one of Ceph's, or a raw image
+    Import(Import),
     /// Make a closed volume read as its snapshot again; later snapshots stay
     Rollback {
         #[arg(value_name = "VOLUME@NAME")]
@@ -45,6 +55,44 @@ pub enum Snapshot {
         #[arg(long)]
         yes: bool,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Export {
+    #[arg(value_name = "VOLUME@NAME")]
+    snapshot: SnapshotName,
+    /// Where to write it, or - for standard output
+    file: PathBuf,
+    /// Only what has changed since this snapshot
+    #[arg(long, value_name = "VOLUME@OLD")]
+    from: Option<SnapshotName>,
+    #[command(flatten)]
+    gateway: Gateway,
+}
+
+#[derive(clap::Args)]
+pub struct Import {
+    /// What `snapshot export`, `rbd export` or `rbd export-diff` wrote, or - for standard input
+    file: PathBuf,
+    /// With a NAME, the snapshot that ends the import is called that, whatever the stream says
+    #[arg(value_name = "VOLUME[@NAME]")]
+    target: String,
+    /// The file is the bytes of a disk, as in a raw image or a plain `rbd export`
+    #[arg(long)]
+    raw: bool,
+    /// The size of a raw image that comes through a pipe
+    #[arg(long, requires = "raw", value_parser = parse_size)]
+    size: Option<u64>,
+    #[command(flatten)]
+    gateway: Gateway,
+}
+
+#[derive(clap::Args)]
+struct Gateway {
+    /// Move the data through this gateway: nbd://HOST:PORT, or nbd+unix://?socket=PATH
+    /// [default: the first that `ballast up` runs]
+    #[arg(long, value_name = "URI")]
+    gateway: Option<String>,
 }
 
 /// `VOLUME@NAME`.
@@ -101,6 +149,8 @@ impl Snapshot {
                 options.show::<Vec<_>>(&client.get(&["snapshots", &volume])?, |all| list(all))
             }
             Self::Diff { old, new } => options.show(&new.diff(&client, &old)?, |all| extents(all)),
+            Self::Export(export) => export.run(options, &client),
+            Self::Import(import) => import.run(options, &client),
             Self::Rollback { snapshot, yes } => {
                 let volume = &snapshot.volume;
                 let risk = format!("What {volume} holds now is lost, unless a snapshot has it.");
@@ -115,6 +165,78 @@ impl Snapshot {
                     .done(format!("{snapshot} is deleted. Its space is freed in the background."))
             }
         }
+    }
+}
+
+impl Gateway {
+    fn uri(&self, options: &Options) -> anyhow::Result<String> {
+        let local = || {
+            let cluster = Cluster::attach(&std::env::current_exe().ok()?, options.cluster().ok()?);
+            cluster.ok()?.gateways().into_iter().next()
+        };
+        self.gateway.clone().or_else(local).context("which gateway? Pass --gateway nbd://HOST:PORT")
+    }
+}
+
+impl Export {
+    fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
+        let (gateway, bar, Self { snapshot, file, .. }) =
+            (self.gateway.uri(options)?, wait::bar()?, self);
+        let export = |output: &mut dyn io::Write| {
+            let (from, output) = (self.from.as_ref(), BufWriter::new(output));
+            let bytes = backup::export((client, &gateway), snapshot, from, output, &bar);
+            bar.finish_and_clear();
+            bytes.map(|bytes| format!("Exported {snapshot}, with {} of data.", show_size(bytes)))
+        };
+        if file == Path::new("-") {
+            ensure!(!io::stdout().is_terminal(), "a stream is not for a terminal; name a file");
+            return export(&mut io::stdout().lock()).map(note);
+        }
+        // The name is given only to a stream that is whole, and durable.
+        let cannot = || format!("cannot write {}", file.display());
+        ensure!(!file.exists(), "{} already exists", file.display());
+        let folder = std::path::absolute(file)?.parent().with_context(cannot)?.to_owned();
+        let mut draft = tempfile::NamedTempFile::new_in(&folder).with_context(cannot)?;
+        let outcome = export(&mut draft)?;
+        draft.as_file().sync_all().with_context(cannot)?;
+        draft.persist_noclobber(file).with_context(cannot)?;
+        File::open(folder).and_then(|folder| folder.sync_all()).with_context(cannot)?;
+        options.done(outcome)
+    }
+}
+
+impl Import {
+    fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
+        let (input, length) = self.open()?;
+        let format = match self.size.or(length) {
+            _ if !self.raw => Format::Stream,
+            Some(size) => Format::Raw(size),
+            None => anyhow::bail!("how large is the image? Pass --size"),
+        };
+        let target = self
+            .target
+            .split_once('@')
+            .map_or((&*self.target, None), |(it, name)| (it, Some(name)));
+        let (gateway, bar) =
+            (self.gateway.uri(options)?, wait::transfer_bar(self.size.or(length))?);
+        let input = BufReader::new(bar.wrap_read(input));
+        let taken = backup::import((client, &gateway), target, input, format);
+        bar.finish_and_clear();
+        options.done(match &taken?[..] {
+            [] => format!("Imported {}.", target.0),
+            taken => format!("Imported {}.", taken.join(", ")),
+        })
+    }
+
+    /// With its length, unless it is a pipe.
+    fn open(&self) -> anyhow::Result<(Box<dyn Read>, Option<u64>)> {
+        if self.file == Path::new("-") {
+            return Ok((Box::new(io::stdin().lock()), None));
+        }
+        let cannot = || format!("cannot read {}", self.file.display());
+        let mut file = File::open(&self.file).with_context(cannot)?;
+        let length = file.seek(SeekFrom::End(0)).and_then(|end| file.rewind().map(|()| end)).ok();
+        Ok((Box::new(file), length))
     }
 }
 

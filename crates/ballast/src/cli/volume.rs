@@ -178,7 +178,7 @@ impl Volume {
 }
 
 /// A gateway takes a moment to detach a volume whose last client has just left.
-pub fn patiently(order: impl Fn() -> Result<(), ClientError>) -> Result<(), ClientError> {
+pub fn patiently<T>(order: impl Fn() -> Result<T, ClientError>) -> Result<T, ClientError> {
     let deadline = Instant::now() + Duration::from_secs(2);
     loop {
         match order() {

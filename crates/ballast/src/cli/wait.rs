@@ -24,6 +24,13 @@ pub fn bar() -> anyhow::Result<ProgressBar> {
     Ok(ProgressBar::new(1).with_style(style))
 }
 
+/// For so many bytes, if that is known.
+pub fn transfer_bar(bytes: Option<u64>) -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{bytes} at {bytes_per_sec}")?;
+    let Some(bytes) = bytes else { return Ok(ProgressBar::no_length().with_style(style)) };
+    bar().inspect(|bar| bar.set_length(bytes))
+}
+
 /// Follows the flattening of a clone to its end, or to an obstacle.
 pub fn until_flat(client: &Client, name: &str) -> anyhow::Result<()> {
     let bar = bar()?;

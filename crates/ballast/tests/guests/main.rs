@@ -13,6 +13,7 @@ mod late;
 mod qemu;
 mod raw;
 mod reconnect;
+mod snapshots;
 mod tls;
 mod vhost;
 

@@ -186,3 +186,34 @@ fn a_guest_on_vhost_user_blk_migrates_live_to_another_gateway() {
     target.run(AWAIT_PROGRESS);
     target.stop_and_reboot_and_check();
 }
+
+#[test]
+fn a_guest_on_a_clone_is_snapshotted_as_it_writes_and_each_file_system_is_clean() {
+    let cluster = cluster();
+    sh(&cluster, &format!("mke2fs -q -t ext4 -d {GUEST}/root image 128M"));
+    let image = cluster.scratch("image");
+    cluster.run(&format!("snapshot import {} image@base --raw", image.display())).unwrap();
+    cluster.run("volume clone image@base disk").unwrap();
+    let socket = cluster.run("vhost add disk").unwrap();
+    let mut machine = Machine::boot(&cluster, &vhost_device(socket.trim()));
+    machine.run("mount /dev/vda /mnt && /mnt/bin/busybox cmp /mnt/bin/busybox /bin/busybox");
+    machine.run(WRITE_FILES);
+    for number in 0..4 {
+        machine.run(AWAIT_PROGRESS);
+        cluster.run(&format!("snapshot create disk@{number}")).unwrap();
+        if number == 1 {
+            cluster.kill(&cluster.acting("disk", 0).unwrap()[0]).unwrap();
+            cluster.run("volume flatten disk").unwrap();
+        }
+    }
+    machine.stop_and_reboot_and_check();
+    for number in 0..4 {
+        let copy =
+            format!("rm -f copy; nbdcopy {} copy", cluster.uri(0, &format!("disk@{number}")));
+        let state = sh(
+            &cluster,
+            &format!("{copy}; dumpe2fs -h copy; e2fsck -p -E journal_only copy; e2fsck -fn copy"),
+        );
+        assert!(state.contains("needs_recovery"), "{state}");
+    }
+}

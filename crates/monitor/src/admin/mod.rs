@@ -163,6 +163,9 @@ pub struct Enrolled {
     pub serial: u64,
 }
 
+/// As the older snapshot of a [`Query::Diff`], it stands for a volume that has never been written.
+pub const NO_SNAPSHOT: &str = "-";
+
 /// The name in the admin credential that a cluster is made with.
 pub const FIRST_ADMIN: &str = "admin";
 

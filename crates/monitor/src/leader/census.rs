@@ -10,7 +10,7 @@ use ballast_wire::control::ToNode;
 use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusAnswer, CensusTopic};
 
 use super::World;
-use crate::admin::{Diff, Error, Extent, Key, Query, Reply, Usage, VolumeUsage};
+use crate::admin::{Diff, Error, Extent, Key, NO_SNAPSHOT, Query, Reply, Usage, VolumeUsage};
 use crate::state::State;
 
 const ASK_AGAIN: Duration = Duration::from_millis(300);
@@ -126,17 +126,17 @@ impl Censuses {
 fn topic_of(state: &State, query: &Query) -> Result<(VolumeId, CensusTopic), Error> {
     match query {
         Query::Diff { volume, old, new, from } => {
-            let ((id, _, old), (.., new)) =
-                (state.find_snapshot(volume, old)?, state.find_snapshot(volume, new)?);
+            let (id, _, new) = state.find_snapshot(volume, new)?;
+            let layers = match old.as_str() {
+                NO_SNAPSHOT => new.layers.clone(),
+                old => state.find_snapshot(volume, old)?.2.layers.differing(&new.layers),
+            };
             if *from >= new.size || !from.is_multiple_of(CHUNK_SIZE) {
                 return Err(Error::Invalid("a page begins at zero, or where the last said".into()));
             }
             let (first, end) = (ChunkKey::at(id, *from), ChunkKey::at(id, new.size - 1));
             let (first, last) = (first.index, end.index.min(first.index + PAGE_CHUNKS - 1));
-            Ok((
-                id,
-                CensusTopic::Changes { layers: old.layers.differing(&new.layers), first, last },
-            ))
+            Ok((id, CensusTopic::Changes { layers, first, last }))
         }
         Query::Usage { volume } => Ok((state.catalogue.find(volume)?.0, CensusTopic::Usage)),
         _ => unreachable!("no other query needs a census"),

@@ -12,6 +12,7 @@ mod mix;
 mod monitors;
 mod nodes;
 mod rot;
+mod snapshots;
 mod stale;
 mod trial;
 mod upkeep;
@@ -128,7 +129,10 @@ impl Scenario {
 
     pub fn all() -> impl Iterator<Item = &'static Self> {
         let families = [nodes::ALL, links::ALL, disks::ALL, stale::ALL, rot::ALL, monitors::ALL];
-        families.into_iter().chain([absence::ALL, gateways::ALL, upkeep::ALL, mix::ALL]).flatten()
+        families
+            .into_iter()
+            .chain([absence::ALL, gateways::ALL, upkeep::ALL, snapshots::ALL, mix::ALL])
+            .flatten()
     }
 
     /// How many this machine can play side by side: each keeps up to four cores busy.

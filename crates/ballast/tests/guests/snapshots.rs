@@ -1,0 +1,205 @@
+//! Snapshots, clones and backups, from the command line and through QEMU's tools.
+
+use std::fs;
+
+use ballast_verify::cluster::{Cluster, Options};
+use serde_json::{Value, json};
+
+use crate::{MIB, assert_replicas_agree, command, eventually, noise, options, refused, sh, start};
+
+const CEPH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/ceph.sh");
+
+/// Does the same to an export and to the file that stands for it.
+fn change(cluster: &Cluster, export: &str, file: &str, commands: &[&str]) {
+    let commands: String = commands.iter().map(|it| format!("-c '{it}' ")).collect();
+    for target in [&cluster.uri(0, export), file] {
+        let printed = sh(cluster, &format!("qemu-io -f raw -d unmap {commands} {target}"));
+        assert!(!printed.contains("failed"), "{printed}");
+    }
+}
+
+#[track_caller]
+fn assert_reads_as(cluster: &Cluster, export: &str, file: &str) {
+    sh(cluster, &format!("nbdcopy {} - | cmp - {file}", cluster.uri(0, export)));
+}
+
+/// Runs a command in the scratch folder.
+fn here(cluster: &Cluster, line: &str) -> std::process::Command {
+    let mut command = cluster.command(line);
+    command.current_dir(cluster.scratch(""));
+    command
+}
+
+#[track_caller]
+fn run(cluster: &Cluster, line: &str) {
+    ballast_verify::cluster::output_of(&mut here(cluster, line)).unwrap();
+}
+
+/// `disk@1` and `disk@2`, which read as the files `1` and `2`.
+fn two_snapshots(cluster: &Cluster) {
+    let mut image = noise(1, 12 * MIB);
+    image.resize(32 * MIB as usize, 0);
+    fs::write(cluster.scratch("1"), image).unwrap();
+    run(cluster, "snapshot import 1 disk@1 --raw");
+    sh(cluster, "cp 1 2");
+    change(
+        cluster,
+        "disk",
+        "2",
+        &["write -P 5 1000 3000", "write -z -u 4M 4M", "write -P 6 20M 4k"],
+    );
+    run(cluster, "snapshot create disk@2");
+}
+
+fn used_bytes(cluster: &Cluster) -> u64 {
+    cluster.json::<Value>("status").unwrap()["used_bytes"].as_u64().unwrap()
+}
+
+#[test]
+fn a_snapshot_is_read_only_and_is_compared_rolled_back_to_and_deleted() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    two_snapshots(&cluster);
+    let listed: Vec<Value> = cluster.json("snapshot list disk").unwrap();
+    let listed: Vec<_> = listed.iter().map(|it| (it["name"].clone(), it["size"].clone())).collect();
+    assert_eq!(listed, ["1", "2"].map(|name| (json!(name), json!(32 * MIB))));
+    assert_eq!(cluster.json::<Vec<Value>>("volume list").unwrap().len(), 1);
+    sh(&cluster, &format!("nbdinfo --is read-only {}", cluster.uri(1, "disk@1")));
+    let changed = [(0, 64 << 10), (4 * MIB, 4 * MIB), (20 * MIB, 64 << 10)];
+    let changed = changed.map(|(offset, length)| json!({ "offset": offset, "length": length }));
+    assert_eq!(cluster.json::<Vec<Value>>("snapshot diff disk@1 disk@2").unwrap(), changed);
+    let usage: Value = cluster.json("volume usage disk").unwrap();
+    assert_eq!(usage["volume"]["shared"], 12 * MIB + MIB / 2);
+    refused(&mut cluster.command("snapshot create disk@1"), "already exists");
+    refused(&mut cluster.command("volume resize disk@1 --size 1G"), "no such volume");
+
+    let open =
+        ["disk", "disk@1"].map(|it| ballast_verify::nbd::Connection::open(&cluster.uri(1, it)));
+    let [_volume, mut snapshot] = open.map(Result::unwrap);
+    let written = snapshot.exchange(ballast_verify::nbd::Command::Write, 0, &mut [1; 512]);
+    assert_eq!(written.unwrap(), Err(1));
+    assert_reads_as(&cluster, "disk@1", "1");
+    refused(&mut cluster.command("snapshot rollback disk@1 --yes"), "disk is open on gateway-1");
+    refused(&mut cluster.command("snapshot delete disk@1 --yes"), "disk@1 is open on gateway-1");
+    drop((_volume, snapshot));
+
+    run(&cluster, "snapshot rollback disk@1 --yes");
+    assert_reads_as(&cluster, "disk", "1");
+    run(&cluster, "snapshot delete disk@1 --yes");
+    assert_reads_as(&cluster, "disk@2", "2");
+    run(&cluster, "snapshot delete disk@2 --yes");
+    eventually("the space", || (used_bytes(&cluster) == 3 * 12 * MIB).then_some(()));
+    assert_reads_as(&cluster, "disk", "1");
+    assert_replicas_agree(&cluster);
+}
+
+#[test]
+fn a_clone_outlives_its_parent_whose_space_goes_with_the_last_user() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    run(&cluster, "volume clone disk@1 child");
+    refused(&mut cluster.command("volume clone disk@1 other child"), "already exists");
+    run(&cluster, "volume grant disk --none");
+    for export in ["disk", "disk@1", "@flatten-1"] {
+        let uri = cluster.uri(0, export);
+        assert!(!command(&cluster, &format!("nbdinfo {uri}")).output().unwrap().status.success());
+    }
+    run(&cluster, "volume resize child --size 40M");
+    sh(&cluster, "cp 1 child; truncate -s 40M child");
+    let changes = ["write -P 8 777 9000", "write -z -u 4100 5000000", "write -P 9 39M 1000"];
+    change(&cluster, "child", "child", &changes);
+    run(&cluster, "snapshot create child@1");
+    run(&cluster, "volume clone child@1 grandchild");
+    sh(&cluster, "cp child grandchild");
+    change(&cluster, "grandchild", "grandchild", &["write -P 3 11M 700", "discard 0 1M"]);
+
+    run(&cluster, "volume delete disk --yes");
+    assert_reads_as(&cluster, "child", "child");
+    run(&cluster, "volume flatten child --wait");
+    assert_reads_as(&cluster, "child@1", "child");
+    run(&cluster, "volume delete child --yes");
+    assert_reads_as(&cluster, "grandchild", "grandchild");
+    assert_replicas_agree(&cluster);
+    run(&cluster, "volume delete grandchild --yes");
+    eventually("the space", || (used_bytes(&cluster) == 0).then_some(()));
+}
+
+#[test]
+fn a_backup_is_restored_in_another_cluster_and_a_bad_stream_changes_nothing() {
+    let source = start();
+    two_snapshots(&source);
+    run(&source, "snapshot export disk@1 whole");
+    run(&source, "snapshot export disk@2 change --from disk@1");
+    let [whole, change] = ["whole", "change"].map(|it| fs::read(source.scratch(it)).unwrap());
+    assert!(whole.len() < 13 << 20 && change.len() < 80 << 10);
+    // From here on the thread is in the network of the second cluster.
+    let target = start();
+    sh(&source, &format!("cp 1 2 whole change {}", target.scratch("").display()));
+    let spoil = |stream: &[u8]| {
+        let mut damaged = stream.to_vec();
+        damaged[stream.len() - 2000] ^= 1;
+        fs::write(target.scratch("damaged"), damaged).unwrap();
+        fs::write(target.scratch("short"), &stream[..stream.len() - 25]).unwrap();
+        refused(&mut here(&target, "snapshot import damaged copy"), "is damaged");
+        refused(&mut here(&target, "snapshot import short copy"), "cut short");
+    };
+
+    spoil(&whole);
+    assert_eq!(target.json::<Value>("volume list").unwrap(), json!([]));
+    run(&target, "volume create empty --size 32M");
+    refused(&mut here(&target, "snapshot import change empty"), "out of order");
+    refused(&mut here(&target, "snapshot import whole empty"), "already exists");
+    run(&target, "snapshot import whole copy");
+    spoil(&change);
+    assert_reads_as(&target, "copy", "1");
+
+    sh(&target, &format!("qemu-io -f raw -c 'write 9M 4k' {}", target.uri(0, "copy")));
+    refused(&mut here(&target, "snapshot import change copy"), "has changed since copy@1");
+    run(&target, "snapshot rollback copy@1 --yes");
+    run(&target, "snapshot import change copy");
+    refused(&mut here(&target, "snapshot import change copy"), "already exists");
+    assert_reads_as(&target, "copy@1", "1");
+    assert_reads_as(&target, "copy@2", "2");
+    assert_eq!(target.json::<Vec<Value>>("snapshot list copy").unwrap().len(), 2);
+}
+
+#[test]
+fn an_import_that_does_not_fit_is_undone_and_deleting_a_snapshot_makes_room() {
+    let cluster = Options { nodes: 3, disk_size: 256 * MIB, ..options() }.start().unwrap();
+    fs::write(cluster.scratch("large"), noise(2, 300 * MIB)).unwrap();
+    refused(&mut here(&cluster, "snapshot import large large --raw"), "the cluster is full");
+    assert_eq!(cluster.json::<Value>("volume list").unwrap(), json!([]));
+    eventually("the space", || (used_bytes(&cluster) == 0).then_some(()));
+
+    let uri = cluster.create_volume("disk", 32 * MIB).unwrap();
+    let fill =
+        |byte| sh(&cluster, &format!("qemu-io -f raw -c 'write -P {byte} 0 32M' {uri} || true"));
+    let full_at = (1..).find(|round| {
+        run(&cluster, &format!("snapshot create disk@{round}"));
+        fill(*round).contains("No space left")
+    });
+    run(&cluster, "snapshot delete disk@2 --yes");
+    run(&cluster, "snapshot delete disk@3 --yes");
+    eventually("room", || (!fill(99).contains("No space left")).then_some(()));
+    let last = full_at.unwrap();
+    let check = format!("qemu-io -r -f raw -c 'read -P {} 0 32M' {uri}@{last}", last - 1);
+    assert!(!sh(&cluster, &check).contains("failed"));
+}
+
+#[test]
+fn a_disk_moves_from_ceph_in_each_of_its_formats() {
+    let cluster = start();
+    sh(&cluster, &format!("unshare --map-root-user --net {CEPH}"));
+    run(&cluster, "snapshot import rbd-1.raw raw@1 --raw");
+    run(&cluster, "snapshot import rbd-0-1.diff diffs");
+    run(&cluster, "snapshot import rbd.image image");
+    refused(&mut here(&cluster, "snapshot import rbd-2.diff diffs"), "out of order");
+    for volume in ["raw", "diffs"] {
+        run(&cluster, &format!("snapshot import rbd-1-2.diff {volume}"));
+        run(&cluster, &format!("snapshot import rbd-2.diff {volume}"));
+    }
+    for volume in ["raw", "diffs", "image"] {
+        assert_reads_as(&cluster, &format!("{volume}@1"), "rbd-1.raw");
+        assert_reads_as(&cluster, &format!("{volume}@2"), "rbd-2.raw");
+        assert_reads_as(&cluster, volume, "rbd.raw");
+    }
+}
