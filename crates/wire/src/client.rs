@@ -195,3 +195,24 @@ impl Reply {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::LayerSet;
+
+    use super::*;
+
+    #[test]
+    fn a_pass_is_good_for_one_stack_of_one_volume() {
+        let (key, life, volume) = (PassKey([7; 16]), Incarnation(1), VolumeId(2));
+        let frozen = Stack { layers: LayerSet::up_to(3), ..Stack::default() };
+        let others = [
+            Stack { floor: Some(0), ..frozen.clone() },
+            Stack { layers: LayerSet::up_to(4), ..frozen.clone() },
+            Stack { has_parent: true, ..frozen.clone() },
+        ];
+        let mut passes = others.map(|stack| key.layered_pass(1, life, volume, &stack)).to_vec();
+        passes.extend([key.pass(1, life, volume), key.layered_pass(1, life, VolumeId(3), &frozen)]);
+        assert!(!passes.contains(&key.layered_pass(1, life, volume, &frozen)));
+    }
+}

@@ -72,6 +72,14 @@ fn summary(status: &Status) -> String {
                 ]),
         ),
         ("volumes", format!("{}, {open} open on {gateways}", status.volumes)),
+        (
+            "provisioned",
+            format!(
+                "{}, with {}",
+                show_size(status.provisioned_bytes),
+                count(status.snapshots.try_into().unwrap_or(usize::MAX), "snapshot")
+            ),
+        ),
         ("space", format!("{used} of {capacity} used, counting every copy")),
     ];
     lines.extend((groups.moving > 0).then(|| ("repair", describe_repair(&status.repair))));

@@ -36,7 +36,7 @@ const volumeTable = volumes => table(['Volume', 'Requests/s', 'p50', 'p99'], vol
   link('volume', volume.name), number(volume.reads + volume.writes), latency(volume.p50_us), latency(volume.p99_us),
 ]), 'No volume is busy.');
 
-function health({findings, nodes, groups, volumes, used_bytes, capacity_bytes}, now) {
+function health({findings, nodes, groups, volumes, snapshots, provisioned_bytes, used_bytes, capacity_bytes}, now) {
   const [kind, title] = !findings.length ? ['good', `Healthy: all data is served${groups.degraded ? ', while a node lags for a moment' : ', and has three copies'}`]
     : findings[0].urgent ? ['bad', 'Needs attention now'] : ['warn', 'Serving, but not whole'];
   return card(kind, title,
@@ -47,6 +47,8 @@ function health({findings, nodes, groups, volumes, used_bytes, capacity_bytes}, 
       ['nodes up', `${number(nodes.filter(node => ['up', 'lagging'].includes(node.state)).length)} of ${number(nodes.length)}`],
       ['groups clean', `${number(groups.clean)} of ${number(groups.total)}`],
       ['volumes', number(volumes)],
+      ['snapshots', number(snapshots)],
+      ['provisioned', size(provisioned_bytes)],
       ['used', `${size(used_bytes)} of ${size(capacity_bytes)}`],
     ]));
 }
@@ -102,6 +104,19 @@ async function node(name) {
   ];
 }
 
+// Every group is asked for a volume's usage, so it is fetched in the background, and seldom.
+let usage = {};
+function usageOf(name) {
+  if (usage.name !== name || Date.now() - usage.asked > 30000) {
+    const asking = usage = {name, asked: Date.now(), found: usage.name === name ? usage.found : undefined};
+    get(`usage/${encodeURIComponent(name)}`).then(found => asking.found = found, () => {});
+  }
+  if (!usage.found) return soft('Not known yet.');
+  const row = (label, it) => [label, size(it.size), size(it.own), size(it.shared)];
+  const rows = [row(name, usage.found.volume), ...usage.found.snapshots.map(it => row(`@${it.name}`, it))];
+  return table(['', 'Size', 'Own', 'Shared'], rows);
+}
+
 async function volume(name) {
   const volume = await get(`volumes/${encodeURIComponent(name)}`);
   const {reads = 0, writes = 0, bytes = 0, p50_us, p99_us} = volume.activity ?? {};
@@ -118,7 +133,9 @@ async function volume(name) {
       ['Granted to', volume.granted_to ? volume.granted_to.join(', ') || 'no gateway' : 'any gateway'],
       ['Shared', volume.shared ? 'yes' : 'no'],
       ['Limits', limits.filter(Boolean).join(', ') || 'none'],
+      ['Parent', volume.parent ?? 'none'],
     ])),
+    card('', 'Space, in one copy', usageOf(name)),
   ];
 }
 

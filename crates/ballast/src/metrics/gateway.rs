@@ -30,7 +30,10 @@ impl LaneSnapshot {
 
 type Count<T> = (&'static str, &'static str, fn(&T) -> u64);
 
-const COUNTERS: [Count<Counters>; 4] = [
+const COUNTERS: [Count<Counters>; 5] = [
+    ("gateway_cached_reads_total", "Reads of clones' parents served from memory.", |it| {
+        it.cached_reads
+    }),
     ("gateway_hedges_total", "Reads sent to a second member.", |it| it.hedges),
     ("gateway_confirmed_reads_total", "Reads made without a lease.", |it| it.confirmed_reads),
     ("gateway_retries_total", "Requests sent again.", |it| it.retries),

@@ -45,6 +45,8 @@ fn describe_data(page: &mut Page, status: &Status) {
         .sample(&[("state", "stalled")], groups.stalled)
         .sample(&[("state", "moving")], groups.moving);
     page.single("volumes", "Volumes in the catalogue.", status.volumes);
+    page.single("snapshots", "Snapshots of all volumes.", status.snapshots);
+    page.single("provisioned_bytes", "The sum of the volumes' sizes.", status.provisioned_bytes);
     page.single("capacity_bytes", "The room on all disks.", status.capacity_bytes);
     page.single("used_bytes", "The room taken, counting every copy.", status.used_bytes);
     page.single(

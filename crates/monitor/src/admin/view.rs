@@ -24,6 +24,9 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     pub gateways: Vec<GatewayStatus>,
     pub volumes: u64,
+    pub snapshots: u64,
+    /// The sum of the volumes' sizes: what one copy of each would take if it were all written.
+    pub provisioned_bytes: u64,
     /// Of the nodes' disks, so counting every copy.
     pub capacity_bytes: u64,
     pub used_bytes: u64,

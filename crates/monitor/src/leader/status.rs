@@ -48,6 +48,8 @@ impl Leader {
             monitors: monitors.collect(),
             gateways: self.gateway_statuses(world),
             volumes: state.catalogue.count() as u64,
+            snapshots: (state.catalogue.export_count() - state.forest.flattening.len()) as u64,
+            provisioned_bytes: state.catalogue.provisioned_bytes(),
             capacity_bytes: nodes.iter().map(|node| node.capacity_bytes).sum(),
             used_bytes: nodes.iter().map(|node| node.used_bytes).sum(),
             nodes,

@@ -55,6 +55,17 @@ impl Catalogue {
         self.volumes.len() - self.exports
     }
 
+    /// Of snapshots and flattenings.
+    pub fn export_count(&self) -> usize {
+        self.exports
+    }
+
+    /// The sum of the volumes' sizes.
+    pub fn provisioned_bytes(&self) -> u64 {
+        let volumes = self.volumes.values().filter(|volume| volume.owner.is_none());
+        volumes.fold(0, |sum, volume| sum.saturating_add(volume.size))
+    }
+
     pub fn last_id(&self) -> VolumeId {
         self.last_id
     }

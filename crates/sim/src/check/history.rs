@@ -55,7 +55,8 @@ pub struct History {
     requests: Vec<Request>,
     /// On these volumes a connection fences only its forerunners on the same gateway.
     pub(crate) ever_shared: BTreeSet<String>,
-    pub(crate) genealogy: Genealogy,
+    /// What the model is told of snapshots, clones and rollbacks.
+    pub genealogy: Genealogy,
 }
 
 /// The requests that touched each block that matters.

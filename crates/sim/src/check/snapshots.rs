@@ -20,7 +20,7 @@ use super::{History, Intent, Request, RequestNumber};
 
 /// What has become of the operator's orders.
 #[derive(Clone, Default)]
-pub(crate) struct Genealogy {
+pub struct Genealogy {
     /// By `VOLUME@NAME`: the life that it is of, and when it was ordered and confirmed.
     snapshots: BTreeMap<String, (Arc<str>, Range<Time>)>,
     /// The present life of each volume that has been rolled back: `VOLUME#NUMBER`.
@@ -37,14 +37,17 @@ impl Genealogy {
         self.lives.get(volume).cloned().unwrap_or_else(|| volume.into())
     }
 
+    /// It was ordered at the start of `taken`, and confirmed at the end.
     pub fn note_snapshot(&mut self, snapshot: &str, taken: Range<Time>) {
         self.snapshots.insert(snapshot.into(), (self.life_of(volume_of(snapshot)), taken));
     }
 
+    /// To be said before the clone is opened.
     pub fn note_clone(&mut self, snapshot: &str, clone: &str) {
         self.origins.insert(clone.into(), snapshot.into());
     }
 
+    /// Connections that are opened from now on belong to a new life.
     pub fn note_rollback(&mut self, snapshot: &str, now: Time) {
         let volume = volume_of(snapshot);
         let life = Arc::<str>::from(format!("{volume}#{}", self.ends.len() + 1));

@@ -5,6 +5,7 @@ mod catch_up;
 mod former;
 mod gateways;
 mod hindered;
+mod layers;
 mod markers;
 mod membership;
 mod monitors;

@@ -1,0 +1,185 @@
+//! A snapshot is one moment and never changes, and a clone never shows what it should hide.
+
+use ballast_map::{Peer, Time};
+use ballast_monitor::admin::{Key, Order, Request, SnapshotOrder, VolumeOrder};
+use ballast_sim::check::Intent;
+use ballast_sim::world::{Connection, Route, gateway, millis, seconds};
+
+use crate::script::{Script, VOLUME, block};
+
+fn about_snapshot(order: SnapshotOrder) -> Order {
+    Order::Snapshot { volume: VOLUME.into(), name: "s".into(), order }
+}
+
+fn snapshot() -> String {
+    format!("{VOLUME}@s")
+}
+
+/// An order to take the snapshot, and when it was given.
+struct Taking(Key, Time);
+
+impl Taking {
+    fn begin(s: &mut Script) -> Self {
+        let leader = s.leader().expect("there is a leader");
+        Self(s.send_admin(leader, Request::Order(about_snapshot(SnapshotOrder::Create))), s.now())
+    }
+
+    /// Whether the snapshot is taken within so many milliseconds.
+    fn ends(&self, s: &mut Script, within: u64) -> bool {
+        let answer = (0..within).find_map(|_| {
+            s.run_for(millis(1));
+            s.answer(self.0)
+        });
+        let (is_taken, now) = (answer.is_some_and(|answer| answer.is_ok()), s.now());
+        if is_taken {
+            s.history.genealogy.note_snapshot(&snapshot(), self.1..now);
+        }
+        is_taken
+    }
+}
+
+fn take(s: &mut Script) {
+    assert!(Taking::begin(s).ends(s, 1000));
+}
+
+fn read_snapshot(s: &mut Script) -> Connection {
+    let reader = s.open(gateway(1), &snapshot());
+    s.perform(reader, Intent::Read, block(0, 0).start..block(0, 1).end);
+    reader
+}
+
+/// The guest moves to a clone of a snapshot in which the first block is written.
+fn move_to_a_clone(s: &mut Script) {
+    s.write(block(0, 0));
+    take(s);
+    let readers = [read_snapshot(s), s.guest];
+    readers.into_iter().for_each(|reader| s.hang_up(reader));
+    s.order(about_snapshot(SnapshotOrder::Clone(vec!["clone".into()])));
+    s.history.genealogy.note_clone(&snapshot(), "clone");
+    s.guest = s.open(gateway(0), "clone");
+}
+
+#[test]
+fn a_snapshot_waits_for_the_writes_that_are_under_way() {
+    let mut s = Script::exclusive();
+    let writes = s.hold(Route::out_of(gateway(0)).only("Blocks"));
+    s.begin_write(block(0, 0));
+    let taking = Taking::begin(&mut s);
+    let is_early = taking.ends(&mut s, 100);
+    if is_early {
+        read_snapshot(&mut s);
+    }
+    s.mend(writes);
+    assert!(is_early || taking.ends(&mut s, 100));
+    s.run_for(millis(50));
+    read_snapshot(&mut s);
+    s.end();
+}
+
+#[test]
+fn only_a_write_to_a_block_with_an_older_one_under_way_is_held() {
+    let mut s = Script::exclusive();
+    let writes = s.hold(Route::out_of(gateway(0)).only("Blocks"));
+    s.begin_write(block(0, 0));
+    let taking = Taking::begin(&mut s);
+    s.run_for(millis(50));
+    s.write(block(0, 1).start..block(0, 1).start + 1);
+    s.try_to(Intent::Write, block(0, 0).start..block(0, 0).start + 1);
+    s.mend(writes);
+    assert!(taking.ends(&mut s, 100));
+    s.run_for(millis(50));
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn no_holder_of_a_shared_volume_writes_the_new_layer_until_all_know_of_it() {
+    let mut s = Script::shared();
+    let other = s.open(gateway(1), VOLUME);
+    let news = s.hold(Route::towards(gateway(1)).only("Changed"));
+    let taking = Taking::begin(&mut s);
+    s.run_for(millis(50));
+    s.try_to(Intent::Write, block(0, 0));
+    s.perform(other, Intent::Read, block(0, 0));
+    s.perform(other, Intent::Write, block(0, 1));
+    s.mend(news);
+    assert!(taking.ends(&mut s, 500));
+    read_snapshot(&mut s);
+    s.end();
+}
+
+#[test]
+fn a_silent_holder_of_a_shared_volume_fails_the_snapshot_and_ends_the_pause() {
+    let mut s = Script::shared();
+    let other = s.open(gateway(1), VOLUME);
+    s.lose(Route::towards(gateway(1)).only("Changed"));
+    let taking = Taking::begin(&mut s);
+    s.run_for(millis(50));
+    let write = s.begin_write(block(0, 0));
+    assert!(!taking.ends(&mut s, 3000));
+    s.await_answer(write);
+    s.perform(other, Intent::Read, block(0, 0));
+    s.end();
+}
+
+#[test]
+fn a_reader_of_a_snapshot_fences_a_holder_that_has_ended() {
+    let mut s = Script::exclusive();
+    let [a, ..] = s.cast;
+    let entries = s.hold(Route::out_of(a).only("Append"));
+    s.begin_write(block(0, 0));
+    s.run_for(millis(1));
+    s.restart(gateway(0));
+    s.guest = s.open(gateway(0), VOLUME);
+    take(&mut s);
+    s.guest = s.open(gateway(1), &snapshot());
+    s.lose(Route::towards(a).only("Read"));
+    s.try_to(Intent::Read, block(0, 0));
+    s.mend(entries);
+    s.run_for(millis(50));
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn a_snapshot_is_not_taken_while_an_ended_holder_could_still_write_to_it() {
+    let mut s = Script::exclusive();
+    s.write(block(0, 0));
+    let monitors: Vec<Peer> = s.monitors().map(Peer::from).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    s.cast.into_iter().for_each(|node| s.keep_in_the_dark(node));
+    let is_taken = Taking::begin(&mut s).ends(&mut s, 8000);
+    s.write(block(0, 0));
+    s.mend_all();
+    s.run_for(seconds(2));
+    if !is_taken {
+        take(&mut s);
+    }
+    read_snapshot(&mut s);
+    s.end();
+}
+
+#[test]
+fn a_trimmed_block_never_shows_the_parents_bytes() {
+    let mut s = Script::exclusive();
+    move_to_a_clone(&mut s);
+    s.read(block(0, 0));
+    s.try_to(Intent::Zero, block(0, 0));
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn a_parent_stays_until_the_holder_of_its_flattened_clone_has_heard() {
+    let mut s = Script::exclusive();
+    move_to_a_clone(&mut s);
+    s.read(block(0, 0));
+    s.lose(Route::towards(gateway(0)).only("Changed"));
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    s.order(Order::Volume { name: VOLUME.into(), order: VolumeOrder::Delete });
+    s.run_for(seconds(2));
+    let guest = s.guest;
+    let read = s.perform(guest, Intent::Read, block(0, 1));
+    assert!(read.done().is_some(), "the parent went too soon: {read}");
+    s.end();
+}
