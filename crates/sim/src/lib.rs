@@ -9,6 +9,7 @@
 //! `docs/simulator.md` has the fault model, and how to replay a seed.
 
 pub mod check;
+pub mod flood;
 pub mod gray;
 pub mod load;
 pub mod repair;

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use ballast_map::{CHUNK_BLOCKS, CHUNK_SIZE, Time};
+use ballast_map::{CHUNK_BLOCKS, CHUNK_SIZE, GatewayId, Time};
 use ballast_monitor::admin::{NewVolume, Order};
 use ballast_wire::MOST_BLOCKS;
 
@@ -58,6 +58,26 @@ impl Default for Profile {
     }
 }
 
+/// A volume that always keeps so many requests outstanding.
+#[derive(Clone, Copy, Debug)]
+pub struct Flood {
+    pub intent: Intent,
+    pub blocks: u64,
+    pub depth: usize,
+    /// Each request follows the last, rather than falling anywhere.
+    pub sequential: bool,
+    pub chunks: u64,
+    /// How much of each chunk is used.
+    pub blocks_per_chunk: u64,
+}
+
+/// A flood's progress through its volume.
+struct Flooder {
+    flood: Flood,
+    sent: u64,
+    is_running: bool,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     pub volume: usize,
@@ -77,6 +97,8 @@ pub struct Load {
     /// For each volume, the arrivals that its gateway has had no room for.
     queued: Vec<VecDeque<(Sample, Range<u64>)>>,
     under_way: BTreeMap<RequestNumber, Sample>,
+    /// By volume. They come after those of the profile.
+    floods: BTreeMap<usize, Flooder>,
 }
 
 impl Load {
@@ -99,7 +121,49 @@ impl Load {
         assert!(opened, "the volumes did not open");
         let (dice, queued) =
             (Dice::new(cluster.spec.seed).fork(), vec![VecDeque::new(); profile.volumes]);
-        Self { profile, dice, connections, queued, under_way: BTreeMap::new() }
+        Self {
+            profile,
+            dice,
+            connections,
+            queued,
+            under_way: BTreeMap::new(),
+            floods: BTreeMap::new(),
+        }
+    }
+
+    /// Makes and opens a volume for a flood, and returns its number. It is filled if it will be read.
+    pub fn add_flood(&mut self, cluster: &mut Cluster, gateway: GatewayId, flood: Flood) -> usize {
+        let volume = self.connections.len();
+        let name = format!("flood-{volume}");
+        cluster.create_volume(&name, flood.chunks * CHUNK_SIZE, false);
+        self.connections.push(cluster.open(gateway, &name));
+        self.queued.push(VecDeque::new());
+        let blocks = if flood.intent == Intent::Read { flood.blocks_per_chunk } else { 1 };
+        for chunk in 0..flood.chunks {
+            self.arrive(cluster, volume, Intent::Write, sectors(chunk, 0, blocks));
+            self.drain(cluster);
+        }
+        self.floods.insert(volume, Flooder { flood, sent: 0, is_running: false });
+        volume
+    }
+
+    /// Starts every flood. They go on until [`Load::drain`].
+    pub fn start_floods(&mut self, cluster: &mut Cluster) {
+        self.floods.values_mut().for_each(|flooder| flooder.is_running = true);
+        let depths: Vec<_> = self.floods.iter().map(|(at, it)| (*at, it.flood.depth)).collect();
+        for (volume, depth) in depths {
+            (0..depth).for_each(|_| self.feed_flood(cluster, volume));
+        }
+    }
+
+    fn feed_flood(&mut self, cluster: &mut Cluster, volume: usize) {
+        let Some(flooder) = self.floods.get_mut(&volume).filter(|it| it.is_running) else { return };
+        let Flood { intent, blocks, sequential, chunks, blocks_per_chunk, .. } = flooder.flood;
+        let per_chunk = blocks_per_chunk / blocks;
+        let place = if sequential { flooder.sent } else { self.dice.any() } % (chunks * per_chunk);
+        flooder.sent += 1;
+        let sectors = sectors(place / per_chunk, place % per_chunk * blocks, blocks);
+        self.arrive(cluster, volume, intent, sectors);
     }
 
     /// Writes every block that the load uses.
@@ -109,7 +173,7 @@ impl Load {
             for first in (0..blocks_per_chunk).step_by(MOST_BLOCKS.into()) {
                 let sectors =
                     sectors(chunk, first, (blocks_per_chunk - first).min(MOST_BLOCKS.into()));
-                (0..self.connections.len())
+                (0..self.profile.volumes)
                     .for_each(|it| self.arrive(cluster, it, Intent::Write, sectors.clone()));
                 self.drain(cluster);
             }
@@ -140,6 +204,7 @@ impl Load {
 
     /// Waits for the requests that are under way, with no new arrivals.
     pub fn drain(&mut self, cluster: &mut Cluster) -> Samples {
+        self.floods.values_mut().for_each(|flooder| flooder.is_running = false);
         let (limit, mut samples) = (cluster.now() + seconds(600), Samples::default());
         while !self.under_way.is_empty() {
             let notice = cluster.step(limit).expect("every request is answered in the end");
@@ -150,9 +215,9 @@ impl Load {
 
     fn draw_volume(&mut self) -> usize {
         if !self.profile.skewed {
-            return self.dice.below(self.connections.len());
+            return self.dice.below(self.profile.volumes);
         }
-        let weights = (0..self.connections.len()).map(|n| (n, (1 << 30) / (n as u64 + 1)));
+        let weights = (0..self.profile.volumes).map(|n| (n, (1 << 30) / (n as u64 + 1)));
         self.dice.weighted(&weights.collect::<Vec<_>>()).expect("there are volumes")
     }
 
@@ -193,6 +258,7 @@ impl Load {
         let request = cluster.history.request(number);
         let end = request.done().unwrap_or_else(|| panic!("an error reached a guest: {request}"));
         self.submit_queued(cluster, sample.volume);
+        self.feed_flood(cluster, sample.volume);
         Some(Sample { latency: end - sample.scheduled, ..sample })
     }
 }

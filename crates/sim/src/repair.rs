@@ -7,10 +7,10 @@ use ballast_map::{NodeId, Time};
 use ballast_monitor::admin::{NodeOrder, Order, Setting};
 
 use crate::load::{Load, Profile, Samples};
-use crate::world::{Cluster, DiskModel, Spec, millis, seconds};
+use crate::world::{Cluster, DiskModel, Spec, micros, millis, seconds};
 
 const VICTIM: NodeId = NodeId(3);
-const DISK_BYTES: u64 = 4 << 30;
+pub(crate) const DISK_BYTES: u64 = 4 << 30;
 const WINDOW: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(900);
 
@@ -33,6 +33,8 @@ pub enum Hardware {
     Slow,
     /// Unlimited disks, behind links of 300 Mbit/s.
     Links,
+    /// Disks that take no time, so that the processors are the limit.
+    Memory,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +60,7 @@ pub struct Outcome {
 }
 
 impl Hardware {
-    fn install(self, cluster: &mut Cluster, node: NodeId) {
+    pub(crate) fn install(self, cluster: &mut Cluster, node: NodeId) {
         let limited = |mib: u64, operations| DiskModel {
             bytes_per_second: Some(mib << 20),
             operations_per_second: Some(operations),
@@ -72,6 +74,10 @@ impl Hardware {
             Self::Links => {
                 cluster.network.port(node).bytes_per_second = Some(300_000_000 / 8);
                 DiskModel::default()
+            }
+            Self::Memory => {
+                cluster.cpu(node).each_input = micros(6);
+                DiskModel::around(micros(1))
             }
         };
     }
