@@ -201,7 +201,9 @@ impl Gateway {
     /// Whether to take more commands from `client`. If not, ask again after its next completion.
     pub fn has_room(&self, client: ClientId) -> bool {
         let own = self.clients.get(&client).map_or(0, |client| client.outstanding);
-        own < CLIENT_RESERVE || (own < MOST_CLIENT_BYTES && self.outstanding < MOST_LANE_BYTES)
+        // None may hold more than is still free, so clients that all want more get equal parts.
+        let free = MOST_LANE_BYTES.saturating_sub(self.outstanding);
+        own < CLIENT_RESERVE || own < MOST_CLIENT_BYTES.min(free)
     }
 
     /// The bytes of memory that the volume's former clients still hold, in unfinished commands.
@@ -214,6 +216,8 @@ impl Gateway {
         if self.jobs[slot.0].pieces > 0 || !self.jobs[slot.0].is_cut() {
             return;
         }
+        let job = &self.jobs[slot.0];
+        self.volumes[job.volume.0].backlog.end(job);
         if self.jobs[slot.0].start_next_part() {
             return self.enqueue(slot);
         }

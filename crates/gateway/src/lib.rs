@@ -7,8 +7,8 @@
 
 mod attach;
 mod catalogue;
-mod ceiling;
 mod command;
+mod credit;
 mod cut;
 mod drain;
 mod groups;
@@ -26,7 +26,7 @@ mod session;
 mod stats;
 mod steer;
 mod tempo;
-mod window;
+mod transit;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -95,6 +95,7 @@ pub struct Gateway {
     groups: Groups,
     steering: Steering,
     hedging: Hedging,
+    transits: transit::Transits,
     metronome: Metronome,
     liveness: Liveness,
     overdue: Overdue,
@@ -137,6 +138,7 @@ impl Gateway {
             groups: Groups::default(),
             steering: Steering::default(),
             hedging: Hedging::default(),
+            transits: transit::Transits::default(),
             metronome: Metronome::default(),
             liveness: Liveness::default(),
             overdue: Overdue::default(),

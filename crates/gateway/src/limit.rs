@@ -132,7 +132,12 @@ mod tests {
     #[test]
     fn the_tighter_limit_rules_after_the_burst() {
         let burst = Duration::from_secs(2);
-        let limits = Limits { operations_per_second: 1000, bytes_per_second: 10_000_000, burst };
+        let limits = Limits {
+            operations_per_second: 1000,
+            bytes_per_second: 10_000_000,
+            burst,
+            ..Limits::default()
+        };
         assert_eq!(started(limits, 4096, 10), 12_000);
         assert_eq!(started(limits, 1_000_000, 10), 120);
     }

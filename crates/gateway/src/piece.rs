@@ -8,20 +8,20 @@
 //! write that the lane has seen acknowledged. So under the lease one member's answer is enough.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use ballast_map::{COPIES, ChunkKey, Epoch, Group, Map, NodeId, Peer, Time};
 use ballast_wire::client::{Action, Outcome, Read, Refusal, Reply, Request, Write};
+use ballast_wire::share::{self, SMALL_COST};
 use ballast_wire::{Message, Position};
 
 use crate::attach::VolumeSlot;
 use crate::command::JobSlot;
+use crate::credit::Debit;
 use crate::layers::Path;
 use crate::read::Salvage;
 use crate::{CommandError, Gateway, cut};
-
-/// Whoever sends commands this long wants bandwidth, so floods do not yield to them.
-const STREAM_BYTES: u64 = 256 << 10;
 
 pub struct Piece {
     pub job: JobSlot,
@@ -36,8 +36,8 @@ pub struct Piece {
     pub is_older: bool,
     /// Of the volume's grant at that time.
     pub revision: u64,
-    /// Its share of the volume's window.
-    pub window_blocks: u16,
+    /// What it holds of its volume's credit.
+    pub debit: Option<Debit>,
     /// The nodes that were sent it in `interval`, and when, the latest last.
     pub asked: ArrayVec<(NodeId, Time), COPIES>,
     pub interval: Epoch,
@@ -84,7 +84,7 @@ impl Piece {
             path: None,
             is_older: false,
             revision: 0,
-            window_blocks: 0,
+            debit: None,
             asked: ArrayVec::new(),
             interval: Epoch(0),
             tries: 0,
@@ -104,6 +104,17 @@ impl Piece {
 
     pub fn is_read(&self) -> bool {
         matches!(self.work, Work::Read { .. })
+    }
+
+    /// What it costs a disk.
+    pub fn cost(&self) -> u32 {
+        match &self.work {
+            Work::Write(write) => write.cost(),
+            Work::Read { sums_only: false, .. } => {
+                share::cost(cut::span_of(&self.range).count.into())
+            }
+            Work::Read { .. } | Work::Fence { .. } => share::cost(1),
+        }
     }
 
     pub fn group<'a>(&self, map: &'a Map) -> &'a Group {
@@ -204,15 +215,14 @@ impl Gateway {
             pass: level.map_or(grant.pass, |level| level.pass),
             acknowledged,
             lockstep: self.metronome.is_in_lockstep(),
-            flood: volume.backlog.window.is_flooding(now)
-                || self.jobs[piece.job.0].data_len() >= STREAM_BYTES,
+            demand: volume.backlog.demand(self.transits.to(node)),
             action: piece.action(settled, confirm, level.map_or(grant.fence, |it| it.fence)),
         };
         self.out.push_back((Peer::Node(node), Message::Request(request)));
     }
 
     pub(crate) fn handle_reply(&mut self, now: Time, from: NodeId, reply: Reply) {
-        let Reply { number, incarnation, epoch, crowded, outcome } = reply;
+        let Reply { number, incarnation, epoch, credit, spent_us, marked, outcome } = reply;
         if !self.session.is(incarnation) {
             return;
         }
@@ -222,11 +232,14 @@ impl Gateway {
         let Some(piece) = self.pieces.get(&number) else {
             return self.steering.handle_straggler(now, number, from);
         };
-        if piece.sent_to(from).is_none() {
-            return;
+        let Some(sent) = piece.sent_to(from) else { return };
+        let is_small = piece.debit.is_some_and(|debit| debit.cost <= SMALL_COST);
+        if let Some(debit) = piece.debit {
+            self.volumes[piece.volume.0].backlog.credits.hear(now, debit, credit, marked);
         }
-        if crowded {
-            self.volumes[piece.volume.0].backlog.window.handle_crowded(now);
+        if is_small && piece.tries == 1 {
+            let spent = Duration::from_micros(spent_us.into());
+            self.transits.record(from, (now - sent).saturating_sub(spent));
         }
         let (is_read, is_latest) = (piece.is_read(), epoch == piece.latest_epoch);
         match outcome {
@@ -268,11 +281,7 @@ impl Gateway {
     fn handle_refusal(&mut self, now: Time, number: u64, from: NodeId, refusal: Refusal) {
         let error = match refusal {
             Refusal::Stale(epoch) => return self.feed.need(now, epoch, Peer::Node(from)),
-            Refusal::Busy => {
-                self.send_less(now, number);
-                return self.retry_soon(now, number, from);
-            }
-            Refusal::Garbled => return self.retry_soon(now, number, from),
+            Refusal::Busy | Refusal::Garbled => return self.retry_soon(now, number, from),
             Refusal::Denied | Refusal::Ended => CommandError::Denied,
             Refusal::NoSpace => CommandError::NoSpace,
             Refusal::Unreadable => CommandError::Unreadable,
@@ -291,7 +300,7 @@ impl Gateway {
     }
 
     pub(crate) fn finish(&mut self, now: Time, piece: Piece, result: Result<(), CommandError>) {
-        self.release_window(now, &piece);
+        self.repay(now, &piece);
         if piece.is_older {
             self.retire_older(now, &piece);
         }

@@ -1,48 +1,89 @@
 //! Which command goes next.
 //!
-//! A command first waits for its volume's limits. A small one is then sent at once. Large ones are
-//! sent a piece at a time, volumes taking turns, and each volume has a window of them in flight: so
-//! a flood queues here, where it delays only its own volume.
+//! A command first waits for its volume's limits, and then for credit at the node that it is bound
+//! for. A small one that has both is sent at once. The rest go a piece at a time, volumes taking turns.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use ballast_map::Time;
-use ballast_wire::MOST_BLOCKS;
+use ballast_map::{BLOCK_SIZE, Time};
 use ballast_wire::control::Limits;
+use ballast_wire::share::{self, Demand, Weight};
 
 use crate::attach::VolumeSlot;
-use crate::command::{JobSlot, Kind};
+use crate::command::{Job, JobSlot, Kind};
+use crate::credit::{Credits, Flow, Route};
 use crate::limit::Limiter;
 use crate::piece::{Piece, Work};
-use crate::window::Window;
-use crate::{Gateway, Timer, cut};
+use crate::{Gateway, Timer, cut, steer};
 
 /// Commands of up to this many bytes are small.
 const SMALL_BYTES: u64 = 32 << 10;
 
-/// The blocks of large commands that are cut before the lane looks for other work.
-const TURN_BLOCKS: u32 = 128;
+/// The cost of the pieces that are cut in turns before the lane looks for other work.
+const TURN_COST: u32 = 128;
+/// How many commands a volume's usual backlog is averaged over.
+const SMOOTHING: u64 = 8;
 
 #[derive(Default)]
 pub struct Backlog {
     pub limiter: Limiter,
     pub limited: VecDeque<JobSlot>,
-    large: VecDeque<JobSlot>,
-    pub window: Window,
-    /// When a timer will wake the volume for its limits.
+    pub credits: Credits,
+    weight: Weight,
+    /// The cost of the commands that have passed the limits and are not finished.
+    pending: u64,
+    /// The same as each command found it, on average, times `SMOOTHING`.
+    usually_pending: u64,
+    /// What it has lately sent, as of when.
+    used: (f64, Time),
+    /// When timers will wake the volume, for its limits and for its credit.
     alarm: Time,
+    credit_alarm: Time,
+    /// Some command may have credit.
+    may_send: bool,
     is_ready: bool,
 }
 
 impl Backlog {
     pub fn set_limits(&mut self, now: Time, limits: Limits) {
         self.limiter.set(now, limits);
+        self.weight = limits.weight;
     }
 
-    fn next_large(&self) -> Option<JobSlot> {
-        self.large.front().copied().filter(|_| self.window.has_room())
+    /// What a request tells its node.
+    pub fn demand(&self, transit_us: u16) -> Demand {
+        let backlog = self.pending.max(self.usually_pending / SMOOTHING);
+        #[expect(clippy::cast_possible_truncation, reason = "it saturates")]
+        let used = self.used.0 as u32;
+        Demand {
+            used,
+            weight: self.weight,
+            backlog: backlog.try_into().unwrap_or(u16::MAX),
+            transit_us,
+        }
     }
+
+    fn spend(&mut self, now: Time, cost: u32) {
+        let (used, then) = self.used;
+        self.used = (used * share::remembered(now - then) + f64::from(cost), now);
+    }
+
+    fn begin(&mut self, job: &Job) {
+        self.pending += cost_of(job);
+        self.usually_pending += self.pending;
+        self.usually_pending -= self.usually_pending / (SMOOTHING + 1);
+    }
+
+    /// The command, or this part of it, has finished.
+    pub fn end(&mut self, job: &Job) {
+        self.pending -= cost_of(job);
+    }
+}
+
+fn cost_of(job: &Job) -> u64 {
+    let bytes = usize::try_from(job.data_len()).unwrap_or(usize::MAX);
+    share::cost(bytes.div_ceil(BLOCK_SIZE)).into()
 }
 
 impl Gateway {
@@ -54,47 +95,34 @@ impl Gateway {
 
     pub(crate) fn wake_volume(&mut self, slot: VolumeSlot) {
         let Some(volume) = self.volumes.get_mut(slot.0) else { return };
+        volume.backlog.may_send = true;
         if !std::mem::replace(&mut volume.backlog.is_ready, true) {
             self.ready.push_back(slot);
         }
     }
 
-    /// Gives back the share of its volume's window that `piece` held.
-    pub(crate) fn release_window(&mut self, now: Time, piece: &Piece) {
-        if piece.window_blocks == 0 {
-            return;
+    /// Gives back the credit that `piece` held.
+    pub(crate) fn repay(&mut self, now: Time, piece: &Piece) {
+        let Some(debit) = piece.debit else { return };
+        for job in self.volumes[piece.volume.0].backlog.credits.repay(debit) {
+            self.wait_for_credit(now, job, false);
         }
-        let backlog = &mut self.volumes[piece.volume.0].backlog;
-        backlog.window.handle_answer(
-            now,
-            piece.window_blocks,
-            now - piece.asked.last().map_or(now, |it| it.1),
-        );
-        if backlog.next_large().is_some() {
+        let credits = &mut self.volumes[piece.volume.0].backlog.credits;
+        credits.tidy(debit);
+        if credits.is_waiting() {
             self.wake_volume(piece.volume);
-        }
-    }
-
-    /// A node has had no room for the piece.
-    pub(crate) fn send_less(&mut self, now: Time, number: u64) {
-        let piece = &self.pieces[&number];
-        if piece.window_blocks > 0 && !piece.is_read() {
-            let window = &mut self.volumes[piece.volume.0].backlog.window;
-            window.ceiling.handle_refusal(now, piece.latest().1);
         }
     }
 
     pub(crate) fn send_ready(&mut self, now: Time) {
         self.ready.retain(|slot| self.volumes.contains(slot.0));
         for turn in 0..self.ready.len() {
-            self.send_small(now, self.ready[turn]);
+            self.pass_limits(now, self.ready[turn]);
         }
-        let (mut budget, mut idle_turns) = (TURN_BLOCKS, 0);
+        let (mut budget, mut idle_turns) = (TURN_COST, 0);
         while idle_turns < self.ready.len() && budget > 0 {
-            match self.volumes[self.ready[0].0].backlog.next_large() {
-                Some(job) => {
-                    (budget, idle_turns) = (budget.saturating_sub(self.send_large(now, job)), 0)
-                }
+            match self.take_turn(now, self.ready[0]) {
+                Some(cost) => (budget, idle_turns) = (budget.saturating_sub(cost), 0),
                 None => idle_turns += 1,
             }
             self.ready.rotate_left(1);
@@ -104,13 +132,13 @@ impl Gateway {
             // A command that was let go during this very turn has no timer yet.
             let start = backlog.limiter.next_start();
             let is_due = !backlog.limited.is_empty() && (start <= now || start != backlog.alarm);
-            backlog.is_ready = is_due || backlog.next_large().is_some();
+            backlog.is_ready = is_due || backlog.may_send;
             backlog.is_ready
         });
     }
 
     /// Starts the commands that the volume's limits allow.
-    fn send_small(&mut self, now: Time, volume: VolumeSlot) {
+    fn pass_limits(&mut self, now: Time, volume: VolumeSlot) {
         while let Some(&slot) = self.volumes[volume.0].backlog.limited.front() {
             let (backlog, job) = (&mut self.volumes[volume.0].backlog, &self.jobs[slot.0]);
             if job.error.is_none() {
@@ -124,36 +152,78 @@ impl Gateway {
                 backlog.limiter.charge(now, job.data_len());
             }
             backlog.limited.pop_front();
-            if job.range.end - job.range.start > SMALL_BYTES {
-                backlog.large.push_back(slot);
-                continue;
+            backlog.begin(job);
+            let is_small = job.range.end - job.range.start <= SMALL_BYTES;
+            if is_small && self.volumes[volume.0].backlog.credits.is_clear(self.route(job)) {
+                while self.send_piece(now, slot).is_some() {}
+                self.complete_if_done(now, slot);
+            } else {
+                self.wait_for_credit(now, slot, false);
             }
-            backlog.window.handle_small();
-            while let Some(piece) = self.cut_piece(slot, MOST_BLOCKS) {
-                self.launch(now, piece);
-            }
-            self.complete_if_done(now, slot);
         }
     }
 
-    /// Sends one piece, and returns how many blocks of the window it took.
-    fn send_large(&mut self, now: Time, slot: JobSlot) -> u32 {
-        let most_blocks = self.volumes[self.jobs[slot.0].volume.0].backlog.window.next_piece(now);
-        let piece = self.cut_piece(slot, most_blocks);
+    fn wait_for_credit(&mut self, now: Time, slot: JobSlot, has_begun: bool) {
         let job = &self.jobs[slot.0];
-        let backlog = &mut self.volumes[job.volume.0].backlog;
-        if job.is_cut() {
-            backlog.large.pop_front();
-        }
-        let Some(mut piece) = piece else {
-            self.complete_if_done(now, slot);
-            return 0;
+        let route = self.route(job);
+        self.volumes[job.volume.0].backlog.credits.wait(now, route, slot, has_begun);
+    }
+
+    /// Moves one of the volume's commands on, if any has credit. Returns the cost of what was sent.
+    fn take_turn(&mut self, now: Time, volume: VolumeSlot) -> Option<u32> {
+        let backlog = &mut self.volumes[volume.0].backlog;
+        let slot = match backlog.credits.next(now) {
+            Ok(slot) => slot,
+            Err(due) => {
+                backlog.may_send = false;
+                if due != Time::NEVER && (backlog.credit_alarm <= now || due < backlog.credit_alarm)
+                {
+                    backlog.credit_alarm = due;
+                    self.timers.push(Reverse((due, Timer::Volume(volume))));
+                }
+                return None;
+            }
         };
-        let blocks = cut::span_of(&piece.range).count.min(most_blocks);
-        piece.window_blocks = blocks;
-        backlog.window.handle_sent(blocks);
+        let (job, route) = (&self.jobs[slot.0], self.route(&self.jobs[slot.0]));
+        let credits = &mut self.volumes[volume.0].backlog.credits;
+        if job.error.is_none() && credits.hold_if_stalled(now, route, slot) {
+            return Some(0);
+        }
+        let cost = self.send_piece(now, slot);
+        if self.jobs[slot.0].is_cut() {
+            self.complete_if_done(now, slot);
+        } else {
+            self.wait_for_credit(now, slot, true);
+        }
+        Some(cost.unwrap_or(0))
+    }
+
+    /// Sends the command's next piece, if it has one, and returns its cost.
+    fn send_piece(&mut self, now: Time, slot: JobSlot) -> Option<u32> {
+        let job = &self.jobs[slot.0];
+        if job.is_cut() {
+            return None;
+        }
+        let (volume, route) = (job.volume, self.route(job));
+        let credit = self.volumes[volume.0].backlog.credits.at(now, route.node);
+        let mut piece = self.cut_piece(slot, credit.piece_blocks())?;
+        let cost = piece.cost();
+        let backlog = &mut self.volumes[volume.0].backlog;
+        backlog.spend(now, if piece.is_read() { cost } else { 2 * cost });
+        piece.debit = Some(backlog.credits.debit(now, route, cost));
         self.launch(now, piece);
-        blocks.into()
+        Some(cost)
+    }
+
+    /// Where the command's next piece is bound for.
+    fn route(&self, job: &Job) -> Route {
+        let (map, key) = (self.feed.map(), self.volumes[job.volume.0].key_at(job.cursor));
+        let id = map.group_of(key);
+        let group = map.group(id).expect("volumes attach once there are groups");
+        match job.kind.is_write() {
+            true => Route { node: group.primary(), flow: Flow::Writes(id) },
+            false => Route { node: steer::usual_member(group, key), flow: Flow::Reads(id) },
+        }
     }
 
     fn cut_piece(&mut self, slot: JobSlot, most_blocks: u16) -> Option<Piece> {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ballast_map::{Map, NodeId, Time};
+use ballast_map::{ChunkKey, Group, Map, NodeId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::cut;
@@ -49,12 +49,17 @@ pub fn effort(piece: &Piece) -> u32 {
     1 + u32::from(cut::span_of(&piece.range).count.min(ballast_wire::MOST_BLOCKS)) / 8
 }
 
+/// The member that is asked first for a chunk, unless it has been slow.
+pub fn usual_member(group: &Group, key: ChunkKey) -> NodeId {
+    group.acting[(key.hash() >> 32) as usize % group.acting.len()]
+}
+
 impl Steering {
     /// Members that have not been asked come first, then the one that was asked longest ago. One that
     /// lags is still a member only where it cannot be dropped.
     pub fn choose(&self, now: Time, map: &Map, piece: &Piece) -> NodeId {
         let acting = &piece.group(map).acting;
-        let usual = acting[(piece.key.hash() >> 32) as usize % acting.len()];
+        let usual = usual_member(piece.group(map), piece.key);
         let cost = |node| match self.marks.get(&node) {
             Some(mark) if map.settings.isolation => mark.at(now).max(self.typical),
             _ => self.typical,

@@ -11,6 +11,7 @@ use ballast_store::{ReadId, Store, Ticket, Want};
 use ballast_wire::client::{Outcome, Refusal, Reply, Request};
 use ballast_wire::control::{Complaint, FromNode, GroupStatus, Promotion, Trouble};
 use ballast_wire::layers::GroupCount;
+use ballast_wire::replica::Urgency;
 use ballast_wire::{Allowance, Blocks, Complaints, MapFeed, Message, Outbox};
 use rustc_hash::FxHashMap;
 
@@ -19,10 +20,10 @@ use crate::group::Reader;
 use crate::health::Health;
 use crate::layers::LayeredReads;
 use crate::notices::Notices;
-use crate::pacing::Pacer;
 use crate::peers::{Overdue, Peers};
 use crate::repair::Repairs;
 use crate::retained::Retained;
+use crate::scheduler::{Scheduler, Turn};
 use crate::space::Space;
 
 /// Chunks of deleted volumes freed in one tick: little enough not to be noticed.
@@ -47,11 +48,10 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub space: Space,
     pub health: Health,
-    pub pacer: Pacer,
+    pub scheduler: Scheduler,
     pub repairs: Repairs,
     pub retained: Retained,
     pub layered_reads: LayeredReads,
-    next_reclaim: Time,
     pub news: News,
     /// A request that is worth staying awake for, and until when.
     pub awaited: Option<(Receipt, Time)>,
@@ -94,13 +94,13 @@ pub(crate) struct Receipt {
     pub incarnation: Incarnation,
     pub number: u64,
     pub epoch: Epoch,
-    pub crowded: bool,
+    turn: Turn,
 }
 
 impl Receipt {
-    pub fn new(gateway: GatewayId, request: &Request, crowded: bool) -> Self {
+    pub fn new(gateway: GatewayId, request: &Request, turn: Turn) -> Self {
         let Request { incarnation, number, epoch, .. } = *request;
-        Self { gateway, incarnation, number, epoch, crowded }
+        Self { gateway, incarnation, number, epoch, turn }
     }
 }
 
@@ -118,11 +118,10 @@ impl Context {
             peers: Peers::default(),
             space: Space::default(),
             health: Health::default(),
-            pacer: Pacer::default(),
+            scheduler: Scheduler::default(),
             repairs: Repairs::default(),
             retained: Retained::new(config.max_retained_bytes),
             layered_reads: LayeredReads::default(),
-            next_reclaim: Time(0),
             news: News::default(),
             awaited: None,
             must_purge: false,
@@ -163,9 +162,13 @@ impl Context {
     }
 
     pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {
-        self.awaited.take_if(|(awaited, _)| *awaited == receipt);
-        let Receipt { gateway, incarnation, number, epoch, crowded } = receipt;
-        let reply = Reply { number, incarnation, epoch, crowded, outcome };
+        let Receipt { gateway, incarnation, number, epoch, turn } = receipt;
+        self.awaited.take_if(|(awaited, _)| (awaited.gateway, awaited.number) == (gateway, number));
+        let was_served = !matches!(outcome, Outcome::Refused(_));
+        let (credit, spent) = self.scheduler.finish(self.now, turn, was_served);
+        let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);
+        let marked = self.scheduler.marks(turn);
+        let reply = Reply { number, incarnation, epoch, credit, spent_us, marked, outcome };
         self.out.push_back((Peer::Gateway(gateway), Message::Reply(reply)));
     }
 
@@ -212,11 +215,11 @@ impl Context {
 
     /// When a primary may next take a step to win back space.
     pub fn next_reclaim(&mut self) -> Time {
-        self.next_reclaim
+        self.scheduler.next_piece(self.now, Urgency::Rebalance)
     }
 
     pub fn charge_reclaim(&mut self, blocks: u16) {
-        self.next_reclaim = self.now + Duration::from_micros(50) * blocks.into();
+        self.scheduler.charge_piece(self.now, blocks, Urgency::Rebalance);
     }
 
     pub fn poll_read(&mut self) -> Option<(GroupId, Reader, Blocks)> {
@@ -280,7 +283,6 @@ impl Context {
             }
         }
         self.space.expire(self.now);
-        self.pacer.tick(self.now, self.feed.map().nodes.len());
         self.repairs.scrub.tick(self.now, &mut self.store);
         if self.now >= self.next_forgetting {
             self.next_forgetting = self.now + FORGET_GATEWAYS_EVERY;
@@ -291,7 +293,8 @@ impl Context {
                 incarnation <= latest && map.gateways.get(&gateway) != Some(&incarnation)
             });
         }
-        if self.now - self.last_append >= CHECKPOINT_AFTER && !self.pacer.is_working(self.now) {
+        if self.now - self.last_append >= CHECKPOINT_AFTER && !self.scheduler.is_repairing(self.now)
+        {
             self.store.checkpoint();
         }
         if self.must_purge {

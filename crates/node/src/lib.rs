@@ -5,17 +5,16 @@
 //! that was stirred act once on all that it has heard.
 
 mod context;
-mod crowd;
 mod group;
 mod health;
 mod held;
 mod layers;
 mod membership;
 mod notices;
-mod pacing;
 mod peers;
 mod repair;
 mod retained;
+mod scheduler;
 mod session;
 mod space;
 
@@ -32,10 +31,9 @@ use ballast_wire::replica::{Body, Envelope, Lead};
 use ballast_wire::{Machine, Marker, Message, Tempo};
 
 use crate::context::{Context, Receipt};
-use crate::crowd::Crowd;
 use crate::group::Groups;
 use crate::held::Held;
-use crate::pacing::Gate;
+use crate::scheduler::{Admission, Turn};
 use crate::session::Session;
 
 /// How often timers are checked while anything is unfinished. An idle node wakes only to send its
@@ -65,8 +63,6 @@ pub struct Node {
     session: Session,
     groups: Groups,
     held: Held,
-    crowd: Crowd,
-    gate: Gate,
     next_tick: Time,
 }
 
@@ -79,24 +75,22 @@ impl Node {
             session: Session::new(config, lineage),
             groups: Groups::default(),
             held: Held::default(),
-            crowd: Crowd::default(),
-            gate: Gate::default(),
             next_tick: Time(0),
         }
     }
 
     pub fn poll_io(&mut self, now: Time) -> Option<Io> {
         let probe = self.cx.health.poll_probe();
-        let Context { store, pacer, .. } = &mut self.cx;
-        let io = probe.or_else(|| self.gate.poll(store, pacer, now))?;
-        self.cx.health.io_started(now, &io);
+        let Context { store, scheduler, .. } = &mut self.cx;
+        let io = probe.or_else(|| scheduler.poll_io(now, store))?;
+        self.cx.health.io_started(now, &io, self.cx.scheduler.is_saturated(now));
         Some(io)
     }
 
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) {
         self.cx.now = now;
         let was_probe = self.cx.health.io_finished(now, self.cx.id, id, result.is_ok());
-        if !was_probe && let Some(result) = self.gate.finished(now, id, result) {
+        if !was_probe && let Some(result) = self.cx.scheduler.handle_io(now, id, result) {
             self.cx.store.handle_io(id, result);
         }
     }
@@ -193,8 +187,7 @@ impl Node {
 
     fn request(&mut self, gateway: GatewayId, request: Request) {
         let cx = &mut self.cx;
-        let crowded = self.crowd.admit(cx.now, request.key.volume, request.flood);
-        let receipt = Receipt::new(gateway, &request, crowded);
+        let receipt = Receipt::new(gateway, &request, Turn::new(cx.now, &request));
         if request.lockstep {
             cx.awaited = Some((receipt, cx.now + Tempo::LONGEST_POLL));
         }
@@ -206,8 +199,21 @@ impl Node {
                 Message::Request(request),
             );
         };
-        let id = cx.map().group_of(request.key);
-        if !key.allows(gateway.number, &request) || cx.map().deleted.contains(request.key.volume) {
+        if !key.allows(gateway.number, &request) {
+            return cx.refuse(receipt, Refusal::Denied);
+        }
+        match cx.scheduler.admit(cx.now, cx.feed.map(), gateway, request) {
+            Admission::Start(turn, request) => self.start(gateway, turn, request),
+            Admission::Held => {}
+            Admission::Refuse => cx.refuse(receipt, Refusal::Busy),
+        }
+    }
+
+    /// A request that the scheduler has held is judged as if it had only now arrived.
+    fn start(&mut self, gateway: GatewayId, turn: Turn, request: Request) {
+        let cx = &mut self.cx;
+        let (id, receipt) = (cx.map().group_of(request.key), Receipt::new(gateway, &request, turn));
+        if cx.map().deleted.contains(request.key.volume) {
             cx.refuse(receipt, Refusal::Denied);
         } else if cx.has_ended(receipt) {
             cx.refuse(receipt, Refusal::Ended);
@@ -215,6 +221,17 @@ impl Node {
             group.handle_request(cx, receipt, request);
         } else {
             cx.refuse_as_stale(receipt);
+        }
+    }
+
+    fn start_held(&mut self) {
+        self.cx.scheduler.follow_store(self.cx.id, &self.cx.store);
+        while let Some((gateway, turn, request)) =
+            self.cx.scheduler.poll_request(self.cx.now, self.cx.feed.map())
+        {
+            if self.session.is_serving() {
+                self.start(gateway, turn, request);
+            }
         }
     }
 
@@ -251,6 +268,7 @@ impl Node {
                     None => reader.abandon(&mut self.cx),
                 }
             }
+            self.start_held();
             let busy = self.groups.advance(&mut self.cx);
             if !(busy | repair::schedule(&mut self.groups, &mut self.cx)) {
                 return;
@@ -304,7 +322,12 @@ impl Machine for Node {
         let health =
             if self.session.is_serving() { self.cx.health.poll_timeout() } else { Time::NEVER };
         let monitor = self.cx.feed.poll_timeout().min(self.cx.news.due());
-        self.next_tick.min(monitor).min(self.cx.repairs.due).min(self.cx.next_alarm()).min(health)
+        self.next_tick
+            .min(monitor)
+            .min(self.cx.repairs.due)
+            .min(self.cx.next_alarm())
+            .min(health)
+            .min(self.cx.scheduler.poll_timeout())
     }
 
     fn tempo(&self) -> Tempo {

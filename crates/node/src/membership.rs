@@ -69,7 +69,7 @@ impl Node {
         let cx = &mut self.cx;
         // Other catch-ups go on through the change, and would otherwise have a start on this one.
         if cx.layout(id).emergency && cx.layout(id).involves(cx.id) {
-            cx.pacer.expect_emergency(cx.now);
+            cx.scheduler.expect_emergency(cx.now);
         }
         if let Some(group) = self.groups.stir(id) {
             group.follow_map(cx);

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
 use crate::layers::Stack;
+use crate::share::{Credit, Demand};
 use crate::{Blocks, Checksum, Position};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,8 +29,7 @@ pub struct Request {
     /// The last position that the gateway saw this group acknowledge. It saves a backup from
     /// asking for the commit point, and exposes a member whose disk is old.
     pub acknowledged: Position,
-    /// Part of a very large command, or from a volume that sends large ones without a break.
-    pub flood: bool,
+    pub demand: Demand,
     /// The guest does nothing until it has this answer, so the node stays awake for it.
     pub lockstep: bool,
     pub action: Action,
@@ -85,8 +85,12 @@ pub struct Reply {
     pub incarnation: Incarnation,
     /// The request's `epoch`, which tells the answers to different tries apart.
     pub epoch: Epoch,
-    /// Other volumes, which are not flooding, use this node too. A flood must yield to them.
-    pub crowded: bool,
+    /// What the volume may send this node from now on.
+    pub credit: Credit,
+    /// How long the request was in the node.
+    pub spent_us: u32,
+    /// It waited long for its turn.
+    pub marked: bool,
     pub outcome: Outcome,
 }
 

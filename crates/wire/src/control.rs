@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::{Pass, PassKey};
 use crate::layers::{Census, CensusAnswer, View};
+use crate::share::Weight;
 use crate::vitals::{ProbeAnswer, Vitals};
 use crate::{Delay, Mark};
 
@@ -373,6 +374,8 @@ pub struct Limits {
     pub bytes_per_second: u64,
     /// How much unused allowance a volume may save up.
     pub burst: Duration,
+    #[serde(default)]
+    pub weight: Weight,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

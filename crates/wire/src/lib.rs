@@ -17,6 +17,7 @@ mod machine;
 mod map_feed;
 mod marker;
 pub mod replica;
+pub mod share;
 mod traffic;
 mod uplink;
 pub mod vitals;

@@ -4,6 +4,7 @@ use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, Span};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::share::Arrears;
 use crate::{Blocks, CopyState, Entry, Op, Position, Requests};
 
 /// Held by a node that has yet to see `interval`, and dropped by one that has seen a later one.
@@ -147,6 +148,8 @@ pub struct Ack {
     pub resend_after: Option<u64>,
     /// As in [`Message::Pong`](crate::Message::Pong).
     pub allowance: u32,
+    /// How far the node's checkpoints are behind.
+    pub arrears: Arrears,
     /// From a copy that is being fed: all that its node has copied in this incarnation.
     pub bytes_copied: u64,
 }
@@ -158,17 +161,6 @@ pub struct Ask {
     pub since: Position,
     pub urgency: Urgency,
     pub question: Question,
-    pub pace: Pace,
-}
-
-/// How the sender paces its repairs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pace {
-    /// What its tenants allow, if it has any.
-    pub kib_per_second: Option<u32>,
-    /// For each percentile that it watches, the microseconds after which a request is late. Nothing
-    /// unless it saw its tenants before the repair.
-    pub limits: Option<[u32; 3]>,
 }
 
 /// The order in which background work is done, most urgent first.
@@ -205,7 +197,8 @@ pub struct Answer {
     /// The source's commit point when it answered.
     pub commit: Position,
     pub finding: Finding,
-    pub pace: Pace,
+    /// The tail of its tenants' latency without repair, for an asker that has not seen its own.
+    pub usual_tail_us: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

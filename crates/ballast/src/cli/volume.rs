@@ -8,6 +8,7 @@ use ballast_monitor::admin::{
     VolumeUsage,
 };
 use ballast_wire::control::Limits;
+use ballast_wire::share::{MAX_WEIGHT, Weight};
 
 use super::Options;
 use super::output::{confirm, fields, names_or, table};
@@ -113,6 +114,9 @@ pub struct Limit {
     /// How much unused allowance the volume may save up, such as 2s
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     burst: Option<Duration>,
+    /// Its share of a busy disk, against 100 for a volume that has not been given one
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_WEIGHT)))]
+    weight: Option<u16>,
 }
 
 impl Volume {
@@ -219,6 +223,7 @@ impl Limit {
             operations_per_second: self.iops.unwrap_or(present.operations_per_second),
             bytes_per_second: self.bandwidth.unwrap_or(present.bytes_per_second),
             burst: self.burst.unwrap_or(burst),
+            weight: self.weight.map_or(present.weight, Weight),
         }
     }
 }
@@ -239,6 +244,7 @@ fn describe(volume: &VolumeDetail) -> String {
         ("snapshots", volume.snapshots.to_string()),
         ("parent", parent(volume)),
         ("limits", show(volume.limits)),
+        ("weight", volume.limits.weight.get().to_string()),
         ("granted to", grantees(&volume.granted_to)),
         ("open on", names_or(&volume.open_on, "no gateway")),
     ])

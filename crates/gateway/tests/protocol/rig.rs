@@ -129,7 +129,15 @@ impl Rig {
 
     pub fn reply(&mut self, from: NodeId, request: &Request, outcome: Outcome) {
         let &Request { number, incarnation, epoch, .. } = request;
-        let reply = Reply { number, incarnation, epoch, crowded: false, outcome };
+        let reply = Reply {
+            number,
+            incarnation,
+            epoch,
+            credit: ballast_wire::share::Credit::AMPLE,
+            spent_us: 0,
+            marked: false,
+            outcome,
+        };
         self.deliver(Peer::Node(from), Message::Reply(reply));
     }
 

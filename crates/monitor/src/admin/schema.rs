@@ -15,6 +15,9 @@ pub struct Limits {
     pub bytes_per_second: u64,
     /// How much unused allowance a volume may save up.
     pub burst: Duration,
+    /// Its share of a busy disk, from 1 to 10,000. Zero or absent means 100.
+    #[schema(required = false)]
+    pub weight: u16,
 }
 
 /// What no two copies of a group may share.

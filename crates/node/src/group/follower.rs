@@ -181,9 +181,6 @@ impl Follower {
         if entry.position.sequence <= replica.last(cx).sequence {
             return;
         }
-        if entry.request.is_some() && self.stage == Stage::Backup {
-            cx.pacer.note_tenant(cx.now);
-        }
         if !replica.accepts(cx, &entry) {
             if self.gap == Gap::None {
                 self.gap = Gap::Found;
@@ -251,6 +248,7 @@ impl Follower {
                 complete,
                 resend_after,
                 allowance,
+                arrears: cx.scheduler.arrears(),
                 bytes_copied: if self.stage == Stage::Backup { 0 } else { cx.repairs.bytes_copied },
             };
             replica.tell_primary(cx, Follow::Ack(ack));

@@ -12,7 +12,7 @@ mod replica;
 mod salvage;
 mod table;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Time};
+use ballast_map::{ChunkKey, Epoch, GroupId, NodeId};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::GroupStatus;
 use ballast_wire::layers::Census;
@@ -48,7 +48,6 @@ pub(crate) enum Reader {
         interval: Epoch,
         /// For a layered read: the segments in which its stack has nothing.
         absent: Option<u16>,
-        arrived: Time,
     },
     /// The primary, to make a partial block whole.
     Merge { token: u64 },
@@ -171,11 +170,10 @@ impl Group {
     pub fn handle_read(&mut self, cx: &mut Context, reader: Reader, blocks: Blocks) {
         let replica = &mut self.replica;
         match (reader, &mut self.role) {
-            (Reader::Gateway { receipt, key, interval, absent, arrived }, _)
+            (Reader::Gateway { receipt, key, interval, absent }, _)
                 if interval == replica.interval =>
             {
                 read::finish(cx, replica, receipt, key, blocks, absent);
-                cx.pacer.observe(cx.now, cx.now - arrived);
             }
             (Reader::Merge { token }, Role::Primary(primary)) => {
                 primary.merge_read(cx, replica, token, blocks)

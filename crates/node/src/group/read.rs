@@ -94,7 +94,7 @@ impl Reads {
         let confirmed = self.confirmations.confirmed(cx, replica, nominee);
         let is_active = replica.is_active(cx);
         self.waiting.retain_mut(|waiting| {
-            let Waiting { receipt, key, read, arrived, .. } = *waiting;
+            let Waiting { receipt, key, read, .. } = *waiting;
             let log = replica.log(cx);
             let touches = |entry: &&Entry| match &waiting.stack {
                 None => entry.touches(key, read.span),
@@ -117,8 +117,7 @@ impl Reads {
             cx.end_waiting(size_of::<Waiting>());
             let stack = waiting.stack.take();
             let absent = stack.as_ref().map(|stack| absent_segments(cx, replica, key, stack));
-            let reader =
-                Reader::Gateway { receipt, key, absent, interval: replica.interval, arrived };
+            let reader = Reader::Gateway { receipt, key, absent, interval: replica.interval };
             let want = if read.sums_only { Want::Sums } else { Want::Data };
             let (group, span) = (replica.id, read.span);
             match stack {

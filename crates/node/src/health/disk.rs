@@ -18,7 +18,6 @@ pub(super) struct DiskTimes {
     reads: Stopwatch,
     writes: Stopwatch,
     operations: u64,
-    in_flight: rustc_hash::FxHashMap<IoId, u64>,
     /// In small operations, since the node started.
     pub work: u64,
 }
@@ -63,7 +62,6 @@ impl DiskTimes {
     pub fn started(&mut self, now: Time, io: &Io, is_probe: bool) -> bool {
         let work = 1 + (io.op.bytes() / BYTES_TO_AN_OPERATION) as u64;
         self.work += if is_probe { 0 } else { work };
-        self.in_flight.insert(io.id, work);
         let stopwatch = match io.class {
             IoClass::Journal => &mut self.writes,
             IoClass::Read => &mut self.reads,
@@ -76,17 +74,12 @@ impl DiskTimes {
     /// Returns when the operation started, if tenants waited for it.
     pub fn finished(&mut self, now: Time, id: IoId) -> Option<Time> {
         self.operations += 1;
-        self.in_flight.remove(&id);
         self.writes.finish(now, id).or_else(|| self.reads.finish(now, id))
     }
 
     /// When the oldest operation that tenants are waiting for started.
     pub fn oldest_awaited(&self) -> Option<Time> {
         self.reads.oldest_awaited().into_iter().chain(self.writes.oldest_awaited()).min()
-    }
-
-    pub fn has_queue(&self) -> bool {
-        self.in_flight.values().sum::<u64>() > 16
     }
 
     /// Every wait for reads, and for writes, that has been reported.

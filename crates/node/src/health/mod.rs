@@ -40,11 +40,11 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    pub fn io_started(&mut self, now: Time, io: &Io) {
+    pub fn io_started(&mut self, now: Time, io: &Io, is_saturated: bool) {
         if self.disk.started(now, io, self.probe.is_its_own(io)) {
             self.own.begin(now);
         }
-        if self.disk.has_queue() || io.class == IoClass::Background && io.op.bytes() > 8192 {
+        if is_saturated || io.class == IoClass::Background && io.op.bytes() > 8192 {
             self.load.handle_queue(now);
         }
     }

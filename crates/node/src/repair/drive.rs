@@ -145,7 +145,8 @@ impl Replica {
         let next = self.work.chunks.iter().enumerate().find_map(|(index, chunk)| {
             let in_turn = (chunk.purpose == Purpose::Mend) == (urgency == Urgency::Now)
                 && !chunk.lacks_room(cx);
-            let step = in_turn.then(|| chunk.next_step(&sources, cx.pacer.piece(cx.now)))??;
+            let step =
+                in_turn.then(|| chunk.next_step(&sources, cx.scheduler.piece_blocks(cx.now)))??;
             let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(node));
             (!is_full).then_some((index, step))
         });
@@ -169,7 +170,11 @@ impl Replica {
         self.work.chunks[index].started(cx.now, token, step);
         // Nor does anything yield to asking a source that left the last question unanswered.
         let is_silent = source.is_some() && source == self.work.slow_source;
-        cx.pacer.charge(cx.now, blocks, if is_silent { Urgency::TwoCopies } else { urgency });
+        cx.scheduler.charge_piece(
+            cx.now,
+            blocks,
+            if is_silent { Urgency::TwoCopies } else { urgency },
+        );
         load.add(source, Duration::ZERO);
         true
     }
@@ -182,9 +187,9 @@ impl Replica {
         urgency: Urgency,
         question: Question,
     ) -> u64 {
-        let (token, pace) = (cx.token(), cx.pacer.pace(cx.now));
+        let token = cx.token();
         cx.peers.expect(cx.now, node);
-        self.send(cx, node, Body::Ask(Ask { token, since, urgency, question, pace }));
+        self.send(cx, node, Body::Ask(Ask { token, since, urgency, question }));
         token
     }
 }
@@ -198,8 +203,8 @@ pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, b
 }
 
 pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Answer) {
-    let Answer { token, commit, finding, pace } = answer;
-    cx.pacer.handle_pace(cx.now, pace);
+    let Answer { token, commit, finding, usual_tail_us } = answer;
+    cx.scheduler.hear_usual_tail(cx.now, usual_tail_us);
     replica.learn_commit(cx, commit);
     // A member that serves reads must not take blocks from beyond what it has applied.
     if replica.is_complete(cx) && replica.log(cx).commit < commit {

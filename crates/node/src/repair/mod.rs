@@ -2,7 +2,7 @@
 //!
 //! A `survey` walks a group's chunks beside another member's and picks those that need a look. A
 //! `chunk` repair compares checksums and fetches the blocks that differ, from a `source`. All of it
-//! runs when `schedule` and the pacer allow, most urgent first.
+//! runs when `schedule` and the scheduler allow, most urgent first.
 
 mod block_set;
 mod chunk;

@@ -1,4 +1,4 @@
-//! Which background work a node does next: the most urgent, as far as the pacer allows.
+//! Which background work a node does next: the most urgent, as far as the scheduler allows.
 //!
 //! Work waits only for more urgent work that is moving. A repair may be held up without end, by a
 //! full disk, a silent source or a member that is down, and it then takes no room from the others.
@@ -53,7 +53,6 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
     if !cx.repairs.unwritten.settle(&cx.store) && cx.now < cx.repairs.due {
         return false;
     }
-    cx.pacer.handle_wake(cx.now);
     let mut queue = cx.repairs.queue.take().unwrap_or_else(|| line_up(groups, cx));
     queue.retain(|(_, id)| groups.get(*id).is_some_and(|group| !group.replica.work.is_idle()));
 
@@ -79,21 +78,33 @@ fn start_pieces(groups: &mut Groups, cx: &mut Context, queue: &[(Urgency, GroupI
     let mut load = Load::default();
     queue.iter().for_each(|(_, id)| groups.replica(*id).work.count(cx.now, &mut load));
 
-    loop {
-        let served = source::serve_one(groups, cx);
-        let piece = usize::from(cx.pacer.piece(cx.now)) * BLOCK_SIZE;
-        let may_start = cx.pacer.is_ready(cx.now)
-            && load.pieces < MAX_PIECES
-            && cx.repairs.unwritten.has_room(&cx.store, piece);
-        let stepped = may_start
-            && queue.iter().any(|&(urgency, id)| {
-                cx.pacer.admits(cx.now, urgency)
-                    && groups.replica(id).step_survey(cx, &mut load, urgency)
-            });
-        if !served && !stepped {
-            break;
+    cx.repairs.due = loop {
+        match (source::serve_one(groups, cx), start_piece(groups, cx, queue, &mut load)) {
+            (Err(to_serve), Err(to_start)) => break to_serve.min(to_start),
+            _ => continue,
+        }
+    };
+}
+
+/// Starts a piece of this node's own work if it is time to. If not, says when it may be.
+fn start_piece(
+    groups: &mut Groups,
+    cx: &mut Context,
+    queue: &[(Urgency, GroupId)],
+    load: &mut Load,
+) -> Result<(), Time> {
+    let piece = usize::from(cx.scheduler.piece_blocks(cx.now)) * BLOCK_SIZE;
+    if load.pieces >= MAX_PIECES || !cx.repairs.unwritten.has_room(&cx.store, piece) {
+        return Err(Time::NEVER);
+    }
+    for &(urgency, id) in queue {
+        let due = cx.scheduler.next_piece(cx.now, urgency);
+        if due > cx.now {
+            return Err(due);
+        }
+        if groups.replica(id).step_survey(cx, load, urgency) {
+            return Ok(());
         }
     }
-    let has_work = !queue.is_empty() || !cx.repairs.errands.is_empty();
-    cx.repairs.due = if has_work { cx.pacer.set_alarm(cx.now) } else { Time::NEVER };
+    Err(Time::NEVER)
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Span};
+use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Span, Time};
 use ballast_store::Want;
-use ballast_wire::replica::{Answer, Ask, Body, Finding, Pace, Question, Urgency};
+use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
 use ballast_wire::{Blocks, Checksum, MOST_BLOCKS, Position};
 
 use crate::context::Context;
@@ -53,7 +53,6 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         Question::Data { .. } => return,
     };
     if cx.map().group_of(key) == replica.id && cx.repairs.errands.queued.len() < MOST_QUEUED {
-        cx.pacer.handle_pace(cx.now, ask.pace);
         let (group, interval, token) = (replica.id, replica.interval, ask.token);
         let place = (ask.urgency, cx.token());
         let errand = Errand { group, interval, from, token, key, span, want };
@@ -72,35 +71,42 @@ fn decline(cx: &mut Context, replica: &Replica, to: NodeId, ask: Ask) {
     };
     let (version, blocks) = (Position::UNSYNCED, Blocks::filled(span, Checksum::DAMAGED));
     let finding = Finding::Blocks { version, blocks };
-    let (token, commit, pace) = (ask.token, ask.since, Pace::default());
-    replica.send(cx, to, Body::Answer(Answer { token, commit, finding, pace }));
+    let (token, commit) = (ask.token, ask.since);
+    replica.send(
+        cx,
+        to,
+        Body::Answer(Answer {
+            token,
+            commit,
+            finding,
+            usual_tail_us: cx.scheduler.usual_tail_us(cx.now),
+        }),
+    );
 }
 
-/// Starts the next read if it is time to, and returns whether it did.
-pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> bool {
+/// Starts the next read if it is time to. If not, says when it may be.
+pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
     let errands = &mut cx.repairs.errands;
-    let may_start = cx.pacer.is_ready(cx.now) && errands.reading < MOST_READING;
-    let is_due = |urgency| urgency == Urgency::Now || may_start && cx.pacer.admits(cx.now, urgency);
-    let Some(next) = errands.queued.first_entry().filter(|next| is_due(next.key().0)) else {
-        return false;
-    };
+    let has_room = errands.reading < MOST_READING;
+    let next = errands.queued.first_entry().filter(|next| has_room || next.key().0 == Urgency::Now);
+    let next = next.ok_or(Time::NEVER)?;
+    let due = cx.scheduler.next_piece(cx.now, next.key().0);
+    if due > cx.now {
+        return Err(due);
+    }
     let ((urgency, _), errand) = next.remove_entry();
     let current =
         groups.get(errand.group).is_some_and(|group| group.replica.interval == errand.interval);
     if current {
         let Errand { group, key, span, want, .. } = errand;
         errands.reading += 1;
-        cx.pacer.charge(cx.now, if want == Want::Data { span.count } else { 1 }, urgency);
+        cx.scheduler.charge_piece(cx.now, if want == Want::Data { span.count } else { 1 }, urgency);
         cx.read(group, Reader::Peer(errand), key, span, want);
     }
-    true
+    Ok(())
 }
 
 impl Errands {
-    pub fn is_empty(&self) -> bool {
-        self.queued.is_empty()
-    }
-
     pub fn finished(&mut self) {
         self.reading -= 1;
     }
@@ -133,6 +139,15 @@ fn can_answer(cx: &Context, replica: &Replica) -> bool {
 }
 
 fn answer(cx: &mut Context, replica: &Replica, to: NodeId, token: u64, finding: Finding) {
-    let (commit, pace) = (replica.log(cx).commit, cx.pacer.pace(cx.now));
-    replica.send(cx, to, Body::Answer(Answer { token, commit, finding, pace }));
+    let commit = replica.log(cx).commit;
+    replica.send(
+        cx,
+        to,
+        Body::Answer(Answer {
+            token,
+            commit,
+            finding,
+            usual_tail_us: cx.scheduler.usual_tail_us(cx.now),
+        }),
+    );
 }

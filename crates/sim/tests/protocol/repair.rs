@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ballast_map::{GroupId, NodeId, Time};
+use ballast_map::{ChunkKey, GroupId, NodeId, Time, VolumeId};
 use ballast_monitor::admin::{Order, Setting};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::load::{Load, Profile};
@@ -19,18 +19,36 @@ fn one_copy_groups(cluster: &Cluster) -> BTreeSet<GroupId> {
 
 #[test]
 fn one_copy_groups_get_a_second_as_soon_as_if_there_were_no_other_repair() {
-    let (alone, among_others) = (time_on_one_copy(seconds(100)), time_on_one_copy(millis(100)));
+    let (alone, among_others) = (time_on_one_copy(empty_other_groups), time_on_one_copy(|_| ()));
     assert!(among_others <= alone.mul_f64(1.1), "{among_others:?}, and {alone:?} alone");
 }
 
+/// Trims all that is not on both of the nodes that will die. The same copies are then made in the
+/// same places, but the other repairs have next to nothing to move.
+fn empty_other_groups(cluster: &mut Cluster) {
+    let guests: Vec<_> = cluster.live_connections().collect();
+    let latest = cluster.node(NodeId(0)).unwrap().store().latest_volume();
+    for (older, guest) in (0..).zip(guests.into_iter().rev()) {
+        for index in 0..32 {
+            let id = cluster.map().group_of(ChunkKey::new(VolumeId(latest.0 - older), index));
+            let acting = &cluster.map().group(id).unwrap().acting;
+            if !(acting.contains(&NodeId(0)) && acting.contains(&NodeId(1))) {
+                let first = u64::from(index) * CHUNK_SECTORS;
+                cluster.perform(guest, Intent::Zero, first..first + CHUNK_SECTORS);
+            }
+        }
+    }
+}
+
 /// From a second death until every group has two copies again.
-fn time_on_one_copy(rebuild_after: Duration) -> Duration {
+fn time_on_one_copy(prepare: fn(&mut Cluster)) -> Duration {
     let disk = DiskModel { bytes_per_second: Some(20 << 20), ..DiskModel::default() };
     let mut cluster = Cluster::serving(Spec { nodes: 8, disk, ..Spec::default() });
     let profile = Profile { volumes: 4, blocks_per_chunk: 128, ..Profile::default() };
     let mut load = Load::attach(&mut cluster, Profile { requests_per_second: 200.0, ..profile });
     load.prefill(&mut cluster);
-    cluster.order(Order::Set(Setting::RebuildAfter(rebuild_after)));
+    prepare(&mut cluster);
+    cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
 
     let fetches = Rc::new(RefCell::new(Vec::new()));
     let record = fetches.clone();
@@ -50,21 +68,12 @@ fn time_on_one_copy(rebuild_after: Duration) -> Duration {
     };
 
     cluster.kill(NodeId(0));
-    let first_death = cluster.now();
-    let is_rebuilding = rebuild_after < seconds(1);
-    run_until(&mut cluster, &|it| {
-        if is_rebuilding {
-            fetches.borrow().len() > 10
-        } else {
-            it.now() - first_death > millis(200)
-        }
-    });
+    run_until(&mut cluster, &|_| fetches.borrow().len() > 10);
     cluster.kill(NodeId(1));
     let endangered = one_copy_groups(&cluster);
     let known = run_until(&mut cluster, &|it| !it.map().is_alive(NodeId(1)));
     // The last moment at which some group was still seen to have one copy.
     let safe = Time(run_until(&mut cluster, &|it| one_copy_groups(it).is_empty()).0 - 1_000_000);
-    cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
     run_until(&mut cluster, &Cluster::is_clean);
 
     let fetches = fetches.borrow();

@@ -132,6 +132,19 @@ impl Checkpoints {
         self.cuts.len()
     }
 
+    /// How many generations the journal has advanced by, beyond what checkpoints have made up for.
+    pub fn arrears(&self, core: &Core) -> f64 {
+        let Some(oldest) = self.cuts.front() else { return 0.0 };
+        let elapsed = (core.journal.end() - oldest.point.journal) as f64
+            / core.layout.shape.generation_bytes() as f64;
+        let Progress { total, done, .. } = self.progress;
+        let has_begun = !matches!(self.phase, Phase::Idle | Phase::Waiting(_));
+        let made_up = if has_begun { done.min(total) as f64 / total.max(1) as f64 } else { 0.0 };
+        // Trims close generations without filling the journal, and each of those holds memory.
+        let surplus = self.cuts.len().saturating_sub(3) as f64 / 2.0;
+        (elapsed - made_up).max(surplus)
+    }
+
     pub fn draining(&self) -> &[Range<Place>] {
         self.drain.in_flight()
     }

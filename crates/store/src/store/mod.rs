@@ -170,6 +170,11 @@ impl Store {
             + surplus * generation
     }
 
+    /// How far checkpoints are behind, in generations. The journal is full at between two and three.
+    pub fn arrears(&self) -> f64 {
+        self.checkpoints.arrears(&self.core)
+    }
+
     /// How many bytes of data all tails together should hold.
     pub fn tail_budget(&self) -> usize {
         self.core.layout.shape.tail_bytes() as usize

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, Span, Time};
+use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, Span};
 use ballast_store::Segment;
 use ballast_wire::client::{Outcome, Refusal, Write};
 use ballast_wire::layers::Stack;
@@ -39,7 +39,6 @@ struct Waiting {
     key: ChunkKey,
     stack: Option<Arc<Stack>>,
     write: Write,
-    arrived: Time,
 }
 
 /// Why a write cannot become an entry now.
@@ -106,7 +105,7 @@ impl Primary {
         }
         let Receipt { gateway, incarnation, number, .. } = receipt;
         let id = RequestId { gateway, incarnation, number, settled };
-        let waiting = Waiting { receipt, id, key, stack, write, arrived: cx.now };
+        let waiting = Waiting { receipt, id, key, stack, write };
         let queue = &mut self.admission.waiting;
         if let Some(earlier_try) = queue.iter_mut().find(|other| is_same(other.id, id)) {
             earlier_try.receipt = receipt;
@@ -146,7 +145,7 @@ impl Primary {
 
     /// Returns whether the request has been dealt with.
     fn admit(&mut self, cx: &mut Context, replica: &mut Replica, waiting: &Waiting) -> bool {
-        let Waiting { receipt, id, key, arrived, .. } = *waiting;
+        let Waiting { receipt, id, key, .. } = *waiting;
         if let Some(outcome) = self.earlier_outcome(cx, replica, waiting) {
             cx.reply(receipt, outcome);
             return true;
@@ -160,7 +159,7 @@ impl Primary {
             self.in_flight[first].receipt = Some(receipt);
             return true;
         }
-        let origin = Some(Origin { receipt, id, arrived });
+        let origin = Some(Origin { receipt, id });
         let prepared = match &waiting.stack {
             None => self.prepare(cx, replica, key, &waiting.write).map(|op| (key, op)),
             Some(stack) => self.prepare_layered(cx, replica, key, stack, &waiting.write),

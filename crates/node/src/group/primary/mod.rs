@@ -78,6 +78,7 @@ impl Primary {
             Follow::Pulled(entry) => self.handle_pulled(cx, replica, from, entry),
             Follow::Ack(ack) => {
                 cx.space.heard(from, ack.allowance);
+                cx.scheduler.hear_arrears(from, ack.arrears);
                 if ack.feed == FeedId(0) {
                     self.handle_backup_ack(cx, replica, from, ack);
                 } else {

@@ -58,14 +58,12 @@ pub(super) struct InFlight {
     pub bytes: usize,
     /// How many segments it may take on a member's disk.
     pub new_segments: usize,
-    arrived: Time,
 }
 
 /// The request that an entry carries out.
 pub(super) struct Origin {
     pub receipt: Receipt,
     pub id: RequestId,
-    pub arrived: Time,
 }
 
 impl Stream {
@@ -208,7 +206,6 @@ impl Primary {
             receipt: origin.as_ref().map(|origin| origin.receipt),
             bytes: entry.data_len(),
             new_segments,
-            arrived: origin.map_or(cx.now, |origin| origin.arrived),
         });
         self.admission.merges.follow(&entry);
         self.reclaimer.follow(&entry);
@@ -267,7 +264,6 @@ impl Primary {
             bytes += entry.bytes;
             if let Some(receipt) = entry.receipt {
                 cx.reply(receipt, Outcome::Written(entry.position));
-                cx.pacer.observe(cx.now, cx.now - entry.arrived);
             }
         }
         for stream in self.streams() {

@@ -1,0 +1,269 @@
+//! Keeps the device's own queue short, since nothing in there can be passed.
+//!
+//! There are two windows. One is for the journal and tenants' reads, and only keeps a saturated
+//! device responsive. The other is for checkpoints and repair, which nobody waits for. Those go in
+//! slices, and so few at a time that a tenant's operation finds little ahead of it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ballast_map::{BLOCK_SIZE, Time};
+use ballast_store::Store;
+use ballast_store::device::{Io, IoClass, IoId, IoOp, IoResult, aligned};
+use ballast_wire::share::{self, SMALL_COST};
+use bytes::{Bytes, BytesMut};
+use rustc_hash::FxHashMap;
+
+use super::LATE;
+use super::baseline::Baseline;
+use super::window::{Slot, Window};
+
+/// The queue that keeps any device busy, beyond its own latency.
+pub(super) const AMPLE_QUEUE: Duration = Duration::from_micros(500);
+/// The queue that is always allowed, since the node's own turn may take as long.
+const MIN_QUEUE: Duration = Duration::from_micros(100);
+/// The queue that deferred work may always keep, against the device's own latency.
+const QUEUE_SHARE: f64 = 0.5;
+/// The least windows. The first has room for a second operation beside the largest.
+const AWAITED_RESERVE: f64 = 68.0;
+const DEFERRED_RESERVE: f64 = 2.0;
+/// What the second gains for each [`AMPLE_QUEUE`] that it may keep, so that the first leaves it a share.
+const RESERVE_PER_QUEUE: f64 = 32.0;
+const RESTART_AFTER: Duration = Duration::from_secs(1);
+const MIN_SLICE_BLOCKS: usize = 4;
+
+pub(super) struct Device {
+    awaited: Lane,
+    deferred: Lane,
+    in_flight: FxHashMap<IoId, Flight>,
+    /// For reads, cached writes and durable writes.
+    baselines: [Baseline; 3],
+    latest_latency: Duration,
+    /// When an operation last finished, or the device last had none.
+    last_progress: Time,
+    last_deferred: Time,
+}
+
+/// The store bounds what can wait here.
+struct Lane {
+    waiting: VecDeque<Sliced>,
+    window: Window,
+}
+
+/// What is left of one of the store's operations.
+struct Sliced {
+    io: Io,
+    /// The earlier slices of a read.
+    gathered: BytesMut,
+}
+
+struct Flight {
+    class: IoClass,
+    /// Its index in `baselines`. Nothing for an operation whose latency says nothing of the queue.
+    kind: Option<usize>,
+    cost: u32,
+    slot: Slot,
+    started: Time,
+    rest: Option<IoOp>,
+    gathered: BytesMut,
+}
+
+impl Default for Device {
+    fn default() -> Self {
+        let lane = |reserve| Lane { waiting: VecDeque::new(), window: Window::new(reserve) };
+        let (in_flight, baselines, latest_latency, last_progress, last_deferred) =
+            Default::default();
+        Self {
+            awaited: lane(AWAITED_RESERVE),
+            deferred: lane(DEFERRED_RESERVE),
+            in_flight,
+            baselines,
+            latest_latency,
+            last_progress,
+            last_deferred,
+        }
+    }
+}
+
+impl Device {
+    /// The next operation that there is room for. `queue` is how long a queue deferred work may keep.
+    pub fn poll(&mut self, now: Time, store: &mut Store, queue: Duration) -> Option<Io> {
+        while let Some(io) = store.poll_io() {
+            // A small append goes at once, so that a busy disk is prompt with the monitor's probe.
+            let is_urgent = io.class == IoClass::Journal && cost_of(&io.op) <= SMALL_COST;
+            let sliced = Sliced { io, gathered: BytesMut::new() };
+            if is_urgent {
+                return Some(self.start(now, sliced, queue));
+            }
+            self.lane(sliced.io.class).waiting.push_back(sliced);
+        }
+        self.prepare_deferred(now, queue);
+        let next = self.awaited.pop(now).or_else(|| self.deferred.pop(now))?;
+        Some(self.start(now, next, queue))
+    }
+
+    fn prepare_deferred(&mut self, now: Time, queue: Duration) {
+        if self.deferred.waiting.is_empty() {
+            return;
+        }
+        let has_rival = self.awaited.window.in_flight(now) > (2 * SMALL_COST).into();
+        let extra = if has_rival { queue.div_duration_f64(AMPLE_QUEUE) } else { 0.0 };
+        self.deferred.window.set_reserve(DEFERRED_RESERVE + RESERVE_PER_QUEUE * extra);
+        // The device may have changed since the window was last tried.
+        if now - std::mem::replace(&mut self.last_deferred, now) > RESTART_AFTER {
+            self.deferred.window.restart();
+        }
+    }
+
+    /// How long an operation may take before another goes in beside it. That backs off while the
+    /// device is slow, since one that serves in order would only be buried.
+    fn patience(&self, now: Time, target: Duration) -> Duration {
+        (target * LATE).max(2 * self.latest_latency).max(now - self.last_progress)
+    }
+
+    fn start(&mut self, now: Time, next: Sliced, queue: Duration) -> Io {
+        let Sliced { io: Io { id, class, op }, gathered } = next;
+        let (op, rest) = if is_awaited(class) { (op, None) } else { split(op, self.slice()) };
+        let (kind, cost) = (kind_of(&op), cost_of(&op));
+        if self.in_flight.is_empty() {
+            self.last_progress = now;
+        }
+        let late_at = now + self.patience(now, self.target(class, kind.unwrap_or_default(), queue));
+        let slot = self.lane(class).window.start(cost, late_at);
+        self.in_flight.insert(id, Flight { class, kind, cost, slot, started: now, rest, gathered });
+        Io { id, class, op }
+    }
+
+    /// Returns the result that the store is waiting for, unless there are slices to go.
+    pub fn finish(
+        &mut self,
+        now: Time,
+        id: IoId,
+        result: IoResult,
+        queue: Duration,
+        is_flooded: bool,
+    ) -> Option<IoResult> {
+        let flight = self.in_flight.remove(&id).expect("each operation completes once");
+        self.learn(now, &flight, queue, is_flooded);
+        let Flight { class, rest, mut gathered, .. } = flight;
+        let Ok(bytes) = result else { return Some(result) };
+        match &rest {
+            None if gathered.is_empty() => return Some(Ok(bytes)),
+            Some(IoOp::Read { len, .. }) if gathered.is_empty() => {
+                gathered = aligned(bytes.len() + len);
+            }
+            _ => {}
+        }
+        gathered.extend_from_slice(&bytes);
+        let Some(op) = rest else { return Some(Ok(gathered.freeze())) };
+        self.deferred.waiting.push_front(Sliced { io: Io { id, class, op }, gathered });
+        None
+    }
+
+    /// When something that waits may start, if nothing completes.
+    pub fn poll_timeout(&self) -> Time {
+        let waiting =
+            [&self.awaited, &self.deferred].into_iter().filter(|it| !it.waiting.is_empty());
+        waiting.map(|lane| lane.window.next_room()).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Whether the journal or tenants' reads are waiting for the device.
+    pub fn is_backlogged(&self) -> bool {
+        !self.awaited.waiting.is_empty()
+    }
+
+    /// How much deferred work the device is given at once.
+    pub fn deferred_window(&self) -> f64 {
+        self.deferred.window.size()
+    }
+
+    /// How long a small durable write takes on the idle device.
+    pub fn latency(&self) -> Duration {
+        self.baselines[DURABLE].get()
+    }
+
+    fn learn(&mut self, now: Time, flight: &Flight, queue: Duration, is_flooded: bool) {
+        self.lane(flight.class).window.finish(now, flight.slot, now);
+        let Some(kind) = flight.kind else { return };
+        let (latency, target) = (now - flight.started, self.target(flight.class, kind, queue));
+        self.lane(flight.class).window.adjust(now, flight.cost, latency, target);
+        (self.latest_latency, self.last_progress) = (latency, now);
+        if flight.cost <= SMALL_COST {
+            let deferred = &self.deferred.window;
+            let may_be_queueing =
+                (is_flooded || deferred.is_binding(now)) && !deferred.is_exhausted(now);
+            self.baselines[kind].observe(latency, may_be_queueing);
+        }
+    }
+
+    fn target(&self, class: IoClass, kind: usize, queue: Duration) -> Duration {
+        let unloaded = self.baselines[kind].get();
+        let queue = if is_awaited(class) { AMPLE_QUEUE } else { queue };
+        unloaded + unloaded.mul_f64(QUEUE_SHARE).max(MIN_QUEUE) + queue
+    }
+
+    /// Two slices fit in the window, so that the device never waits for the next.
+    fn slice(&self) -> usize {
+        share::blocks_for(self.deferred.window.size() / 2.0).max(MIN_SLICE_BLOCKS) * BLOCK_SIZE
+    }
+
+    fn lane(&mut self, class: IoClass) -> &mut Lane {
+        if is_awaited(class) { &mut self.awaited } else { &mut self.deferred }
+    }
+}
+
+impl Lane {
+    fn pop(&mut self, now: Time) -> Option<Sliced> {
+        self.waiting.pop_front_if(|_| self.window.has_room(now))
+    }
+}
+
+fn is_awaited(class: IoClass) -> bool {
+    matches!(class, IoClass::Journal | IoClass::Read)
+}
+
+fn cost_of(op: &IoOp) -> u32 {
+    share::cost(op.bytes().div_ceil(BLOCK_SIZE))
+}
+
+const DURABLE: usize = 2;
+
+fn kind_of(op: &IoOp) -> Option<usize> {
+    match op {
+        IoOp::Read { .. } => Some(0),
+        IoOp::Write { durable: false, .. } => Some(1),
+        IoOp::Write { durable: true, .. } => Some(DURABLE),
+        _ => None,
+    }
+}
+
+/// The first `slice` bytes of an operation, and the rest if there is any.
+fn split(op: IoOp, slice: usize) -> (IoOp, Option<IoOp>) {
+    let further = |offset| offset + slice as u64;
+    match op {
+        op if op.bytes() <= slice => (op, None),
+        IoOp::Read { offset, len } => (
+            IoOp::Read { offset, len: slice },
+            Some(IoOp::Read { offset: further(offset), len: len - slice }),
+        ),
+        IoOp::Write { offset, parts, durable } => {
+            let (first, rest) = split_parts(parts, slice);
+            (
+                IoOp::Write { offset, parts: first, durable },
+                Some(IoOp::Write { offset: further(offset), parts: rest, durable }),
+            )
+        }
+        op => (op, None),
+    }
+}
+
+fn split_parts(parts: Vec<Bytes>, mut bytes: usize) -> (Vec<Bytes>, Vec<Bytes>) {
+    let (mut first, mut rest) = (Vec::new(), Vec::new());
+    for mut part in parts {
+        let head = part.split_to(bytes.min(part.len()));
+        bytes -= head.len();
+        first.extend((!head.is_empty()).then_some(head));
+        rest.extend((!part.is_empty()).then_some(part));
+    }
+    (first, rest)
+}

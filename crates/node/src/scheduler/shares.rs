@@ -1,0 +1,226 @@
+//! Who has been using this node, and so who gives way to whom.
+//!
+//! A volume is *heavy* if, for its weight, it has lately used this node at least half as much as any
+//! other, or has half as much outstanding in the whole cluster. Max-min fairness lets the rest go first.
+
+use std::time::Duration;
+
+use ballast_map::{Time, VolumeId};
+use ballast_wire::share::{self, Demand, SMALL_COST};
+use rustc_hash::FxHashMap;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(25);
+/// Use is forgotten with this time constant.
+const MEMORY: Duration = Duration::from_millis(250);
+/// How long one request shows that its tenant is there.
+const PRESENCE: Duration = Duration::from_secs(1);
+/// Heavy volumes are the cause of the queues only if they use this many times as much as all others.
+/// So the hottest volumes of a load that is merely skewed are never held below it.
+const DOMINANCE: f64 = 1.5;
+/// A volume with no more than this outstanding waits for each answer, and so feels every delay.
+const SHALLOW: u32 = 2 * SMALL_COST;
+/// Their backlog counts as use, up to this much, so that a stream is known as it reaches a new node.
+const MAX_BACKLOG_COUNTED: f64 = 1536.0;
+/// A volume with this much outstanding, 4 MiB, is heavy whatever others have.
+const VAST_BACKLOG: f64 = 1024.0;
+/// A volume that uses less than this part of what the busiest does goes before all that use more.
+const MINOR: f64 = 0.125;
+
+#[derive(Default)]
+pub(super) struct Shares {
+    accounts: FxHashMap<VolumeId, Account>,
+    /// What repair has lately used.
+    background: f64,
+    reviewed: Time,
+    greatest: Greatest,
+    /// What all volumes have lately used.
+    total: f64,
+    heavy: Heavy,
+    last_request: Option<Time>,
+    last_shallow: Option<Time>,
+    /// When a volume last came that heavy ones should give way to.
+    last_entitled: Option<Time>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    used: f64,
+    /// What it has lately used in the whole cluster.
+    used_everywhere: f64,
+    backlog: f64,
+    last_request: Time,
+    weight: f64,
+    /// Whether it is counted among the heavy volumes, as it then is until the next review.
+    is_heavy: bool,
+    /// What has gone ahead of the heavy volumes since `burst_began`.
+    burst: u32,
+    burst_began: Time,
+}
+
+/// The most that any volume has, for its weight.
+#[derive(Clone, Copy, Default)]
+struct Greatest {
+    used: f64,
+    backlog: f64,
+}
+
+/// The heavy volumes together.
+#[derive(Clone, Copy, Default)]
+struct Heavy {
+    used: f64,
+    backlog: f64,
+    weight: f64,
+}
+
+impl Greatest {
+    fn with(self, account: &Account) -> Self {
+        Self {
+            used: self.used.max(account.used / account.weight),
+            backlog: self.backlog.max(account.backlog / account.weight),
+        }
+    }
+
+    fn is_matched_by(self, account: &Account) -> bool {
+        let is_deep = account.backlog > SHALLOW.into();
+        2.0 * account.used / account.weight >= self.used
+            || is_deep && 2.0 * account.backlog / account.weight >= self.backlog
+            || account.backlog >= VAST_BACKLOG
+    }
+}
+
+impl Heavy {
+    fn with(self, account: &Account) -> Self {
+        Self {
+            used: self.used + account.used,
+            backlog: self.backlog + account.backlog,
+            weight: self.weight + account.weight,
+        }
+    }
+}
+
+impl Shares {
+    /// Notes a request, and says whether its volume is heavy.
+    pub fn arrive(&mut self, now: Time, volume: VolumeId, demand: Demand) -> bool {
+        self.review(now);
+        let account = self.accounts.entry(volume).or_default();
+        (account.backlog, account.last_request) = (demand.backlog.into(), now);
+        account.used_everywhere = demand.used.into();
+        account.weight = demand.weight.get().into();
+        self.greatest = self.greatest.with(account);
+        if !account.is_heavy && self.greatest.is_matched_by(account) {
+            (account.is_heavy, self.heavy) = (true, self.heavy.with(account));
+        }
+        let is_heavy = account.is_heavy;
+        self.last_request = Some(now);
+        if u32::from(demand.backlog) <= SHALLOW {
+            self.last_shallow = Some(now);
+            if !is_heavy {
+                self.last_entitled = Some(now);
+            }
+        }
+        is_heavy
+    }
+
+    /// Counts `cost` against the volume's burst, unless that would exceed `limit` within `period`.
+    pub fn try_burst(
+        &mut self,
+        now: Time,
+        volume: VolumeId,
+        cost: u32,
+        limit: u32,
+        period: Duration,
+    ) -> bool {
+        let account = self.accounts.entry(volume).or_default();
+        if now - account.burst_began >= period {
+            (account.burst, account.burst_began) = (0, now);
+        }
+        let fits = account.burst + cost <= limit;
+        account.burst += if fits { cost } else { 0 };
+        fits
+    }
+
+    pub fn charge(&mut self, volume: VolumeId, cost: u32) {
+        if let Some(account) = self.accounts.get_mut(&volume) {
+            account.used += f64::from(cost);
+            account.used_everywhere += f64::from(cost);
+            self.total += f64::from(cost);
+            self.heavy.used += if account.is_heavy { cost.into() } else { 0.0 };
+        }
+    }
+
+    pub fn charge_background(&mut self, now: Time, cost: u32) {
+        self.review(now);
+        self.background += f64::from(cost);
+    }
+
+    /// Of two volumes that wait, the one with less goes first.
+    ///
+    /// Those that use much of this node are ranked by their use of the whole cluster, as in dmClock. So
+    /// equal floods get equal totals, however their chunks are placed.
+    pub fn rank(&self, volume: VolumeId) -> (bool, u64) {
+        self.accounts.get(&volume).map_or((false, 0), |account| {
+            let is_major = account.used / account.weight >= self.greatest.used * MINOR;
+            // Numbers that are not negative are in the same order as their bits.
+            (is_major, (account.used_everywhere / account.weight).to_bits())
+        })
+    }
+
+    /// Whether repair has had less than a volume of this weight is entitled to.
+    pub fn background_is_owed(&mut self, now: Time, weight: f64) -> bool {
+        self.review(now);
+        self.background / weight <= self.greatest.used
+    }
+
+    pub fn next_review(&self) -> Time {
+        self.reviewed + REVIEW_EVERY
+    }
+
+    /// The part of the heavy volumes' room that belongs to one of this weight.
+    pub fn part_for(&self, weight: f64) -> f64 {
+        (weight / self.heavy.weight).min(1.0)
+    }
+
+    /// Whether any queue here is mostly of the heavy volumes' making.
+    pub fn is_dominated(&self) -> bool {
+        let Heavy { used, backlog, .. } = self.heavy;
+        used + backlog.min(MAX_BACKLOG_COUNTED) > DOMINANCE * (self.total - used)
+    }
+
+    /// Whether heavy volumes are in the way of others.
+    pub fn is_contested(&self, now: Time) -> bool {
+        self.is_dominated() && is_present(now, self.last_entitled)
+    }
+
+    pub fn has_tenants(&self, now: Time) -> bool {
+        is_present(now, self.last_request)
+    }
+
+    pub fn has_shallow_tenants(&self, now: Time) -> bool {
+        is_present(now, self.last_shallow)
+    }
+
+    fn review(&mut self, now: Time) {
+        if now < self.next_review() {
+            return;
+        }
+        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        let kept = MEMORY.div_duration_f64(MEMORY + elapsed);
+        self.background *= kept;
+        self.accounts.retain(|_, account| {
+            account.used *= kept;
+            account.used_everywhere *= share::remembered(elapsed);
+            now - account.last_request < PRESENCE
+        });
+        self.greatest = self.accounts.values().fold(Greatest::default(), Greatest::with);
+        (self.total, self.heavy) = Default::default();
+        for account in self.accounts.values_mut() {
+            account.is_heavy = self.greatest.is_matched_by(account);
+            self.total += account.used;
+            self.heavy = if account.is_heavy { self.heavy.with(account) } else { self.heavy };
+        }
+    }
+}
+
+fn is_present(now: Time, last: Option<Time>) -> bool {
+    last.is_some_and(|then| now - then < PRESENCE)
+}

@@ -1,0 +1,61 @@
+//! Slows heavy writers down to the pace of the slowest member's checkpoints.
+//!
+//! A write costs a disk most after it is acknowledged. Were that arrears left to grow, the journal would
+//! fill and stop everyone. So each member tells its primaries its arrears, and they space out what they
+//! send it, the more the greater the arrears. ZFS throttles its writers in the same way.
+
+use std::time::Duration;
+
+use ballast_map::{NodeId, Time};
+use ballast_wire::share::Arrears;
+use rustc_hash::FxHashMap;
+
+/// The gap after each unit of cost, at the least arrears that is throttled.
+const FIRST_GAP: Duration = Duration::from_micros(2);
+/// How often the gap doubles for each further generation of arrears.
+const DOUBLINGS: f64 = 8.0;
+/// A arrears is reported in acknowledgements, so something must be sent to learn that it has fallen.
+const MAX_GAP: Duration = Duration::from_millis(50);
+/// A late timer may be made up for by this much.
+const CATCH_UP: Duration = Duration::from_micros(200);
+
+/// The members that are in arrears.
+#[derive(Default)]
+pub(super) struct Throttle(FxHashMap<NodeId, Straggler>);
+
+#[derive(Default)]
+struct Straggler {
+    arrears: Arrears,
+    next_write: Time,
+}
+
+impl Throttle {
+    pub fn hear(&mut self, node: NodeId, arrears: Arrears) {
+        if arrears == Arrears::default() {
+            self.0.remove(&node);
+        } else {
+            self.0.entry(node).or_default().arrears = arrears;
+        }
+    }
+
+    /// When these members may next be sent a heavy volume's write.
+    pub fn next_write(&self, members: &[NodeId]) -> Time {
+        let stragglers = members.iter().filter_map(|node| self.0.get(node));
+        stragglers.map(|straggler| straggler.next_write).max().unwrap_or_default()
+    }
+
+    /// `tolerated` is the arrears, in generations, that costs nothing.
+    pub fn charge(&mut self, now: Time, members: &[NodeId], cost: u32, tolerated: f64) {
+        for node in members {
+            if let Some(straggler) = self.0.get_mut(node) {
+                let gap = gap(straggler.arrears.generations() - tolerated, cost);
+                straggler.next_write = straggler.next_write.max(now - CATCH_UP) + gap;
+            }
+        }
+    }
+}
+
+fn gap(excess: f64, cost: u32) -> Duration {
+    let growth = (excess.max(0.0) * DOUBLINGS).exp2() - 1.0;
+    FIRST_GAP.mul_f64(growth * f64::from(cost)).min(MAX_GAP)
+}

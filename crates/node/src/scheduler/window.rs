@@ -1,0 +1,121 @@
+//! How much work may be under way at once: enough to keep a resource busy, and no more.
+//!
+//! The law is that of FAST TCP, as PARDA applies it to storage (Gulati and others, FAST 2009). The
+//! window moves towards `size * target / latency + reserve`. So it rests where latency is a little
+//! over the target, and windows that share one resource come to equal sizes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ballast_map::Time;
+
+/// How far the window moves towards its aim in one round trip.
+const GAIN: f64 = 0.25;
+/// In reserves.
+const FIRST_SIZE: f64 = 4.0;
+const MAX_SIZE: f64 = 4096.0;
+/// A window that has held nothing back for this long is not the cause of any queue.
+const BINDS_FOR: Duration = Duration::from_millis(100);
+
+/// Names one piece of work in a [`Window`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Slot(u64);
+
+/// Sizes and costs are in the units of [`ballast_wire::share::cost`].
+pub(super) struct Window {
+    size: f64,
+    /// The least size, and what the window may keep queued beyond the target.
+    reserve: f64,
+    in_flight: u32,
+    /// The cost of each piece of work, and when it counts as late. The first is slot `first`.
+    slots: VecDeque<(u32, Time)>,
+    first: u64,
+    /// Finished work that counts for a while longer, and until when.
+    cooling: VecDeque<(u32, Time)>,
+    last_bound: Option<Time>,
+}
+
+impl Window {
+    pub fn new(reserve: f64) -> Self {
+        let (slots, cooling) = Default::default();
+        let size = FIRST_SIZE * reserve;
+        Self { size, reserve, in_flight: 0, slots, first: 0, cooling, last_bound: None }
+    }
+
+    pub fn set_reserve(&mut self, reserve: f64) {
+        (self.reserve, self.size) = (reserve, self.size.max(reserve));
+    }
+
+    /// Goes back to the size of a new window.
+    pub fn restart(&mut self) {
+        self.size = FIRST_SIZE * self.reserve;
+    }
+
+    pub fn size(&self) -> f64 {
+        self.size
+    }
+
+    /// What is under way. Work that is late no longer counts, or a stall would shut out the rest.
+    pub fn in_flight(&mut self, now: Time) -> f64 {
+        while let Some((cost, _)) = self.slots.pop_front_if(|it| it.0 == 0 || it.1 <= now) {
+            self.in_flight -= cost;
+            self.first += 1;
+        }
+        while let Some((cost, _)) = self.cooling.pop_front_if(|it| it.1 <= now) {
+            self.in_flight -= cost;
+        }
+        self.in_flight.into()
+    }
+
+    /// Whether more may start. If not, the window is noted to be binding.
+    pub fn has_room(&mut self, now: Time) -> bool {
+        let has_room = self.in_flight(now) < self.size;
+        if !has_room {
+            self.last_bound = Some(now);
+        }
+        has_room
+    }
+
+    /// When room will next appear, if nothing finishes.
+    pub fn next_room(&self) -> Time {
+        let fronts = [self.slots.front(), self.cooling.front()];
+        fronts.into_iter().flatten().map(|(_, until)| *until).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn start(&mut self, cost: u32, late_at: Time) -> Slot {
+        self.in_flight += cost;
+        self.slots.push_back((cost, late_at));
+        Slot(self.first + self.slots.len() as u64 - 1)
+    }
+
+    /// The work has finished, and its room is free from `free_at`.
+    pub fn finish(&mut self, now: Time, slot: Slot, free_at: Time) {
+        let index = slot.0.checked_sub(self.first).and_then(|index| usize::try_from(index).ok());
+        let Some((cost, _)) = index.and_then(|index| self.slots.get_mut(index)) else { return };
+        let cost = std::mem::take(cost);
+        if free_at > now {
+            self.cooling.push_back((cost, free_at));
+        } else {
+            self.in_flight -= cost;
+        }
+    }
+
+    /// Learns from finished work. A size that has not been tried does not grow.
+    pub fn adjust(&mut self, now: Time, cost: u32, latency: Duration, target: Duration) {
+        let headroom = (target.div_duration_f64(latency) - 1.0).min(1.0);
+        let step = GAIN * f64::from(cost).min(self.size) * (headroom + self.reserve / self.size);
+        if step < 0.0 || self.is_binding(now) {
+            self.size = (self.size + step).clamp(self.reserve, MAX_SIZE);
+        }
+    }
+
+    /// Whether it holds work back though it is at its least, and so has done all that it can.
+    pub fn is_exhausted(&self, now: Time) -> bool {
+        self.is_binding(now) && self.size <= 1.5 * self.reserve
+    }
+
+    /// Whether it has lately held work back.
+    pub fn is_binding(&self, now: Time) -> bool {
+        self.last_bound.is_some_and(|then| now - then < BINDS_FOR)
+    }
+}

@@ -1,0 +1,153 @@
+//! What gateways and nodes tell each other in order to share disks fairly.
+
+use std::time::Duration;
+
+use ballast_map::CHUNK_BLOCKS;
+use serde::{Deserialize, Serialize};
+
+use crate::MOST_BLOCKS;
+use crate::client::{Action, Write};
+
+/// The weight of a volume that has not been given one.
+pub const DEFAULT_WEIGHT: u16 = 100;
+/// The greatest weight that counts.
+pub const MAX_WEIGHT: u16 = 10_000;
+/// What starting an operation costs, in blocks.
+const OVERHEAD: u32 = 2;
+/// Commands are never cut into pieces of fewer blocks than this.
+const MIN_PIECE_BLOCKS: u16 = 4;
+/// The cost of the smallest piece. Anything that costs no more is small.
+pub const SMALL_COST: u32 = MIN_PIECE_BLOCKS as u32 + OVERHEAD;
+/// Trimming or listing this many blocks costs about as much as moving one.
+const BLOCKS_PER_NOTE: usize = 16;
+const MEMORY: Duration = Duration::from_millis(500);
+
+/// A disk's time for an operation on so many blocks, counted in blocks.
+pub fn cost(blocks: usize) -> u32 {
+    u32::try_from(blocks).unwrap_or(u32::MAX).saturating_add(OVERHEAD)
+}
+
+/// The part of a volume's use of the cluster that still counts after so long.
+pub fn remembered(elapsed: Duration) -> f64 {
+    MEMORY.div_duration_f64(MEMORY + elapsed)
+}
+
+/// The most blocks that an operation of this cost can move.
+pub fn blocks_for(cost: f64) -> usize {
+    usize::from(whole(cost - f64::from(OVERHEAD)))
+}
+
+#[expect(clippy::cast_possible_truncation, reason = "it rounds down, and saturates")]
+fn whole(value: f64) -> u16 {
+    value as u16
+}
+
+/// A volume's claim on a disk that it contends for, against other volumes'. Zero is the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Weight(pub u16);
+
+impl Weight {
+    /// From 1 to [`MAX_WEIGHT`].
+    pub fn get(self) -> u16 {
+        if self.0 == 0 { DEFAULT_WEIGHT } else { self.0.min(MAX_WEIGHT) }
+    }
+}
+
+/// What a request says of its volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// As the volume's grant has it.
+    pub weight: Weight,
+    /// The cost of all that the volume usually has unanswered at its gateway, sent or not.
+    pub backlog: u16,
+    /// The cost of what it has lately sent to all nodes, each part as far as it is [`remembered`].
+    pub used: u32,
+    /// How long requests and answers have lately spent between the gateway and this node.
+    pub transit_us: u16,
+}
+
+/// What a node lets a volume send it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    cost: u16,
+    piece_blocks: u16,
+}
+
+impl Credit {
+    /// What a volume has until a node says otherwise.
+    pub const AMPLE: Self = Self { cost: 768, piece_blocks: MOST_BLOCKS };
+
+    /// Lets a volume have `cost` outstanding, in pieces of at most `piece_blocks`.
+    pub fn new(cost: f64, piece_blocks: usize) -> Self {
+        Self { cost: whole(cost), piece_blocks: piece_blocks.try_into().unwrap_or(u16::MAX) }
+    }
+
+    /// The volume may send another piece while it has less than this outstanding.
+    pub fn cost(self) -> u32 {
+        self.cost.clamp(1, Self::AMPLE.cost).into()
+    }
+
+    /// Whether the node is holding the volume back no more than it would any.
+    pub fn is_ample(self) -> bool {
+        self.cost >= Self::AMPLE.cost
+    }
+
+    /// The longest piece that it should send. That is a power of two, so pieces stay aligned.
+    pub fn piece_blocks(self) -> u16 {
+        1 << self.piece_blocks.clamp(MIN_PIECE_BLOCKS, MOST_BLOCKS).ilog2()
+    }
+}
+
+/// How far a node's checkpoints are behind its journal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrears(u8);
+
+impl Arrears {
+    const STEPS: f64 = 64.0;
+
+    /// A journal holds four generations, and is full at a arrears of between two and three.
+    pub fn new(generations: f64) -> Self {
+        Self(whole(generations * Self::STEPS).try_into().unwrap_or(u8::MAX))
+    }
+
+    /// As given to [`Arrears::new`], to within a sixty-fourth.
+    pub fn generations(self) -> f64 {
+        f64::from(self.0) / Self::STEPS
+    }
+}
+
+impl Write {
+    /// The [`cost`] of journalling it on one disk.
+    pub fn cost(&self) -> u32 {
+        cost(match self {
+            Self::Blocks(blocks) => blocks.sums.len(),
+            // Freeing a whole chunk touches none of its blocks.
+            Self::Zero(span) if span.count < CHUNK_BLOCKS => {
+                usize::from(span.count) / BLOCKS_PER_NOTE
+            }
+            _ => 1,
+        })
+    }
+}
+
+impl Action {
+    /// The [`cost`] of carrying it out on one disk.
+    pub fn cost(&self) -> u32 {
+        match self {
+            Self::Read(read) if read.sums_only => cost(1),
+            Self::Read(read) => cost(read.span.count.min(MOST_BLOCKS).into()),
+            Self::Write { write, .. } => write.cost(),
+        }
+    }
+
+    /// The bytes of data that it carries.
+    pub fn payload_len(&self) -> usize {
+        match self {
+            Self::Write { write: Write::Blocks(blocks), .. } => blocks.data.len(),
+            Self::Write { write: Write::Partial { data, .. }, .. } => data.len(),
+            Self::Write { write: Write::Overlay { whole, .. }, .. } => whole.data.len(),
+            _ => 0,
+        }
+    }
+}
