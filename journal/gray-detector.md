@@ -1,5 +1,7 @@
 # Choosing the detector of slow nodes
 
+*Superseded by [reflex.md](reflex.md).*
+
 **The problem.** With one disk of nine 50 ms slow and nothing done about it, the worst volume's p99 rose 131-fold. To
 keep the fleet's p99.9 over a minute, fewer than 240 requests may suffer, and the sick disk catches 930 a second: so the
 verdict has about 0.1 s. Yet on a shared machine a healthy disk stalls that long now and then, and a busy one is slow for

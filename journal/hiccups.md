@@ -1,5 +1,7 @@
 # Fewer false verdicts, and one excuse too many
 
+*Superseded by [reflex.md](reflex.md).*
+
 **The problem.** On machines shared with strangers, verdicts fell on nodes that nobody had touched. A disk that is slow for a tenth of a second and recovers looks, until it does, just like one that will not.
 
 ## Reproducing it

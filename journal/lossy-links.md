@@ -1,5 +1,7 @@
 # Lossy links, and paths that are slow between two healthy ends
 
+*Superseded by [reflex.md](reflex.md).*
+
 **The problem.** A link that lost 5% of its packets had once been convicted in 2 to 5 s, and now took 9 to 11, with the worst volume's p99 at 7.7x.
 A link that was bad only between one gateway and one node, or two nodes, convicted nobody.
 

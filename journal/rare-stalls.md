@@ -1,5 +1,7 @@
 # Rare stalls among noisy peers, and more than one sick node
 
+*Superseded by [reflex.md](reflex.md).*
+
 **The problem.** On noisy hosts, a disk that stopped for 0.1 s in each second took 14 s to convict, and one that delayed
 0.3% of its operations 46 s. Tenants' p99 rose more than fourfold. The detector added all lateness into one sum, and asked
 for four times the peers'. Hundreds of hiccups of 5 ms thus outweighed stalls that no peer ever had.
