@@ -14,6 +14,7 @@ mod qemu;
 mod raw;
 mod reconnect;
 mod snapshots;
+mod space;
 mod tls;
 mod vhost;
 
