@@ -27,7 +27,7 @@ impl Group {
         let chunks = cx.store.chunks(replica.id, None);
         let unsynced: Vec<_> = chunks.filter(|it| it.1 == Position::UNSYNCED).collect();
         for (key, _) in unsynced {
-            cx.store.set_version(key, commit).expect("the chunk has its slot");
+            cx.store.set_version(key, commit).expect("the chunk exists");
         }
         replica.reset(cx, CopyState::Complete, commit, requests);
         (replica.witness, replica.resumed) = (true, None);

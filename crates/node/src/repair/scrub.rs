@@ -19,7 +19,7 @@ pub(crate) struct Scrub {
     metadata_read: Option<Time>,
     status: ScrubStatus,
     /// The store is verifying its own label, index and checkpoint. That ends with every block in
-    /// its slot, so the chunks are verified after it.
+    /// its extent, so the chunks are verified after it.
     pub awaits_store: bool,
 }
 

@@ -139,7 +139,7 @@ impl Work {
         for chunk in self.chunks.iter_mut().filter(|chunk| chunk.key == entry.key) {
             chunk.note_applied(entry, span);
         }
-        // It may have been trimmed, and need no slot after all.
+        // It may have been trimmed, and need no room after all.
         if let Some(survey) = &mut self.survey {
             survey.todo.extend(survey.roomless.take(&entry.key));
         }

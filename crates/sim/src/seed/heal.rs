@@ -26,7 +26,7 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
         salvage(cluster);
     }
     if padding::is_present(cluster) {
-        // A member with no slot at all for an entry holds its group up until space is freed.
+        // A member with no room at all for an entry holds its group up until space is freed.
         wait(cluster, "a request is left waiting on a full cluster", |cluster| {
             cluster.waiting().next().is_none() || padding::is_overflowing(cluster)
         });

@@ -204,7 +204,7 @@ impl Primary {
             }
             self.peering.stage = Stage::Done;
             self.propose(cx, replica, None, Default::default(), Op::Noop)
-                .expect("a no-op needs no slot");
+                .expect("a no-op needs no space");
         }
     }
 
