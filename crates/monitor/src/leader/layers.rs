@@ -11,6 +11,7 @@ use ballast_wire::control::{FlattenProgress, ToGateway};
 
 use super::World;
 use super::gateways::Gateways;
+use super::groups::Groups;
 use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, State, Volume};
 
 /// How long writes to a shared volume stay paused for a holder that does not answer.
@@ -28,6 +29,7 @@ type Life = (GatewayId, Incarnation);
 pub struct Layers {
     /// The latest map that each node is known to have.
     epochs: BTreeMap<NodeId, Epoch>,
+    spreading: Option<Spreading>,
     /// An order waits for a map to spread.
     pub wants_spread: bool,
     /// For each unsettled volume: its highest layer, and since when it has waited with that.
@@ -39,6 +41,14 @@ pub struct Layers {
     /// Those that have been handed to a gateway since then.
     offered: BTreeSet<VolumeId>,
     next_review: Time,
+}
+
+/// A map that every acting member is to have.
+struct Spreading {
+    epoch: Epoch,
+    group_bits: u8,
+    /// Those that are not yet known to.
+    groups: Vec<GroupId>,
 }
 
 impl Layers {
@@ -68,12 +78,13 @@ impl Layers {
         &mut self,
         world: &mut World,
         gateways: &mut Gateways,
+        groups: &Groups,
         has_ticked: bool,
         commands: &mut Vec<Command>,
     ) {
         let state = world.state;
         if has_ticked {
-            commands.extend(self.spread(state).map(Command::Layers));
+            commands.extend(self.spread(state, groups).map(Command::Layers));
             commands.extend(self.reclaim(world).map(Command::Layers));
             self.flatten(world, gateways, commands);
         }
@@ -83,18 +94,27 @@ impl Layers {
         }
     }
 
-    /// A member has at least the map with which its group's interval began.
-    fn spread(&mut self, state: &State) -> Option<LayerCommand> {
-        let forest = &state.forest;
+    /// A group refuses an ended gateway once each member has the map that ended it, and has left
+    /// every earlier interval: until then a primary that was dropped unawares can still add to its log.
+    /// That stays so, and therefore the groups need not all be seen so at one moment.
+    fn spread(&mut self, state: &State, groups: &Groups) -> Option<LayerCommand> {
+        let (forest, map) = (&state.forest, &state.map);
         let is_wanted = std::mem::take(&mut self.wants_spread) || !forest.trees.is_empty();
         if !is_wanted || forest.last_fence <= forest.spread {
             return None;
         }
-        let of_node = |node| self.epochs.get(node).copied().unwrap_or_default();
-        let groups = state.map.groups.iter();
-        let of_groups = groups.flat_map(|it| it.acting.iter().map(|n| of_node(n).max(it.interval)));
-        let epoch = of_groups.fold(state.map.epoch, Ord::min);
-        (epoch > forest.spread).then_some(LayerCommand::Spread(epoch))
+        self.spreading.take_if(|it| it.epoch <= forest.spread || it.group_bits != map.group_bits());
+        let Spreading { epoch, groups: waiting, .. } = self.spreading.get_or_insert_with(|| {
+            let groups = map.all_groups().map(|(id, _)| id).collect();
+            Spreading { epoch: forest.last_fence, group_bits: map.group_bits(), groups }
+        });
+        waiting.retain(|&id| {
+            let group = &map.groups[id.0 as usize];
+            let entered = if groups.is_active(id, group) { group.interval } else { Epoch(0) };
+            let known = |node| self.epochs.get(node).copied().unwrap_or_default().max(entered);
+            group.acting.iter().any(|node| known(node) < group.interval.max(*epoch))
+        });
+        waiting.is_empty().then_some(LayerCommand::Spread(*epoch))
     }
 
     fn settle(

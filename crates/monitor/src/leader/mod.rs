@@ -361,7 +361,7 @@ impl Leader {
         self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
         self.health.decide_lagging(world.now, world.state, &mut commands);
         self.gateways.decide(world, &mut commands);
-        self.layers.decide(world, &mut self.gateways, has_ticked, &mut commands);
+        self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
         self.serve_operator(world, &mut commands);
         self.censuses.advance(world);
         self.overrule.decide(world.state, &mut commands);

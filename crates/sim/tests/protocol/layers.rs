@@ -1,7 +1,7 @@
 //! A snapshot is one moment and never changes, and a clone never shows what it should hide.
 
 use ballast_map::{Peer, Time};
-use ballast_monitor::admin::{Key, Order, Request, SnapshotOrder, VolumeOrder};
+use ballast_monitor::admin::{Key, NodeOrder, Order, Request, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Connection, Route, gateway, millis, seconds};
 
@@ -141,14 +141,17 @@ fn a_reader_of_a_snapshot_fences_a_holder_that_has_ended() {
     s.end();
 }
 
-#[test]
-fn a_snapshot_is_not_taken_while_an_ended_holder_could_still_write_to_it() {
+/// The holder is cut off from the monitors and ended, and no member hears of that or of `meanwhile`.
+fn snapshot_behind_an_ended_holder(meanwhile: impl FnOnce(&mut Script)) {
     let mut s = Script::exclusive();
     s.write(block(0, 0));
     let monitors: Vec<Peer> = s.monitors().map(Peer::from).collect();
     s.partition(&[gateway(0).into()], &monitors);
     s.cast.into_iter().for_each(|node| s.keep_in_the_dark(node));
-    let is_taken = Taking::begin(&mut s).ends(&mut s, 8000);
+    let taking = Taking::begin(&mut s);
+    let is_early = taking.ends(&mut s, 5500);
+    meanwhile(&mut s);
+    let is_taken = is_early || taking.ends(&mut s, 2500);
     s.write(block(0, 0));
     s.mend_all();
     s.run_for(seconds(2));
@@ -157,6 +160,20 @@ fn a_snapshot_is_not_taken_while_an_ended_holder_could_still_write_to_it() {
     }
     read_snapshot(&mut s);
     s.end();
+}
+
+#[test]
+fn a_snapshot_is_not_taken_while_an_ended_holder_could_still_write_to_it() {
+    snapshot_behind_an_ended_holder(|_| {});
+}
+
+#[test]
+fn nor_does_a_new_interval_shut_it_out_before_the_members_have_entered_that() {
+    snapshot_behind_an_ended_holder(|s| {
+        let (primary, interval) = (s.group().primary(), s.group().interval);
+        s.order_node(primary, NodeOrder::Sideline);
+        s.until("a new interval", |it| it.map().groups[0].interval > interval);
+    });
 }
 
 #[test]
