@@ -31,9 +31,12 @@ def cut(stage, name):
     others = [other for other in stage.names() if other != name]
     others = stage.random.sample(others, stage.random.choice([1, 3, len(others)]))
     hook = stage.random.choice(["input", "output"])
-    verdict = stage.random.choice(["drop", "drop", "reject", "numgen random mod 5 0 drop"])
+    # A refusal by ICMP does not end a TCP connection, and a reset means nothing to UDP.
+    refusal = ["meta l4proto tcp reject with tcp reset", "reject"]
+    verdicts = stage.random.choice([["drop"], ["drop"], refusal, ["numgen random mod 5 0 drop"]])
     for sides in stage.random.sample([([name], others), (others, [name])], stage.random.randint(1, 2)):
-        stage.cut(*sides, hook, verdict)
+        for verdict in verdicts:
+            stage.cut(*sides, hook, verdict)
     return stage.mend_links
 
 

@@ -188,7 +188,7 @@ class Stage:
 
     def mend_links(self):
         self.note("mend links")
-        subprocess.run(["nft", "flush ruleset"], check=True)
+        subprocess.run(["nft", "add table ip cuts; delete table ip cuts"], check=True)
 
     def is_clean(self):
         status = self.ask("status")
@@ -218,6 +218,8 @@ class Stage:
         kept = Path(tempfile.mkdtemp(prefix="ballast-logs-"))
         shutil.copytree(self.dir / "logs", kept, dirs_exist_ok=True)
         shutil.copy(self.root / "output.log", kept)
+        for record in self.root.glob("*.record"):
+            shutil.copy(record, kept)
         (kept / "diary.txt").write_text("\n".join(self.diary) + "\n")
         answers = [self.attempt(command) for command in ("status", "events")]
         (kept / "status.txt").write_text("".join(it.stdout + it.stderr for it in answers))

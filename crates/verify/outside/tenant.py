@@ -22,11 +22,11 @@ class Tenant(multiprocessing.Process):
     One that `roams` uses its places in turn, and leaves each with requests in flight.
     """
 
-    def __init__(self, name, chunks, places, shared=False, rate=1500, roams=False, tolerated=()):
+    def __init__(self, name, chunks, places, shared=False, rate=1500, roams=False, tolerated=(), shadow=None):
         super().__init__(name=name, daemon=True)
         self.chunks, self.places, self.rate = chunks, places, rate
         self.roams, self.tolerated = roams, tolerated
-        self.shadow, self.random = Shadow(name, shared), random.Random(name)
+        self.shadow, self.random = shadow or Shadow(name, shared), random.Random(name)
         self.is_vhost = not places[0].startswith("nbd")
         self.links, self.open, self.counts = [], {}, collections.Counter()
         self.near, self.far = multiprocessing.Pipe()
@@ -132,11 +132,16 @@ class Tenant(multiprocessing.Process):
                 raise Wrong(f"{self.name}: error {error} for {kind} {offset}+{length}")
             del self.open[key]
             end(None if error else answer or b"")
-            self.counts["refused" if error else kind] += 1
-            self.counts["longest ms"] = max(self.counts["longest ms"], int(1e3 * (time.monotonic() - sent)))
+            self.answered("refused" if error else kind, offset, length, sent)
 
         self.open[key] = lambda: end(None)
         self.random.choice(links).submit(kind, offset, length, data, done)
+
+    def answered(self, kind, offset, length, sent):
+        waited = int(1e3 * (time.monotonic() - sent))
+        self.counts[kind] += 1
+        if waited > self.counts["longest ms"]:
+            self.counts["longest ms"], self.counts["longest ended at"] = waited, time.time()
 
     def pump(self, patience):
         readable, writable = (sum(lists, []) for lists in zip(*(it.watched() for it in self.links)))

@@ -1,0 +1,364 @@
+"""Snapshots and clones among faults. A snapshot is judged against a record of its volume's changes."""
+
+import bisect
+import collections
+import hashlib
+import itertools
+import math
+import multiprocessing
+import os
+import random
+import signal
+import time
+import traceback
+
+import nbd
+
+from faults import after, isolate, pause
+from links import Broken, Nbd
+from races import Echo, black_out, flutter, forget_in_turn, leave_only, raise_cluster, rot_in_turn, settle, strike
+from shadow import BLOCK, ZEROES, Shadow, Wrong, blocks_of
+from stage import require, wait_for
+from tenant import CHUNK, Tenant
+
+CHUNKS = 6
+# No tenant reaches further into a chunk than this.
+REACH = 1 << 20
+NUMBERS = [number for chunk in range(CHUNKS) for number in blocks_of(chunk * CHUNK, REACH)]
+
+
+def digest(value):
+    return hashlib.blake2b(value, digest_size=8).hexdigest()
+
+
+class RecordingShadow(Shadow):
+    """Starts from an image, and writes down when each block's changes were sent and acknowledged."""
+
+    def __init__(self, name, shared, image, path):
+        super().__init__(name, shared)
+        self.file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        for number, value in image.items():
+            self.blocks[number].value = value
+
+    def begin_change(self, offset, data):
+        super().begin_change(offset, data)
+        numbers = [it for it in blocks_of(offset, len(data)) if it * BLOCK % CHUNK < REACH]
+        self.write_down((number, digest(self.blocks[number].coming)) for number in numbers)
+
+    def end_change(self, offset, length, is_done):
+        super().end_change(offset, length, is_done)
+        self.write_down((it, "done") for it in blocks_of(offset, length) if is_done and it * BLOCK % CHUNK < REACH)
+
+    def write_down(self, events):
+        now = time.monotonic()
+        os.write(self.file, "".join(f"{now} {number} {what}\n" for number, what in events).encode())
+
+
+class Record:
+    """For each block, its changes in order, as [sent, acknowledged, digest]."""
+
+    def __init__(self, shared, image, path):
+        self.shared, self.file = shared, open(path)
+        self.changes = {number: [[0, 0, digest(image.get(number, ZEROES))]] for number in NUMBERS}
+        self.rest = ""
+
+    def catch_up(self):
+        *lines, self.rest = (self.rest + self.file.read()).split("\n")
+        for at, number, what in map(str.split, lines):
+            if what == "done":
+                self.changes[int(number)][-1][1] = float(at)
+            else:
+                self.changes[int(number)].append([float(at), math.inf, what])
+
+    def judge(self, name, image, began, returned):
+        """Finds the earliest moment of the command that explains every block, or raises."""
+        self.catch_up()
+        held = {number: digest(image[number]) for number in NUMBERS}
+        moment, previous = began, None
+        while moment != previous:
+            previous = moment
+            for number, changes in self.changes.items():
+                sent = self.earliest_source(changes, held[number], moment)
+                if sent > returned:
+                    near = changes[max(bisect.bisect(changes, [began]) - 3, 0):][:8]
+                    raise Wrong(f"{name} is no moment from {moment} to {returned} (begun {began}): "
+                                f"the block at {number * BLOCK} holds {held[number]}, among {near}")
+                moment = max(moment, sent)
+
+    def earliest_source(self, changes, value, moment):
+        """When the first change to `value` was sent that no change acknowledged before `moment` replaced."""
+        floor = max(index for index, change in enumerate(changes) if change[1] < moment)
+        strays = [change for change in changes[:floor] if self.shared and change[1] == math.inf]
+        return min((sent for sent, _, it in strays + changes[floor:] if it == value), default=math.inf)
+
+
+class Curator(multiprocessing.Process):
+    """Takes, reads, compares, clones, restores and deletes snapshots. To the stage it is one more tenant."""
+
+    order, hear = Tenant.order, Tenant.hear
+
+    def __init__(self, stage):
+        super().__init__(name="curator")
+        self.stage, self.random = stage, random.Random(stage.random.random())
+        self.tenants, self.records, self.images = {}, {}, {}
+        self.numbers, self.counts = itertools.count(), collections.Counter()
+        self.near, self.far = multiprocessing.Pipe()
+        self.start()
+
+    def kill(self):
+        os.killpg(self.pid, signal.SIGKILL)
+
+    def run(self):
+        os.setsid()
+        self.log = open(self.stage.root / "output.log", "a", buffering=1)
+        try:
+            for name, shared in ("private", False), ("common", True):
+                self.stage.run("volume", "create", name, "--size", CHUNKS * CHUNK, *["--shared"] * shared)
+                self.serve(name, shared, {})
+            self.work()
+        except Exception as error:
+            self.far.send(f"WRONG ANSWER: {error}" if type(error) is Wrong else traceback.format_exc())
+            time.sleep(3600)
+
+    def work(self):
+        deeds = [self.take] * 5 + [self.reread] * 3 + [self.compare, self.delete, self.clone] * 2
+        deeds += [self.roll_back, self.flatten, self.retire]
+        is_held = False
+        while True:
+            if self.far.poll(0.05):
+                order = self.far.recv()
+                is_held = {"hold": True, "go": False}.get(order, is_held)
+                self.far.send(self.obey(order))
+            elif not is_held:
+                (self.random.choice(deeds) if self.images else self.take)()
+            for tenant in self.tenants.values():
+                tenant.hear()
+
+    def obey(self, order):
+        for name in list(self.images) * (order == "audit"):
+            self.reread(name)
+        counts = collections.Counter(self.counts)
+        for tenant in self.tenants.values():
+            add(counts, tenant.order(order))
+        return counts
+
+    def attempt(self, *words):
+        began = time.time()
+        done = self.stage.attempt(*words)
+        print(f"{began:.3f} to {time.time():.3f} curator:", *words, "->", done.stderr.strip() or "done", file=self.log)
+        self.counts[" ".join(words[:2]) + " failed" * bool(done.returncode)] += 1
+        return done.returncode == 0
+
+    def listing(self, *words):
+        (answer,) = wait_for(words, lambda: [it for it in [self.stage.ask(*words)] if it is not None])
+        return {it["name"] for it in answer}
+
+    def has_snapshot(self, name):
+        volume, snapshot = name.split("@")
+        return snapshot in self.listing("snapshot", "list", volume)
+
+    def insist(self, words, is_done=lambda: False):
+        wait_for(words, lambda: self.attempt(*words) or is_done(), 90)
+
+    def place(self, gateway, name):
+        return f"{self.stage.processes[f'gateway-{gateway}']['nbd']}/{name}"
+
+    def serve(self, name, shared, image):
+        path = self.stage.root / f"{name}-{next(self.numbers)}.record"
+        shadow = RecordingShadow(name, shared, image, path)
+        roams = not shared and self.random.random() < 0.5
+        places = [self.place(it, name) for it in ([0, 1] if shared or roams else [self.random.randrange(2)])]
+        self.records[name] = Record(shared, image, path)
+        self.tenants[name] = Echo(name, CHUNKS, places, rate=400, roams=roams, shadow=shadow)
+
+    def dismiss(self, name):
+        tenant = self.tenants.pop(name)
+        tenant.order("hold")
+        add(self.counts, tenant.order("audit"))
+        tenant.kill()
+        tenant.join()
+
+    def read(self, name):
+        """Only a broken connection is tried again."""
+
+        def attempt():
+            try:
+                link = Nbd(self.place(self.random.randrange(2), name))
+            except Broken:
+                return None
+            try:
+                data = b"".join(link.handle.pread(REACH, chunk * CHUNK) for chunk in range(CHUNKS))
+                require(link.handle.is_read_only(), f"{name} is not read-only")
+                return {number: data[at * BLOCK:(at + 1) * BLOCK] for at, number in enumerate(NUMBERS)}
+            except nbd.Error as error:
+                require(not link.handle.aio_is_ready(), f"reading {name}: {error}")
+                return None
+            finally:
+                link.close()
+
+        return wait_for(f"{name} to open", attempt, 90)
+
+    def pick(self):
+        return self.random.choice(list(self.images))
+
+    def take(self):
+        volume = self.random.choice(list(self.tenants))
+        name, began = f"{volume}@s{next(self.numbers)}", time.monotonic()
+        if self.attempt("snapshot", "create", name) or self.has_snapshot(name):
+            returned = time.monotonic()
+            self.images[name] = self.read(name)
+            self.records[volume].judge(name, self.images[name], began, returned)
+            self.counts["moments judged"] += 1
+        if len(self.images) > 10:
+            self.delete()
+
+    def reread(self, name=None):
+        name = name or self.pick()
+        changed = differences(self.read(name), self.images[name])
+        require(not changed, f"{name} has changed, at {changed[:8]}")
+        self.counts["snapshots read again"] += 1
+
+    def compare(self):
+        new = self.pick()
+        older = list(itertools.takewhile(lambda it: it != new, self.images))
+        for old in [it for it in self.random.sample(older, len(older)) if volume_of(it) == volume_of(new)][:1]:
+            if (extents := self.stage.ask("snapshot", "diff", old, new)) is not None:
+                covered = {it * BLOCK for extent in extents for it in blocks_of(extent["offset"], extent["length"])}
+                missed = set(differences(self.images[old], self.images[new])) - covered
+                require(not missed, f"the diff from {old} to {new} misses {sorted(missed)[:8]}")
+                self.counts["diffs judged"] += 1
+
+    def delete(self, name=None):
+        name = name or self.pick()
+        self.insist(["snapshot", "delete", name, "--yes"], lambda: not self.has_snapshot(name))
+        del self.images[name]
+
+    def clone(self):
+        if len(self.tenants) >= 5:
+            return self.retire()
+        parent, name = self.pick(), f"clone-{next(self.numbers)}"
+        self.insist(["volume", "clone", parent, name], lambda: name in self.listing("volume", "list"))
+        self.serve(name, False, self.images[parent])
+
+    def roll_back(self):
+        name = self.pick()
+        self.dismiss(volume_of(name))
+        self.insist(["snapshot", "rollback", name, "--yes"])
+        self.serve(volume_of(name), self.records[volume_of(name)].shared, self.images[name])
+
+    def clones(self):
+        return [name for name in self.tenants if name.startswith("clone")]
+
+    def flatten(self):
+        if self.clones():
+            self.attempt("volume", "flatten", self.random.choice(self.clones()))
+
+    def retire(self):
+        """Deletes a clone, which may be the parent of others."""
+        for name in self.random.sample(self.clones(), min(len(self.clones()), 1)):
+            self.dismiss(name)
+            for snapshot in self.listing("snapshot", "list", name):
+                self.images.setdefault(f"{name}@{snapshot}")
+                self.delete(f"{name}@{snapshot}")
+            self.insist(["volume", "delete", name, "--yes"], lambda: name not in self.listing("volume", "list"))
+
+
+def volume_of(snapshot):
+    return snapshot.split("@")[0]
+
+
+def differences(one, other):
+    return [number * BLOCK for number in NUMBERS if one[number] != other[number]]
+
+
+def add(total, counts):
+    longest = max(total["longest ms"], counts["longest ms"])
+    total.update({kind: count for kind, count in counts.items() if not kind.startswith("longest")})
+    total["longest ms"] = longest
+
+
+def set_up(stage, **counts):
+    raise_cluster(stage, **counts)
+    stage.tenants.append(Curator(stage))
+    time.sleep(2)
+
+
+def finish(stage):
+    stage.tell_tenants("hold")
+    settle(stage)
+    require(stage.tenants[0].order("audit")["moments judged"] >= 5, "hardly any snapshot was taken")
+
+
+def snapshots_in_flutter(stage):
+    set_up(stage, nodes=5)
+    with flutter(stage):
+        time.sleep(45)
+    finish(stage)
+
+
+def snapshots_in_storm(stage):
+    set_up(stage, nodes=5)
+    stage.run("config", "set", "rebuild-after", "3s")
+    with flutter(stage, rest=1):
+        for _ in range(3):
+            strike(stage, after(18))
+            black_out(stage, *stage.names())()
+    finish(stage)
+
+
+def each_copy_of_snapshots(stage):
+    """Every layer of a copy must be right: the other two disks are emptied to prove it."""
+    set_up(stage, nodes=3)
+    for survivor in stage.names("node"):
+        with flutter(stage):
+            strike(stage, after(12))
+        leave_only(stage, survivor)
+    finish(stage)
+
+
+def snapshots_with_silent_gateways(stage):
+    """A gateway is silent for longer than its lease, and then sends the writes that it held."""
+    set_up(stage, nodes=4)
+
+    def cut_from(role):
+        def cut(stage, name):
+            stage.cut([name], stage.names(role))
+            return stage.mend_links
+
+        return cut
+
+    with flutter(stage, rest=1, names=stage.names("node") + stage.names("monitor")):
+        for fault in [pause, isolate, cut_from("monitor"), cut_from("node")] * 3:
+            undo = fault(stage, stage.random.choice(stage.names("gateway")))
+            time.sleep(stage.random.choice([1, 4, 7]))
+            undo()
+            time.sleep(2)
+    finish(stage)
+
+
+def snapshots_and_amnesia(stage):
+    set_up(stage, nodes=4)
+    forget_in_turn(stage, rounds=6)
+    finish(stage)
+
+
+def snapshots_and_rot(stage):
+    set_up(stage, nodes=4)
+    rot_in_turn(stage)
+    finish(stage)
+
+
+def snapshots_in_drains(stage):
+    """Layers move between nodes while they are being made and merged."""
+    set_up(stage, nodes=6)
+    for name in stage.names("node")[:3]:
+        for order in "drain", "undrain":
+            stage.run("node", order, name)
+            with flutter(stage):
+                strike(stage, after(4))
+            settle(stage)
+    finish(stage)
+
+
+PLAYS = [snapshots_in_flutter, snapshots_in_storm, each_copy_of_snapshots]
+PLAYS += [snapshots_with_silent_gateways, snapshots_and_amnesia, snapshots_and_rot, snapshots_in_drains]
