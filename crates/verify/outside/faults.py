@@ -176,7 +176,8 @@ def storm_when_full(stage):
     stage.DISK_SIZE = 256 << 20
     stage.up()
     stage.run("config", "set", "rebuild-after", "3s")
-    tenants = [stage.admit(f"greedy-{number}", 50, [number % 2], tolerated=[errno.ENOSPC]) for number in range(3)]
+    # Each takes a segment of 256 KiB in each chunk.
+    tenants = [stage.admit(f"greedy-{number}", 800, [number % 2], tolerated=[errno.ENOSPC]) for number in range(3)]
     rage(stage, after(60), meanwhile=amnesia(stage))
     require(any(tenant.order("audit")["refused"] for tenant in tenants), "the cluster never filled")
 
