@@ -33,6 +33,16 @@ def writes_reach_all_three(stage):
     return (stage.ask("status") or {}).get("epoch") == epoch
 
 
+def copy_before_writes(stage, names, how):
+    """Copies of their disks, which lack only writes that reached all three. None if a node lagged meanwhile."""
+    saved = snapshot(stage, names, how)
+    if writes_reach_all_three(stage):
+        return saved
+    for path in saved.values():
+        path.unlink()
+    return None
+
+
 def go_on_from(stage, *current):
     """Does what `status` advises, naming only disks that are known to be current."""
 
@@ -61,9 +71,7 @@ def two_rewound(stage):
     fates = [None, signal.SIGKILL, signal.SIGTERM, None]
     for how, fate in itertools.product([signal.SIGSTOP, signal.SIGTERM], fates):
         *two, third = stage.random.sample(stage.names("node"), 3)
-        saved = snapshot(stage, two, how)
-        if not writes_reach_all_three(stage):
-            continue
+        saved = wait_for("a moment without a lag", lambda: copy_before_writes(stage, two, how), 300)
         for name in two:
             stage.send(name, signal.SIGSTOP)
         stage.spawn([stage.program, "--cluster", stage.dir, "node", "sideline", third])
