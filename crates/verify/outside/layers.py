@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import errno
 import hashlib
 import itertools
 import math
@@ -97,9 +98,9 @@ class Curator(multiprocessing.Process):
 
     order, hear = Tenant.order, Tenant.hear
 
-    def __init__(self, stage):
+    def __init__(self, stage, tolerated=()):
         super().__init__(name="curator")
-        self.stage, self.random = stage, random.Random(stage.random.random())
+        self.stage, self.random, self.tolerated = stage, random.Random(stage.random.random()), tolerated
         self.tenants, self.records, self.images = {}, {}, {}
         self.numbers, self.counts = itertools.count(), collections.Counter()
         self.near, self.far = multiprocessing.Pipe()
@@ -122,7 +123,7 @@ class Curator(multiprocessing.Process):
 
     def work(self):
         deeds = [self.take] * 5 + [self.reread] * 3 + [self.compare, self.delete, self.clone] * 2
-        deeds += [self.roll_back, self.flatten, self.retire]
+        deeds += [self.roll_back, self.flatten, self.retire, self.back_up]
         is_held = False
         while True:
             if self.far.poll(0.05):
@@ -169,7 +170,7 @@ class Curator(multiprocessing.Process):
         roams = not shared and self.random.random() < 0.5
         places = [self.place(it, name) for it in ([0, 1] if shared or roams else [self.random.randrange(2)])]
         self.records[name] = Record(shared, image, path)
-        self.tenants[name] = Echo(name, CHUNKS, places, rate=400, roams=roams, shadow=shadow)
+        self.tenants[name] = Echo(name, CHUNKS, places, rate=400, roams=roams, tolerated=self.tolerated, shadow=shadow)
 
     def dismiss(self, name):
         tenant = self.tenants.pop(name)
@@ -218,15 +219,35 @@ class Curator(multiprocessing.Process):
         require(not changed, f"{name} has changed, at {changed[:8]}")
         self.counts["snapshots read again"] += 1
 
+    def pick_pair(self):
+        """A list of no pair or one: two snapshots of a volume, the older first."""
+        pairs = [it for it in itertools.combinations(self.images, 2) if volume_of(it[0]) == volume_of(it[1])]
+        return self.random.sample(pairs, min(len(pairs), 1))
+
     def compare(self):
-        new = self.pick()
-        older = list(itertools.takewhile(lambda it: it != new, self.images))
-        for old in [it for it in self.random.sample(older, len(older)) if volume_of(it) == volume_of(new)][:1]:
+        for old, new in self.pick_pair():
             if (extents := self.stage.ask("snapshot", "diff", old, new)) is not None:
                 covered = {it * BLOCK for extent in extents for it in blocks_of(extent["offset"], extent["length"])}
                 missed = set(differences(self.images[old], self.images[new])) - covered
                 require(not missed, f"the diff from {old} to {new} misses {sorted(missed)[:8]}")
                 self.counts["diffs judged"] += 1
+
+    def back_up(self):
+        """Copies one snapshot whole and the next as a difference. A step may fail, but one that succeeds is right."""
+        for old, new in self.pick_pair():
+            copy, stream = f"copy-{next(self.numbers)}", self.stage.root / "stream"
+            for name, base in (old, []), (new, ["--from", old]):
+                stream.unlink(missing_ok=True)
+                is_exported = self.attempt("snapshot", "export", name, stream, *base)
+                if not (is_exported and self.attempt("snapshot", "import", stream, copy)):
+                    break
+                changed = differences(self.read(name.replace(volume_of(name), copy, 1)), self.images[name])
+                require(not changed, f"the backup of {name} differs, at {changed[:8]}")
+                self.counts["backups judged"] += 1
+            self.delete_volume(copy)
+
+    def delete_volume(self, name):
+        self.insist(["volume", "delete", name, "--yes"], lambda: name not in self.listing("volume", "list"))
 
     def delete(self, name=None):
         name = name or self.pick()
@@ -254,13 +275,11 @@ class Curator(multiprocessing.Process):
             self.attempt("volume", "flatten", self.random.choice(self.clones()))
 
     def retire(self):
-        """Deletes a clone, which may be the parent of others."""
+        """Deletes a clone with its snapshots, which may be the parents of others."""
         for name in self.random.sample(self.clones(), min(len(self.clones()), 1)):
             self.dismiss(name)
-            for snapshot in self.listing("snapshot", "list", name):
-                self.images.setdefault(f"{name}@{snapshot}")
-                self.delete(f"{name}@{snapshot}")
-            self.insist(["volume", "delete", name, "--yes"], lambda: name not in self.listing("volume", "list"))
+            self.delete_volume(name)
+            self.images = {it: image for it, image in self.images.items() if volume_of(it) != name}
 
 
 def volume_of(snapshot):
@@ -348,6 +367,20 @@ def snapshots_and_rot(stage):
     finish(stage)
 
 
+def snapshots_when_full(stage):
+    """Writes are refused, and merges must find their own room."""
+    raise_cluster(stage, nodes=4, disk_size=256 << 20)
+    stage.tenants.append(Curator(stage, tolerated=[errno.ENOSPC]))
+    time.sleep(5)
+    stage.admit("hog", 1200, [0], tolerated=[errno.ENOSPC])
+    with flutter(stage, rest=1):
+        strike(stage, after(40))
+    require(stage.tenants[0].order("hold")["refused"], "the cluster never filled")
+    stage.tenants.pop().kill()
+    wait_for("the hog's deletion", lambda: stage.attempt("volume", "delete", "hog", "--yes").returncode == 0)
+    finish(stage)
+
+
 def snapshots_in_drains(stage):
     """Layers move between nodes while they are being made and merged."""
     set_up(stage, nodes=6)
@@ -361,4 +394,5 @@ def snapshots_in_drains(stage):
 
 
 PLAYS = [snapshots_in_flutter, snapshots_in_storm, each_copy_of_snapshots]
-PLAYS += [snapshots_with_silent_gateways, snapshots_and_amnesia, snapshots_and_rot, snapshots_in_drains]
+PLAYS += [snapshots_with_silent_gateways, snapshots_and_amnesia, snapshots_and_rot]
+PLAYS += [snapshots_when_full, snapshots_in_drains]

@@ -112,8 +112,8 @@ def flutter(stage, rest=0.5, names=None):
         stage.note("the flutter ends")
 
 
-def raise_cluster(stage, **counts):
-    stage.DISK_SIZE = 1 << 30
+def raise_cluster(stage, disk_size=1 << 30, **counts):
+    stage.DISK_SIZE = disk_size
     stage.up(**counts)
     for name in stage.names("node") * bool(stage.fuse):
         stage.disk(name, "volatile on")
