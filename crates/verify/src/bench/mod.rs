@@ -40,6 +40,8 @@ pub const CHUNK: u64 = 4 << 20;
 const FILL_REQUEST: u32 = 1 << 20;
 /// Opening a volume is a round trip to the monitors, so many are opened at once.
 const OPENERS: usize = 32;
+/// How long to wait for answers once arrivals have stopped, and for any answer to a sweep.
+const PATIENCE: Duration = Duration::from_secs(60);
 /// The most samples kept for a [`Control::recent`] that does not come.
 const RECENT_LIMIT: usize = 4 << 20;
 
@@ -77,6 +79,7 @@ pub struct Fleet {
     names: Vec<String>,
     streams: Vec<Stream>,
     layout: Layout,
+    patience: Duration,
 }
 
 /// A run in progress.
@@ -84,6 +87,7 @@ pub struct Control<'a> {
     workload: &'a Workload,
     /// The run ends by itself, once every volume has been covered.
     sweeps_once: bool,
+    patience: Duration,
     start: Instant,
     end_nanos: AtomicU64,
     working: AtomicUsize,
@@ -101,12 +105,22 @@ impl Fleet {
         let numbers: Vec<_> = (0..uris.len() * parts).collect();
         let opened = crate::in_parallel(&numbers, OPENERS, open);
         let names = uris.iter().map(|uri| nbd::export_name(uri).into()).collect();
-        Ok(Self { names, streams: opened.into_iter().collect::<Result<_, _>>()?, layout })
+        Ok(Self {
+            names,
+            streams: opened.into_iter().collect::<Result<_, _>>()?,
+            layout,
+            patience: PATIENCE,
+        })
     }
 
     /// Sets how many threads later runs use.
     pub fn use_threads(&mut self, threads: usize) {
         self.layout.threads = threads;
+    }
+
+    /// Gives later runs so much more time for their last answers, as a deliberate overload needs.
+    pub fn allow_backlog(&mut self, time: Duration) {
+        self.patience = PATIENCE + time;
     }
 
     pub fn bytes(&self) -> u64 {
@@ -170,6 +184,7 @@ impl Fleet {
         let control = &Control {
             workload,
             sweeps_once,
+            patience: self.patience,
             start: Instant::now(),
             end_nanos: AtomicU64::new(u64::MAX),
             working: AtomicUsize::new(crews.len()),

@@ -52,7 +52,8 @@ impl Sample {
         LATENCY_TICK * self.latency_ticks
     }
 
-    fn done(self) -> Duration {
+    /// When it was answered.
+    pub fn done(self) -> Duration {
         self.due() + self.latency()
     }
 }

@@ -18,8 +18,6 @@ use super::workload::{Pace, Source};
 /// Waking takes tens of microseconds, so the thread stays awake this close to an arrival.
 const WAKE_EARLY: Duration = Duration::from_micros(70);
 const REPORT_EVERY: Duration = Duration::from_millis(50);
-/// How long to wait for answers once arrivals have stopped, and for any answer to a sweep.
-const PATIENCE: Duration = Duration::from_secs(60);
 /// Bounds how long a generator that is behind leaves its sockets unread.
 const ARRIVALS_AT_ONCE: usize = 256;
 
@@ -156,7 +154,7 @@ impl<'a> Worker<'a> {
         let waiting_since =
             if self.control.sweeps_once { self.last_answer } else { self.control.end() };
         let mut busy = self.jobs.iter_mut().filter(|job| job.stream.outstanding() > 0);
-        if now.saturating_sub(waiting_since) > PATIENCE {
+        if now.saturating_sub(waiting_since) > self.control.patience {
             busy.for_each(|job| job.stream.fail(now, "requests were never answered"));
             return true;
         }

@@ -4,6 +4,7 @@ use std::fs;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -16,6 +17,7 @@ use humantime::parse_duration;
 const HEALTHY: Duration = Duration::from_secs(15);
 const QUICK_HEALTHY: Duration = Duration::from_secs(5);
 const QUICK_DURATION: Duration = Duration::from_secs(15);
+const QUICK_DISK_GB: u64 = 200;
 const QUICK_VOLUME_MIB: u64 = 128;
 
 /// Play incidents on real processes, with faults from outside them, and score each against its targets
@@ -45,6 +47,8 @@ enum Command {
         #[command(flatten)]
         labels: Labels,
     },
+    /// Renew the tables in the documents from results/; run it at the top of the repository
+    Tables,
 }
 
 #[derive(clap::Args)]
@@ -99,8 +103,12 @@ struct Standard {
     baseline: Option<Results>,
 }
 
-fn main() -> anyhow::Result<()> {
-    let Arguments { incidents, baseline, command } = Arguments::parse();
+fn main() -> ExitCode {
+    let result = run(Arguments::parse()).inspect_err(|error| eprintln!("error: {error:#}"));
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(Arguments { incidents, baseline, command }: Arguments) -> anyhow::Result<()> {
     let read = |path: &Path| Catalogue::parse(&fs::read_to_string(path)?);
     let catalogue = match incidents {
         Some(path) => read(&path).with_context(|| format!("cannot use {}", path.display()))?,
@@ -113,6 +121,7 @@ fn main() -> anyhow::Result<()> {
         Command::List => standard.catalogue.incidents().iter().for_each(describe),
         Command::Figures => FIGURES.iter().for_each(|(name, what)| println!("{name:<21}{what}")),
         Command::Import { results, labels } => import(&standard, &results, &labels)?,
+        Command::Tables => renew_tables()?,
     }
     Ok(())
 }
@@ -121,6 +130,14 @@ fn describe(incident: &Incident) {
     let targets = Vec::from_iter(incident.targets.iter().map(ToString::to_string));
     let core = if incident.core { " (core)" } else { "" };
     println!("{}{core}\n    {}\n    {}", incident.name, incident.about, targets.join(", "));
+}
+
+fn renew_tables() -> anyhow::Result<()> {
+    for (path, text) in scoreboard::stale_files(Path::new("."))? {
+        fs::write(&path, text)?;
+        println!("renewed {}", path.display());
+    }
+    Ok(())
 }
 
 fn import(standard: &Standard, path: &Path, labels: &Labels) -> anyhow::Result<()> {
@@ -145,7 +162,8 @@ impl Labels {
 
 impl Standard {
     fn save(&self, results: &Results, path: &Path) -> anyhow::Result<()> {
-        results.save(path, &results.judge(&self.catalogue, self.baseline.as_ref()))
+        let json = results.to_json(&results.judge(&self.catalogue, self.baseline.as_ref()));
+        fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn print_verdicts(&self, results: &Results) {
@@ -202,10 +220,13 @@ impl Play {
                 .volume_mib
                 .or(self.quick.then_some(small))
                 .unwrap_or(incident.volume_mib),
+            full_disks_gb: incident
+                .full_disks_gb
+                .map(|gb| if self.quick { gb.min(QUICK_DISK_GB) } else { gb }),
             ..incident.clone()
         };
-        let altered = (played.hardware, played.volume_mib)
-            != (incident.hardware, incident.volume_mib)
+        let altered = self.quick
+            || (played.hardware, played.volume_mib) != (incident.hardware, incident.volume_mib)
             || (settings.healthy, settings.duration) != (HEALTHY, None);
         let run = scoreboard::play(&played, settings, folder).unwrap_or_else(|error| {
             eprintln!("{} did not finish: {error:#}", incident.name);

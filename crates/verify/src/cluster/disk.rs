@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use super::{Cluster, Error, POLL, Result, START_LIMIT, output_of};
 
+const MONITOR_DISK_SIZE: u64 = 512 << 20;
 const LISTEN_LIMIT: Duration = Duration::from_secs(10);
 
 /// What carries out [`Cluster::disk_fault`].
@@ -50,10 +51,13 @@ impl Cluster {
     /// Orders a fault, such as `slow 50 50 1`, `limit 200 20000`, `stall`, `eio 0.1` or `heal`.
     /// It is in force when this returns.
     pub fn disk_fault(&self, node: &str, order: &str) -> Result<()> {
-        let process = self.process(node)?;
-        if let (Injector::Fuse(_), Some(disk)) = (&self.options.injector, &process.disk) {
-            return Ok(fs::write(disk.with_file_name("ctl"), format!("{order}\n"))?);
+        if let Injector::Fuse(_) = self.options.injector {
+            return Ok(fs::write(
+                self.scratch(&format!("{node}.mount/ctl")),
+                format!("{order}\n"),
+            )?);
         }
+        let process = self.process(node)?;
         let socket = process.other.get("faults").and_then(|path| path.as_str());
         let socket = socket.ok_or_else(|| Error::Missing(format!("fault injector on {node}")))?;
         // A node that is starting has yet to listen.
@@ -119,7 +123,27 @@ impl Cluster {
                 self.mount(program, &file, &self.served_disk(node))?;
             }
         }
-        Ok(())
+        if let (Injector::Fuse(program), true) =
+            (&self.options.injector, self.options.monitor_disks)
+        {
+            for monitor in 0..self.options.monitors {
+                self.make_monitor_disk(program, &format!("monitor-{monitor}"))?;
+            }
+        }
+        self.options.first_orders.iter().try_for_each(|(name, order)| self.disk_fault(name, order))
+    }
+
+    /// A monitor's state is a folder, so its disk gets a file system.
+    fn make_monitor_disk(&self, program: &Path, name: &str) -> Result<()> {
+        let (file, state) = (self.scratch(&format!("{name}.disk")), self.dir.join(name));
+        let served = self.scratch(&format!("{name}.mount/disk"));
+        File::create(&file)?.set_len(MONITOR_DISK_SIZE)?;
+        let eagerly = "lazy_itable_init=0,lazy_journal_init=0";
+        output_of(Command::new("mkfs.ext4").args(["-q", "-b", "4096", "-E", eagerly]).arg(&file))?;
+        self.mount(program, &file, &served)?;
+        fs::create_dir_all(&state)?;
+        output_of(Command::new("mount").args(["-o", "loop"]).args([&served, &state]))?;
+        Ok(fs::remove_dir(state.join("lost+found"))?)
     }
 
     fn mount(&self, program: &Path, file: &Path, served: &Path) -> Result<()> {
@@ -136,10 +160,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// A process cannot finish dying while a FUSE disk holds its requests.
-    pub(super) fn release_disks(&self) {
+    /// Heals every FUSE disk. A process cannot finish dying while one holds its requests.
+    pub fn release_disks(&self) {
         if let Injector::Fuse(_) = self.options.injector {
-            self.names("node").iter().for_each(|node| drop(self.disk_fault(node, "heal")));
+            self.everyone().iter().for_each(|name| drop(self.disk_fault(name, "heal")));
         }
     }
 }

@@ -8,6 +8,7 @@
 
 mod commands;
 mod disk;
+mod links;
 mod network;
 mod process;
 mod script;
@@ -26,6 +27,7 @@ use serde::Deserialize;
 
 pub use commands::{Groups, Member, Scrub, Status, output_of};
 pub use disk::{Backup, Injector};
+pub use links::DelayLine;
 use network::Network;
 pub use network::has_namespaces;
 pub use process::Usage;
@@ -34,6 +36,7 @@ pub use script::Action;
 
 const ANNOUNCEMENT: &str = "cluster.json";
 const START_LIMIT: Duration = Duration::from_secs(120);
+const ROLL_PAUSE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +68,10 @@ pub struct Options {
     pub gateways: usize,
     pub disk_size: u64,
     pub injector: Injector,
+    /// Whether each monitor keeps its state on a disk of the FUSE injector too. That needs root.
+    pub monitor_disks: bool,
+    /// Orders that the FUSE injector gives to the disks so named, before their first use.
+    pub first_orders: Vec<(String, String)>,
     /// Where the cluster's folder is made: `BALLAST_SCRATCH` if set, or else in memory.
     pub scratch: PathBuf,
     /// More arguments for `ballast up`.
@@ -81,6 +88,8 @@ impl Options {
             gateways: 1,
             disk_size: 1 << 30,
             injector: Injector::None,
+            monitor_disks: false,
+            first_orders: Vec::new(),
             scratch: scratch.into(),
             up_args: Vec::new(),
         }
@@ -186,6 +195,10 @@ impl Cluster {
 
     pub fn names(&self, role: &str) -> Vec<String> {
         self.processes().into_iter().filter(|p| p.role == role).map(|p| p.name).collect()
+    }
+
+    fn hosts(&self, names: &[String]) -> Result<Vec<String>> {
+        names.iter().map(|name| Ok(self.process(name)?.host)).collect()
     }
 
     pub fn process(&self, name: &str) -> Result<Process> {
@@ -295,6 +308,26 @@ impl Cluster {
 
     pub fn resume(&self, name: &str) -> Result<()> {
         self.with_process(name, |_, handle| handle.signal(Signal::CONT))
+    }
+
+    /// Confines a process to the first few of the processors that this one may use.
+    pub fn confine(&self, name: &str, processors: usize) -> Result<()> {
+        self.with_process(name, |_, handle| handle.confine(processors))
+    }
+
+    /// Stops each in good order and starts it again, once the one before has caught up.
+    pub fn roll(&self, names: &[String]) -> Result<()> {
+        for name in names {
+            if self.process(name)?.role == "node" {
+                self.run(&format!("node ok-to-stop {name}"))?;
+            }
+            self.terminate(name)?;
+            thread::sleep(ROLL_PAUSE);
+            self.restart(name)?;
+            thread::sleep(ROLL_PAUSE);
+            self.wait_healthy(START_LIMIT)?;
+        }
+        Ok(())
     }
 
     pub fn is_alive(&self, name: &str) -> Result<bool> {

@@ -11,6 +11,7 @@ use super::{Cluster, Error, Result};
 /// Packets are dropped as they arrive: a sender would be told of a drop on the way out.
 const CHAIN: &str =
     "add table ip cuts; add chain ip cuts input { type filter hook input priority 0; };";
+const BURST_PACKETS: u32 = 500;
 
 impl Cluster {
     /// Silently drops the packets that `from` sends to `to`. The other direction stays open.
@@ -54,6 +55,14 @@ impl Cluster {
             }
         }
         self.network.drop_packets(&pairs, percent)
+    }
+
+    /// Drops what the other daemons send to a process beyond so many packets a second.
+    pub fn police(&self, name: &str, packets: u32) -> Result<()> {
+        self.network.require_private()?;
+        let to = format!("ip saddr != 127.0.0.1 ip daddr {}", self.process(name)?.host);
+        let over = format!("limit rate over {packets}/second burst {BURST_PACKETS} packets");
+        nft(&format!("add rule ip cuts input {to} {over} drop"))
     }
 
     pub fn everyone(&self) -> Vec<String> {
@@ -101,11 +110,14 @@ impl Network {
         matches!(self, Self::Private)
     }
 
+    /// The machine's own network is never tampered with.
+    pub fn require_private(&self) -> Result<()> {
+        if self.is_private() { Ok(()) } else { Err(Error::Unprivileged) }
+    }
+
     /// All the rules take effect at one instant.
     pub fn drop_packets(&self, pairs: &[(String, String)], percent: u8) -> Result<()> {
-        if !self.is_private() {
-            return Err(Error::Unprivileged);
-        }
+        self.require_private()?;
         let pairs: Vec<_> = pairs.iter().map(|(from, to)| format!("{from} . {to}")).collect();
         let pairs = pairs.join(", ");
         let share = match percent {

@@ -12,6 +12,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const EXIT_LIMIT: Duration = Duration::from_secs(60);
 
@@ -21,7 +22,7 @@ const JANITOR: &str = r#"trap '' INT TERM HUP; read -r _
 for stray in $(grep -lsF "$1/cluster/config/" /proc/[0-9]*/cmdline | cut -d/ -f3); do
     kill -KILL "$stray"
 done 2>/dev/null
-for mount in "$1"/*.mount; do umount -l "$mount"; done 2>/dev/null
+for mount in "$1"/cluster/monitor-* "$1"/*.mount; do umount -l "$mount"; done 2>/dev/null
 rm -rf "$1"; kill -KILL 0"#;
 
 /// A process group, led by a shell that clears up after it.
@@ -80,6 +81,23 @@ impl Handle {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Moves all of its threads to the first `count` of the processors that this thread may use.
+    pub fn confine(&self, count: usize) -> io::Result<()> {
+        let (allowed, mut few) = (sched_getaffinity(None)?, CpuSet::new());
+        (0..CpuSet::MAX_CPU)
+            .filter(|it| allowed.is_set(*it))
+            .take(count)
+            .for_each(|it| few.set(it));
+        for task in std::fs::read_dir(format!("/proc/{}/task", self.pid))? {
+            let id = task?.file_name().to_str().and_then(|it| Pid::from_raw(it.parse().ok()?));
+            match sched_setaffinity(Some(id.ok_or(Errno::INVAL)?), &few) {
+                Ok(()) | Err(Errno::SRCH) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
     }
 
     pub fn end(&mut self, signal: Signal) -> io::Result<()> {

@@ -6,9 +6,10 @@ use std::str::FromStr;
 
 use super::{Cluster, Error, Result, output_of};
 
-const FORMS: &str = "write kill|stop|pause|resume|restart|isolate NAME, cut NAME NAME, \
-    lose NAME PERCENT, drop FROM TO PERCENT, heal-links, disk NODE ORDER, ballast ARGUMENTS or \
-    sh COMMAND; a name may be several, with commas between";
+const FORMS: &str = "write kill|stop|pause|resume|restart|roll|isolate NAME, cut NAME NAME, \
+    lose NAME PERCENT, drop FROM TO PERCENT, police NAME PACKETS, heal-links, narrow MBIT NAME..., \
+    confine NAME PROCESSORS, disk NODE ORDER, ballast ARGUMENTS or sh COMMAND; a name may be \
+    several, with commas between";
 
 /// The processes that an action applies to.
 type Names = Vec<String>;
@@ -30,6 +31,10 @@ enum Kind {
     Drop { from: Names, to: Names, percent: u8 },
     Cut(Names, Names),
     HealLinks,
+    Roll(Names),
+    Police { names: Names, packets: u32 },
+    Narrow { machines: Vec<Names>, mbit: u32 },
+    Confine { names: Names, processors: usize },
     Disk { names: Names, order: String },
     Ballast(String),
     Shell(String),
@@ -47,15 +52,22 @@ impl FromStr for Action {
             ["resume", name] => Kind::Resume(list(name)),
             ["restart", name] => Kind::Restart(list(name)),
             ["isolate", name] => Kind::Lose { names: list(name), percent: 100 },
-            ["lose", name, percent] => {
-                Kind::Lose { names: list(name), percent: percent.parse().map_err(|_| FORMS)? }
+            ["lose", name, percent] => Kind::Lose { names: list(name), percent: number(percent)? },
+            ["drop", from, to, percent] => {
+                Kind::Drop { from: list(from), to: list(to), percent: number(percent)? }
             }
-            ["drop", from, to, percent] => Kind::Drop {
-                from: list(from),
-                to: list(to),
-                percent: percent.parse().map_err(|_| FORMS)?,
-            },
             ["cut", one, other] => Kind::Cut(list(one), list(other)),
+            ["roll", name] => Kind::Roll(list(name)),
+            ["police", name, packets] => {
+                Kind::Police { names: list(name), packets: number(packets)? }
+            }
+            ["narrow", mbit, ref machines @ ..] if !machines.is_empty() => Kind::Narrow {
+                machines: machines.iter().map(|it| list(it)).collect(),
+                mbit: number(mbit)?,
+            },
+            ["confine", name, count] => {
+                Kind::Confine { names: list(name), processors: number(count)? }
+            }
             ["heal-links"] => Kind::HealLinks,
             ["disk", node, ref order @ ..] if !order.is_empty() => {
                 Kind::Disk { names: list(node), order: order.join(" ") }
@@ -66,6 +78,10 @@ impl FromStr for Action {
         };
         Ok(Self { words: text.trim().into(), kind })
     }
+}
+
+fn number<T: FromStr>(word: &str) -> Result<T, &'static str> {
+    word.parse().map_err(|_| FORMS)
 }
 
 impl fmt::Display for Action {
@@ -99,6 +115,12 @@ impl Action {
             }
             Kind::Drop { from, to, percent } => needed()?.lose_one_way(from, to, *percent),
             Kind::Cut(one, other) => needed()?.cut(one, other),
+            Kind::Roll(names) => needed()?.roll(names),
+            Kind::Police { names, packets } => each(names, &|it, name| it.police(name, *packets)),
+            Kind::Narrow { machines, mbit } => needed()?.narrow(machines, *mbit),
+            Kind::Confine { names, processors } => {
+                each(names, &|it, name| it.confine(name, *processors))
+            }
             Kind::HealLinks => needed()?.heal_links(),
             Kind::Disk { names, order } => {
                 each(names, &|cluster, name| cluster.disk_fault(name, order))

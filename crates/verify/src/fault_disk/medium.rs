@@ -6,7 +6,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl, fstatfs};
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, fcntl_setfl, fstatfs, seek};
 use rustix::io::{ReadWriteFlags, pwritev2};
 
 const ALIGNMENT: usize = 4096;
@@ -16,6 +16,14 @@ pub struct Medium {
     file: File,
     size: u64,
     is_direct: bool,
+}
+
+/// What a write asks for.
+#[derive(Clone, Copy, Debug)]
+pub enum Durability {
+    /// It may stay in a cache until the next flush.
+    Cached,
+    Durable,
 }
 
 /// Bytes at an address that direct I/O accepts.
@@ -46,8 +54,13 @@ impl Medium {
         Ok(buffer)
     }
 
-    /// `flags` say whether the write must be durable.
-    pub fn write(&self, offset: u64, data: &[u8], flags: ReadWriteFlags) -> io::Result<()> {
+    /// Whether nothing has ever been written at `offset`.
+    pub fn is_unwritten(&self, offset: u64) -> bool {
+        seek(&self.file, SeekFrom::Data(offset)) != Ok(offset)
+    }
+
+    /// Fails beyond the end of the disk.
+    pub fn write(&self, offset: u64, data: &[u8], durability: Durability) -> io::Result<()> {
         if offset + data.len() as u64 > self.size {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -56,6 +69,10 @@ impl Medium {
         }
         let mut buffer = Buffer::new(data.len());
         buffer.copy_from_slice(data);
+        let flags = match durability {
+            Durability::Cached => ReadWriteFlags::empty(),
+            Durability::Durable => ReadWriteFlags::DSYNC,
+        };
         let written = pwritev2(&self.file, &[IoSlice::new(&buffer)], offset, flags)?;
         if written == data.len() { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
     }

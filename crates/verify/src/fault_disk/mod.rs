@@ -7,27 +7,30 @@
 //! is free to do. So no thread waits for a fault, operations do not queue behind one another
 //! unless a limit says so, and a healthy disk adds only the trip through FUSE.
 
+mod cache;
+mod disk;
 mod medium;
+mod order;
 mod timing;
 
 use std::ffi::OsStr;
 use std::io;
 use std::num::NonZeroU64;
 use std::path::Path;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use fuser::{
     Config, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags,
     Generation, INodeNo, KernelConfig, LockOwner, MountOption, OpenFlags, ReplyAttr, ReplyData,
     ReplyEmpty, ReplyEntry, ReplyOpen, ReplyWrite, Request, SetAttr, WriteFlags,
 };
-use rustix::io::ReadWriteFlags;
 
-use medium::Medium;
-pub use timing::ORDERS;
-use timing::{Operation, Order, Timing};
+use disk::Disk;
+use medium::{Buffer, Durability, Medium};
+pub use order::ORDERS;
+use order::Order;
 
 const DISK: INodeNo = INodeNo(2);
 const CONTROL: INodeNo = INodeNo(3);
@@ -38,87 +41,31 @@ const THREADS: usize = 8;
 /// The kernel's default lets only twelve asynchronous operations be outstanding.
 const MAX_OUTSTANDING: u16 = 32768;
 
-type Answer = Box<dyn FnOnce() + Send>;
-
-struct Server {
-    medium: Medium,
-    queue: Arc<Queue>,
-}
-
-/// The answers that are being held back.
-struct Queue {
-    start: Instant,
-    timing: Mutex<Timing<Answer>>,
-    /// Signalled when the next answer may be due sooner than it was.
-    sooner: Condvar,
-}
+struct Server(Arc<Disk>);
 
 /// Serves `file` until `mount` is unmounted.
 pub fn serve(file: &Path, mount: &Path) -> io::Result<()> {
     // Threads inherit this. The default would add 50 µs to every delay.
     rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
-    let timing = Mutex::new(Timing::new(rand::random()));
-    let queue = Arc::new(Queue { start: Instant::now(), timing, sooner: Condvar::new() });
-    let server = Server { medium: Medium::open(file)?, queue: queue.clone() };
-    thread::spawn(move || queue.answer_when_due());
+    let disk = Arc::new(Disk::new(Medium::open(file)?));
+    let server = Server(disk.clone());
+    thread::spawn(move || disk.answer_when_due());
     let mut config = Config::default();
     config.mount_options = vec![MountOption::FSName("fault-disk".into()), MountOption::NoAtime];
     config.n_threads = Some(THREADS);
     fuser::mount(server, mount, &config)
 }
 
-impl Queue {
-    fn timing(&self) -> MutexGuard<'_, Timing<Answer>> {
-        self.timing.lock().expect("not poisoned")
-    }
-
-    fn answer_when_due(&self) {
-        loop {
-            let (mut timing, now) = (self.timing(), self.start.elapsed());
-            if let Some(answer) = timing.release(now) {
-                drop(timing);
-                answer();
-            } else {
-                let wait = timing.next_due().map_or(FOREVER, |due| due - now);
-                drop(self.sooner.wait_timeout(timing, wait));
-            }
-        }
-    }
-
-    fn obey(&self, text: &[u8]) -> Result<(), ()> {
-        let lines = str::from_utf8(text).map_err(drop)?.lines();
-        let orders: Vec<Order> = lines.map(str::parse).collect::<Result<_, _>>()?;
-        orders.into_iter().for_each(|order| self.timing().obey(order, self.start.elapsed()));
-        self.sooner.notify_one();
-        Ok(())
-    }
-}
-
 impl Server {
-    /// Does `work` now, unless the operation is to fail, and passes its result on when that is due.
-    fn perform<T: Send + 'static>(
-        &self,
-        operation: Operation,
-        work: impl FnOnce(&Medium) -> io::Result<T>,
-        reply: impl FnOnce(Result<T, Errno>) + Send + 'static,
-    ) {
-        let fails = self.queue.timing().fails();
-        let result = if fails { Err(Errno::EIO) } else { work(&self.medium).map_err(Errno::from) };
-        let mut timing = self.queue.timing();
-        let Some(due) = timing.arrive(operation, self.queue.start.elapsed()) else {
-            drop(timing);
-            return reply(result);
-        };
-        timing.hold(due, operation, Box::new(move || reply(result)));
-        let is_next = timing.next_due() == Some(due);
-        drop(timing);
-        if is_next {
-            self.queue.sooner.notify_one();
-        }
+    /// Obeys none of the lines unless all are orders.
+    fn obey(&self, text: &[u8]) -> io::Result<()> {
+        let orders = String::from_utf8_lossy(text).lines().map(str::parse).collect();
+        let orders: Vec<Order> = Result::map_err(orders, |()| rustix::io::Errno::INVAL)?;
+        orders.into_iter().try_for_each(|order| self.0.obey(order))
     }
 
     fn attributes(&self, ino: INodeNo) -> FileAttr {
-        let size = if ino == DISK { self.medium.size() } else { 0 };
+        let size = if ino == DISK { self.0.size() } else { 0 };
         let (kind, perm) = match ino {
             INodeNo::ROOT => (FileType::Directory, 0o755),
             _ => (FileType::RegularFile, 0o644),
@@ -143,10 +90,10 @@ impl Server {
     }
 }
 
-fn finish(reply: ReplyEmpty, result: Result<(), Errno>) {
+fn finish(reply: ReplyEmpty, result: io::Result<()>) {
     match result {
         Ok(()) => reply.ok(),
-        Err(errno) => reply.error(errno),
+        Err(error) => reply.error(error.into()),
     }
 }
 
@@ -202,11 +149,9 @@ impl Filesystem for Server {
         if ino != DISK {
             return reply.data(&[]);
         }
-        let length = size as usize;
-        let read = |medium: &Medium| medium.read(offset, length);
-        self.perform(Operation::Read(length), read, |result| match result {
+        self.0.read(offset, size as usize, |result: io::Result<Buffer>| match result {
             Ok(data) => reply.data(&data),
-            Err(errno) => reply.error(errno),
+            Err(error) => reply.error(error.into()),
         });
     }
 
@@ -223,20 +168,20 @@ impl Filesystem for Server {
         reply: ReplyWrite,
     ) {
         let length = u32::try_from(data.len()).expect("FUSE counts a write's bytes in 32 bits");
-        let reply = move |result| match result {
+        let reply = move |result: io::Result<()>| match result {
             Ok(()) => reply.written(length),
-            Err(errno) => reply.error(errno),
+            Err(error) => reply.error(error.into()),
         };
         if ino != DISK {
-            return reply(self.queue.obey(data).map_err(|()| Errno::EINVAL));
+            return reply(self.obey(data));
         }
         let is_durable = flags.0 & libc::O_DSYNC != 0;
-        let flags = if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
-        self.perform(Operation::Write(data.len()), |it| it.write(offset, data, flags), reply);
+        let durability = if is_durable { Durability::Durable } else { Durability::Cached };
+        self.0.write(offset, data, durability, reply);
     }
 
     fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.perform(Operation::Flush, Medium::flush, |result| finish(reply, result));
+        self.0.flush(|result| finish(reply, result));
     }
 
     fn fallocate(
@@ -254,7 +199,6 @@ impl Filesystem for Server {
             // A disk has all of its blocks already.
             return reply.ok();
         }
-        let discard = |medium: &Medium| medium.discard(offset, length);
-        self.perform(Operation::Write(0), discard, |result| finish(reply, result));
+        self.0.discard(offset, length, |result| finish(reply, result));
     }
 }

@@ -1,27 +1,17 @@
 //! When a disk answers each operation. Time is an argument, and nothing here does any I/O.
 
 use std::collections::BTreeMap;
-use std::str::FromStr;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-/// The orders that a disk takes, for a command's help.
-pub const ORDERS: &str = "\
-Orders, one a line:
-  latency MS                    every read and write takes this long, as on a slower model of disk
-  limit MIB_PER_S OPS_PER_S     reads and writes pass through one queue at these rates; 0 is no limit
-  slow READ_MS WRITE_MS SHARE   this share of reads and writes takes so much longer
-  stall                         nothing is answered
-  eio SHARE                     this share of operations fails
-  heal                          ends slow, stall and eio, and releases what they hold";
-
-/// One line of [`ORDERS`].
+/// The orders that bear on timing.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Order {
+pub enum Change {
     Latency(Duration),
     Limit(Limit),
+    Thin(Spells),
     Slow(Slowness),
     Stall,
     Fail(f64),
@@ -31,16 +21,23 @@ pub enum Order {
 /// The most that the disk gets through. Zero means no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Limit {
-    bytes_per_second: f64,
-    operations_per_second: f64,
+    pub bytes_per_second: f64,
+    pub operations_per_second: f64,
 }
 
 /// Delays that overlap one another, so that they do not build a queue.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Slowness {
-    read: Duration,
-    write: Duration,
-    share: f64,
+    pub read: Duration,
+    pub write: Duration,
+    pub share: f64,
+}
+
+/// How a disk stands still while it finds room for new data, as a thinly provisioned one does.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Spells {
+    pub every_bytes: f64,
+    pub length: Duration,
 }
 
 /// What the disk is asked to do. A discard is a write of no bytes.
@@ -56,6 +53,9 @@ pub enum Operation {
 pub struct Timing<A> {
     latency: Duration,
     limit: Limit,
+    spells: Option<Spells>,
+    /// Written to new places since the last spell.
+    new_bytes: f64,
     slowness: Slowness,
     failing_share: f64,
     is_stalled: bool,
@@ -65,31 +65,6 @@ pub struct Timing<A> {
     /// By when each is due, and then by arrival.
     held: BTreeMap<(Duration, u64), (Operation, A)>,
     random: SmallRng,
-}
-
-impl FromStr for Order {
-    type Err = ();
-
-    fn from_str(line: &str) -> Result<Self, ()> {
-        let mut words = line.split_whitespace();
-        let verb = words.next().ok_or(())?;
-        let number = |word: &str| word.parse().ok().filter(|it| (0.0..=1e9).contains(it));
-        let numbers: Vec<f64> = words.map(number).collect::<Option<_>>().ok_or(())?;
-        let millis = |ms: f64| Duration::from_secs_f64(ms / 1000.0);
-        Ok(match (verb, &numbers[..]) {
-            ("latency", &[ms]) => Self::Latency(millis(ms)),
-            ("limit", &[mib, operations_per_second]) => {
-                Self::Limit(Limit { bytes_per_second: mib * 1_048_576.0, operations_per_second })
-            }
-            ("slow", &[read, write, share]) if share <= 1.0 => {
-                Self::Slow(Slowness { read: millis(read), write: millis(write), share })
-            }
-            ("stall", []) => Self::Stall,
-            ("eio", &[share]) if share <= 1.0 => Self::Fail(share),
-            ("heal", []) => Self::Heal,
-            _ => return Err(()),
-        })
-    }
 }
 
 impl Limit {
@@ -106,6 +81,8 @@ impl<A> Timing<A> {
         Self {
             latency: Duration::ZERO,
             limit: Limit::default(),
+            spells: None,
+            new_bytes: 0.0,
             slowness: Slowness::default(),
             failing_share: 0.0,
             is_stalled: false,
@@ -117,14 +94,15 @@ impl<A> Timing<A> {
     }
 
     /// Puts an order in force.
-    pub fn obey(&mut self, order: Order, now: Duration) {
-        match order {
-            Order::Latency(latency) => self.latency = latency,
-            Order::Limit(limit) => self.limit = limit,
-            Order::Slow(slowness) => self.slowness = slowness,
-            Order::Stall => self.is_stalled = true,
-            Order::Fail(share) => self.failing_share = share,
-            Order::Heal => self.heal(now),
+    pub fn change(&mut self, change: Change, now: Duration) {
+        match change {
+            Change::Latency(latency) => self.latency = latency,
+            Change::Limit(limit) => self.limit = limit,
+            Change::Thin(spells) => self.spells = Some(spells),
+            Change::Slow(slowness) => self.slowness = slowness,
+            Change::Stall => self.is_stalled = true,
+            Change::Fail(share) => self.failing_share = share,
+            Change::Heal => self.heal(now),
         }
     }
 
@@ -138,6 +116,25 @@ impl<A> Timing<A> {
             let due = self.due(operation, now);
             self.hold(due, operation, answer);
         }
+    }
+
+    /// Whether [`Timing::take_new_data`] has any effect.
+    pub fn minds_new_data(&self) -> bool {
+        self.spells.is_some()
+    }
+
+    /// Counts a write to a place that has never been written.
+    pub fn take_new_data(&mut self, bytes: usize, now: Duration) {
+        let Some(Spells { every_bytes, length }) = self.spells else { return };
+        self.new_bytes += bytes as f64;
+        self.idle_at =
+            self.idle_at.max(now) + length.mul_f64((self.new_bytes / every_bytes).floor());
+        self.new_bytes %= every_bytes;
+    }
+
+    /// Gives up every answer that is held.
+    pub fn abandon(&mut self) -> Vec<A> {
+        std::mem::take(&mut self.held).into_values().map(|(_, answer)| answer).collect()
     }
 
     /// Draws whether the next operation fails.
@@ -182,6 +179,7 @@ impl<A> Timing<A> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fault_disk::order::Order;
 
     const WRITE: Operation = Operation::Write(4096);
 
@@ -191,7 +189,10 @@ mod tests {
 
     fn disk(orders: &[&str]) -> Timing<u32> {
         let mut disk = Timing::new(1);
-        orders.iter().for_each(|order| disk.obey(order.parse().unwrap(), ms(0)));
+        for order in orders {
+            let Ok(Order::Timing(change)) = order.parse() else { panic!("{order}") };
+            disk.change(change, ms(0));
+        }
         disk
     }
 
@@ -211,15 +212,18 @@ mod tests {
             disk.hold(due, operation, answer);
         }
         assert_eq!(disk.release(ms(1000)), None);
-        disk.obey(Order::Heal, ms(1000));
+        disk.change(Change::Heal, ms(1000));
         assert_eq!(disk.next_due(), Some(ms(1005)));
         assert_eq!([(); 3].map(|()| disk.release(ms(1005))), [Some(1), Some(2), None]);
     }
 
     #[test]
-    fn nonsense_is_refused() {
-        for line in ["", "slow 1 1", "eio 2", "limit -1 0", "latency NaN", "stall now"] {
-            assert_eq!(line.parse::<Order>(), Err(()), "{line}");
-        }
+    fn a_thin_disk_stands_still_only_once_enough_new_data_has_come() {
+        let mut disk = disk(&["thin 2 5"]);
+        let dues = [(); 2].map(|()| {
+            disk.take_new_data(1 << 20, ms(0));
+            disk.arrive(WRITE, ms(0))
+        });
+        assert_eq!(dues, [None, Some(ms(5))]);
     }
 }

@@ -6,62 +6,71 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::incident::Ending;
 use super::watch::{Poll, since};
 use crate::cluster::{Member, Status};
 
 pub const MIB: f64 = 1_048_576.0;
 const COPIES: f64 = 3.0;
 
-/// Every figure that a run can have, and what it means. All are from the onset to the end.
+/// Every figure that a run can have, and what it is. The end of a name gives the unit. All cover
+/// the time from the onset on, but for verdicts, freezes and memory, which cover the whole run.
 pub const FIGURES: &[(&str, &str)] = &[
-    ("seconds", "how long the incident lasted"),
-    (
-        "failures",
-        "requests that got a wrong answer, an error or no answer, and daemons that crashed",
-    ),
-    ("peak_per_s", "the cluster's peak, where the load is a share of it"),
-    ("served_pct", "the tenants' requests that were answered before the end"),
-    ("healthy_p99_ms", "the fleet's p99 before the onset"),
-    ("p99_ms", "the fleet's p99"),
-    ("p999_ms", "the fleet's p99.9"),
-    ("p99_x", "the fleet's p99, as a multiple of the healthy one"),
-    ("p999_x", "the same for p99.9"),
-    ("volume_p99_x", "the same for the p99 of the worst volume; small volumes are pooled"),
-    ("window_p99_x", "the same in the worst 10 s"),
-    ("longest_ms", "the longest wait"),
-    ("extra_wait_ms", "the longest wait, beyond the healthy cluster's own"),
+    ("seconds", "length of the incident"),
+    ("failures", "wrong answers, errors, unanswered requests and crashes"),
+    ("peak_per_s", "the cluster's peak"),
+    ("served_pct", "requests answered before the end"),
+    ("healthy_p99_ms", "healthy p99"),
+    ("p99_ms", "fleet's p99"),
+    ("p999_ms", "fleet's p99.9"),
+    ("p99_x", "fleet's p99, against healthy"),
+    ("p999_x", "fleet's p99.9, against healthy"),
+    ("volume_p99_x", "worst volume's p99, against healthy"),
+    ("window_p99_x", "worst volume's p99 in the worst 10 s"),
+    ("longest_ms", "longest wait"),
+    ("extra_wait_ms", "longest wait, beyond the healthy one"),
     ("late_pct", "requests later than twice the healthy p99"),
-    ("two_sick_slow_s", "seconds in which groups with two sick members were slow"),
-    ("two_sick_longest_ms", "their longest wait; the figures above leave these groups out"),
-    ("lagged", "how often any node was dropped as lagging"),
-    ("sidelined", "how often any node was sidelined, in the healthy window too"),
-    ("wrongly_sidelined", "the same, counting only nodes that were not sick"),
-    ("uncaught", "sick nodes that never lagged, were not sidelined and are not down"),
-    ("sidelined_after_s", "when the first node was sidelined"),
-    ("down", "the most nodes that were down at once"),
-    ("two_copies_pct", "the share of the time that the mean group had fewer than three copies"),
-    ("two_copies_x", "the same, as a multiple of what the random stalls account for"),
-    ("rebuilt_groups", "how many more groups had their home on the nodes that gained some"),
-    ("copied_mib", "what catch-up, repair and rebalance moved"),
-    ("repair_s", "from the first byte copied until every group was clean"),
-    ("repair_mib_s", "the rate of copying over that time, or until the end"),
-    ("one_copy_s", "for how long any group had one copy"),
-    ("clean_after_s", "from the last action until every group stayed clean"),
-    ("scrub_s", "how long the scrub took"),
-    ("flood_per_s", "the flood's requests a second"),
-    ("flood_mib_s", "the same in bytes"),
-    (
-        "flood_kept_pct",
-        "the same, against what it gets alone, or against the peak if it is open loop",
-    ),
-    ("flood_spread_pct", "how much more the best-served flooding volume got than the worst"),
-    ("flood_longest_ms", "the flood's own longest wait"),
-    ("cores", "what the daemons used"),
-    ("node_mib", "the most memory that a node ever had"),
-    ("gateway_mib", "the same for a gateway"),
-    ("others_cores", "what other programs and the machine's host took"),
-    ("freezes", "how often the whole machine stood still, in the healthy window too"),
-    ("freeze_ms", "the longest of those"),
+    ("two_sick_slow_s", "time for which groups with two sick members were slow"),
+    ("two_sick_longest_ms", "longest wait in groups with two sick members"),
+    ("lagged", "times that a node lagged"),
+    ("sidelined", "times that a node was sidelined"),
+    ("wrongly_sidelined", "times that a healthy node was sidelined"),
+    ("uncaught", "sick nodes never lagging, sidelined or down"),
+    ("sidelined_after_s", "time until a node was sidelined"),
+    ("down", "most nodes down at once"),
+    ("two_copies_pct", "mean group's time on two copies"),
+    ("two_copies_x", "time on two copies, against the stalls' own"),
+    ("rebuilt_groups", "copies of groups given a new home"),
+    ("copied_mib", "data copied"),
+    ("repair_s", "time that the repair took"),
+    ("repair_mib_s", "rate of repair"),
+    ("one_copy_s", "time for which any group had one copy"),
+    ("clean_after_s", "time from the last action until clean"),
+    ("scrub_s", "time that the scrub took"),
+    ("flood_per_s", "flood's rate"),
+    ("flood_mib_s", "flood's bandwidth"),
+    ("flood_kept_pct", "flood's rate, against its peak alone"),
+    ("flood_spread_pct", "best-served flood's lead over the worst"),
+    ("flood_longest_ms", "flood's longest wait"),
+    ("resent_pct", "requests sent again"),
+    ("recovery_s", "time from the backlog's end until latency was normal"),
+    ("cores", "cores that the daemons used"),
+    ("node_mib", "largest node's memory"),
+    ("gateway_mib", "largest gateway's memory"),
+    ("others_cores", "cores that other programs and the host took"),
+    ("freezes", "times that the whole machine froze"),
+    ("freeze_ms", "longest freeze of the machine"),
+];
+/// The ends of figures' names, and their units. The first that fits applies.
+const UNITS: [(&str, &str); 8] = [
+    ("_mib_s", " MiB/s"),
+    ("_per_s", " a second"),
+    ("_s", " s"),
+    ("seconds", " s"),
+    ("_ms", " ms"),
+    ("_mib", " MiB"),
+    ("_pct", "%"),
+    ("_x", "x"),
 ];
 
 /// Figures by name. One that does not apply to a run, or could not be taken, is missing.
@@ -71,6 +80,22 @@ pub struct Sheet(BTreeMap<String, f64>);
 /// Whether [`FIGURES`] has this name.
 pub fn is_figure(name: &str) -> bool {
     FIGURES.iter().any(|(known, _)| *known == name)
+}
+
+/// What a figure is, in words.
+pub fn describe(name: &str) -> &str {
+    FIGURES.iter().find(|(known, _)| *known == name).map_or(name, |(_, words)| words)
+}
+
+/// A value of the figure, to about three digits.
+pub fn with_unit(name: &str, value: f64) -> String {
+    let unit = UNITS.iter().find(|(end, _)| name.ends_with(end)).map_or("", |(_, unit)| unit);
+    let scale = match value {
+        ..10.0 => 100.0,
+        10.0..100.0 => 10.0,
+        _ => 1.0,
+    };
+    format!("{}{unit}", (value * scale).round() / scale)
 }
 
 impl Sheet {
@@ -121,15 +146,15 @@ impl Sheet {
     }
 
     /// The figures of a repair that began after `onset`.
-    pub fn enter_repair(&mut self, polls: &[Poll], onset: Duration) {
+    pub fn enter_repair(&mut self, polls: &[Poll], onset: Duration, ending: Ending) {
         let polls = since(polls, onset);
         let idle = polls.iter().take_while(|it| it.bytes_copied <= polls[0].bytes_copied).count();
         let [first, copying @ ..] = &polls[idle.saturating_sub(1)..] else { return };
-        let clean = copying.iter().find(|poll| poll.is_clean());
-        let Some(last) = clean.or(copying.last()) else { return };
+        let end = copying.iter().find(|poll| ending.is_reached(poll));
+        let Some(last) = end.or(copying.last()) else { return };
         let seconds = last.at_s - first.at_s;
         self.enter("repair_mib_s", (last.bytes_copied - first.bytes_copied) / MIB / seconds);
-        if clean.is_some() {
+        if end.is_some() {
             self.enter("repair_s", seconds);
         }
     }
@@ -171,11 +196,15 @@ pub fn increases(
     after: &Status,
     count: impl Fn(&Member) -> u64,
 ) -> BTreeMap<String, u64> {
-    let increase = |node: &Member| {
+    counts(&after.nodes, |node| {
         let earlier = before.nodes.iter().find(|it| it.name == node.name).map_or(0, &count);
-        (node.name.clone(), count(node).saturating_sub(earlier))
-    };
-    after.nodes.iter().map(increase).filter(|(_, increase)| *increase > 0).collect()
+        count(node).saturating_sub(earlier)
+    })
+}
+
+/// For each node whose `count` is not zero, that count.
+pub fn counts(nodes: &[Member], count: impl Fn(&Member) -> u64) -> BTreeMap<String, u64> {
+    nodes.iter().map(|node| (node.name.clone(), count(node))).filter(|it| it.1 > 0).collect()
 }
 
 #[cfg(test)]
@@ -195,7 +224,7 @@ mod tests {
         let polls = polls.map(|(at, degraded, mib)| poll(at, degraded, mib));
         let (mut sheet, onset) = (Sheet::default(), Duration::from_secs(10));
         sheet.enter_polls(&polls, &(onset..Duration::from_secs(15)), onset);
-        sheet.enter_repair(&polls, onset);
+        sheet.enter_repair(&polls, onset, Ending::Repaired);
         let names = ["two_copies_pct", "clean_after_s", "repair_s", "repair_mib_s"];
         assert_eq!(names.map(|name| sheet.get(name).unwrap()), [33.3, 5.0, 4.0, 100.0]);
     }

@@ -22,6 +22,11 @@ impl Flood {
         }
     }
 
+    /// For how much of an incident's `duration` it is timed.
+    fn timed(&self, duration: Duration) -> Duration {
+        if self.peak_share.is_some() { duration * 2 / 5 } else { duration }
+    }
+
     /// Floods beside the tenants for `duration`. `peak` is the cluster's, if it was measured.
     pub(super) fn run(
         &self,
@@ -30,9 +35,10 @@ impl Flood {
         peak: Option<f64>,
     ) -> Result<Record, bench::Error> {
         let (pace, end) = match self.peak_share.zip(peak) {
-            Some((share, peak)) => (Pace::Rate(share * peak), duration),
+            Some((share, peak)) => (Pace::Rate(share * peak), self.timed(duration)),
             None => (Pace::Depth(self.depth), duration + SETTLING + ALONE),
         };
+        fleet.allow_backlog(duration);
         let usual = Workload::default();
         let workload = Workload {
             pace,
@@ -57,6 +63,7 @@ impl Flood {
         duration: Duration,
         peak: Option<f64>,
     ) {
+        let duration = self.timed(duration);
         let rate = |start, length| {
             record.answered_in(&(start..start + length)) as f64 / length.as_secs_f64()
         };

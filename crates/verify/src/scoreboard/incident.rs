@@ -1,5 +1,6 @@
 //! What an incident is made of. The comments here are the reference for `incidents.toml`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -7,6 +8,7 @@ use serde::Deserialize;
 
 use super::Target;
 use super::script::Line;
+use super::watch::Poll;
 
 const BUILT_IN: &str = include_str!("../../incidents.toml");
 /// The keys that `like` does not pass on.
@@ -29,6 +31,13 @@ pub struct Incident {
     pub racks: Option<usize>,
     /// The size of each of the tenants' volumes, which are filled first.
     pub volume_mib: u64,
+    /// Gives each node a sparse disk of this size, and writes one block to nearly every chunk that
+    /// it has room for. That fills the index, and takes 50 GiB of memory for three disks of 10 TB.
+    pub full_disks_gb: Option<u64>,
+    /// Puts the monitors' state on disks that take orders, like the nodes'.
+    pub monitor_disks: bool,
+    /// Orders for the disks of the nodes listed, given before the cluster is founded.
+    pub disks: BTreeMap<String, String>,
     /// The time from the onset to the end, or the limit on it if `ends` says otherwise.
     pub seconds: u64,
     pub ends: Ending,
@@ -39,8 +48,10 @@ pub struct Incident {
     /// Actions with their times from the onset.
     pub faults: Vec<Line>,
     pub stalls: Option<Stalls>,
-    /// The nodes that deserve blame. Requests to groups with two of them are timed apart.
-    pub sick: Option<String>,
+    /// The nodes that deserve blame, with commas between.
+    pub sick: String,
+    /// Unless this is set, requests to groups with two sick members are timed apart from the rest.
+    pub count_all_groups: bool,
     /// Besides these, every incident must end with no failed request.
     pub targets: Vec<Target>,
 }
@@ -58,6 +69,8 @@ pub enum Hardware {
     RealDisk,
     /// Disks that take 5 ms for every operation
     SlowDisks,
+    /// A round trip of 3 ms between any two daemons
+    SlowNetwork,
 }
 
 /// What ends an incident.
@@ -69,6 +82,8 @@ pub enum Ending {
     OnTime,
     /// Data has been copied, and every group is clean again.
     Repaired,
+    /// Data has been copied, and no group has only one copy any more.
+    TwoCopies,
     /// A scrub that starts at the onset has finished.
     Scrubbed,
 }
@@ -97,7 +112,8 @@ pub struct Flood {
     pub request_kib: u32,
     /// How many requests each volume keeps in flight.
     pub depth: usize,
-    /// Takes the place of `depth`: an open loop at this multiple of the peak.
+    /// Makes it an open loop, at this multiple of the peak that `depth` gives. That lasts for the
+    /// first two fifths of the incident, which leaves time to work off its backlog.
     pub peak_share: Option<f64>,
     /// The tenants are on gateway 0.
     pub gateway: usize,
@@ -135,6 +151,9 @@ impl Default for Incident {
             nodes: 9,
             racks: None,
             volume_mib: 128,
+            full_disks_gb: None,
+            monitor_disks: false,
+            disks: BTreeMap::new(),
             seconds: 60,
             ends: Ending::default(),
             load: Load::default(),
@@ -142,7 +161,8 @@ impl Default for Incident {
             before: Vec::new(),
             faults: Vec::new(),
             stalls: None,
-            sick: None,
+            sick: String::new(),
+            count_all_groups: false,
             targets: Vec::new(),
         }
     }
@@ -164,6 +184,17 @@ impl Default for Flood {
             depth: 128,
             peak_share: None,
             gateway: 0,
+        }
+    }
+}
+
+impl Ending {
+    /// Whether the copying that it waits for is done.
+    pub(super) fn is_reached(self, poll: &Poll) -> bool {
+        match self {
+            Self::Repaired => poll.is_clean(),
+            Self::TwoCopies => poll.one_copy == 0.0,
+            Self::OnTime | Self::Scrubbed => false,
         }
     }
 }

@@ -41,14 +41,21 @@ impl Latencies<'_> {
         sheet.enter("volume_p99_x", worst_volume(sick));
         sheet.enter("window_p99_x", windows(sick).map(|it| worst_volume(&it)).fold(0.0, f64::max));
 
-        let is_late = |it: &Sample| it.latency().as_secs_f64() * 1000.0 > 2.0 * before.p99_ms;
+        let is_late = |it: &Sample| is_late(it, &before);
         let late = self.samples(REQUESTS, sick).filter(is_late).count();
         sheet.enter("late_pct", 100.0 * late as f64 / during.count as f64);
         let apart: Vec<_> = self.samples(&[Kind::Apart], sick).collect();
         if !apart.is_empty() {
-            sheet.enter("two_sick_slow_s", slow_seconds(&apart, is_late) as f64);
+            sheet.enter("two_sick_slow_s", slow_seconds(&apart, &before).len() as f64);
             sheet.enter("two_sick_longest_ms", Figures::of(apart.into_iter()).max_ms);
         }
+    }
+
+    /// The time from the start of `window` to the end of its last slow second.
+    pub fn recovery(&self, healthy: &Range<Duration>, window: &Range<Duration>) -> Duration {
+        let samples: Vec<_> = self.samples(REQUESTS, window).collect();
+        let last = slow_seconds(&samples, &self.fleet(REQUESTS, healthy)).pop();
+        last.map_or(Duration::ZERO, |it| Duration::from_secs(it + 1).saturating_sub(window.start))
     }
 
     fn samples(&self, kinds: &[Kind], window: &Range<Duration>) -> impl Iterator<Item = Sample> {
@@ -79,12 +86,17 @@ fn windows(whole: &Range<Duration>) -> impl Iterator<Item = Range<Duration>> {
     starts.chain([last]).map(|start| start..whole.end.min(start + WINDOW))
 }
 
-/// In how many seconds more than a tenth of the requests were late.
-fn slow_seconds(samples: &[Sample], is_late: impl Fn(&Sample) -> bool) -> usize {
+fn is_late(sample: &Sample, healthy: &Figures) -> bool {
+    sample.latency().as_secs_f64() * 1000.0 > 2.0 * healthy.p99_ms
+}
+
+/// The seconds of the run in which more than a tenth of the requests were late.
+fn slow_seconds(samples: &[Sample], healthy: &Figures) -> Vec<u64> {
     let mut samples = samples.to_vec();
     samples.sort_by_key(|sample| sample.due());
+    let late = |second: &[Sample]| second.iter().filter(|it| is_late(it, healthy)).count();
     let seconds = samples.chunk_by(|a, b| a.due().as_secs() == b.due().as_secs());
-    seconds.filter(|it| 10 * it.iter().filter(|sample| is_late(sample)).count() > it.len()).count()
+    seconds.filter(|it| 10 * late(it) > it.len()).map(|it| it[0].due().as_secs()).collect()
 }
 
 #[cfg(test)]

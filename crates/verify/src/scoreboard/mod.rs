@@ -13,6 +13,7 @@ mod play;
 mod results;
 mod script;
 mod setup;
+mod tables;
 mod target;
 mod watch;
 
@@ -20,4 +21,5 @@ pub use figures::FIGURES;
 pub use incident::{Catalogue, Hardware, Incident};
 pub use play::{Settings, play};
 pub use results::{Results, Run};
+pub use tables::stale_files;
 pub use target::{Judgement, Target, Verdict};

@@ -11,29 +11,22 @@ use anyhow::Context;
 use serde_json::json;
 
 use super::Run;
-use super::figures::{MIB, Sheet, increases};
+use super::figures::{MIB, Sheet, counts, increases};
 use super::freeze::Freezes;
 use super::incident::{Ending, Incident, Requests};
 use super::latency::Latencies;
 use super::script::{Names, Script};
 use super::setup::{self, Volumes};
-use super::watch::{Poll, Watch};
-use crate::bench::{Census, Control, Fleet, Meter, Observed, REQUESTS, Record, Report};
-use crate::cluster::{self, Cluster, Status, Usage};
+use super::watch::{self, Poll, Watch};
+use crate::bench::{Census, Control, Fleet, Meter, Observed, REQUESTS, Record, Report, Sample};
+use crate::cluster::{self, Cluster, DelayLine, Status, Usage};
 
 const WARM_UP: Duration = Duration::from_secs(2);
+/// How many requests each volume has in flight while the tenants' peak is measured.
+const PEAK_DEPTH: usize = 32;
 const NAP: Duration = Duration::from_millis(20);
 /// How long the cluster is given to answer `status`, or to settle before a run.
 const PATIENCE: Duration = Duration::from_secs(120);
-/// These undo every fault but a death, and lift the hardware's limits.
-const HEALING: [&str; 5] = [
-    "resume everyone",
-    "heal-links",
-    "disk nodes heal",
-    "disk nodes limit 0 0",
-    "disk nodes latency 0",
-];
-
 /// How an incident is played.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -62,13 +55,13 @@ pub fn play(incident: &Incident, settings: &Settings, folder: &Path) -> anyhow::
 struct Play<'a> {
     cluster: &'a Cluster,
     incident: &'a Incident,
-    names: Names,
     script: Script,
     sick: Vec<String>,
     peak: Option<f64>,
     seed: u64,
     onset: Duration,
     duration: Duration,
+    _delay_line: Option<DelayLine>,
 }
 
 struct Fleets {
@@ -96,29 +89,38 @@ impl<'a> Play<'a> {
         let volumes = Volumes::tenants(incident);
         let mut tenants = volumes.create(cluster)?;
         let flood = incident.flood.map(|flood| flood.volumes().create(cluster)).transpose()?;
-        cluster.wait_healthy(PATIENCE)?;
+        if let Some(gb) = incident.full_disks_gb {
+            setup::fill_indexes(cluster, gb)?;
+        }
+        // A disk that is sick from its first day may rightly be out already.
+        if incident.disks.is_empty() {
+            cluster.wait_healthy(PATIENCE)?;
+        }
         let names = Names::of(cluster)?;
-        let sick = incident.sick.as_ref().map_or_else(Vec::new, |list| names.resolve(list));
-        if sick.len() > 1 {
+        let sick = names.resolve(&incident.sick);
+        if sick.len() > 1 && !incident.count_all_groups {
             volumes.set_apart(cluster, &mut tenants, &sick)?;
         }
-        let before = incident.before.iter().map(String::as_str);
-        for action in incident.hardware.actions().iter().copied().chain(before) {
+        for action in &incident.before {
             names.action(action)?.perform(Some(cluster))?;
         }
-        let share = incident.load.peak_share.or(incident.flood.and_then(|it| it.peak_share));
-        let peak = share.map(|_| setup::measure_peak(&mut tenants)).transpose()?;
+        let _delay_line = incident.hardware.impose(cluster)?;
+        let open_flood = incident.flood.filter(|flood| flood.peak_share.is_some());
+        let depth =
+            open_flood.map(|flood| flood.depth).or(incident.load.peak_share.and(Some(PEAK_DEPTH)));
+        let peak = depth.map(|depth| setup::measure_peak(&mut tenants, depth)).transpose()?;
         tenants.use_threads(incident.load.threads());
         let (seed, onset) = (settings.seed, WARM_UP + settings.healthy);
         let duration = settings.duration.unwrap_or(incident.duration());
         let script = Script::new(incident, &names, duration, seed)?;
-        let play = Self { cluster, incident, names, script, sick, peak, seed, onset, duration };
+        let play =
+            Self { cluster, incident, script, sick, peak, seed, onset, duration, _delay_line };
         Ok((play, Fleets { tenants, flood }))
     }
 
     fn run(&self, mut fleets: Fleets, folder: &Path) -> anyhow::Result<Run> {
         let workload = self.incident.load.workload(self.peak, self.seed);
-        let before = self.status()?;
+        let (before, retries) = (self.status()?, watch::retries(self.cluster));
         let (record, notes, after, flooded) = thread::scope(|scope| {
             let flood = self.incident.flood.zip(fleets.flood.as_mut()).map(|(flood, fleet)| {
                 scope.spawn(move || {
@@ -127,9 +129,11 @@ impl<'a> Play<'a> {
                 })
             });
             let (record, seen) = fleets.tenants.run(&workload, |control| {
-                let seen = self.observe(control).and_then(|notes| Ok((notes, self.status()?)));
-                // What is still waiting can end now, but the flood keeps its hardware.
-                self.perform(&HEALING[..3]).and(seen)
+                let notes = self.observe(control);
+                let status = self.cluster.status();
+                self.heal()?;
+                // A fault may have left the monitors unable to answer until now.
+                anyhow::Ok((notes?, status.or_else(|_| self.status())?))
             })?;
             let (notes, after) = seen?;
             anyhow::Ok((record, notes, after, flood.map(join).transpose()?))
@@ -138,9 +142,12 @@ impl<'a> Play<'a> {
         let mut run = self.score(&record, &notes, [&before, &after]);
         if let Some((flood, flooded)) = self.incident.flood.zip(flooded.as_ref()) {
             flood.enter(&mut run.figures, flooded, self.duration, self.peak);
+            if flood.peak_share.is_some() {
+                self.enter_overload(&mut run.figures, &record, flooded, retries);
+            }
         }
         let mut report = Report::new(&record, &workload, WARM_UP, Some(self.onset));
-        self.perform(&HEALING)?;
+        self.lift_limits()?;
         for check in flooded.into_iter().chain(self.read_back(&mut fleets)?) {
             report.add_failures(&check);
         }
@@ -178,9 +185,8 @@ impl<'a> Play<'a> {
         control.sleep_until(self.onset);
         let scrub = (self.incident.ends == Ending::Scrubbed).then(|| scope.spawn(|| self.scrub()));
         let has_ended = || match self.incident.ends {
-            Ending::OnTime => false,
-            Ending::Repaired => watch.is_repaired(self.onset),
             Ending::Scrubbed => scrub.as_ref().is_some_and(ScopedJoinHandle::is_finished),
+            ending => watch.has_reached(ending, self.onset),
         };
         let goes_on_until = |time: Duration| {
             while control.elapsed() < time && !has_ended() {
@@ -239,8 +245,8 @@ impl<'a> Play<'a> {
             notes.step_times.last().copied().unwrap_or(sick.start),
         );
         figures.enter_stalls(&self.script.stalls, self.incident.nodes, length);
-        if self.incident.ends == Ending::Repaired {
-            figures.enter_repair(&notes.polls, self.onset);
+        if let ending @ (Ending::Repaired | Ending::TwoCopies) = self.incident.ends {
+            figures.enter_repair(&notes.polls, self.onset, ending);
         }
         figures.enter("scrub_s", notes.scrub.map_or(f64::NAN, |it| it.as_secs_f64()));
         self.enter_usage(&mut figures, notes, &sick);
@@ -250,7 +256,31 @@ impl<'a> Play<'a> {
             without_freezes: without_freezes.differing_from(&figures),
             figures,
             lagged: increases(before, after, |node| node.times_lagging),
-            sidelined: increases(before, after, |node| node.times_sidelined),
+            sidelined: counts(&after.nodes, |node| node.times_sidelined),
+        }
+    }
+
+    /// `retries` is the gateways' count from before the run.
+    fn enter_overload(
+        &self,
+        figures: &mut Sheet,
+        record: &Record,
+        flood: &Record,
+        retries: Option<f64>,
+    ) {
+        let whole = Duration::ZERO..flood.duration;
+        let sent = || flood.volumes.iter().flat_map(|(_, trace)| trace.due_in(REQUESTS, &whole));
+        if let Some((before, after)) = retries.zip(watch::retries(self.cluster)) {
+            figures.enter("resent_pct", 100.0 * (after - before) / sent().count() as f64);
+        }
+        let afterwards =
+            self.onset + sent().map(Sample::done).max().unwrap_or_default()..record.duration;
+        if !afterwards.is_empty() {
+            let latencies = Latencies { record, counts: &|_| true };
+            figures.enter(
+                "recovery_s",
+                latencies.recovery(&(WARM_UP..self.onset), &afterwards).as_secs_f64(),
+            );
         }
     }
 
@@ -307,8 +337,19 @@ impl<'a> Play<'a> {
         Ok(())
     }
 
-    fn perform(&self, actions: &[&str]) -> anyhow::Result<()> {
-        actions.iter().try_for_each(|it| Ok(self.names.action(it)?.perform(Some(self.cluster))?))
+    /// Ends every fault but a death, so that whatever still waits can be answered.
+    fn heal(&self) -> anyhow::Result<()> {
+        self.cluster.release_disks();
+        self.cluster.everyone().iter().try_for_each(|name| self.cluster.resume(name))?;
+        Ok(self.cluster.heal_links()?)
+    }
+
+    /// So that the check of every byte is soon over.
+    fn lift_limits(&self) -> anyhow::Result<()> {
+        for node in self.cluster.names("node") {
+            self.cluster.disk_fault(&node, "limit 0 0\nlatency 0")?;
+        }
+        Ok(self.cluster.restore_links()?)
     }
 
     fn status(&self) -> anyhow::Result<Status> {

@@ -38,22 +38,21 @@ pub struct Run {
 }
 
 impl Results {
-    /// Reads a file that [`Results::save`] wrote.
+    /// Reads a file in the form of [`Results::to_json`].
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
         read().with_context(|| format!("cannot read the results in {}", path.display()))
     }
 
-    /// Writes the runs as JSON, with what became of each target.
-    pub fn save(&self, path: &Path, targets: &[Judgement]) -> anyhow::Result<()> {
+    /// The runs, with what became of each target.
+    pub fn to_json(&self, targets: &[Judgement]) -> String {
         #[derive(Serialize)]
         struct File<'a> {
             #[serde(flatten)]
             results: &'a Results,
             targets: &'a [Judgement],
         }
-        let json = serde_json::to_string_pretty(&File { results: self, targets })?;
-        fs::write(path, json + "\n").with_context(|| format!("cannot write {}", path.display()))
+        serde_json::to_string_pretty(&File { results: self, targets }).expect("plain data") + "\n"
     }
 
     /// In the order in which they were played.

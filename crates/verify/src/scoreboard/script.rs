@@ -70,13 +70,14 @@ impl TryFrom<String> for Line {
 }
 
 impl Names {
-    /// `nodes`, `everyone`, each `rack-N`, and `leader` for the monitor that leads now.
+    /// `nodes`, `monitors`, `gateways`, `everyone`, each `rack-N`, and `leader` for the monitor that leads now.
     pub fn of(cluster: &Cluster) -> anyhow::Result<Self> {
         let status = cluster.status()?;
         let leader = status.leader().context("no monitor leads")?;
         let mut aliases = vec![("leader".into(), leader.into())];
         for process in cluster.processes() {
-            let words = [Some("everyone"), Some("nodes").filter(|_| process.role == "node")];
+            let role = format!("{}s", process.role);
+            let words = [Some("everyone"), Some(role.as_str())];
             let words = words.into_iter().chain([process.field("rack")]).flatten();
             aliases.extend(words.map(|word| (word.into(), process.name.clone())));
         }
@@ -90,7 +91,7 @@ impl Names {
             let names: Vec<_> = meant.map(|(_, name)| name.clone()).collect();
             if names.is_empty() { vec![word.into()] } else { names }
         };
-        list.split(',').flat_map(resolve).collect()
+        list.split_terminator(',').flat_map(resolve).collect()
     }
 
     /// An action in the words of `ballast bench --at`, which may use these names.
@@ -101,7 +102,8 @@ impl Names {
 }
 
 impl Script {
-    /// If `duration` is not the incident's own, single actions keep their place in proportion.
+    /// If `duration` is shorter than the incident's own, single actions are brought forward as far
+    /// as it takes to leave a third of it after the last.
     pub fn new(
         incident: &Incident,
         names: &Names,
@@ -109,18 +111,23 @@ impl Script {
         seed: u64,
     ) -> anyhow::Result<Self> {
         let mut script = Self::default();
+        let single = incident.faults.iter().filter(|line| line.period.is_none());
+        let (last, room) =
+            (single.map(|line| line.first).max().unwrap_or_default(), duration * 2 / 3);
+        let is_cramped = duration < incident.duration() && last > room;
+        let scale = if is_cramped { room.div_duration_f64(last) } else { 1.0 };
         for Line { first, period, action } in &incident.faults {
             let action = names.action(action)?;
             let times: Vec<_> = match period {
                 Some(period) => {
                     (0..).map(|n| *first + *period * n).take_while(|at| *at < duration).collect()
                 }
-                None => vec![first.mul_f64(duration.div_duration_f64(incident.duration()))],
+                None => vec![first.mul_f64(scale)],
             };
             script.steps.extend(times.into_iter().map(|time| (time, action.clone())));
         }
         if let Some(stalls) = incident.stalls {
-            let sick = incident.sick.as_ref().map_or_else(Vec::new, |list| names.resolve(list));
+            let sick = names.resolve(&incident.sick);
             let healthy: Vec<_> = names.nodes.iter().filter(|it| !sick.contains(it)).collect();
             script.add_stalls(stalls, &healthy, duration, seed);
         }
@@ -172,7 +179,7 @@ mod tests {
         let steps = script(&Incident { faults, ..Incident::default() }, 6).steps;
         let steps = Vec::from_iter(steps.iter().map(|(at, action)| format!("{at:?} {action}")));
         let stall = "disk node-0,node-1,node-2 stall";
-        assert_eq!(steps, [format!("1s {stall}"), "3s kill node-1".into(), format!("5s {stall}")]);
+        assert_eq!(steps, [format!("1s {stall}"), "4s kill node-1".into(), format!("5s {stall}")]);
     }
 
     #[test]

@@ -1,40 +1,55 @@
 //! Brings a cluster and its volumes to the state in which an incident finds them.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 
 use super::incident::{Hardware, Incident, Load};
 use super::play::Settings;
 use crate::bench::{CHUNK, Fleet, Layout, Pace, Workload};
-use crate::cluster::{Cluster, Injector, Options};
+use crate::cluster::{Cluster, DelayLine, Injector, Options};
+use crate::nbd::{Command, Connection};
+use crate::pattern::BLOCK;
 
 pub const TENANTS: usize = 16;
 const MIB: u64 = 1 << 20;
+const GB: u64 = 1_000_000_000;
+/// How much of a disk `full_disks_gb` takes. The rest is the store's own, or kept back for repair.
+const FULL_PERCENT: u64 = 95;
+/// How many writes each volume has in flight while the indexes are filled.
+const FILL_DEPTH: usize = 32;
+const FILL_PATIENCE: Duration = Duration::from_secs(60);
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(3);
 const MIN_DISK_SIZE: u64 = 4 << 30;
 /// Lengths and their weights.
 const MIXED_SIZES: [(u32, u32); 6] =
     [(512, 5), (4 << 10, 60), (8 << 10, 10), (16 << 10, 12), (64 << 10, 10), (256 << 10, 3)];
-/// The peak is taken over this window of a closed loop with so many in flight on each volume.
+/// The peak is taken over this window of a closed loop.
 const PEAK_WINDOW: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(5);
-const PEAK_DEPTH: usize = 32;
 /// The generator's threads for the usual load, and for one near the peak.
 const FEW_THREADS: usize = 2;
 pub const MANY_THREADS: usize = 8;
 
-/// Starts the incident's cluster, on disks that have no limits yet.
+/// Starts the incident's cluster.
 pub fn start(incident: &Incident, settings: &Settings) -> anyhow::Result<Cluster> {
     let flooded = incident.flood.map_or(0, |flood| flood.volumes as u64 * flood.volume_mib);
-    let stored = 3 * (TENANTS as u64 * incident.volume_mib + flooded) * MIB;
+    let mut stored = 3 * (TENANTS as u64 * incident.volume_mib + flooded) * MIB;
     let mut options = Options {
         nodes: incident.nodes,
         gateways: incident.flood.map_or(0, |flood| flood.gateway) + 1,
         disk_size: (2 * stored / incident.nodes as u64).next_multiple_of(CHUNK).max(MIN_DISK_SIZE),
         injector: Injector::Fuse(settings.fault_disk.clone()),
         up_args: Vec::from_iter(incident.racks.map(|racks| format!("--racks={racks}"))),
+        monitor_disks: incident.monitor_disks,
+        first_orders: first_orders(incident),
         ..Options::new(&settings.binary)
     };
+    if let Some(gb) = incident.full_disks_gb {
+        options.disk_size = (options.disk_size + gb * GB).next_multiple_of(CHUNK);
+        // The block itself, its checksums, and the journals and indexes that it passes through.
+        stored += incident.nodes as u64 * (gb * GB / CHUNK) * 2 * BLOCK as u64;
+    }
     if incident.hardware == Hardware::RealDisk {
         options.scratch = "/var/tmp".into();
     } else {
@@ -49,6 +64,40 @@ pub fn start(incident: &Incident, settings: &Settings) -> anyhow::Result<Cluster
         );
     }
     Ok(options.start()?)
+}
+
+fn first_orders(incident: &Incident) -> Vec<(String, String)> {
+    let all = (0..incident.nodes).map(|node| (format!("node-{node}"), "latency 5".into()));
+    let mut orders = Vec::from_iter(all.filter(|_| incident.hardware == Hardware::SlowDisks));
+    for (nodes, order) in &incident.disks {
+        orders.extend(nodes.split(',').map(|node| (node.into(), order.clone())));
+    }
+    orders
+}
+
+/// Writes one block to each chunk of volumes that nearly fill three disks of `gb`.
+pub fn fill_indexes(cluster: &Cluster, gb: u64) -> anyhow::Result<()> {
+    let chunks = gb * GB / 100 * FULL_PERCENT / CHUNK / TENANTS as u64;
+    let fill = |volume: &usize| {
+        let uri = cluster.create_volume(&format!("filler-{volume}"), chunks * CHUNK)?;
+        let (mut connection, mut left) = (Connection::open(&uri)?, 0..chunks);
+        let (block, mut last_answer) = (u32::try_from(BLOCK)?, Instant::now());
+        while !left.is_empty() || connection.in_flight() > 0 {
+            for chunk in left.by_ref().take(FILL_DEPTH - connection.in_flight()) {
+                rand::fill(connection.submit(Command::Write, chunk * CHUNK, block, ()));
+            }
+            connection.send()?;
+            connection.wait(FILL_PATIENCE)?;
+            let mut error = None;
+            connection.receive(|(), reply| {
+                (error, last_answer) = (error.or(reply.err()), Instant::now())
+            })?;
+            ensure!(error.is_none(), "filling the indexes met the error {error:?}");
+            ensure!(last_answer.elapsed() < FILL_PATIENCE, "filling the indexes got no answer");
+        }
+        Ok(())
+    };
+    crate::in_parallel(&Vec::from_iter(0..TENANTS), TENANTS, fill).into_iter().collect()
 }
 
 fn available_memory() -> anyhow::Result<u64> {
@@ -108,13 +157,18 @@ impl Volumes<'_> {
 }
 
 impl Hardware {
-    /// The actions that make it so, once the volumes have been filled.
-    pub(super) fn actions(self) -> &'static [&'static str] {
+    /// Imposes what was left out while the volumes were filled. Keep what this returns.
+    pub(super) fn impose(self, cluster: &Cluster) -> anyhow::Result<Option<DelayLine>> {
         match self {
-            Self::Memory | Self::RealDisk => &[],
-            Self::Limited => &["disk nodes limit 200 20000"],
-            Self::SlowDisks => &["disk nodes latency 5"],
+            Self::Memory | Self::RealDisk | Self::SlowDisks => {}
+            Self::Limited => {
+                for node in cluster.names("node") {
+                    cluster.disk_fault(&node, "limit 200 20000")?;
+                }
+            }
+            Self::SlowNetwork => return Ok(Some(cluster.lengthen_links(SLOW_ROUND_TRIP)?)),
         }
+        Ok(None)
     }
 }
 
@@ -134,8 +188,8 @@ impl Load {
 }
 
 /// The requests a second that the cluster serves in a closed loop, with the tenants' mix.
-pub fn measure_peak(fleet: &mut Fleet) -> anyhow::Result<f64> {
-    let workload = Workload { pace: Pace::Depth(PEAK_DEPTH), ..Workload::default() };
+pub fn measure_peak(fleet: &mut Fleet, depth: usize) -> anyhow::Result<f64> {
+    let workload = Workload { pace: Pace::Depth(depth), ..Workload::default() };
     let (record, ()) = fleet.run(&workload, |control| control.sleep_until(PEAK_WINDOW.end))?;
     ensure!(record.tally().failures() == 0, "at the peak: {}", record.complaints().join("; "));
     Ok(record.answered_in(&PEAK_WINDOW) as f64

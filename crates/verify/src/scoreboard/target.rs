@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::{bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::figures::is_figure;
+use super::figures::{is_figure, with_unit};
 use super::{Results, Run};
 
 /// `FIGURE <= BOUND` or `FIGURE >= BOUND`. The bound is a number, which may be followed by
@@ -105,6 +105,25 @@ impl fmt::Display for Verdict {
 }
 
 impl Target {
+    /// The name of the figure that it bounds.
+    pub fn figure(&self) -> &str {
+        &self.figure
+    }
+
+    /// Such as "at most 20 ms".
+    pub fn bound_in_words(&self) -> String {
+        let side = match self.side {
+            Side::AtMost if self.factor == 0.0 => return "none".into(),
+            Side::AtMost => "at most",
+            Side::AtLeast => "at least",
+        };
+        match self.reference.as_ref().map(|(source, _)| source.as_str()) {
+            None => format!("{side} {}", with_unit(&self.figure, self.factor)),
+            Some(BASELINE) => format!("{side} {}x that before", self.factor),
+            Some(incident) => format!("{side} {}x that of `{incident}`", self.factor),
+        }
+    }
+
     /// The incident whose figure the bound refers to, if it is another one.
     pub fn other_incident(&self) -> Option<&str> {
         self.reference.as_ref().map(|(source, _)| source.as_str()).filter(|it| *it != BASELINE)

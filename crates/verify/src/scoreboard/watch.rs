@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::incident::Ending;
 use crate::bench::Control;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Process};
 
 const MAX_GAP: Duration = Duration::from_millis(50);
 /// After this long another monitor is tried.
@@ -54,11 +55,11 @@ impl Watch {
         }
     }
 
-    /// Whether data has been copied since `onset`, and every group is clean now.
-    pub fn is_repaired(&self, onset: Duration) -> bool {
+    /// Whether data has been copied since `onset`, and `ending` has come.
+    pub fn has_reached(&self, ending: Ending, onset: Duration) -> bool {
         let polls = self.0.lock().expect("not poisoned");
         match since(&polls, onset) {
-            [first, .., last] => last.is_clean() && last.bytes_copied > first.bytes_copied,
+            [first, .., last] => ending.is_reached(last) && last.bytes_copied > first.bytes_copied,
             _ => false,
         }
     }
@@ -77,10 +78,7 @@ pub fn since(polls: &[Poll], time: Duration) -> &[Poll] {
 impl Poll {
     /// Only the leader's page describes the cluster.
     fn read(page: &str, at: Duration) -> Option<Self> {
-        let value = |name: &str| -> Option<f64> {
-            let after = |line| str::strip_prefix(line, "ballast_")?.strip_prefix(name);
-            page.lines().find_map(|line| after(line)?.strip_prefix(' ')?.parse().ok())
-        };
+        let value = |name: &str| value(page, name);
         let count = |family: &str, state: &str| value(&format!("{family}{{state=\"{state}\"}}"));
         let share = |state| Some(count("groups", state)? / count("groups", "all")?);
         Some(Self {
@@ -100,6 +98,18 @@ impl Poll {
     }
 }
 
+/// How many requests the gateways have sent again so far.
+pub fn retries(cluster: &Cluster) -> Option<f64> {
+    let gateways = cluster.processes().into_iter().filter(|it| it.role == "gateway");
+    let page = |gateway: Process| fetch(&address_of(gateway.field("metrics")?)?).ok();
+    gateways.map(|gateway| value(&page(gateway)?, "gateway_retries_total")).sum()
+}
+
+fn value(page: &str, name: &str) -> Option<f64> {
+    let after = |line| str::strip_prefix(line, "ballast_")?.strip_prefix(name);
+    page.lines().find_map(|line| after(line)?.strip_prefix(' ')?.parse().ok())
+}
+
 fn address_of(url: &str) -> Option<SocketAddr> {
     url.strip_prefix("http://")?.split('/').next()?.parse().ok()
 }
@@ -107,7 +117,7 @@ fn address_of(url: &str) -> Option<SocketAddr> {
 fn fetch(address: &SocketAddr) -> io::Result<String> {
     let mut stream = TcpStream::connect_timeout(address, TIMEOUT)?;
     stream.set_read_timeout(Some(TIMEOUT))?;
-    stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: monitor\r\nConnection: close\r\n\r\n")?;
+    stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: ballast\r\nConnection: close\r\n\r\n")?;
     let mut page = String::new();
     stream.read_to_string(&mut page)?;
     Ok(page)
