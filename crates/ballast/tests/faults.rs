@@ -1,16 +1,78 @@
-//! Every scenario of `ballast verify`, as a test of its own.
+//! Faults on real processes: every scenario of `ballast verify`, a few plays of the second client
+//! and judge, and a short run of the scoreboard. Each is a test of its own.
 
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use ballast_verify::cluster::has_namespaces;
 use ballast_verify::scenario::{Scenario, Setting};
-use libtest_mimic::{Arguments, Trial};
+use ballast_verify::scoreboard::{self, Catalogue, Incident};
+use libtest_mimic::{Arguments, Failed, Trial};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_ballast");
+const SECOND_OPINION: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../verify/outside/check");
+/// Between them: random faults, losses of power, and disks that come back old or empty.
+const PLAYS: [&str; 3] = ["storm-with-amnesia", "blackouts", "two-rewound"];
 
 fn main() {
-    let setting = Setting { program: env!("CARGO_BIN_EXE_ballast").into(), fuse: None, seed: 1 };
-    let tests = Scenario::all().map(|scenario| {
-        let (obstacle, setting) = (scenario.obstacle(&setting), setting.clone());
-        let play = move || scenario.play(&setting).map(drop).map_err(Into::into);
-        Trial::test(scenario.name, play).with_ignored_flag(obstacle.is_some())
-    });
+    let fuse = fault_disk();
+    let mut tests: Vec<_> = Scenario::all().map(|it| scenario(it, fuse.as_deref())).collect();
+    for play in PLAYS {
+        let fuse = fuse.clone();
+        let test = Trial::test(format!("outside-{play}"), move || second_opinion(play, fuse));
+        tests.push(test.with_ignored_flag(!has_namespaces()));
+    }
+    let is_possible = fuse.is_some() && has_namespaces();
+    let test = Trial::test("scoreboard", move || score(fuse.ok_or("there is no FUSE disk")?));
+    tests.push(test.with_ignored_flag(!is_possible));
+
     let mut arguments = Arguments::from_args();
     arguments.test_threads.get_or_insert(Scenario::at_once());
-    libtest_mimic::run(&arguments, tests.collect()).exit()
+    libtest_mimic::run(&arguments, tests).exit()
+}
+
+/// The FUSE disk, if it was built with the rest of the workspace and can be mounted here.
+fn fault_disk() -> Option<PathBuf> {
+    let may_mount = rustix::process::geteuid().is_root()
+        && File::options().read(true).write(true).open("/dev/fuse").is_ok();
+    Some(Path::new(PROGRAM).with_file_name("fault-disk")).filter(|it| may_mount && it.exists())
+}
+
+/// Uses the built-in injector, unless the scenario cannot do with it.
+fn scenario(scenario: &'static Scenario, fuse: Option<&Path>) -> Trial {
+    let mut setting = Setting { program: PROGRAM.into(), fuse: None, seed: 1 };
+    if scenario.obstacle(&setting).is_some() {
+        setting.fuse = fuse.map(Into::into);
+    }
+    let obstacle = scenario.obstacle(&setting);
+    let play = move || scenario.play(&setting).map(drop).map_err(Into::into);
+    Trial::test(scenario.name, play).with_ignored_flag(obstacle.is_some())
+}
+
+fn second_opinion(play: &str, fuse: Option<PathBuf>) -> Result<(), Failed> {
+    let mut check = Command::new(SECOND_OPINION);
+    check.args([PROGRAM, play]);
+    if let Some(fuse) = fuse {
+        check.arg("--fuse").arg(fuse);
+    }
+    if check.status()?.success() { Ok(()) } else { Err("see its output".into()) }
+}
+
+/// The scoreboard still finds all that it reads from this build. Its speed is not judged.
+fn score(fault_disk: PathBuf) -> Result<(), Failed> {
+    let hung = Catalogue::built_in().get("hung").ok_or("the incident is missing")?.clone();
+    let mut incident = Incident { nodes: 4, volume_mib: 8, ..hung };
+    incident.load.rate = 500.0;
+    let (healthy, duration) = (Duration::from_secs(1), Some(Duration::from_secs(10)));
+    let settings =
+        scoreboard::Settings { binary: PROGRAM.into(), fault_disk, healthy, duration, seed: 1 };
+    let folder = tempfile::tempdir()?;
+    let run = scoreboard::play(&incident, &settings, folder.path())?;
+    let is_sound = run.figure("failures") == Some(0.0)
+        && run.figure("uncaught") == Some(0.0)
+        && run.figure("two_copies_pct") > Some(0.0)
+        && run.figure("volume_p99_x").is_some();
+    if is_sound { Ok(()) } else { Err(format!("{run}\nsee {}", folder.keep().display()).into()) }
 }

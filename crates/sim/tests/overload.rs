@@ -1,7 +1,7 @@
 //! A machine that is swamped is neither dead nor cut off, and does not hide one that is. It may be
 //! sidelined as a whole, which would spare it the load; so most of this is also played without that.
 //!
-//! Each rack stands for a machine. `bench/overload` does the same with real TCP behind a narrow link.
+//! Each rack stands for a machine. The scoreboard's `host-narrow` does the same on real processes.
 
 use std::time::Duration;
 

@@ -131,7 +131,7 @@ fn a_node_is_drained_and_removed() {
     }
 }
 
-/// How long requests stall is for `bench/rolling-restart` to measure.
+/// How long requests stall is for the scoreboard's `rolling-restart` to measure.
 #[test]
 fn every_node_hands_over_in_a_rolling_restart() {
     let cluster = Options { nodes: 5, ..options() }.start().unwrap();

@@ -23,7 +23,7 @@ const OPENING: &str = "<!-- scoreboard ";
 const CLOSING: &str = "<!-- end -->\n";
 /// The files in `results/`, and the heading of the column that each fills.
 const BUILDS: [(&str, &str); 2] = [("baseline.json", "before"), ("current.json", "now")];
-const NOISE: [&str; 8] = [
+const NOISE: [&str; 9] = [
     "healthy_p99_ms",
     "p99_x",
     "p999_x",
@@ -32,6 +32,7 @@ const NOISE: [&str; 8] = [
     "extra_wait_ms",
     "late_pct",
     "freeze_ms",
+    "others_cores",
 ];
 
 /// The committed results, and the incidents that they are judged by.
