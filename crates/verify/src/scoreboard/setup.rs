@@ -63,7 +63,10 @@ pub fn start(incident: &Incident, settings: &Settings) -> anyhow::Result<Cluster
             gib(free)
         );
     }
-    Ok(options.start()?)
+    let cluster = options.start()?;
+    // Every run ends with these, so find out now if they cannot be done.
+    cluster.heal_links().and(cluster.restore_links()).context("it needs nftables and iproute2")?;
+    Ok(cluster)
 }
 
 fn first_orders(incident: &Incident) -> Vec<(String, String)> {
