@@ -54,6 +54,14 @@ impl Map {
         if delta.epoch != self.epoch.next() {
             return Err(DeltaError::OutOfOrder { from: self.epoch, to: delta.epoch });
         }
+        self.apply_summary(delta)
+    }
+
+    /// Moves on by any number of epochs. On an error the map is unchanged.
+    pub fn apply_summary(&mut self, delta: &Delta) -> Result<(), DeltaError> {
+        if delta.epoch <= self.epoch {
+            return Err(DeltaError::OutOfOrder { from: self.epoch, to: delta.epoch });
+        }
         let groups = delta.changes.iter().try_fold(self.groups.len(), groups_after);
         groups.ok_or(DeltaError::Malformed(delta.epoch))?;
         self.epoch = delta.epoch;

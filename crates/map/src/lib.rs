@@ -19,7 +19,7 @@ pub use id::{
     VolumeId,
 };
 pub use layers::{LayerSet, Reclaim, ReclaimPlan};
-pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, Settings};
+pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, Roles, Settings};
 pub use placement::FailureDomain;
 pub use time::Time;
 pub use volume_set::VolumeSet;

@@ -99,11 +99,23 @@ pub struct Learner {
     pub wanted: bool,
 }
 
+/// Which of a group's nodes act, and since when. This is all that a lag or a return changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    pub group: GroupId,
+    pub interval: Epoch,
+    /// The primary first.
+    pub acting: Members,
+}
+
 /// What the monitor tells every node and gateway, besides membership.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// Whether slow nodes are sidelined and reads steered round them. Off only to show the difference.
     pub isolation: bool,
+    /// The cluster is too large to tell everyone of every lag. A process is sent summaries, and its
+    /// map may be out of date about the [`Roles`] in any group of which it holds no copy.
+    pub summaries: bool,
     /// Raised to ask for every copy to be verified now.
     pub scrub_round: u64,
     /// The serial numbers of certificates that every daemon refuses.
@@ -112,7 +124,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { isolation: true, scrub_round: 0, revoked: BTreeSet::new() }
+        Self { isolation: true, summaries: false, scrub_round: 0, revoked: BTreeSet::new() }
     }
 }
 
@@ -147,6 +159,28 @@ impl Map {
         self.lagging.contains(&node)
     }
 
+    /// Nothing if there is no such group.
+    pub fn roles(&self, group: GroupId) -> Option<Roles> {
+        let Group { interval, acting, .. } = self.group(group)?.clone();
+        Some(Roles { group, interval, acting })
+    }
+
+    /// The group with `roles`, if they are news from before this epoch that a summary left out.
+    pub fn recast(&self, roles: &Roles) -> Option<Group> {
+        let known = self.group(roles.group)?;
+        let acting = roles.acting.clone();
+        let is_news = known.interval < roles.interval && roles.interval <= self.epoch;
+        let actors = known.nodes().filter(|node| acting.contains(node)).count();
+        let rest = known.nodes().filter(|node| !acting.contains(node)).take(COPIES);
+        let learners = rest.map(|node| Learner { node, wanted: false }).collect();
+        (is_news && actors == acting.len() && actors >= 2).then(|| Group {
+            acting,
+            learners,
+            interval: roles.interval,
+            ..known.clone()
+        })
+    }
+
     /// Three acting members, all at home and alive.
     pub fn is_clean(&self, group: &Group) -> bool {
         group.acting.is_full()
@@ -173,6 +207,13 @@ impl Group {
     /// The members, and then the learners.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.acting.iter().copied().chain(self.learners.iter().map(|learner| learner.node))
+    }
+
+    /// Whether the two differ at most in which of the same nodes act.
+    pub fn has_same_nodes(&self, other: &Self) -> bool {
+        self.home == other.home
+            && self.nodes().all(|node| other.involves(node))
+            && other.nodes().all(|node| self.involves(node))
     }
 
     pub fn involves(&self, node: NodeId) -> bool {

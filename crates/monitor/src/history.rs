@@ -1,9 +1,15 @@
 //! The latest deltas, for subscribers that are a little behind.
+//!
+//! Once the cluster uses summaries, the deltas are kept without their changes of role. Those concern
+//! only each group's own nodes, and it is enough to know when each group last had one.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ballast_map::{Change, Delta, Epoch, Map};
+use ballast_map::{Change, Delta, Epoch, GroupId, Map};
+use ballast_wire::LARGE_NEWS;
+
+use crate::state::State;
 
 /// Even a small map keeps this much history.
 const LEAST: usize = 4096;
@@ -13,15 +19,53 @@ const LEAST: usize = 4096;
 pub struct History {
     deltas: VecDeque<Arc<Delta>>,
     weight: usize,
+    /// For each group, the last epoch in which a change to it was left out. Empty without summaries.
+    left_out_in: Vec<Epoch>,
 }
 
 impl History {
-    pub fn push(&mut self, delta: Delta, map: &Map) {
+    /// `delta` has just led to `state`.
+    pub fn push(&mut self, mut delta: Delta, state: &State) {
+        let map = &state.map;
+        if map.settings.summaries {
+            // Summaries cannot span their own beginning or a split, and are not passed from node to
+            // node as large news must be. Everyone gets the whole map instead.
+            if self.left_out_in.len() != map.groups.len() {
+                return self.forget(map);
+            }
+            delta.changes.retain(|change| match change {
+                Change::Group(id, _) if state.was_only_recast(*id) => {
+                    self.left_out_in[id.0 as usize] = map.epoch;
+                    false
+                }
+                _ => true,
+            });
+            if is_worth_printing(map, weight(&delta)) {
+                return self.forget(map);
+            }
+        }
         self.weight += weight(&delta);
         self.deltas.push_back(Arc::new(delta));
         while self.weight > map.groups.len().max(LEAST) && self.deltas.len() > 1 {
             self.weight -= self.deltas.pop_front().map_or(0, |delta| weight(&delta));
         }
+    }
+
+    fn forget(&mut self, map: &Map) {
+        *self = Self { left_out_in: vec![Epoch(0); map.groups.len()], ..Self::default() };
+    }
+
+    /// All that has happened since `have`, but for changes of role outside the groups in `own`.
+    pub fn summary(
+        &self,
+        map: &Map,
+        have: Epoch,
+        own: impl Iterator<Item = GroupId>,
+    ) -> Option<Delta> {
+        let shared = self.after(have)?.flat_map(|delta| delta.changes.iter().cloned());
+        let recast = own.filter(|id| self.left_out_in[id.0 as usize] > have);
+        let own = recast.map(|id| Change::Group(id, map.groups[id.0 as usize].clone()));
+        Some(Delta { epoch: map.epoch, changes: shared.chain(own).collect() })
     }
 
     pub fn weight(&self) -> usize {
@@ -38,5 +82,10 @@ impl History {
 /// Roughly how many groups' worth of bytes a delta is.
 pub fn weight(delta: &Delta) -> usize {
     let of = |change: &Change| if let Change::Found(groups) = change { groups.len() } else { 1 };
-    delta.changes.iter().map(of).sum()
+    delta.changes.iter().map(of).sum::<usize>().max(1)
+}
+
+/// Anything less is quicker to send than to pass round, and a failover is waiting for it.
+pub fn is_worth_printing(map: &Map, size: usize) -> bool {
+    size >= LARGE_NEWS.max(map.groups.len() / 2)
 }

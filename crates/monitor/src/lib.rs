@@ -47,10 +47,17 @@ pub struct Founding {
     pub failure_domain: FailureDomain,
     /// Groups split whenever that leaves the average node with no more copies than this.
     pub most_copies_per_node: u32,
+    /// With more nodes and gateway lanes than this, the first lag turns summaries on for good.
+    pub max_broadcast: u32,
 }
 
 impl Default for Founding {
     fn default() -> Self {
-        Self { expected_nodes: 0, failure_domain: FailureDomain::Host, most_copies_per_node: 180 }
+        Self {
+            expected_nodes: 0,
+            failure_domain: FailureDomain::Host,
+            most_copies_per_node: 180,
+            max_broadcast: 256,
+        }
     }
 }

@@ -153,7 +153,7 @@ impl Monitor {
                     let proposal = unseal(&bytes).expect("an entry is checked as it arrives");
                     if let Some(delta) = self.state.apply(proposal) {
                         self.leader.iter_mut().for_each(|leader| leader.handle_delta(&delta));
-                        self.history.push(delta, &self.state.map);
+                        self.history.push(delta, &self.state);
                     }
                     self.leader.iter_mut().for_each(Leader::handle_applied);
                 }

@@ -12,7 +12,7 @@ use ballast_wire::client::{Outcome, Refusal, Reply, Request};
 use ballast_wire::control::{Complaint, FromNode, GroupStatus, Promotion, Trouble};
 use ballast_wire::layers::GroupCount;
 use ballast_wire::replica::Urgency;
-use ballast_wire::{Allowance, Blocks, Complaints, MapFeed, Message, Outbox};
+use ballast_wire::{Allowance, Blocks, Complaints, MapFeed, MapMessage, Message, Outbox};
 use rustc_hash::FxHashMap;
 
 use crate::Config;
@@ -93,14 +93,15 @@ pub(crate) struct Receipt {
     pub gateway: GatewayId,
     pub incarnation: Incarnation,
     pub number: u64,
+    pub key: ChunkKey,
     pub epoch: Epoch,
     turn: Turn,
 }
 
 impl Receipt {
     pub fn new(gateway: GatewayId, request: &Request, turn: Turn) -> Self {
-        let Request { incarnation, number, epoch, .. } = *request;
-        Self { gateway, incarnation, number, epoch, turn }
+        let Request { incarnation, number, key, epoch, .. } = *request;
+        Self { gateway, incarnation, number, key, epoch, turn }
     }
 }
 
@@ -162,7 +163,7 @@ impl Context {
     }
 
     pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {
-        let Receipt { gateway, incarnation, number, epoch, turn } = receipt;
+        let Receipt { gateway, incarnation, number, epoch, turn, .. } = receipt;
         self.awaited.take_if(|(awaited, _)| (awaited.gateway, awaited.number) == (gateway, number));
         let was_served = !matches!(outcome, Outcome::Refused(_));
         let (credit, spent) = self.scheduler.finish(self.now, turn, was_served);
@@ -177,7 +178,15 @@ impl Context {
     }
 
     pub fn refuse_as_stale(&mut self, receipt: Receipt) {
+        self.tell_roles(Peer::Gateway(receipt.gateway), self.map().group_of(receipt.key));
         self.refuse(receipt, Refusal::Stale(self.map().epoch));
+    }
+
+    /// `to` has shown that it is behind about `group`, and the monitor may never tell it.
+    pub fn tell_roles(&mut self, to: Peer, group: GroupId) {
+        if let Some(roles) = self.map().roles(group).filter(|_| self.map().settings.summaries) {
+            self.out.push_back((to, Message::Map(MapMessage::Roles(vec![roles]))));
+        }
     }
 
     pub fn tell_monitor(&mut self, message: FromNode) {

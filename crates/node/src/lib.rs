@@ -27,8 +27,8 @@ use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
 use ballast_wire::control::Rejection;
-use ballast_wire::replica::{Body, Envelope, Lead};
-use ballast_wire::{Machine, Marker, Message, Tempo};
+use ballast_wire::replica::{Body, Envelope, Follow, Lead};
+use ballast_wire::{Machine, MapMessage, Marker, Message, Tempo};
 
 use crate::context::{Context, Receipt};
 use crate::group::Groups;
@@ -171,8 +171,13 @@ impl Node {
             (Peer::Monitor(_), Message::ToNode(message)) => {
                 self.session.handle(&mut self.cx, &mut self.groups, message)
             }
-            (_, Message::Map(message)) => {
+            (_, Message::Map(mut message)) => {
                 let cx = &mut self.cx;
+                // Of its own groups a node hears from the monitor alone.
+                if let MapMessage::Roles(roles) = &mut message {
+                    let is_foreign = |id| cx.map().group(id).is_some_and(|it| !it.involves(cx.id));
+                    roles.retain(|it| is_foreign(it.group) && it.interval <= cx.map().epoch);
+                }
                 if let Some(news) = cx.feed.handle(cx.now, from, message, &mut cx.out) {
                     self.follow_map(&news);
                 }
@@ -248,6 +253,9 @@ impl Node {
         // The primary may have seen that we are a learner before we did.
         if let Body::Lead(Lead::Learn(_)) = envelope.body {
             self.groups.ensure(cx, envelope.group);
+        }
+        if matches!(envelope.body, Body::Follow(Follow::Stray)) {
+            cx.tell_roles(Peer::Node(from), envelope.group);
         }
         if let Some(group) = self.groups.stir(envelope.group)
             && group.replica.interval == envelope.interval

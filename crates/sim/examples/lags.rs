@@ -32,12 +32,16 @@ fn main() {
         ..Profile::default()
     };
     let mut load = Load::attach(&mut cluster, profile);
-    load.run(&mut cluster, seconds(1));
+    // In a large cluster the first lag turns summaries on, which costs everyone a whole map.
+    for is_lagging in [true, false] {
+        cluster.order_lag(NodeId(0), is_lagging);
+        load.run(&mut cluster, seconds(1));
+    }
     println!(
         "| lags a second | epochs a second | at the monitors: messages a second | MB a second | p99 | longest |"
     );
     println!("| --- | --- | --- | --- | --- | --- |");
-    for per_second in [0, 3, 30, 100].into_iter().filter(|rate| *rate <= nodes) {
+    for per_second in [0, 3, 30, 100, 300].into_iter().filter(|rate| *rate <= nodes) {
         measure(&mut cluster, &mut load, per_second);
     }
     assert!(!cluster.traffic.by_kind.contains_key("AskChunks"), "a return was not cheap");

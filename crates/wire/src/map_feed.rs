@@ -1,4 +1,8 @@
 //! How a node or gateway finds the leading monitor and keeps its map current.
+//!
+//! In a large cluster the leader sends *summaries*, which leave out changes of role in groups where
+//! the subscriber holds no copy. A gateway then learns a group's roles from the node that refuses it.
+//! Old roles are safe: a node judges a request by the epoch that it names, and knows its own groups.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -6,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_map::{Change, Delta, Epoch, GroupId, Map, MonitorId, Peer, Time};
+use ballast_map::{Change, Delta, Epoch, Group, GroupId, Map, MonitorId, Peer, Roles, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::edition::Shelf;
@@ -54,6 +58,13 @@ pub enum MapMessage {
     /// From the leader, which sends nothing more until the edition has come, or is said to be lost.
     Referral(Referral),
     Fetch(Digest),
+    /// From the leader, in place of every delta since `after`.
+    Summary {
+        after: Epoch,
+        delta: Arc<Delta>,
+    },
+    /// What summaries may have left out: from the leader, or from a node of each of these groups.
+    Roles(Vec<Roles>),
 }
 
 /// What changed in a step of the map.
@@ -79,6 +90,8 @@ pub struct MapFeed {
     /// Shared until written, so that a simulated fleet can start from one copy.
     map: Arc<Map>,
     history: VecDeque<Arc<Delta>>,
+    /// Roles that came before their epoch, and from whom.
+    early_roles: BTreeMap<GroupId, (Peer, Roles)>,
     shelf: Shelf,
     seeds: BTreeMap<MonitorId, SocketAddr>,
     /// The one that is being asked.
@@ -110,6 +123,7 @@ impl MapFeed {
         Self {
             map,
             history,
+            early_roles: BTreeMap::new(),
             shelf: Shelf::default(),
             seeds,
             monitor,
@@ -187,6 +201,12 @@ impl MapFeed {
             (_, MapMessage::Subscribe { have, .. }) => self.pass_on(now, from, have, out),
             (_, news @ (MapMessage::Delta(_) | MapMessage::Whole(_))) if is_trusted => {
                 return self.take_in(now, from, news);
+            }
+            (Peer::Monitor(_), MapMessage::Summary { after, delta }) => {
+                return self.take_summary(now, from, after, delta);
+            }
+            (_, MapMessage::Roles(roles)) if self.map.settings.summaries => {
+                return self.take_roles(now, from, roles);
             }
             (_, MapMessage::Edition(edition)) => {
                 let news = self.shelf.receive(now, from, edition)?;
@@ -294,13 +314,16 @@ impl MapFeed {
         self.term.is_none() || self.is_behind()
     }
 
-    /// The deltas after `have` if they are all here, and otherwise, now and then, the whole map.
+    /// The deltas after `have` if they are all here, and otherwise, now and then, the whole map. One that
+    /// was made from summaries will do for a gateway, but would mislead a node about its own groups.
     fn pass_on(&mut self, now: Time, to: Peer, have: Epoch, out: &mut Outbox) {
         let mut send = |message| out.push_back((to, Message::Map(message)));
         let missed = self.history.iter().filter(|delta| delta.epoch > have);
         if missed.clone().count() as u64 >= self.map.epoch.0.saturating_sub(have.0) {
             missed.for_each(|delta| send(MapMessage::Delta(delta.clone())));
-        } else if now >= self.next_whole {
+        } else if now >= self.next_whole
+            && (!self.map.settings.summaries || matches!(to, Peer::Gateway(_)))
+        {
             self.next_whole = now + REST_FOR_EACH_GROUP * self.map.groups.len() as u32;
             send(MapMessage::Whole(self.map.clone()));
         }
@@ -319,13 +342,80 @@ impl MapFeed {
         match news {
             MapMessage::Delta(delta) => self.apply(now, from, delta),
             MapMessage::Whole(map) if map.epoch > self.map.epoch && map.is_well_formed() => {
-                self.map = map;
+                let old = std::mem::replace(&mut self.map, map);
+                self.keep_later_roles(&old);
                 self.history.clear();
                 self.last_poll = None;
+                self.take_early_roles();
                 Some(MapNews::Everything)
             }
             _ => None,
         }
+    }
+
+    /// A map from a node may have older roles than ours had. To go back to those would let a read
+    /// reach a member that has since been dropped, after a write that it lacks.
+    fn keep_later_roles(&mut self, old: &Map) {
+        for (id, group) in old.all_groups().filter(|_| old.settings.summaries) {
+            if self.map.group(id).is_some_and(|new| new.interval < group.interval) {
+                Arc::make_mut(&mut self.map).change(&Change::Group(id, group.clone()));
+            }
+        }
+    }
+
+    fn take_summary(
+        &mut self,
+        now: Time,
+        from: Peer,
+        after: Epoch,
+        delta: Arc<Delta>,
+    ) -> Option<MapNews> {
+        if after != self.map.epoch {
+            self.want(now, delta.epoch, from);
+            return None;
+        }
+        Arc::make_mut(&mut self.map).apply_summary(&delta).ok()?;
+        self.history.clear();
+        if delta.changes.len() >= LARGE_NEWS {
+            self.last_poll = None;
+        }
+        self.take_early_roles();
+        Some(MapNews::Delta(delta))
+    }
+
+    /// Roles are taken only once the map has reached their epoch, so no later news can undo them.
+    fn take_roles(&mut self, now: Time, from: Peer, roles: Vec<Roles>) -> Option<MapNews> {
+        let mut changes = Vec::new();
+        for roles in roles {
+            if roles.interval <= self.map.epoch {
+                changes.extend(self.recast(from, &roles));
+            } else if self.map.group(roles.group).is_some() {
+                self.need(now, roles.interval, from);
+                self.early_roles.insert(roles.group, (from, roles));
+            }
+        }
+        let delta = (!changes.is_empty()).then_some(Delta { epoch: self.map.epoch, changes })?;
+        Some(MapNews::Delta(Arc::new(delta)))
+    }
+
+    /// These are in no news. Only gateways keep any, and they look over their requests after all news.
+    fn take_early_roles(&mut self) {
+        let epoch = self.map.epoch;
+        let due = self.early_roles.extract_if(.., |_, (_, roles)| roles.interval <= epoch);
+        for (_, (from, roles)) in due.collect::<Vec<_>>() {
+            self.recast(from, &roles);
+        }
+    }
+
+    fn recast(&mut self, from: Peer, roles: &Roles) -> Option<Change> {
+        let may_know = |group: &Group| match from {
+            Peer::Monitor(_) => true,
+            Peer::Node(node) => group.involves(node),
+            Peer::Gateway(_) => false,
+        };
+        let change = Change::Group(roles.group, self.map.recast(roles).filter(may_know)?);
+        Arc::make_mut(&mut self.map).change(&change);
+        Some(change)
     }
 
     fn apply(&mut self, now: Time, from: Peer, delta: Arc<Delta>) -> Option<MapNews> {

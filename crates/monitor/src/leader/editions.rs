@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ballast_map::{Delta, Epoch, Map, NodeId, Time};
-use ballast_wire::{Digest, Edition, LARGE_NEWS, MapMessage, Referral};
+use ballast_wire::{Digest, Edition, MapMessage, Referral};
 
 use super::World;
 use crate::history::weight;
@@ -35,11 +35,6 @@ pub struct Print {
 
 #[derive(Default)]
 pub struct Editions(VecDeque<Print>);
-
-/// Anything less is quicker to send than to pass round, and a failover is waiting for it.
-pub fn is_worth_printing(map: &Map, size: usize) -> bool {
-    size >= LARGE_NEWS.max(map.groups.len() / 2)
-}
 
 pub fn size_of_whole(map: &Map) -> usize {
     map.groups.len() + map.nodes.len()

@@ -4,16 +4,17 @@
 //! A change goes at once to the members and learners of its groups, and to the gateways that are
 //! waiting for one of their nodes. Any other gateway asks when a node refuses it. The rest hear in rounds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_map::{Change, Delta, Epoch, NodeId, Peer, Time};
 use ballast_wire::{LARGE_NEWS, MapMessage, Message};
 
 use super::World;
-use super::editions::{Editions, Print, Title, is_worth_printing, size_of_whole};
+use super::editions::{Editions, Print, Title, size_of_whole};
 use crate::consensus::TICK;
-use crate::history::weight;
+use crate::history::{is_worth_printing, weight};
 
 /// How many groups' worth of bytes go out in one turn of the loop, and what a message costs besides.
 const BUDGET: usize = 50_000;
@@ -54,6 +55,8 @@ struct Subscriber {
     is_queued: bool,
     /// An edition that is on its way. Nothing that follows it is sent until it has come.
     awaits: Option<Title>,
+    /// A gateway is owed the roles in these nodes' groups, which summaries leave out.
+    owed_roles: BTreeSet<NodeId>,
     /// It did not get the last from another node, so the next is the leader's to send.
     was_let_down: bool,
 }
@@ -96,7 +99,7 @@ impl Publisher {
     pub fn handle_waiting(&mut self, world: &World, gateway: Peer, node: NodeId) {
         if world.state.nodes.contains_key(&node) {
             self.waiting.entry(node).or_default().insert(gateway, world.now);
-            self.hurry(gateway);
+            self.hurry_about(gateway, node);
         }
     }
 
@@ -117,10 +120,15 @@ impl Publisher {
         for node in &nodes {
             let Some(mut gateways) = self.waiting.remove(node) else { continue };
             gateways.retain(|_, said| now - *said < WAITS_FOR);
-            gateways.keys().for_each(|gateway| self.hurry(*gateway));
+            gateways.keys().for_each(|gateway| self.hurry_about(*gateway, *node));
             self.waiting.extend((!gateways.is_empty()).then_some((*node, gateways)));
         }
         self.owes_round = true;
+    }
+
+    fn hurry_about(&mut self, gateway: Peer, node: NodeId) {
+        self.subscribers.entry(gateway).and_modify(|it| _ = it.owed_roles.insert(node));
+        self.hurry(gateway);
     }
 
     fn hurry(&mut self, peer: Peer) {
@@ -189,7 +197,9 @@ impl Publisher {
             it.sent < world.state.map.epoch && it.awaits.is_none() && world.now - it.polled < LAPSE
         };
         let Some(subscriber) = self.subscribers.get_mut(&peer).filter(is_due) else {
-            return Some(0);
+            return Some(
+                self.subscribers.get_mut(&peer).map_or(0, |it| it.send_roles(world, peer)),
+            );
         };
         let size = match next_edition(world, subscriber.sent, &mut self.editions) {
             Some(print) => subscriber.send_edition(world, peer, print, has_room)?,
@@ -238,9 +248,30 @@ impl Subscriber {
         Some(size)
     }
 
+    fn send_roles(&mut self, world: &mut World, peer: Peer) -> usize {
+        let state = world.state;
+        let nodes = std::mem::take(&mut self.owed_roles).into_iter();
+        let groups =
+            nodes.filter(|_| state.map.settings.summaries).flat_map(|it| state.groups_of(it));
+        let roles: Vec<_> = groups.filter_map(|id| state.map.roles(id)).collect();
+        let size = roles.len();
+        world.outbox.extend((size > 0).then_some((peer, Message::Map(MapMessage::Roles(roles)))));
+        size
+    }
+
     fn send_plainly(&mut self, world: &mut World, peer: Peer) -> usize {
-        let map = &world.state.map;
+        let (state, map) = (world.state, &world.state.map);
         let mut send = |message| world.outbox.push_back((peer, Message::Map(message)));
+        let node = if let Peer::Node(node) = peer { Some(node) } else { None };
+        let own = node.into_iter().flat_map(|node| state.groups_of(node));
+        if map.settings.summaries
+            && let Some(delta) = world.history.summary(map, self.sent, own)
+        {
+            let size = weight(&delta);
+            send(MapMessage::Summary { after: self.sent, delta: Arc::new(delta) });
+            self.sent = map.epoch;
+            return size;
+        }
         let Some(deltas) = world.history.after(self.sent) else {
             send(MapMessage::Whole(map.clone()));
             self.sent = map.epoch;

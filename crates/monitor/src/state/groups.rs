@@ -101,6 +101,9 @@ impl State {
         group.emergency = self.is_emergency(&group, &doubts);
         self.doubts[id.0 as usize] = doubts;
         if group != self.map.groups[id.0 as usize] {
+            if group.has_same_nodes(&self.map.groups[id.0 as usize]) {
+                self.step.recast.push(id);
+            }
             self.change(Change::Group(id, group));
         }
     }

@@ -28,6 +28,10 @@ impl State {
             return;
         }
         if is_lagging {
+            let processes = self.map.nodes.len() + self.map.gateways.len();
+            if processes > self.policy.max_broadcast as usize {
+                self.change_settings(|settings| settings.summaries = true);
+            }
             let unix_ms = self.step.unix_ms;
             let node = self.node_mut(id);
             node.times_lagging = node.times_lagging.saturating_add(1);

@@ -90,11 +90,12 @@ pub struct Policy {
     pub failure_domain: FailureDomain,
     pub expected_nodes: u32,
     pub most_copies_per_node: u32,
+    pub max_broadcast: u32,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        let crate::Founding { expected_nodes, failure_domain, most_copies_per_node } =
+        let crate::Founding { expected_nodes, failure_domain, most_copies_per_node, max_broadcast } =
             Default::default();
         let rebuild_after = Duration::from_secs(300);
         Self {
@@ -103,6 +104,7 @@ impl Default for Policy {
             failure_domain,
             expected_nodes,
             most_copies_per_node,
+            max_broadcast,
         }
     }
 }
@@ -114,6 +116,8 @@ struct Step {
     /// The epoch that this entry leads to, if it changes the map.
     epoch: Epoch,
     changes: Vec<Change>,
+    /// The groups in which nothing but roles has changed, in order.
+    recast: Vec<GroupId>,
     /// Nodes whose groups must be planned again.
     nodes: BTreeSet<NodeId>,
     /// Nodes whose lagging has changed, which concerns no groups but their own.
@@ -126,10 +130,15 @@ struct Step {
 
 impl State {
     pub fn genesis(config: &Config) -> Self {
-        let crate::Founding { expected_nodes, failure_domain, most_copies_per_node } =
+        let crate::Founding { expected_nodes, failure_domain, most_copies_per_node, max_broadcast } =
             config.founding;
-        let policy =
-            Policy { expected_nodes, failure_domain, most_copies_per_node, ..Policy::default() };
+        let policy = Policy {
+            expected_nodes,
+            failure_domain,
+            most_copies_per_node,
+            max_broadcast,
+            ..Policy::default()
+        };
         let key = PassKey(*config.seed.first_chunk().expect("the seed is longer than a key"));
         let mut state = Self { policy, key, ..Self::default() };
         state.start_at(Epoch(1), config);
@@ -148,8 +157,13 @@ impl State {
         self.step = Step { unix_ms, epoch, ..Step::default() };
         proposal.commands.into_iter().for_each(|command| self.execute(command));
         self.plan_groups();
-        let changes = std::mem::take(&mut self.step).changes;
+        let changes = std::mem::take(&mut self.step.changes);
         (!changes.is_empty()).then_some(Delta { epoch, changes })
+    }
+
+    /// Whether the last entry changed nothing about `group` but which of its nodes act.
+    pub fn was_only_recast(&self, group: GroupId) -> bool {
+        self.step.recast.binary_search(&group).is_ok()
     }
 
     fn execute(&mut self, command: Command) {

@@ -267,7 +267,9 @@ impl Follower {
         }
         self.quiet_since = cx.now;
         let layout = cx.layout(replica.id);
-        if !layout.involves(cx.id) && cx.map().is_clean(layout) {
+        // A summary would not tell us that the group has become clean.
+        let may_be_clean = cx.map().is_clean(layout) || cx.map().settings.summaries;
+        if !layout.involves(cx.id) && may_be_clean {
             replica.tell_primary(cx, Follow::Stray);
         } else if self.is_following()
             && (!replica.log(cx).tail.is_empty() || !replica.is_complete(cx))

@@ -131,6 +131,7 @@ fn draw_spec(dice: &mut Dice, segments: u32) -> Spec {
         gateways: dice.pick(&[1, 2, 2, 3]),
         racks: if nodes > 3 { dice.pick(&[0, 0, 0, 3, 4]) } else { 0 },
         most_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
+        max_broadcast: dice.pick(&[0, u32::MAX, u32::MAX]),
         disk_bytes: store.disk_bytes_for(segments),
         sector_size: dice.pick(&[512, 4096]),
         store,

@@ -21,6 +21,8 @@ pub struct Spec {
     pub racks: u32,
     /// This sets the number of groups.
     pub most_copies_per_node: u32,
+    /// With more nodes and gateways than this, the map travels in summaries.
+    pub max_broadcast: u32,
     pub disk_bytes: u64,
     pub sector_size: usize,
     pub store: ballast_store::Config,
@@ -56,6 +58,7 @@ impl Default for Spec {
             gateways: 1,
             racks: 0,
             most_copies_per_node: 32,
+            max_broadcast: Founding::default().max_broadcast,
             disk_bytes,
             sector_size: 4096,
             store: ballast_store::Config::for_disk(disk_bytes),
@@ -117,6 +120,7 @@ impl Spec {
                 expected_nodes: self.nodes,
                 failure_domain,
                 most_copies_per_node: self.most_copies_per_node,
+                max_broadcast: self.max_broadcast,
             },
         }
     }

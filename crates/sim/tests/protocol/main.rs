@@ -14,5 +14,6 @@ mod reads;
 mod repair;
 mod returns;
 mod script;
+mod summaries;
 mod tails;
 mod waiting;

@@ -56,23 +56,31 @@ impl Script {
         Self::new(false, bytes)
     }
 
+    /// From the first lag on, the map travels in summaries, as it does in a large cluster.
+    pub fn with_summaries() -> Self {
+        Self::of(false, Spec { max_broadcast: 0, ..Spec::default() })
+    }
+
     pub fn shared() -> Self {
         Self::new(true, 0)
     }
 
     fn new(shared: bool, max_retained_bytes: usize) -> Self {
+        Self::of(shared, Spec { max_retained_bytes, ..Spec::default() })
+    }
+
+    fn of(shared: bool, spec: Spec) -> Self {
         let fixed = |floor| Latency { floor: micros(floor), ..Latency::default() };
         let mut cluster = Cluster::serving(Spec {
             nodes: 5,
             gateways: 2,
             most_copies_per_node: 1,
             store: ballast_store::Config::tiny(),
-            max_retained_bytes,
             disk: DiskModel { read: fixed(100), write: fixed(100), ..DiskModel::default() },
             save: fixed(500),
             link: fixed(50),
             cpu: Cpu { wake: fixed(10), each_input: Duration::ZERO },
-            ..Spec::default()
+            ..spec
         });
         // A story holds messages back to stage a race, and the reflex would cut it short.
         cluster.cut(Route::default().only("ProbeDisk"), Cut::Drops);
@@ -221,7 +229,7 @@ impl Script {
 
     /// The process hears of no new map.
     pub fn keep_in_the_dark(&mut self, peer: impl Into<Peer> + Copy) {
-        for kind in ["Delta", "Whole"] {
+        for kind in ["Delta", "Summary", "Whole"] {
             self.lose(Route::towards(peer).only(kind));
         }
     }
