@@ -229,7 +229,7 @@ impl Script {
 
     /// The process hears of no new map.
     pub fn keep_in_the_dark(&mut self, peer: impl Into<Peer> + Copy) {
-        for kind in ["Delta", "Summary", "Whole"] {
+        for kind in ["Delta", "Whole"] {
             self.lose(Route::towards(peer).only(kind));
         }
     }
