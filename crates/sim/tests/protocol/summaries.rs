@@ -2,7 +2,7 @@
 
 use ballast_map::{Epoch, Peer};
 use ballast_monitor::admin::NodeOrder;
-use ballast_sim::world::{gateway, millis, seconds};
+use ballast_sim::world::{Route, gateway, millis, seconds};
 
 use crate::script::{Script, block};
 
@@ -37,6 +37,7 @@ fn a_gateway_learns_the_roles_from_the_node_that_refuses_it() {
 fn or_from_the_monitor_if_that_node_is_paused() {
     let mut s = begin();
     let a = s.cast[0];
+    s.mend(Route::default().only("Delays"));
     s.pause(a);
     s.lag(a);
     s.run_for(millis(10));
