@@ -73,23 +73,31 @@ were quicker is no merit of the protocol: repair is paced by tenants' latency, a
 - **Five of the first 26 sabotage patches were not caught.** Two were too weak, and three had no story or the wrong one. A rule that
   seeds do not catch within 3,000 runs now has a story.
 
-## What does not scale
+## Telling a large cluster
 
-Planning a lag costs only its own groups, and a change goes at once only to those whom it concerns. But the map is one sequence of
-deltas, and every process needs all of them in the end. A lag changes each of about 160 groups three times or more, which is 10 kB for each process.
-`examples/lags.rs`, with 300 nodes and 200 gateways:
+We first did the obvious things. Planning a lag costs only its own groups, promotions are gathered, and a change goes at once only to those
+whom it concerns, while the rest hear in rounds. We expected that to be enough. It only moved the cost about: the map was one sequence of deltas, and every
+process needed all of them in the end. A lag changes about 160 groups three times or more, which is 10 kB for each process.
 
-| lags a second | epochs a second | at the monitors | p99 | longest wait |
-| --- | --- | --- | --- | --- |
-| 0 | 0 | 0.4 MB/s | 0.67 ms | 0.8 ms |
-| 3 | 21 | 16 MB/s | 0.60 ms | 1.1 ms |
-| 30 | 117 | 153 MB/s | 0.69 ms | 25 ms |
-| 100 | 210 | 364 MB/s | 231 ms | 519 ms |
+`examples/lags.rs`, with 300 nodes and 200 gateways. The traffic is that of the monitors.
 
-At 100 a second the leader runs into the window that protects its Raft heartbeats from its own sends. The target has 5,500 processes, so its
-expected 30 lags a second would need 1.7 GB/s. **The goal of hundreds a second at 1,500 nodes is missed,** by a factor of about a hundred.
+| lags a second | everyone hears everything | p99 | longest | **summaries** | p99 | longest |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 0.3 MB/s | 0.56 ms | 0.7 ms | 0.3 MB/s | 0.56 ms | 0.8 ms |
+| 3 | 16 MB/s | 0.56 ms | 0.9 ms | 0.5 MB/s | 0.58 ms | 1.0 ms |
+| 30 | 155 MB/s | 0.88 ms | 76 ms | 2.6 MB/s | 0.68 ms | 0.9 ms |
+| 100 | 159 MB/s | 1.13 s | 1.44 s | 5.9 MB/s | 0.75 ms | 0.9 ms |
+| 300 | | | | 13 MB/s | 0.78 ms | 1.0 ms |
 
-Packing a change into 5 bytes and merging the deltas of a round would give about ten times, which is not enough. Sending fewer groups to each
-process would be, and needs three things at once. A node gets only its own groups, and so can no longer pass the map on while the monitors are down.
-A gateway learns a group's layout from the node that answers it, since asking the leader would put most cold requests through one
-machine. And a node with a stray copy has to ask after it. None of this has been built.
+The waits came from the window that protects Raft's heartbeats from the leader's own sends. Without it, 100 lags a second gave a longest wait of 1 ms, for
+438 MB/s. The target has eleven times the processes.
+
+| option | gain | why not |
+| --- | --- | --- |
+| pack a change into 5 bytes, and merge a round's deltas | about ten times, by arithmetic | It still grows with lags times processes. Not built. |
+| send each process only its own groups, and let gateways ask the leader | | Most requests to a cold group would go through one machine. Not built. |
+| **the same, but gateways learn from the node that refuses them** | 60 times at 30 lags a second | Chosen. |
+
+What made it small was to leave out only changes that keep a group's nodes the same. Then a gateway with old roles always reaches a node that knows
+the new ones. And a gateway takes roles only once its map has reached their epoch, so no later delta can take it backwards.
+The price is a round trip for the first request after a change, and that nodes cannot pass the map to each other. So small clusters do without.

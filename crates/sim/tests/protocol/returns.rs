@@ -305,15 +305,17 @@ fn a_member_with_an_old_disk_is_no_witness_while_it_is_behind() {
 fn a_late_acknowledgement_does_not_vouch_for_a_copy_that_has_since_been_emptied() {
     let mut s = Script::retaining(AMPLE);
     let [a, _, c, ..] = s.cast;
-    s.write(block(0, 0));
-    let acks = s.hold(Route::between(c, a).only("Ack"));
     s.lag(c);
+    s.run_for(millis(5));
+    let acks = s.hold(Route::between(c, a).only("Ack"));
+    s.write(block(0, 0));
     // It answers several probes, so that some answer outlives its process.
     s.run_for(seconds(2));
     s.lose(Route::out_of(c).only("AskChunks"));
     s.replace_disk(c, None);
     s.start(c);
     s.until_sent(Route::out_of(c).only("AskChunks"));
+    s.run_for(millis(5));
     s.take_back(c);
     s.mend(acks);
     for _ in 0..20 {
