@@ -24,6 +24,8 @@ pub struct Groups {
     promotions: BTreeMap<GroupId, Promotion>,
     next_promotions: Time,
     last_asked: Time,
+    /// The epochs at which reports were last asked for, the earlier first.
+    asked_in: [Epoch; 2],
 }
 
 #[derive(Clone, Default)]
@@ -123,6 +125,7 @@ impl Groups {
             return;
         }
         self.last_asked = world.now;
+        self.asked_in = [self.asked_in[1], world.state.map.epoch];
         let map = &world.state.map;
         let unsure = map.all_groups().filter(|(id, group)| !self.is_active(*id, group));
         let primaries: BTreeSet<NodeId> = unsure.map(|(_, group)| group.primary()).collect();
@@ -165,7 +168,10 @@ impl Groups {
             counts.degraded += u32::from(live < ballast_map::COPIES);
             counts.one_copy += u32::from(live == 1);
             // A drop or a return takes milliseconds, but the news that it is over may be batched.
+            // A group whose members have restarted may be waiting for a witness instead.
             let is_changing = live == group.acting.len()
+                && group.interval > self.asked_in[0]
+                && state.doubts[id.0 as usize].unproved.is_empty()
                 && self.heard_of(id, group).is_none()
                 && group
                     .nodes()
