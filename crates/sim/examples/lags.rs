@@ -24,6 +24,7 @@ fn main() {
         most_copies_per_node: 180,
         ..Spec::default()
     });
+    cluster.expect_cheap_returns();
     let profile = Profile {
         volumes: nodes as usize * 4,
         chunks_per_volume: 4,
@@ -44,7 +45,6 @@ fn main() {
     for per_second in [0, 3, 30, 100, 300].into_iter().filter(|rate| *rate <= nodes) {
         measure(&mut cluster, &mut load, per_second);
     }
-    assert!(!cluster.traffic.by_kind.contains_key("AskChunks"), "a return was not cheap");
     cluster.history.check();
 }
 

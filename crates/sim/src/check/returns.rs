@@ -10,6 +10,13 @@ use ballast_wire::{CopyState, Message};
 
 use crate::world::Cluster;
 
+impl Cluster {
+    /// Begins the check. The cluster must be clean, with room for all that it will store and retain.
+    pub fn expect_cheap_returns(&mut self) {
+        self.ledger.returns_must_be_cheap = true;
+    }
+}
+
 /// Called as each message is sent.
 pub(super) fn message(cluster: &Cluster, from: Peer, message: &Message) -> Option<()> {
     let (Peer::Node(node), Message::Replica(Envelope { group, body, .. })) = (from, message) else {

@@ -57,8 +57,9 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     trace.note(Time(0), format_args!("{mix:?}"));
     let mut cluster = Cluster::new(mix.spec.clone(), trace);
     cluster.settle();
-    cluster.ledger.returns_must_be_cheap =
-        mix.room == Room::Ample && mix.spec.max_retained_bytes == mix::ROOMY;
+    if mix.room == Room::Ample && mix.spec.max_retained_bytes == mix::ROOMY {
+        cluster.expect_cheap_returns();
+    }
     if mix.room == Room::Full {
         padding::fill(&mut cluster, &mix, &mut dice);
     }
