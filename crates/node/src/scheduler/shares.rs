@@ -55,6 +55,8 @@ struct Account {
     /// What has gone ahead of the heavy volumes since `burst_began`.
     burst: u32,
     burst_began: Time,
+    /// When it last came as one to give way to, unless it has since turned out to be a flood.
+    last_entitled: Option<Time>,
 }
 
 /// The most that any volume has, for its weight.
@@ -115,8 +117,11 @@ impl Shares {
         if u32::from(demand.backlog) <= SHALLOW {
             self.last_shallow = Some(now);
             if !is_heavy {
-                self.last_entitled = Some(now);
+                (account.last_entitled, self.last_entitled) = (Some(now), Some(now));
             }
+        } else if is_heavy {
+            // Every flood begins with one lone request.
+            account.last_entitled = None;
         }
         is_heavy
     }
@@ -211,6 +216,7 @@ impl Shares {
             account.used_everywhere *= share::remembered(elapsed);
             now - account.last_request < PRESENCE
         });
+        self.last_entitled = self.accounts.values().filter_map(|it| it.last_entitled).max();
         self.greatest = self.accounts.values().fold(Greatest::default(), Greatest::with);
         (self.total, self.heavy) = Default::default();
         for account in self.accounts.values_mut() {
