@@ -1,6 +1,7 @@
 //! Questions about volumes that only the monitor can answer.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use ballast_map::Time;
@@ -11,6 +12,8 @@ use crate::{Event, Ticket};
 
 /// How long a client waits for a monitor with a quorum.
 pub const PATIENCE: Duration = Duration::from_secs(8);
+/// Beyond this many ranges, a diff is made coarser.
+const MAX_RANGES: usize = 1 << 18;
 
 #[derive(Default)]
 pub struct Catalogue {
@@ -30,6 +33,13 @@ pub enum Topic {
     /// Holds the pages so far.
     List(Vec<Listing>),
     Describe(String),
+    /// Holds the pages so far, and where the next begins.
+    Diff {
+        name: String,
+        old: String,
+        found: Vec<Range<u64>>,
+        from: u64,
+    },
 }
 
 impl Catalogue {
@@ -66,6 +76,27 @@ impl Catalogue {
         Some(Event::Described { ticket: self.questions.remove(&token)?.ticket, result })
     }
 
+    pub fn handle_diffed(
+        &mut self,
+        now: Time,
+        token: u64,
+        result: Result<(Vec<Range<u64>>, Option<u64>), AttachError>,
+    ) -> Option<Event> {
+        let Question { ticket, topic, .. } = self.questions.remove(&token)?;
+        let Topic::Diff { name, old, mut found, .. } = topic else { return None };
+        let (page, next) = match result {
+            Ok(page) => page,
+            Err(error) => return Some(Event::Diffed { ticket, result: Err(error) }),
+        };
+        found.extend(page);
+        if found.len() > MAX_RANGES {
+            found = found.chunks(2).map(|pair| pair[0].start..pair[pair.len() - 1].end).collect();
+        }
+        let Some(from) = next else { return Some(Event::Diffed { ticket, result: Ok(found) }) };
+        self.ask(now, ticket, Topic::Diff { name, old, found, from });
+        None
+    }
+
     pub fn advance(
         &mut self,
         now: Time,
@@ -97,6 +128,9 @@ impl Question {
                 FromGateway::List { token, after: all.last().map(|last| last.name.clone()) }
             }
             Topic::Describe(name) => FromGateway::Describe { token, name: name.clone() },
+            Topic::Diff { name, old, from, .. } => {
+                FromGateway::Diff { token, name: name.clone(), old: old.clone(), from: *from }
+            }
         }
     }
 
@@ -104,6 +138,7 @@ impl Question {
         let ticket = self.ticket;
         match self.topic {
             Topic::List(_) => Event::Listed { ticket, result: Err(AttachError::NoQuorum) },
+            Topic::Diff { .. } => Event::Diffed { ticket, result: Err(AttachError::NoQuorum) },
             Topic::Describe(_) => Event::Described { ticket, result: Err(AttachError::NoQuorum) },
         }
     }

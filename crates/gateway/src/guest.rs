@@ -1,5 +1,7 @@
 //! What the transports that guests speak ask of a gateway, and what it tells them.
 
+use std::ops::Range;
+
 use ballast_wire::control::{AttachError, Listing};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -118,6 +120,11 @@ pub enum Event {
         ticket: Ticket,
         result: Result<Listing, AttachError>,
     },
+    /// The byte ranges in which two snapshots may differ, in order.
+    Diffed {
+        ticket: Ticket,
+        result: Result<Vec<Range<u64>>, AttachError>,
+    },
 }
 
 impl Segment {
@@ -137,7 +144,7 @@ impl Event {
             | Self::Completed { client, .. }
             | Self::Resized { client, .. }
             | Self::Dropped { client } => Some(client),
-            Self::Listed { .. } | Self::Described { .. } => None,
+            Self::Listed { .. } | Self::Described { .. } | Self::Diffed { .. } => None,
         }
     }
 }

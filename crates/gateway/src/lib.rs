@@ -194,6 +194,13 @@ impl Gateway {
         ticket
     }
 
+    /// Asks where the snapshot `VOLUME@NAME` may differ from its volume's snapshot `old`.
+    pub fn diff(&mut self, now: Time, name: String, old: String) -> Ticket {
+        let ticket = Ticket(self.next_number());
+        self.catalogue.ask(now, ticket, Topic::Diff { name, old, found: Vec::new(), from: 0 });
+        ticket
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -239,6 +246,9 @@ impl Gateway {
             }
             ToGateway::Described { token, result } => {
                 self.events.extend(self.catalogue.handle_described(token, result));
+            }
+            ToGateway::Diffed { token, result } => {
+                self.events.extend(self.catalogue.handle_diffed(now, token, result));
             }
             ToGateway::Flatten { name, done } => self.handle_flatten(now, name, done),
             ToGateway::Renewed { incarnation, .. }

@@ -59,7 +59,14 @@ impl Steering {
     /// lags is still a member only where it cannot be dropped.
     pub fn choose(&self, now: Time, map: &Map, piece: &Piece) -> NodeId {
         let acting = &piece.group(map).acting;
-        let usual = usual_member(piece.group(map), piece.key);
+        let usual = match &piece.path {
+            // Every clone wants the same few chunks of its parent, so the members share each of those.
+            Some(path) if path.is_in_ancestor() => {
+                let turn = piece.range.start / ballast_map::SEGMENT_SIZE % acting.len() as u64;
+                acting[usize::try_from(turn).expect("it is less than a length")]
+            }
+            _ => usual_member(piece.group(map), piece.key),
+        };
         let cost = |node| match self.marks.get(&node) {
             Some(mark) if map.settings.isolation => mark.at(now).max(self.typical),
             _ => self.typical,

@@ -22,6 +22,8 @@ const PER_BYTE: Duration = Duration::from_micros(1);
 /// For each volume that a listing looks at, and for each that it may return.
 const PER_VOLUME_SCANNED: Duration = Duration::from_micros(1);
 const PER_VOLUME_LISTED: Duration = Duration::from_micros(10);
+/// For a page of a diff, for which every primary is asked.
+const PER_DIFF: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Credential {
@@ -51,6 +53,7 @@ impl Kind {
                 | FromGateway::Heeded { .. }
                 | FromGateway::List { .. }
                 | FromGateway::Describe { .. }
+                | FromGateway::Diff { .. }
                 | FromGateway::Traffic(_),
             ) => Self::Request,
             _ => Self::Upkeep,
@@ -100,6 +103,7 @@ fn surcharge(message: &Message, volumes: usize) -> Duration {
                 + times(PER_VOLUME_LISTED, volumes.min(LIST_PAGE));
             work.min(MAX_SAVINGS / 2)
         }
+        Message::FromGateway(FromGateway::Diff { .. }) => PER_DIFF,
         _ => Duration::ZERO,
     };
     let bytes = match message {

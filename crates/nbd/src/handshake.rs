@@ -3,9 +3,11 @@
 //! The handshake asks for exactly the bytes that it needs next, so nothing is ever read ahead. No
 //! plain text can then slip past STARTTLS, and the socket can go to another thread with no buffer.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, TryGetError};
 
-use crate::request::{ALLOCATION_CONTEXT, MOST_BYTES, Session};
+use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, MOST_BYTES, Session};
 
 const SERVER_MAGIC: &[u8; 8] = b"NBDMAGIC";
 const OPTION_MAGIC: &[u8; 8] = b"IHAVEOPT";
@@ -15,6 +17,8 @@ const OPTION_HEADER_LEN: usize = 16;
 const MOST_OPTION_BYTES: usize = 32 << 10;
 const MOST_STRING_BYTES: usize = 4096;
 const ALLOCATION: &str = "base:allocation";
+/// Followed by the name of an older snapshot. Its flag marks where the export may differ from that.
+const CHANGED: &str = "ballast:changed:";
 
 const FIXED_NEWSTYLE: u16 = 1 << 0;
 const NO_ZEROES: u16 = 1 << 1;
@@ -132,6 +136,9 @@ pub struct Handshake {
     structured: bool,
     /// The volume for which the client chose `base:allocation`.
     allocation_for: Option<String>,
+    /// Likewise for a context of changes, with the older snapshot's name.
+    changes_for: Option<(String, String)>,
+    changes: Option<Vec<Range<u64>>>,
     block_status: bool,
     is_read_only: bool,
     output: Vec<u8>,
@@ -147,6 +154,8 @@ impl Handshake {
             no_zeroes: false,
             structured: false,
             allocation_for: None,
+            changes_for: None,
+            changes: None,
             block_status: false,
             is_read_only: false,
             output: [&SERVER_MAGIC[..], OPTION_MAGIC, &flags.to_be_bytes()].concat(),
@@ -182,6 +191,16 @@ impl Handshake {
     /// Whether the volume that is about to be answered for refuses writes.
     pub fn set_read_only(&mut self, is_read_only: bool) {
         self.is_read_only = is_read_only;
+    }
+
+    /// While a snapshot is being opened: the older one that the client wants it compared with.
+    pub fn changes_wanted(&self) -> Option<String> {
+        self.changes_for.as_ref().map(|(_, old)| old.clone())
+    }
+
+    /// Where the two may differ, in order. To be said before [`Handshake::handle_volume`].
+    pub fn set_changes(&mut self, changes: Vec<Range<u64>>) {
+        self.changes = Some(changes);
     }
 
     pub fn handle_volume(&mut self, size: Result<u64, Refusal>) -> Step {
@@ -267,7 +286,7 @@ impl Handshake {
     fn choose_contexts(&mut self, mut data: &[u8]) -> Result<Step, Invalid> {
         let listing = self.option == option::LIST_META_CONTEXT;
         if !listing {
-            self.allocation_for = None;
+            (self.allocation_for, self.changes_for) = (None, None);
             if !self.structured {
                 return Err(Invalid("block status needs structured replies"));
             }
@@ -275,14 +294,27 @@ impl Handshake {
         let name = read_string(&mut data)?;
         let queries = data.try_get_u32()?;
         let mut chosen = listing && queries == 0;
+        let mut old = None;
         for _ in 0..queries {
             let query = read_string(&mut data)?;
             chosen |= query == ALLOCATION || (listing && query == "base:");
+            old = old
+                .or(query.strip_prefix(CHANGED).filter(|it| !it.is_empty() && name.contains('@')));
         }
         no_more(data)?;
         if chosen {
             let id = if listing { 0 } else { ALLOCATION_CONTEXT };
             self.answer(answer::META_CONTEXT, &[&id.to_be_bytes(), ALLOCATION.as_bytes()]);
+        }
+        if let Some(old) = old {
+            let id = if listing { 0 } else { CHANGES_CONTEXT };
+            self.answer(
+                answer::META_CONTEXT,
+                &[&id.to_be_bytes(), CHANGED.as_bytes(), old.as_bytes()],
+            );
+            if !listing {
+                self.changes_for = Some((name.to_owned(), old.to_owned()));
+            }
         }
         if chosen && !listing {
             self.allocation_for = Some(name.to_owned());
@@ -292,11 +324,13 @@ impl Handshake {
 
     fn open(&mut self, name: &str) -> Step {
         self.block_status = self.allocation_for.as_deref() == Some(name);
+        self.changes_for.take_if(|(chosen_for, _)| chosen_for != name);
         Step::Open(name.to_owned())
     }
 
-    fn transmit(&self, size: u64) -> Step {
-        Step::Transmit(Session::new(size, self.structured, self.block_status))
+    fn transmit(&mut self, size: u64) -> Step {
+        let session = Session::new(size, self.structured, self.block_status);
+        Step::Transmit(session.with_changes(self.changes.take()))
     }
 
     fn describe(&mut self, size: u64) {

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use crate::request::{ALLOCATION_CONTEXT, MOST_BYTES, Ticket};
+use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, MOST_BYTES, Ticket};
 
 const SIMPLE_MAGIC: u32 = 0x6744_6698;
 const CHUNK_MAGIC: u32 = 0x668e_33ef;
@@ -145,6 +145,17 @@ impl Replies {
         for extent in extents {
             self.headers.put_u32(extent.len);
             self.headers.put_u32(if extent.hole { HOLE_AND_ZERO } else { 0 });
+        }
+    }
+
+    /// The same for the context of changes: each run's length, and whether it may have changed.
+    pub(crate) fn changes(&mut self, ticket: Ticket, runs: &[(u32, bool)], is_last: bool) {
+        let runs = if ticket.in_one_piece { &runs[..1] } else { runs };
+        self.chunk(ticket, chunk::BLOCK_STATUS, 4 + 8 * runs.len(), is_last);
+        self.headers.put_u32(CHANGES_CONTEXT);
+        for &(len, is_changed) in runs {
+            self.headers.put_u32(len);
+            self.headers.put_u32(is_changed.into());
         }
     }
 

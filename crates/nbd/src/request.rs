@@ -1,13 +1,17 @@
 //! Requests, from bytes to checked commands.
 
+use std::ops::Range;
+
 use bytes::{Buf, Bytes, BytesMut};
 
-use crate::Failure;
+use crate::{Failure, Replies};
 
 /// The most data in one read or write.
 pub const MOST_BYTES: u32 = 32 << 20;
 /// The id that the handshake gives to `base:allocation`.
 pub(crate) const ALLOCATION_CONTEXT: u32 = 1;
+/// And to the changes since an older snapshot.
+pub(crate) const CHANGES_CONTEXT: u32 = 2;
 
 /// The most that one answer to a block status request covers. The client asks again for the rest.
 const MOST_STATUS_BYTES: u32 = 256 << 20;
@@ -113,13 +117,42 @@ pub struct Session {
     size: u64,
     structured: bool,
     block_status: bool,
+    /// Where the export may differ from the older snapshot that the client named, in order.
+    changes: Option<Vec<Range<u64>>>,
     /// What is left of a refused write's payload, which is dropped as it comes.
     surplus: usize,
 }
 
 impl Session {
     pub fn new(size: u64, structured: bool, block_status: bool) -> Self {
-        Self { size, structured, block_status, surplus: 0 }
+        Self { size, structured, block_status, changes: None, surplus: 0 }
+    }
+
+    pub(crate) fn with_changes(self, changes: Option<Vec<Range<u64>>>) -> Self {
+        Self { changes, ..self }
+    }
+
+    /// Whether the answer to a block status request ends with [`Replies::extents`].
+    pub fn wants_allocation(&self) -> bool {
+        self.block_status
+    }
+
+    /// Begins the answer to a block status request with the changes, if the client chose those.
+    pub fn answer_changes(&self, replies: &mut Replies, ticket: Ticket) {
+        let Some(changes) = &self.changes else { return };
+        let (mut at, end) = (ticket.offset, ticket.offset + u64::from(ticket.len));
+        let later = changes[changes.partition_point(|it| it.end <= at)..].iter();
+        let mut borders = later.flat_map(|it| [(it.start, false), (it.end, true)]);
+        let mut runs = Vec::new();
+        while at < end {
+            let (border, is_changed) = borders.next().unwrap_or((end, false));
+            let len = border.clamp(at, end) - at;
+            runs.extend(
+                (len > 0).then(|| (len.try_into().expect("it is in the request"), is_changed)),
+            );
+            at += len;
+        }
+        replies.changes(ticket, &runs, !self.block_status);
     }
 
     /// How much of a refused write's payload has yet to be read and dropped.
@@ -182,7 +215,9 @@ impl Session {
             kind::READ | kind::WRITE => (0, MOST_BYTES),
             kind::FLUSH | kind::TRIM => (0, u32::MAX),
             kind::WRITE_ZEROES => (flag::NO_HOLE | flag::FAST_ZERO, u32::MAX),
-            kind::BLOCK_STATUS if !self.block_status => return Err(Failure::NoContext),
+            kind::BLOCK_STATUS if !self.block_status && self.changes.is_none() => {
+                return Err(Failure::NoContext);
+            }
             kind::BLOCK_STATUS if header.len == 0 => return Err(Failure::Empty),
             kind::BLOCK_STATUS => (flag::ONE_EXTENT, u32::MAX),
             _ => return Err(Failure::UnknownCommand),

@@ -74,7 +74,9 @@ pub(crate) fn absent_segments(store: &Store, key: ChunkKey, layers: &LayerSet) -
 
 /// Whether some layer of the chunk has missed an entry.
 pub(crate) fn is_unsynced(store: &Store, key: ChunkKey) -> bool {
-    store.layers(key).any(|layer| layer.version == Position::UNSYNCED)
+    let chunks = store.chunks_from(key.group(store.group_bits()), key.in_layer(0));
+    let mut own = chunks.take_while(|(other, _)| other.in_layer(0) == key.in_layer(0));
+    own.any(|(_, version)| version == Position::UNSYNCED)
 }
 
 impl LayeredRead {

@@ -1,6 +1,7 @@
 //! Between the leading monitor and the nodes and gateways.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -260,6 +261,13 @@ pub enum FromGateway {
         token: u64,
         name: String,
     },
+    /// Where the snapshot `VOLUME@NAME` may differ from its sibling `old`, from byte `from` on.
+    Diff {
+        token: u64,
+        name: String,
+        old: String,
+        from: u64,
+    },
     Traffic(crate::Traffic),
     /// These nodes have kept it waiting, even for the answer to a ping.
     Delays(Vec<Delay>),
@@ -310,6 +318,11 @@ pub enum ToGateway {
     Described {
         token: u64,
         result: Result<Listing, AttachError>,
+    },
+    /// A page of byte ranges, with the byte from which to ask for the next, if there is one.
+    Diffed {
+        token: u64,
+        result: Result<(Vec<Range<u64>>, Option<u64>), AttachError>,
     },
     /// Asks it to open this export, and to copy what the parent has from byte `done` on. Repeated
     /// until that is finished.

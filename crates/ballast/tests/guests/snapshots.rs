@@ -67,6 +67,13 @@ fn a_snapshot_is_read_only_and_is_compared_rolled_back_to_and_deleted() {
     let changed = [(0, 64 << 10), (4 * MIB, 4 * MIB), (20 * MIB, 64 << 10)];
     let changed = changed.map(|(offset, length)| json!({ "offset": offset, "length": length }));
     assert_eq!(cluster.json::<Vec<Value>>("snapshot diff disk@1 disk@2").unwrap(), changed);
+    let map = format!("nbdinfo --json --map=ballast:changed:1 {}", cluster.uri(1, "disk@2"));
+    let mut map: Vec<Value> = serde_json::from_str(&sh(&cluster, &map)).unwrap();
+    map.retain(|it| it["type"] == 1);
+    let map = map.iter().map(|it| json!({ "offset": it["offset"], "length": it["length"] }));
+    assert_eq!(map.collect::<Vec<_>>(), changed);
+    let unknown = format!("nbdinfo --map=ballast:changed:0 {}", cluster.uri(1, "disk@2"));
+    assert!(!command(&cluster, &unknown).output().unwrap().status.success());
     let usage: Value = cluster.json("volume usage disk").unwrap();
     assert_eq!(usage["volume"]["shared"], 12 * MIB + MIB / 2);
     refused(&mut cluster.command("snapshot create disk@1"), "already exists");

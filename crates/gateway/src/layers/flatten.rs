@@ -16,7 +16,7 @@ use crate::{Answer, ClientId, Command, CommandError, Event, Gateway, Opened, Seg
 /// On one lane. The monitor goes on asking for the others.
 const MAX_FLATTENINGS: usize = 4;
 /// How much is read at a time, and then written.
-const STEP_BYTES: u64 = 1 << 20;
+const STEP_BYTES: u64 = ballast_map::SEGMENT_SIZE;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Flattening {

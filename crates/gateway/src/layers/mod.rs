@@ -68,6 +68,10 @@ impl Path {
         &self.view.levels[self.depth]
     }
 
+    pub fn is_in_ancestor(&self) -> bool {
+        self.depth > 0
+    }
+
     fn has_more(&self) -> bool {
         self.depth + 1 < self.view.levels.len()
     }

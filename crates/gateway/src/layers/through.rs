@@ -19,7 +19,7 @@ impl Gateway {
             path.depth += 1;
         }
         piece.key.volume = path.level().volume;
-        let parent = path.level().snapshot.filter(|_| path.depth > 0);
+        let parent = path.level().snapshot.filter(|_| path.is_in_ancestor());
         let cached = parent.and_then(|it| self.layering.cache.get(it, piece.key.index, span));
         piece.path = Some(path);
         match cached {
@@ -71,7 +71,7 @@ impl Gateway {
     /// Takes a node's whole answer to a layered read.
     pub(crate) fn handle_layered(&mut self, now: Time, piece: Piece, blocks: Blocks) {
         let path = piece.path.as_ref().expect("it is layered");
-        if let Some(snapshot) = path.level().snapshot.filter(|_| path.depth > 0)
+        if let Some(snapshot) = path.level().snapshot.filter(|_| path.is_in_ancestor())
             && matches!(piece.work, Work::Read { sums_only: false, .. })
         {
             self.layering.cache.insert(snapshot, piece.key.index, &blocks);

@@ -5,8 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{CHUNK_SIZE, ChunkKey, Epoch, GroupId, LayerSet, NodeId, Time, VolumeId};
-use ballast_wire::control::ToNode;
+use ballast_map::{
+    CHUNK_SIZE, ChunkKey, Epoch, GatewayId, GroupId, LayerSet, NodeId, Peer, Time, VolumeId,
+};
+use ballast_wire::control::{AttachError, ToGateway, ToNode};
 use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusAnswer, CensusTopic};
 
 use super::World;
@@ -22,11 +24,15 @@ const PAGE_CHUNKS: u32 = 1 << 16;
 const MAX_EXTENTS: usize = 1 << 16;
 /// Further queries wait their turn.
 const MAX_UNDER_WAY: usize = 8;
+/// Gateways repeat their questions, and never have all the places.
+const MAX_FOR_GATEWAYS: usize = MAX_UNDER_WAY / 2;
 
 pub struct Censuses {
     last_token: u64,
     /// By the key of the query.
     under_way: BTreeMap<Key, UnderWay>,
+    /// By gateway and token, each with a key of its own.
+    for_gateways: BTreeMap<(GatewayId, u64), (Key, Query)>,
 }
 
 struct UnderWay {
@@ -41,7 +47,47 @@ struct UnderWay {
 
 impl Censuses {
     pub fn new(term: u64) -> Self {
-        Self { last_token: term << 40, under_way: BTreeMap::new() }
+        Self { last_token: term << 40, under_way: BTreeMap::new(), for_gateways: BTreeMap::new() }
+    }
+
+    /// Takes a gateway's question about a snapshot that it may open.
+    pub fn accept(
+        &mut self,
+        world: &mut World,
+        (gateway, token): (GatewayId, u64),
+        name: &str,
+        old: String,
+        from: u64,
+    ) {
+        let asker = world.state.name_of(Peer::Gateway(gateway));
+        let export =
+            world.state.catalogue.find_export(name).filter(|it| it.1.is_granted_to(&asker));
+        let Some((volume, new)) = export.and(name.split_once('@')) else {
+            let result = Err(AttachError::Unknown);
+            return world.tell_gateway(gateway, ToGateway::Diffed { token, result });
+        };
+        if self.for_gateways.len() < MAX_FOR_GATEWAYS {
+            self.last_token += 1;
+            let query = Query::Diff { volume: volume.into(), old, new: new.into(), from };
+            self.for_gateways.entry((gateway, token)).or_insert((Key(self.last_token), query));
+        }
+    }
+
+    fn serve_gateways(&mut self, world: &mut World) {
+        for ((gateway, token), (key, query)) in std::mem::take(&mut self.for_gateways) {
+            let result = match self.pursue(world, key, &query) {
+                Ok(Some(Reply::Diff(Diff { extents, next }))) => {
+                    Ok((extents.iter().map(|it| it.offset..it.offset + it.length).collect(), next))
+                }
+                Ok(_) => {
+                    self.for_gateways.insert((gateway, token), (key, query));
+                    continue;
+                }
+                Err(Error::Refused(_)) => Err(AttachError::NoQuorum),
+                Err(_) => Err(AttachError::Unknown),
+            };
+            world.tell_gateway(gateway, ToGateway::Diffed { token, result });
+        }
     }
 
     /// Nothing until every group has answered. The names are looked up anew each time, so an answer
@@ -93,6 +139,7 @@ impl Censuses {
 
     /// Asks the primaries of the groups that have not answered.
     pub fn advance(&mut self, world: &mut World) {
+        self.serve_gateways(world);
         let (now, map) = (world.now, &world.state.map);
         self.under_way.retain(|_, census| now - census.began < 2 * PATIENCE);
         for census in self.under_way.values_mut().filter(|census| now >= census.due) {

@@ -285,6 +285,10 @@ impl Leader {
         for deferred in self.barrier.end(round) {
             match deferred {
                 Deferred::Gateway(..) if self.evidence.outdated_by().is_some() => {}
+                Deferred::Gateway(gateway, FromGateway::Diff { token, name, old, from }) => {
+                    self.censuses.accept(world, (gateway, token), &name, old, from);
+                    self.has_news = true;
+                }
                 Deferred::Gateway(gateway, request) => {
                     self.has_news |= self.gateways.serve(world, gateway, request);
                 }

@@ -1,6 +1,8 @@
 //! Orders about snapshots and clones. Each only begins its change, which [`super::settle`] ends.
 
 use ballast_map::{Change, GatewayId, Incarnation, Peer, VolumeId};
+use ballast_wire::control::Limits;
+use ballast_wire::share::Weight;
 
 use super::tree::{Parent, Pending, Snapshot, Tree, flattening_name};
 use super::{State, Volume};
@@ -11,6 +13,8 @@ const MAX_SNAPSHOTS: usize = 1024;
 const MAX_ANCESTORS: usize = 16;
 /// Each rollback to a snapshot that was taken after another rollback adds a range to every request.
 const MAX_RANGES: usize = 4096;
+/// A flattening is a tenant with the least claim: it has what the others leave of a disk.
+const FLATTENING_WEIGHT: Weight = Weight(1);
 
 type Life = (GatewayId, Incarnation);
 
@@ -167,7 +171,8 @@ impl State {
         let Some(parent) = self.forest.ancestors(id).next() else { return Ok(()) };
         if self.flattening_of(id).is_none() {
             let size = self.forest.trees[&parent.volume].snapshots[&parent.snapshot].size;
-            let export = Volume { name: flattening_name(id), size, ..Volume::default() };
+            let limits = Limits { weight: FLATTENING_WEIGHT, ..Limits::default() };
+            let export = Volume { name: flattening_name(id), size, limits, ..Volume::default() };
             let export = self.catalogue.add_export(id, export)?;
             self.forest.flattening.insert(export, 0);
         }

@@ -156,6 +156,10 @@ impl Reads {
 
 /// A bit for each segment in which the stack has nothing, not even in the tail.
 fn absent_segments(cx: &Context, replica: &Replica, key: ChunkKey, stack: &Stack) -> u16 {
+    // Nothing lies beneath it, so its gateway has no use for them.
+    if stack.floor.is_some() && !stack.has_parent {
+        return 0;
+    }
     let tail = replica.log(cx).tail.iter();
     let spans = tail.filter(|it| it.touches_stack(key, stack, Span::WHOLE)).filter_map(Entry::span);
     let applied = layers::absent_segments(&cx.store, key, &stack.layers);

@@ -194,7 +194,10 @@ impl Cluster {
                 self.trace.note(self.now, format_args!("{}", self.history.request(number)));
                 self.notices.push_back(Notice::Answered(number));
             }
-            Event::Resized { .. } | Event::Listed { .. } | Event::Described { .. } => {}
+            Event::Resized { .. }
+            | Event::Listed { .. }
+            | Event::Described { .. }
+            | Event::Diffed { .. } => {}
         }
         Some(())
     }

@@ -152,6 +152,7 @@ fn snapshot_behind_an_ended_holder(meanwhile: impl FnOnce(&mut Script)) {
     let is_early = taking.ends(&mut s, 5500);
     meanwhile(&mut s);
     let is_taken = is_early || taking.ends(&mut s, 2500);
+    s.run_for(millis(1));
     s.write(block(0, 0));
     s.mend_all();
     s.run_for(seconds(2));

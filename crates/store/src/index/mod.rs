@@ -142,6 +142,15 @@ impl Index {
         own.map(|(key, body)| (key, version_in(body)))
     }
 
+    /// Every layer of the chunk, lowest first. They lie side by side in one shard.
+    pub fn layers(&self, key: ChunkKey) -> impl Iterator<Item = (ChunkKey, Chunk)> {
+        let first = key.in_layer(0);
+        let shard = self.shard_at(key.group(self.group_bits).0.reverse_bits()).into_iter();
+        let records = shard.flat_map(move |(_, shard)| shard.from(first));
+        let own = records.take_while(move |(key, _)| key.in_layer(0) == first);
+        own.map(|(key, body)| (key, unpack(body)))
+    }
+
     pub fn latest_volume(&self) -> VolumeId {
         self.chunk_counts.keys().copied().max().unwrap_or_default()
     }

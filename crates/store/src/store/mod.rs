@@ -70,6 +70,14 @@ pub struct Store {
     pub(crate) lacks_space: bool,
 }
 
+fn segment_of(mapping: Mapping) -> Segment {
+    match mapping {
+        Mapping::Absent => Segment::Absent,
+        Mapping::Zeroed => Segment::Zeroed,
+        Mapping::Stored(_) => Segment::Stored,
+    }
+}
+
 impl Store {
     pub fn label(&self) -> Label {
         self.checkpoints.root().label
@@ -138,19 +146,17 @@ impl Store {
 
     /// What each segment of the chunk holds. This takes no I/O.
     pub fn segments(&self, key: ChunkKey) -> [Segment; CHUNK_SEGMENTS] {
-        self.core.state.index.get(key).segments.map(|mapping| match mapping {
-            Mapping::Absent => Segment::Absent,
-            Mapping::Zeroed => Segment::Zeroed,
-            Mapping::Stored(_) => Segment::Stored,
-        })
+        self.core.state.index.get(key).segments.map(segment_of)
     }
 
     /// The layers that exist of the chunk at this place in its volume, lowest first.
     pub fn layers(&self, key: ChunkKey) -> impl Iterator<Item = Layer> {
-        let first = ChunkKey::new(key.volume, key.index);
-        let chunks = self.chunks_from(key.group(self.group_bits()), first);
-        let own = chunks.take_while(move |(key, _)| key.in_layer(0) == first);
-        own.map(|(key, version)| Layer { key, version, segments: self.segments(key) })
+        let all = self.core.state.index.layers(key);
+        all.map(|(key, it)| Layer {
+            key,
+            version: it.version,
+            segments: it.segments.map(segment_of),
+        })
     }
 
     /// The part of the backlog that is patches on their way to their extents.

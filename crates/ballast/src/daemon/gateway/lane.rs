@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::mem;
+use std::ops::Range;
 
 use ballast_gateway::{ClientId, Event, Gateway, Opened, Ticket};
 use ballast_map::Time;
@@ -52,6 +53,7 @@ pub struct Lane {
     seats: FxHashMap<ClientId, Seat>,
     lists: FxHashMap<Ticket, Reply<Vec<Listing>>>,
     descriptions: FxHashMap<Ticket, Reply<Listing>>,
+    diffs: FxHashMap<Ticket, Reply<Vec<Range<u64>>>>,
     to_pull: Vec<ClientId>,
     to_flush: Vec<ClientId>,
     /// Blocked while the lane was behind, so that no completion of their own may come to wake them.
@@ -79,6 +81,7 @@ impl Lane {
             seats: FxHashMap::default(),
             lists: FxHashMap::default(),
             descriptions: FxHashMap::default(),
+            diffs: FxHashMap::default(),
             to_pull: Vec::new(),
             to_flush: Vec::new(),
             starved: BTreeSet::new(),
@@ -145,6 +148,10 @@ impl Lane {
 
     pub fn describe(&mut self, now: Time, volume: &str, reply: Reply<Listing>) {
         self.descriptions.insert(self.gateway.describe(now, volume), reply);
+    }
+
+    pub fn diff(&mut self, now: Time, name: String, old: String, reply: Reply<Vec<Range<u64>>>) {
+        self.diffs.insert(self.gateway.diff(now, name, old), reply);
     }
 
     pub fn open(&mut self, now: Time, volume: String, reply: Reply<Opened>) -> ClientId {
@@ -359,6 +366,7 @@ impl Lane {
             Event::Resized { client, size } => self.resize(client, size),
             Event::Dropped { client } => _ = self.forget(client),
             Event::Listed { ticket, result } => answer(self.lists.remove(&ticket), result),
+            Event::Diffed { ticket, result } => answer(self.diffs.remove(&ticket), result),
             Event::Described { ticket, result } => {
                 answer(self.descriptions.remove(&ticket), result)
             }

@@ -3,6 +3,7 @@
 //! To the cluster each lane is a gateway of its own, so all of a volume's connections must land on
 //! one lane for as long as it is attached there. The lanes are asked, so no table can go stale.
 
+use std::ops::Range;
 use std::time::Duration;
 use std::{process, thread};
 
@@ -71,6 +72,12 @@ impl Lanes {
         let (reply, described) = oneshot::channel();
         self.doors[0].tell(move |lane, now| lane.describe(now, &volume, reply));
         answered(described).await
+    }
+
+    pub async fn diff(&self, name: String, old: String) -> Result<Vec<Range<u64>>, AttachError> {
+        let (reply, diffed) = oneshot::channel();
+        self.doors[0].tell(move |lane, now| lane.diff(now, name, old, reply));
+        answered(diffed).await
     }
 
     pub async fn open(&self, volume: String) -> Result<Claim, OpenError> {

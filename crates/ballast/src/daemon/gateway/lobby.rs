@@ -234,7 +234,19 @@ async fn negotiate(
             }
             Step::Open(name) => {
                 let size = lanes.open(name.clone()).await.map(|it| claim.insert(it).size);
-                handshake.handle_volume(size.map_err(|error| refusal(&name, error)))
+                let mut size = size.map_err(|error| refusal(&name, error));
+                if let Some(old) = handshake.changes_wanted().filter(|_| size.is_ok()) {
+                    match lanes.diff(name.clone(), old.clone()).await {
+                        Ok(changes) => handshake.set_changes(changes),
+                        Err(error) => {
+                            let why = format!(
+                                "cannot compare {name:?} with its snapshot {old:?}: {error}"
+                            );
+                            (claim, size) = (None, Err(Refusal::Denied(why)));
+                        }
+                    }
+                }
+                handshake.handle_volume(size)
             }
             Step::Transmit(session) => match claim {
                 Some(claim) => return Ok(Outcome::Opened(claim, session)),

@@ -109,6 +109,9 @@ impl Connection {
             nbd::Command::Write(data) => Command::Write { offset, data },
             nbd::Command::Zero => Command::Zero { offset, len: len.into() },
             nbd::Command::Fill => Command::Fill { offset, len: len.into() },
+            nbd::Command::BlockStatus if !self.session.wants_allocation() => {
+                return self.session.answer_changes(&mut self.replies, ticket);
+            }
             nbd::Command::BlockStatus => Command::Status { offset, len: len.into() },
             nbd::Command::Answer(result) => {
                 if result.is_err() {
@@ -241,6 +244,7 @@ impl Guest for Connection {
             }
             Ok(Answer::Status(extents)) => {
                 let extents: Vec<_> = extents.into_iter().map(extent).collect();
+                self.session.answer_changes(&mut self.replies, ticket);
                 self.replies.extents(ticket, &extents);
             }
             Err(error) => self.replies.done(ticket, Err(failure(error))),
