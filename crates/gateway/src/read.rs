@@ -12,6 +12,10 @@ use crate::cut::{self, BLOCK};
 use crate::piece::Work;
 use crate::{CommandError, Extent, Gateway, Segment};
 
+/// A read of a block that every member finds damaged waits for a learner for so many tries, which is
+/// over ten seconds. A lag is over long before, but a rebuild may take hours.
+const MAX_TRIES: u8 = 200;
+
 /// The good blocks of the answers so far, none of which was whole.
 pub struct Salvage {
     blocks: Blocks,
@@ -97,7 +101,8 @@ impl Gateway {
         mut blocks: Blocks,
     ) {
         let piece = self.pieces.get_mut(&number).expect("the piece is in flight");
-        let members = piece.group(self.feed.map()).acting.len();
+        let (map, tries) = (self.feed.map(), piece.tries);
+        let group = piece.group(map);
         let Work::Read { sums_only, salvage } = &mut piece.work else { return };
         if blocks.span() != cut::span_of(&piece.range) || !(*sums_only || blocks.verify(piece.key))
         {
@@ -108,7 +113,9 @@ impl Gateway {
             self.counters.bad_answers += 1;
             let salvage = salvage.get_or_insert_with(|| Salvage::new(blocks.span()));
             salvage.add(piece.interval, from, blocks);
-            if salvage.blocks.is_damaged() && salvage.answered.len() < members {
+            let awaits_learner = tries < MAX_TRIES && map.returning(group).next().is_some();
+            let has_hope = salvage.answered.len() < group.acting.len() || awaits_learner;
+            if salvage.blocks.is_damaged() && has_hope {
                 return self.retry_soon(now, number, from);
             }
             blocks = std::mem::take(&mut salvage.blocks);

@@ -20,7 +20,9 @@ fn a_volume_lives_and_dies() {
     refused(&mut cluster.command("volume resize disk --size 1G"), "only grow");
     let listed: Value = cluster.json("volume list").unwrap();
     assert_eq!((&listed[0]["name"], &listed[0]["size"]), (&json!("disk"), &json!(2u64 << 30)));
-    assert_eq!(cluster.acting("disk", 1 << 30).unwrap().len(), 3);
+    eventually("three members", || {
+        (cluster.acting("disk", 1 << 30).unwrap().len() == 3).then_some(())
+    });
     assert!(cluster.run("volume locate disk 2G").is_err());
 
     cluster.run("volume limit disk --iops 100").unwrap();

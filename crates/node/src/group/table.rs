@@ -79,7 +79,7 @@ impl Groups {
     /// The store has split its logs. Each child is as much a witness as its parent was, and begins
     /// again any scrub that its parent had not finished.
     pub fn split(&mut self, cx: &mut Context, parent_bits: u8) {
-        let legacy = |group: &Group| (group.replica.witness, group.replica.work.is_scrubbing());
+        let legacy = |group: &Group| (group.replica.witness, group.replica.work.owes_scrub());
         let parents: BTreeMap<_, _> = self.iter().map(|it| (it.replica.id, legacy(it))).collect();
         self.clear(cx);
         for id in cx.store.groups().collect::<Vec<_>>() {

@@ -218,10 +218,12 @@ impl ChunkRepair {
     }
 
     /// Does what needs no I/O. `caught_up` says that we have applied as much as any source had.
+    /// While the group `awaits_learner`, that may have what no member has.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         members: &Members,
+        awaits_learner: bool,
         caught_up: bool,
     ) -> Option<Ending> {
         let sources: Members =
@@ -245,7 +247,10 @@ impl ChunkRepair {
         if !nowhere.is_empty() && self.awaits_absent(cx, members) {
             return None;
         }
-        if sources.len() == members.len() {
+        if !nowhere.is_empty() && awaits_learner && self.purpose == Purpose::Scrub {
+            return None;
+        }
+        if sources.len() == members.len() && !awaits_learner {
             self.give_up(cx, nowhere);
         }
         self.finish(cx, nowhere)

@@ -67,11 +67,15 @@ impl Replica {
         let before = self.work.chunks.len();
         let members = self.other_members(cx);
         let caught_up = self.log(cx).commit >= self.work.horizon;
+        let awaits_learner = cx.map().returning(cx.layout(self.id)).any(|node| node != cx.id);
         let mut is_stale = false;
         self.work.chunks.retain_mut(|chunk| {
             let deleted = cx.map().deleted.contains(chunk.key.volume);
-            let ending =
-                if deleted { Some(Ending::Done) } else { chunk.advance(cx, &members, caught_up) };
+            let ending = if deleted {
+                Some(Ending::Done)
+            } else {
+                chunk.advance(cx, &members, awaits_learner, caught_up)
+            };
             is_stale |= ending == Some(Ending::Stale);
             ending.is_none()
         });
@@ -80,7 +84,7 @@ impl Replica {
             self.distrust(cx);
         }
         if self.work.is_scrubbing() && !self.is_complete(cx) {
-            self.work.abandon();
+            self.work.put_off_scrub();
         }
         if self.work.chunks.is_empty() {
             self.work

@@ -75,8 +75,7 @@ impl Scrub {
     }
 
     pub fn status(&self, groups: &Groups) -> ScrubStatus {
-        let busy =
-            self.awaits_store || groups.iter().any(|group| group.replica.work.is_scrubbing());
+        let busy = self.awaits_store || groups.iter().any(|group| group.replica.work.owes_scrub());
         ScrubStatus { finished: !busy, ..self.status }
     }
 }

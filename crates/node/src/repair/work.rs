@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use ballast_map::{ChunkKey, GroupId, NodeId, NodeState, Time, VolumeId};
-use ballast_wire::{Entry, Position};
+use ballast_wire::{CopyState, Entry, Position};
 
 use super::Repairs;
 use super::chunk::{ChunkRepair, Purpose};
@@ -29,6 +29,8 @@ pub(crate) struct Work {
     /// A source that let a question go unanswered, and is asked last.
     pub(super) slow_source: Option<NodeId>,
     next_scrub: Time,
+    /// A scrub has given way to a catch-up, which verifies no bytes, and begins again after it.
+    is_scrub_put_off: bool,
 }
 
 /// A member is, and so is a learner that is about to be one again. Its scrub waits until then.
@@ -48,6 +50,7 @@ impl Work {
             horizon: Position::ZERO,
             slow_source: None,
             next_scrub,
+            is_scrub_put_off: false,
         }
     }
 
@@ -70,10 +73,18 @@ impl Work {
     pub fn abandon(&mut self) {
         self.chunks.clear();
         (self.survey, self.horizon, self.slow_source) = (None, Position::ZERO, None);
+        self.is_scrub_put_off = false;
+    }
+
+    /// Abandons all else, but owes any scrub that is unfinished.
+    pub fn put_off_scrub(&mut self) {
+        let is_owed = self.is_scrub_put_off || self.is_scrubbing();
+        self.abandon();
+        self.is_scrub_put_off = is_owed;
     }
 
     pub fn begin_catch_up(&mut self, repairs: &mut Repairs) {
-        self.abandon();
+        self.put_off_scrub();
         self.survey = Some(Survey::new(Purpose::CatchUp));
         repairs.reorder();
     }
@@ -113,6 +124,13 @@ impl Work {
             self.chunks.retain(|chunk| chunk.purpose != Purpose::Scrub);
             self.survey = Some(Survey::new(Purpose::Scrub));
         }
+        self.is_scrub_put_off = !self.is_scrubbing();
+    }
+
+    /// Whether an operator's scrub should wait for this copy. One that is held up may be so for long.
+    pub fn owes_scrub(&self) -> bool {
+        let lacks_room = self.survey.as_ref().is_some_and(|survey| !survey.roomless.is_empty());
+        self.is_scrubbing() || self.is_scrub_put_off && !self.is_stuck() && !lacks_room
     }
 
     pub fn is_scrubbing(&self) -> bool {
@@ -156,8 +174,16 @@ impl Work {
                 self.scrub_now();
             }
         }
-        if self.is_scrubbing() && !is_due_for_scrubs(cx, group) {
-            self.abandon();
+        if !is_due_for_scrubs(cx, group) {
+            self.is_scrub_put_off = false;
+            if self.is_scrubbing() {
+                self.abandon();
+            }
+        }
+        let is_complete = || cx.store.log(group).is_some_and(|it| it.state == CopyState::Complete);
+        if self.is_scrub_put_off && self.survey.is_none() && is_complete() {
+            tracing::info!(%group, "a scrub begins again, after a catch-up");
+            self.scrub_now();
         }
         if self.is_idle() {
             return false;

@@ -241,3 +241,47 @@ fn damage_to_the_index_is_mended_within_an_hour_unasked() {
 fn is_metadata(block: &[u8]) -> bool {
     ballast_store::testing::reseal(&mut block.to_vec(), |_| {})
 }
+
+#[test]
+fn a_block_whose_one_good_copy_lags_is_waited_for() {
+    let mut s = Script::retaining(1 << 20);
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    [a, b].into_iter().for_each(|node| s.rot(node, 1));
+    s.lag(c);
+    s.until_active(&[a, b]);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.order(Order::Scrub);
+    s.run_for(seconds(1));
+    assert!(!s.is_answered(read) && s.status().expect("a quorum").lost_blocks.is_empty());
+    s.take_back(c);
+    s.await_answer(read);
+    assert!(s.history.request(read).done().is_some());
+    s.run_for(seconds(2));
+    let scrub = s.status().expect("a quorum").scrub;
+    assert_eq!((scrub.nodes_left, scrub.repaired), (0, scrub.corrupt));
+    s.end();
+}
+
+#[test]
+fn a_scrub_that_gives_way_to_a_catch_up_begins_again() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.rot(c, 1);
+    let entries = s.lose(Route::towards(c).only("Append"));
+    s.lag(c);
+    s.until_active(&[a, b]);
+    s.order(Order::Scrub);
+    s.write(block(1, 0));
+    s.run_for(seconds(1));
+    s.mend(entries);
+    s.take_back(c);
+    s.until_active(&[a, b, c]);
+    s.run_for(seconds(2));
+    let scrub = s.status().expect("a quorum").scrub;
+    assert_eq!((scrub.nodes_left, scrub.corrupt, scrub.repaired), (0, 1, 1));
+    s.end();
+}

@@ -2,7 +2,7 @@
 
 use super::trial::{Trial, sleep};
 use super::{Needs, Result, Scenario, require, scenario};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Status};
 use crate::nbd::{Command, Connection};
 
 pub const ALL: &[Scenario] = &[
@@ -38,8 +38,12 @@ pub const ALL: &[Scenario] = &[
 
 fn no_fault(trial: &Trial) -> Result {
     sleep(5.0);
-    let status = trial.cluster.status()?;
-    require(status.is_healthy(), format!("with no fault, status is {status:?}"))
+    // On a busy machine any node may lag for a moment, but none may be given up.
+    let status = trial.wait_until("a healthy cluster with no fault", Status::is_healthy)?;
+    let events = trial.cluster.run("events")?;
+    let is_calm =
+        status.nodes.iter().all(|node| node.times_sidelined == 0) && !events.contains(" down ");
+    require(is_calm, format!("with no fault, the events are:\n{events}"))
 }
 
 fn kill_node(trial: &Trial) -> Result {

@@ -49,7 +49,7 @@ impl<'a> Cold<'a> {
         require(connection.exchange(Command::Write, 0, &mut data)?.is_ok(), "a write failed")?;
         // Time for it to settle wherever the store keeps it.
         sleep(5.0);
-        Ok(Self { trial, connection, data, holders: trial.cluster.acting(COLD, 0)? })
+        Ok(Self { trial, connection, data, holders: trial.members_of(COLD)? })
     }
 
     /// Flips a bit in each of these blocks, wherever it is found on a holder's disk.

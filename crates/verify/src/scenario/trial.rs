@@ -133,8 +133,19 @@ impl Trial {
 
     /// The members of the probe's group, primary first.
     pub fn probed(&self) -> Result<[String; 3]> {
-        let acting = self.cluster.acting("probe", 0)?;
+        let acting = self.members_of("probe")?;
         acting.try_into().map_err(|it| Error::Broken(format!("the probe's group is {it:?}")))
+    }
+
+    /// The three members of the group at the start of `volume`, primary first. A node may lag at any
+    /// moment, so this waits for them.
+    pub fn members_of(&self, volume: &str) -> Result<Vec<String>> {
+        let mut acting = Vec::new();
+        self.wait_until(&format!("three members for {volume}"), |_| {
+            acting = self.cluster.acting(volume, 0).unwrap_or_default();
+            acting.len() == 3
+        })?;
+        Ok(acting)
     }
 
     pub fn leader(&self) -> Result<String> {
