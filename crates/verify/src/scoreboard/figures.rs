@@ -139,8 +139,10 @@ impl Sheet {
         if let Some(poll) = polls.iter().find(|poll| poll.sidelined > 0.0) {
             self.enter("sidelined_after_s", (poll.at_s - sick.start.as_secs_f64()).max(0.0));
         }
-        let unclean = polls.iter().rposition(|poll| !poll.is_clean());
-        if let Some(poll) = unclean.map_or(Some(first), |at| polls.get(at + 1)) {
+        // A member that lags for a moment later on has nothing to do with the last action.
+        let afterwards = since(polls, last_step);
+        let unclean = afterwards.iter().position(|poll| !poll.is_clean()).unwrap_or(0);
+        if let Some(poll) = afterwards[unclean..].iter().find(|poll| poll.is_clean()) {
             self.enter("clean_after_s", (poll.at_s - last_step.as_secs_f64()).max(0.0));
         }
     }
