@@ -54,38 +54,6 @@ pub struct Credits {
     /// The cost of the overdue pieces, and the commands that wait behind them.
     stalls: FxHashMap<Flow, (u32, Vec<JobSlot>)>,
     serial: u64,
-    marks: Marks,
-}
-
-/// DCTCP's window, for each node alike.
-#[derive(Default)]
-struct Marks {
-    shrunk_by: f64,
-    share: f64,
-    answers: f64,
-    marked: f64,
-    round_ends: u64,
-}
-
-static ON_MARKS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("BALLAST_PRESSURE").is_ok_and(|it| it == "marks"));
-
-impl Marks {
-    /// Returns the window after an answer to piece `serial`, when `sent` have been sent.
-    fn hear(&mut self, serial: u64, sent: u64, is_marked: bool) -> f64 {
-        let most = f64::from(Credit::AMPLE.cost());
-        let mut window = most - self.shrunk_by;
-        self.answers += 1.0;
-        self.marked += if is_marked { 1.0 } else { 0.0 };
-        if serial > self.round_ends {
-            self.share += (self.marked / self.answers - self.share) / 16.0;
-            window =
-                if self.marked > 0.0 { window * (1.0 - self.share / 2.0) } else { window + 3.0 };
-            (self.answers, self.marked, self.round_ends) = (0.0, 0.0, sent);
-        }
-        self.shrunk_by = most - window.clamp(1.0, most);
-        most - self.shrunk_by
-    }
 }
 
 struct Account {
@@ -168,10 +136,7 @@ impl Credits {
     }
 
     /// An answer to the piece has brought this credit.
-    pub fn hear(&mut self, now: Time, debit: Debit, credit: Credit, is_marked: bool) {
-        let window = self.marks.hear(debit.serial, self.serial, is_marked);
-        let credit =
-            if *ON_MARKS { Credit::new(window, credit.piece_blocks().into()) } else { credit };
+    pub fn hear(&mut self, now: Time, debit: Debit, credit: Credit) {
         self.latest = Some((credit, now));
         if let Some(account) = self.accounts.get_mut(&debit.route.node) {
             account.credit = credit;

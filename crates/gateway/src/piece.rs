@@ -222,7 +222,7 @@ impl Gateway {
     }
 
     pub(crate) fn handle_reply(&mut self, now: Time, from: NodeId, reply: Reply) {
-        let Reply { number, incarnation, epoch, credit, spent_us, marked, outcome } = reply;
+        let Reply { number, incarnation, epoch, credit, spent_us, outcome } = reply;
         if !self.session.is(incarnation) {
             return;
         }
@@ -235,7 +235,7 @@ impl Gateway {
         let Some(sent) = piece.sent_to(from) else { return };
         let is_small = piece.debit.is_some_and(|debit| debit.cost <= SMALL_COST);
         if let Some(debit) = piece.debit {
-            self.volumes[piece.volume.0].backlog.credits.hear(now, debit, credit, marked);
+            self.volumes[piece.volume.0].backlog.credits.hear(now, debit, credit);
         }
         if is_small && piece.tries == 1 {
             let spent = Duration::from_micros(spent_us.into());

@@ -168,8 +168,7 @@ impl Context {
         let was_served = !matches!(outcome, Outcome::Refused(_));
         let (credit, spent) = self.scheduler.finish(self.now, turn, was_served);
         let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);
-        let marked = self.scheduler.marks(turn);
-        let reply = Reply { number, incarnation, epoch, credit, spent_us, marked, outcome };
+        let reply = Reply { number, incarnation, epoch, credit, spent_us, outcome };
         self.out.push_back((Peer::Gateway(gateway), Message::Reply(reply)));
     }
 

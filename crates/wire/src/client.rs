@@ -89,8 +89,6 @@ pub struct Reply {
     pub credit: Credit,
     /// How long the request was in the node.
     pub spent_us: u32,
-    /// It waited long for its turn.
-    pub marked: bool,
     pub outcome: Outcome,
 }
 

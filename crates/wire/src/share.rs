@@ -88,11 +88,6 @@ impl Credit {
         self.cost.clamp(1, Self::AMPLE.cost).into()
     }
 
-    /// Whether the node is holding the volume back no more than it would any.
-    pub fn is_ample(self) -> bool {
-        self.cost >= Self::AMPLE.cost
-    }
-
     /// The longest piece that it should send. That is a power of two, so pieces stay aligned.
     pub fn piece_blocks(self) -> u16 {
         1 << self.piece_blocks.clamp(MIN_PIECE_BLOCKS, MOST_BLOCKS).ilog2()

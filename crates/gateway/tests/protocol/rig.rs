@@ -135,7 +135,6 @@ impl Rig {
             epoch,
             credit: ballast_wire::share::Credit::AMPLE,
             spent_us: 0,
-            marked: false,
             outcome,
         };
         self.deliver(Peer::Node(from), Message::Reply(reply));

@@ -105,10 +105,6 @@ impl Turn {
         now - self.started + self.transit
     }
 
-    pub(super) fn is_marked(&self, target: Duration) -> bool {
-        self.started - self.arrived > target
-    }
-
     /// A write costs the disk as much again at its checkpoint.
     fn charge(&self) -> u32 {
         if self.direction == Direction::Write { 2 * self.cost } else { self.cost }
@@ -233,10 +229,6 @@ impl Intake {
             false => (2.0 * window).max(BURST.into()),
         };
         Credit::new(part, share::blocks_for(window / 2.0))
-    }
-
-    pub fn marks(&self, turn: Turn) -> bool {
-        turn.is_marked(self.lanes[turn.direction as usize].target())
     }
 
     pub fn hear_arrears(&mut self, node: NodeId, arrears: Arrears) {

@@ -97,10 +97,6 @@ impl Scheduler {
         (self.intake.credit(now, &self.shares, turn), now - turn.arrived)
     }
 
-    pub fn marks(&self, turn: Turn) -> bool {
-        self.intake.marks(turn)
-    }
-
     /// A member of some group that this node leads, perhaps itself, has this arrears.
     pub fn hear_arrears(&mut self, node: NodeId, arrears: Arrears) {
         self.intake.hear_arrears(node, arrears);
