@@ -237,6 +237,7 @@ impl Session {
             vitals: cx.health.poll_vitals(cx.now),
             scrub: cx.repairs.scrub.status(groups),
             lost_blocks: cx.repairs.lost.iter().copied().take(LOST_BLOCKS_REPORTED).collect(),
+            users: cx.scheduler.users(cx.now),
             stuck: groups
                 .iter()
                 .filter(|it| it.replica.work.is_stuck())

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::{Pass, PassKey};
 use crate::layers::{Census, CensusAnswer, View};
-use crate::share::Weight;
+use crate::share::{DiskUser, Weight};
 use crate::vitals::{ProbeAnswer, Vitals};
 use crate::{Delay, Mark};
 
@@ -93,6 +93,8 @@ pub struct Heartbeat {
     pub lost_blocks: Vec<(ChunkKey, u16)>,
     /// Groups whose catch-up here needs a block that only a member that is down might have.
     pub stuck: Vec<GroupId>,
+    /// The few that have used the disk most in the last second, the busiest first.
+    pub users: Vec<DiskUser>,
 }
 
 /// Counted in copies of blocks, for one round.

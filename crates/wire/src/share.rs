@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ballast_map::CHUNK_BLOCKS;
+use ballast_map::{CHUNK_BLOCKS, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::MOST_BLOCKS;
@@ -110,6 +110,20 @@ impl Arrears {
     pub fn generations(self) -> f64 {
         f64::from(self.0) / Self::STEPS
     }
+}
+
+/// One of those who have lately used a disk most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUser {
+    /// Nothing stands for repair and scrub.
+    pub volume: Option<VolumeId>,
+    /// Its part of all the work that the disk was given.
+    pub percent: u8,
+}
+
+impl DiskUser {
+    /// How many a node reports.
+    pub const MAX_REPORTED: usize = 3;
 }
 
 impl Write {

@@ -111,6 +111,7 @@ fn node_table(nodes: &[NodeStatus], most: usize) -> String {
             c,
             d,
             show_size(node.used_bytes),
+            users(node),
         ]
     };
     let header = [
@@ -124,8 +125,16 @@ fn node_table(nodes: &[NodeStatus], most: usize) -> String {
         "WRITE p50",
         "p99",
         "USED",
+        "BUSIEST USERS",
     ];
     table(header, nodes.into_iter().take(most).map(row))
+}
+
+fn users(node: &NodeStatus) -> String {
+    let users = node.users.iter();
+    let parts =
+        users.map(|it| format!("{} {}%", it.volume.as_deref().unwrap_or("(repair)"), it.percent));
+    parts.collect::<Vec<_>>().join(", ")
 }
 
 fn volume_table(volumes: &[VolumeActivity]) -> String {

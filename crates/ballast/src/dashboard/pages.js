@@ -100,6 +100,8 @@ async function node(name) {
     card('third', 'Beside its peers', table(['', 'This disk', 'Median peer'], [
       row('read p50', 'read_p50_us'), row('read p99', 'read_p99_us'), row('write p50', 'write_p50_us'), row('write p99', 'write_p99_us'),
     ])),
+    card('', 'Who is using this disk', table(['User', 'Part of its work'],
+      node.users.map(user => [user.volume ? link('volume', user.volume) : 'repair and scrub', `${user.percent}%`]), 'Nobody, just now.')),
     card('', 'History', eventTable(own, 30)),
   ];
 }
@@ -132,6 +134,7 @@ async function volume(name) {
       ['Open on', volume.open_on.join(', ') || 'no gateway'],
       ['Granted to', volume.granted_to ? volume.granted_to.join(', ') || 'no gateway' : 'any gateway'],
       ['Shared', volume.shared ? 'yes' : 'no'],
+      ['Weight', volume.limits.weight || 100],
       ['Limits', limits.filter(Boolean).join(', ') || 'none'],
       ['Parent', volume.parent ?? 'none'],
     ])),

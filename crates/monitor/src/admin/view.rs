@@ -122,6 +122,16 @@ pub struct NodeStatus {
     pub acting: u32,
     pub primaries: u32,
     pub disk: DiskFigures,
+    /// The few that have used its disk most in the last second, the busiest first.
+    pub users: Vec<DiskUse>,
+}
+
+/// One user's part of the work that a disk was given.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DiskUse {
+    /// Nothing stands for repair and scrub.
+    pub volume: Option<String>,
+    pub percent: u8,
 }
 
 /// Over the last five to ten seconds, as the node timed its own disk. Zero if it has not said.

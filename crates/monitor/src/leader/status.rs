@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE};
 use ballast_wire::control::DiskAge;
+use ballast_wire::share::DiskUser;
 use rustc_hash::FxHashMap;
 
 use super::{Leader, World};
-use crate::admin::{GatewayStatus, LostBlock, MonitorStatus, NodeCondition, NodeStatus, Status};
+use crate::admin::{
+    DiskUse, GatewayStatus, LostBlock, MonitorStatus, NodeCondition, NodeStatus, Status,
+};
 use crate::state::{Node, Presence, State};
 
 const MOST_LOST_BLOCKS: usize = 256;
@@ -110,7 +113,19 @@ impl Leader {
             acting: holdings.acting,
             primaries: holdings.primaries,
             disk: self.health.disk_figures(id),
+            users: if state == NodeCondition::Down { Vec::new() } else { self.users(world, id) },
         }
+    }
+
+    fn users(&self, world: &World, id: NodeId) -> Vec<DiskUse> {
+        let name = |volume| {
+            let known = world.state.catalogue.get(volume);
+            known.map_or_else(|| format!("volume {volume}"), |it| it.name.clone())
+        };
+        let users = self.progress.heartbeat(world.state, id).into_iter().flat_map(|it| &it.users);
+        let describe =
+            |user: &DiskUser| DiskUse { volume: user.volume.map(name), percent: user.percent };
+        users.take(DiskUser::MAX_REPORTED).map(describe).collect()
     }
 
     /// One for each process, however many lanes it has.

@@ -120,6 +120,7 @@ impl Reads {
             let reader = Reader::Gateway { receipt, key, absent, interval: replica.interval };
             let want = if read.sums_only { Want::Sums } else { Want::Data };
             let (group, span) = (replica.id, read.span);
+            cx.scheduler.note_read(cx.now, key.volume, if read.sums_only { 1 } else { span.count });
             match stack {
                 None => cx.read(group, reader, key, span, want),
                 Some(stack) => LayeredRead { group, reader, key, stack, span, want }.begin(cx),

@@ -200,6 +200,7 @@ impl Replica {
     }
 
     pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
+        cx.scheduler.note_entry(cx.now, &entry);
         let sequence = entry.position.sequence;
         if entry.position.interval == self.interval {
             self.note_resumption(cx);

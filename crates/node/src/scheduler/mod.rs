@@ -14,23 +14,25 @@ mod device;
 mod intake;
 mod shares;
 mod throttle;
+mod users;
 mod window;
 
 use std::time::Duration;
 
-use ballast_map::{GatewayId, Map, NodeId, Time};
+use ballast_map::{BLOCK_SIZE, GatewayId, Map, NodeId, Time, VolumeId};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
-use ballast_wire::MOST_BLOCKS;
+use ballast_wire::Entry;
 use ballast_wire::client::Request;
 use ballast_wire::replica::Urgency;
-use ballast_wire::share::{self, Arrears, Credit, DEFAULT_WEIGHT, SMALL_COST};
+use ballast_wire::share::{self, Arrears, Credit, DEFAULT_WEIGHT, DiskUser, SMALL_COST};
 
 use self::brake::Brake;
 use self::device::{AMPLE_QUEUE, Device};
 use self::intake::Intake;
 pub(crate) use self::intake::{Admission, Turn};
 use self::shares::Shares;
+use self::users::Users;
 
 /// Work that has taken this many times its target is late, and leaves its window.
 const LATE: u32 = 6;
@@ -58,6 +60,7 @@ pub(crate) struct Scheduler {
     intake: Intake,
     device: Device,
     brake: Brake,
+    users: Users,
     arrears: Arrears,
     saturated_until: Time,
     tenants_expected_until: Time,
@@ -137,7 +140,7 @@ impl Scheduler {
         let cost = if self.expects_tenants(now) { rate * PIECE_LATENCIES } else { f64::MAX };
         // Pieces that the device would take long over would keep more urgent ones waiting.
         let cost = cost.min(PIECE_WINDOWS * self.device.deferred_window());
-        Credit::new(0.0, share::blocks_for(cost)).piece_blocks().min(MOST_BLOCKS)
+        Credit::new(0.0, share::blocks_for(cost)).piece_blocks()
     }
 
     /// A piece has started, here or at its source.
@@ -150,6 +153,7 @@ impl Scheduler {
         }
         let cost = share::cost(blocks.into());
         self.shares.charge_background(now, cost);
+        self.users.charge(now, None, cost);
         let is_braked = self.expects_tenants(now) && !self.is_saturated(now);
         let time = (self.device.latency() * cost).div_f64(self.haste(now));
         self.brake.charge(now, if is_braked { time } else { Duration::ZERO });
@@ -202,6 +206,24 @@ impl Scheduler {
     /// Returns the result that the store is waiting for, unless there are slices to go.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
         self.device.finish(now, id, result, self.deferred_queue(now), self.shares.is_dominated())
+    }
+
+    /// A volume's read of so many blocks has started.
+    pub fn note_read(&mut self, now: Time, volume: VolumeId, blocks: u16) {
+        self.users.charge(now, Some(volume), share::cost(blocks.into()));
+    }
+
+    /// A volume's entry has been journalled. It will cost as much again at its checkpoint.
+    pub fn note_entry(&mut self, now: Time, entry: &Entry) {
+        let cost = share::cost(entry.data_len().div_ceil(BLOCK_SIZE));
+        if entry.request.is_some() {
+            self.users.charge(now, Some(entry.key.volume), 2 * cost);
+        }
+    }
+
+    /// Those who have used the disk most in the last second.
+    pub fn users(&self, now: Time) -> Vec<DiskUser> {
+        self.users.busiest(now)
     }
 
     /// Takes note of how far this node's own checkpoints are behind.
