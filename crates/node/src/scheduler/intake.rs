@@ -22,7 +22,10 @@ const AMPLE_WINDOW: u32 = 384;
 /// The least window while they are: less than one request, which then goes only now and then.
 const RESERVE: f64 = 2.0;
 /// The queueing that they may cause meanwhile, against the latency of the slower kind of request.
-const QUEUE_SHARE: f64 = 0.5;
+const QUEUE_SHARE: f64 = 0.4;
+/// On a noisy machine the tail is long anyway, and they may cause this part of it, up to so many latencies.
+const TAIL_SHARE: f64 = 0.3;
+const MAX_QUEUE: u32 = 8;
 /// What a volume that is not heavy may send ahead of them in one round trip.
 const BURST: u32 = 8 * SMALL_COST;
 /// Gateways keep within their credit, so this is reached only under thousands of floods.
@@ -193,14 +196,24 @@ impl Intake {
         None
     }
 
-    /// Frees the request's room. `was_served` says that its latency is that of real work.
-    pub fn finish(&mut self, now: Time, turn: Turn, was_served: bool, shares: &Shares) {
+    /// Frees the request's room. `was_served` says that its latency is that of real work, and
+    /// `tail` is how long the slowest requests usually take.
+    pub fn finish(
+        &mut self,
+        now: Time,
+        turn: Turn,
+        was_served: bool,
+        shares: &Shares,
+        tail: Duration,
+    ) {
         let slower = self.lanes.iter().filter_map(|lane| lane.baseline.known()).max();
         let lane = &mut self.lanes[turn.direction as usize];
-        lane.allowance = slower.unwrap_or_default().mul_f64(QUEUE_SHARE);
+        let slower = slower.unwrap_or_default();
+        lane.allowance =
+            tail.mul_f64(TAIL_SHARE).clamp(slower.mul_f64(QUEUE_SHARE), slower * MAX_QUEUE);
         let (latency, target) = (turn.latency(now), lane.target());
         if was_served && turn.cost <= SMALL_COST {
-            let may_be_queueing = shares.is_dominated() && !lane.window.is_exhausted(now);
+            let may_be_queueing = shares.can_yield() && !lane.window.is_exhausted(now);
             lane.baseline.observe(latency, may_be_queueing);
         }
         let Some(slot) = turn.slot else { return };

@@ -92,7 +92,8 @@ impl Scheduler {
 
     /// A request is being answered. Returns its volume's credit, and how long it has been here.
     pub fn finish(&mut self, now: Time, turn: Turn, was_served: bool) -> (Credit, Duration) {
-        self.intake.finish(now, turn, was_served, &self.shares);
+        let tail = self.brake.usual_tail().unwrap_or_default();
+        self.intake.finish(now, turn, was_served, &self.shares, tail);
         if was_served && turn.cost <= SMALL_COST && !self.is_saturated(now) {
             let leeway = if now < self.urgent_until { URGENT_LEEWAY } else { 1.0 };
             self.brake.observe(now, turn.latency(now), leeway);
@@ -205,7 +206,7 @@ impl Scheduler {
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
-        self.device.finish(now, id, result, self.deferred_queue(now), self.shares.is_dominated())
+        self.device.finish(now, id, result, self.deferred_queue(now), self.shares.can_yield())
     }
 
     /// A volume's read of so many blocks has started.
@@ -251,7 +252,9 @@ impl Scheduler {
         } else {
             UNFELT_QUEUE
         };
-        AMPLE_QUEUE.mul_f64(need)
+        // A queue that is short beside the tail that tenants have anyway is lost in it.
+        let unnoticed = self.brake.usual_tail().unwrap_or_default().saturating_sub(AMPLE_QUEUE) / 8;
+        AMPLE_QUEUE.mul_f64(need).max(unnoticed.min(2 * AMPLE_QUEUE))
     }
 }
 

@@ -19,8 +19,8 @@ const PRESENCE: Duration = Duration::from_secs(1);
 const DOMINANCE: f64 = 1.5;
 /// A volume with no more than this outstanding waits for each answer, and so feels every delay.
 const SHALLOW: u32 = 2 * SMALL_COST;
-/// Their backlog counts as use, up to this much, so that a stream is known as it reaches a new node.
-const MAX_BACKLOG_COUNTED: f64 = 1536.0;
+/// What they come with counts as use, up to this much, so that a stream is known as it reaches a node.
+const MAX_ANNOUNCED: f64 = 1536.0;
 /// A volume with this much outstanding, 4 MiB, is heavy whatever others have.
 const VAST_BACKLOG: f64 = 1024.0;
 /// A volume that uses less than this part of what the busiest does goes before all that use more.
@@ -48,6 +48,8 @@ struct Account {
     /// What it has lately used in the whole cluster.
     used_everywhere: f64,
     backlog: f64,
+    /// Its backlog when it last came after a pause, fading as `used` does.
+    announced: f64,
     last_request: Time,
     weight: f64,
     /// Whether it is counted among the heavy volumes, as it then is until the next review.
@@ -70,7 +72,9 @@ struct Greatest {
 #[derive(Clone, Copy, Default)]
 struct Heavy {
     used: f64,
-    backlog: f64,
+    announced: f64,
+    /// The most that one of them has used or announced.
+    busiest: f64,
     weight: f64,
 }
 
@@ -94,7 +98,8 @@ impl Heavy {
     fn with(self, account: &Account) -> Self {
         Self {
             used: self.used + account.used,
-            backlog: self.backlog + account.backlog,
+            announced: self.announced + account.announced,
+            busiest: self.busiest.max(account.used + account.announced),
             weight: self.weight + account.weight,
         }
     }
@@ -105,6 +110,10 @@ impl Shares {
     pub fn arrive(&mut self, now: Time, volume: VolumeId, demand: Demand) -> bool {
         self.review(now);
         let account = self.accounts.entry(volume).or_default();
+        if now - account.last_request > REVIEW_EVERY {
+            account.announced = demand.backlog.into();
+            self.heavy.announced += if account.is_heavy { account.announced } else { 0.0 };
+        }
         (account.backlog, account.last_request) = (demand.backlog.into(), now);
         account.used_everywhere = demand.used.into();
         account.weight = demand.weight.get().into();
@@ -187,8 +196,16 @@ impl Shares {
 
     /// Whether any queue here is mostly of the heavy volumes' making.
     pub fn is_dominated(&self) -> bool {
-        let Heavy { used, backlog, .. } = self.heavy;
-        used + backlog.min(MAX_BACKLOG_COUNTED) > DOMINANCE * (self.total - used)
+        let Heavy { used, announced, .. } = self.heavy;
+        used + announced.min(MAX_ANNOUNCED) > DOMINANCE * (self.total - used)
+    }
+
+    /// Whether holding the heavy volumes back further could shorten the queues.
+    ///
+    /// Not once the busiest is down to half of what the others use together. What delay remains then
+    /// has some other cause, and an ordinary tenant would soon be taken for heavy and held too.
+    pub fn can_yield(&self) -> bool {
+        self.is_dominated() && 2.0 * self.heavy.busiest > self.total - self.heavy.used
     }
 
     /// Whether heavy volumes are in the way of others.
@@ -213,6 +230,7 @@ impl Shares {
         self.background *= kept;
         self.accounts.retain(|_, account| {
             account.used *= kept;
+            account.announced *= kept;
             account.used_everywhere *= share::remembered(elapsed);
             now - account.last_request < PRESENCE
         });
