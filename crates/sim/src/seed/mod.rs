@@ -5,6 +5,7 @@
 
 mod damage;
 mod dismantle;
+mod floods;
 mod heal;
 mod lags;
 mod losses;
@@ -22,10 +23,14 @@ use std::time::Duration;
 use ballast_map::Time;
 
 use crate::world::{Cluster, Dice, Forger, Notice, Trace};
+use floods::Flood;
 pub use mix::{Mix, Room};
 use nemesis::Nemesis;
 pub use search::{Failure, Summary, search};
 use workload::Workload;
+
+/// The share of seeds in which a neighbour floods.
+const FLOODED: f64 = 0.2;
 
 /// What a run that passed did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,8 +70,11 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     }
     let mut workload = Workload::new(&mut cluster, &mix, dice.fork());
     let mut nemesis = Nemesis::new(&mut cluster, &mix, dice.fork());
-    for _ in 0..mix.rounds {
-        storm(&mut cluster, &mut workload, &mut nemesis, mix.round);
+    let mut flood_dice = Dice::new(!seed);
+    let has_floods = mix.room == Room::Ample && flood_dice.chance(FLOODED);
+    for round in 0..mix.rounds {
+        let flood = has_floods.then(|| Flood::new(&mut cluster, &mix, flood_dice.fork(), round));
+        storm(&mut cluster, &mut workload, &mut nemesis, flood, mix.round);
         let heal = if mix.room == Room::Tiny { heal::heal_as_far_as_it_fits } else { heal::heal };
         heal(&mut cluster, &mut workload, &mut nemesis);
     }
@@ -77,6 +85,7 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
 
     let faults = nemesis.struck.iter().map(|(fault, count)| (format!("fault {fault:?}"), *count));
     let lags = (nemesis.lags.count > 0).then(|| ("fault Lag".to_owned(), nemesis.lags.count));
+    let floods = has_floods.then(|| ("fault Flood".to_owned(), 1));
     let kinds = cluster.traffic.by_kind.iter();
     let messages = kinds.map(|(kind, tally)| (format!("message {kind}"), tally.messages));
     let deeds = workload.archive.done.iter().map(|deed| (format!("deed {deed:?}"), 1));
@@ -84,7 +93,7 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
         digest: cluster.trace.digest(),
         simulated: cluster.now() - Time(0),
         requests: cluster.history.requests().len(),
-        reached: faults.chain(deeds).chain(lags).chain(messages).collect(),
+        reached: faults.chain(deeds).chain(lags).chain(floods).chain(messages).collect(),
     }
 }
 
@@ -96,20 +105,28 @@ pub fn run_forged(seed: u64, forger: Forger) {
     let mut workload = Workload::new(&mut cluster, &mix, dice.fork());
     let mut nemesis = Nemesis::new(&mut cluster, &mix, dice.fork());
     cluster.forger = Some(forger);
-    storm(&mut cluster, &mut workload, &mut nemesis, mix.round);
+    storm(&mut cluster, &mut workload, &mut nemesis, None, mix.round);
 }
 
-fn storm(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut Nemesis, length: Duration) {
+fn storm(
+    cluster: &mut Cluster,
+    workload: &mut Workload,
+    nemesis: &mut Nemesis,
+    mut flood: Option<Flood>,
+    length: Duration,
+) {
     let end = cluster.now() + length;
     nemesis.begin_round(cluster);
     while cluster.now() < end {
-        match cluster.step(workload.next_due().min(nemesis.next_due()).min(end)) {
+        let due = flood.as_ref().map_or(end, |flood| flood.next_due().min(end));
+        match cluster.step(workload.next_due().min(nemesis.next_due()).min(due)) {
             Some(Notice::Sent { from, to }) => nemesis.spring(cluster, workload, from, to),
             Some(Notice::Answered(number)) => workload.answered(cluster, number),
             Some(Notice::Connection(connection)) => workload.changed(cluster, connection),
             None => {
                 nemesis.act(cluster, workload);
                 workload.act(cluster);
+                flood.iter_mut().for_each(|flood| flood.act(cluster));
             }
         }
     }
