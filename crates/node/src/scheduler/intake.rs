@@ -231,14 +231,17 @@ impl Intake {
     }
 
     /// What the request's volume may have outstanding here: its part of the window, and as much
-    /// again, so that its next request is here when its turn comes.
+    /// again, so that its next request is here when its turn comes. One that is owed a larger
+    /// part can always fill a small window alone.
     pub fn credit(&self, now: Time, shares: &Shares, turn: Turn) -> Credit {
         let window = match shares.is_contested(now) {
             true => self.lanes[turn.direction as usize].window.size(),
             false => AMPLE_WINDOW.into(),
         };
         let part = match turn.is_heavy {
-            true => 2.0 * window * shares.part_for(turn.weight.into()),
+            true => {
+                (2.0 * window * shares.part_for(turn.weight.into())).max(window.min(BURST.into()))
+            }
             false => (2.0 * window).max(BURST.into()),
         };
         Credit::new(part, share::blocks_for(window / 2.0))
