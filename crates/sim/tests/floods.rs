@@ -5,7 +5,9 @@ use ballast_monitor::admin::{Order, VolumeOrder};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::flood::{Kind, Trial};
 use ballast_sim::repair::Hardware;
-use ballast_sim::world::{Cluster, Cut, Latency, Route, Spec, gateway, micros, millis, seconds};
+use ballast_sim::world::{
+    Ailment, Cluster, Cut, Latency, Route, Spec, gateway, micros, millis, seconds,
+};
 use ballast_wire::control::Limits;
 use ballast_wire::share::Weight;
 
@@ -46,6 +48,21 @@ fn a_machine_that_turns_noisy_during_a_flood_starves_nobody() {
     }
     let quiet = load.run(&mut cluster, seconds(3)).filter(|it| it.volume < 16);
     assert!(quiet.quantile(1.0) < millis(100), "{:?}", quiet.quantile(1.0));
+}
+
+/// After a stall every volume has a backlog, as a flood does.
+#[test]
+fn tenants_work_off_a_stall_on_a_machine_that_stays_slow() {
+    let (mut cluster, mut load) = trial(Kind::SmallWrites, 0).prepare();
+    load.profile.requests_per_second = 12_000.0;
+    load.run(&mut cluster, seconds(2));
+    let nodes: Vec<_> = cluster.nodes().collect();
+    nodes.iter().for_each(|node| cluster.afflict(*node, Some(Ailment::Hang)));
+    load.run(&mut cluster, millis(100));
+    nodes.iter().for_each(|node| cluster.afflict(*node, Some(Ailment::Slow(millis(2)))));
+    load.run(&mut cluster, seconds(1));
+    let longest = load.run(&mut cluster, seconds(1)).quantile(1.0);
+    assert!(longest < millis(50), "{longest:?}");
 }
 
 #[test]

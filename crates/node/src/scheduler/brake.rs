@@ -15,10 +15,12 @@ const PERCENTILE: f64 = 0.993;
 const ALLOWANCE: f64 = 1.5;
 /// What repair may add to a latency that it cannot be the cause of.
 const ALLOWANCE_AT_FLOOR: f64 = 1.1;
-/// What a request that is just late takes off the rate. One that is later takes more.
+/// What a request that is just late takes off the rate. One that is later takes up to twice that.
 const STEP: f64 = 0.1;
 /// Requests that were late together take no more than this off it.
 const MAX_FALL: f64 = 0.5;
+/// What each other request adds. The rate rests where a half to one in a hundred is late.
+const RISE: f64 = 0.001;
 /// What each request adds until the first is late.
 const SLOW_START: f64 = 0.02;
 /// Rates are in units of cost for each latency of the device. At the floor a small piece takes a
@@ -93,13 +95,12 @@ impl Brake {
             if now - latency > self.fall.0 {
                 self.fall = (now, self.rate);
             }
-            let step = (STEP * latency.div_duration_f64(limit)).min(MAX_FALL);
+            let step = (STEP * latency.div_duration_f64(limit)).min(2.0 * STEP);
             self.rate = (self.rate * (1.0 - step)).max(self.fall.1 * (1.0 - MAX_FALL)).max(FLOOR);
             self.is_starting &= latency < 2 * limit && self.rate > self.fall.1 * 0.85;
         } else if self.rate < 2.0 * self.used(now) {
             // A rate that has not been tried is not raised.
-            self.rate *=
-                1.0 + if self.is_starting { SLOW_START } else { STEP * (1.0 - PERCENTILE) };
+            self.rate *= 1.0 + if self.is_starting { SLOW_START } else { RISE };
         }
     }
 

@@ -85,6 +85,7 @@ impl Scheduler {
     pub fn poll_request(&mut self, now: Time, map: &Map) -> Option<(GatewayId, Turn, Request)> {
         let next = self.intake.poll(now, &mut self.shares, map);
         if next.is_none() && self.intake.is_backlogged() {
+            self.shares.note_held();
             self.saturated_until = now + SATURATION_LASTS;
         }
         next

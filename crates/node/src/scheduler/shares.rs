@@ -23,6 +23,17 @@ const SHALLOW: u32 = 2 * SMALL_COST;
 const MAX_ANNOUNCED: f64 = 1536.0;
 /// A volume with this much outstanding, 4 MiB, is heavy whatever others have.
 const VAST_BACKLOG: f64 = 1024.0;
+/// One with less than this is not heavy by its backlog. Ordinary tenants reach that in any hiccup.
+const DEEP_BACKLOG: f64 = 48.0;
+/// A volume that has been away for this long comes back as a stream that has moved here.
+const PAUSE: Duration = Duration::from_millis(100);
+/// Heavy volumes are held back only while they get this many times what the busiest volume has in
+/// calm times. So no tenant whose load is as usual can be held below it, whatever delays the node.
+const MIN_OVER_CALM: f64 = 2.5;
+/// They are held back no further from here, so that they do not keep crossing that line.
+const EASY_OVER_CALM: f64 = 3.0;
+/// Calm times are remembered with this time constant.
+const CALM_MEMORY: Duration = Duration::from_secs(4);
 /// A volume that uses less than this part of what the busiest does goes before all that use more.
 const MINOR: f64 = 0.125;
 
@@ -36,6 +47,10 @@ pub(super) struct Shares {
     /// What all volumes have lately used.
     total: f64,
     heavy: Heavy,
+    /// What the busiest volume has used while nobody was held, and how long that was watched for.
+    calm: f64,
+    calm_time: Duration,
+    has_held: bool,
     last_request: Option<Time>,
     last_shallow: Option<Time>,
     /// When a volume last came that heavy ones should give way to.
@@ -48,7 +63,7 @@ struct Account {
     /// What it has lately used in the whole cluster.
     used_everywhere: f64,
     backlog: f64,
-    /// Its backlog when it last came after a pause, fading as `used` does.
+    /// A vast backlog that it has come with after a pause, fading as `used` does.
     announced: f64,
     last_request: Time,
     weight: f64,
@@ -87,7 +102,7 @@ impl Greatest {
     }
 
     fn is_matched_by(self, account: &Account) -> bool {
-        let is_deep = account.backlog > SHALLOW.into();
+        let is_deep = account.backlog >= DEEP_BACKLOG;
         2.0 * account.used / account.weight >= self.used
             || is_deep && 2.0 * account.backlog / account.weight >= self.backlog
             || account.backlog >= VAST_BACKLOG
@@ -110,9 +125,10 @@ impl Shares {
     pub fn arrive(&mut self, now: Time, volume: VolumeId, demand: Demand) -> bool {
         self.review(now);
         let account = self.accounts.entry(volume).or_default();
-        if now - account.last_request > REVIEW_EVERY {
+        if now - account.last_request > PAUSE && f64::from(demand.backlog) >= VAST_BACKLOG {
             account.announced = demand.backlog.into();
-            self.heavy.announced += if account.is_heavy { account.announced } else { 0.0 };
+            self.heavy.announced += account.announced;
+            self.heavy.busiest = self.heavy.busiest.max(account.announced);
         }
         (account.backlog, account.last_request) = (demand.backlog.into(), now);
         account.used_everywhere = demand.used.into();
@@ -194,23 +210,29 @@ impl Shares {
         (weight / self.heavy.weight).min(1.0)
     }
 
-    /// Whether any queue here is mostly of the heavy volumes' making.
-    pub fn is_dominated(&self) -> bool {
-        let Heavy { used, announced, .. } = self.heavy;
-        used + announced.min(MAX_ANNOUNCED) > DOMINANCE * (self.total - used)
+    /// Notes that some request has had to wait for its turn.
+    pub fn note_held(&mut self) {
+        self.has_held = true;
     }
 
     /// Whether holding the heavy volumes back further could shorten the queues.
     ///
-    /// Not once the busiest is down to half of what the others use together. What delay remains then
-    /// has some other cause, and an ordinary tenant would soon be taken for heavy and held too.
+    /// Not once they are down to the level of ordinary tenants. What delay remains then has some
+    /// other cause.
     pub fn can_yield(&self) -> bool {
-        self.is_dominated() && 2.0 * self.heavy.busiest > self.total - self.heavy.used
+        self.is_dominated(EASY_OVER_CALM) && 2.0 * self.heavy.busiest > self.total - self.heavy.used
     }
 
     /// Whether heavy volumes are in the way of others.
     pub fn is_contested(&self, now: Time) -> bool {
-        self.is_dominated() && is_present(now, self.last_entitled)
+        self.is_dominated(MIN_OVER_CALM) && is_present(now, self.last_entitled)
+    }
+
+    /// Whether any queue here is mostly of the heavy volumes' making.
+    fn is_dominated(&self, over_calm: f64) -> bool {
+        let Heavy { used, announced, busiest, .. } = self.heavy;
+        used + announced.min(MAX_ANNOUNCED) > DOMINANCE * (self.total - used)
+            && busiest > over_calm * self.calm
     }
 
     pub fn has_tenants(&self, now: Time) -> bool {
@@ -242,6 +264,23 @@ impl Shares {
             self.total += account.used;
             self.heavy = if account.is_heavy { self.heavy.with(account) } else { self.heavy };
         }
+        let has_held = std::mem::take(&mut self.has_held);
+        if !has_held && is_present(now, self.last_entitled) {
+            self.learn_calm(now, elapsed.min(MEMORY));
+        }
+    }
+
+    fn learn_calm(&mut self, now: Time, elapsed: Duration) {
+        // A flood is held at other nodes more often than here, and must not become the norm meanwhile.
+        let is_flood = |it: &&Account| it.is_heavy && it.backlog >= DEEP_BACKLOG;
+        let is_known = self.calm_time >= PRESENCE;
+        if is_known && self.is_contested(now) && self.accounts.values().any(|it| is_flood(&it)) {
+            return;
+        }
+        let ordinary = self.accounts.values().filter(|it| it.backlog < VAST_BACKLOG);
+        let busiest = ordinary.map(|account| account.used).fold(0.0, f64::max);
+        self.calm_time = (self.calm_time + elapsed).min(CALM_MEMORY);
+        self.calm += (busiest - self.calm) * elapsed.div_duration_f64(self.calm_time);
     }
 }
 
