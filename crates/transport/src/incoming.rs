@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ballast_map::Peer;
 use ballast_wire::Message;
-use ballast_wire::frame::FrameError;
+use ballast_wire::frame::{FrameError, PREFIX_LEN};
 
 use crate::Assembler;
 use crate::congestion::MAX_WINDOW;
@@ -19,6 +19,8 @@ pub(crate) struct Incoming {
     sender: Peer,
     /// Zero until a packet has come.
     pub stream: u64,
+    /// The certificate under which the stream began.
+    pub serial: u64,
     /// The highest packet number.
     pub latest: u64,
     received: u64,
@@ -41,10 +43,11 @@ pub(crate) struct Arrival {
 
 impl Incoming {
     /// Joins `stream` at its first packet's floor.
-    pub fn new(sender: Peer, stream: u64) -> Self {
+    pub fn new(sender: Peer, stream: u64, serial: u64) -> Self {
         Self {
             sender,
             stream,
+            serial,
             latest: 0,
             received: 0,
             announced: 0,
@@ -62,7 +65,8 @@ impl Incoming {
 
     /// Whether the peer is known to owe more bytes.
     pub fn is_incomplete(&self) -> bool {
-        self.received < self.announced || self.assembler.held() > 0
+        // Part of a prefix cannot be shed, and so must not keep anybody watching.
+        self.received < self.announced || self.assembler.held() > PREFIX_LEN
     }
 
     /// Frees that memory. The peer repeats what came early, but an unfinished message is lost.

@@ -90,7 +90,7 @@ impl Session {
             sealer: None,
             opener: None,
             outgoing: Outgoing::new(stream, &mut shared.random),
-            incoming: Incoming::new(peer, 0),
+            incoming: Incoming::new(peer, 0, 0),
             has_been_heard: false,
             has_question: false,
             has_statement: false,
@@ -138,11 +138,11 @@ impl Session {
     }
 
     /// The peer has begun another stream, as it does after a restart.
-    pub fn follow(&mut self, stream: u64) {
+    pub fn follow(&mut self, stream: u64, serial: u64) {
         if self.incoming.stream != 0 {
             self.rewind();
         }
-        self.incoming = Incoming::new(self.peer, stream);
+        self.incoming = Incoming::new(self.peer, stream, serial);
     }
 
     /// The peer may have none of what is held for it.

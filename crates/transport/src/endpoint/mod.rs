@@ -142,13 +142,18 @@ impl Endpoint {
     ) {
         self.directory.revoke(serials);
         self.keys.revoke(serials, &mut self.shared.random);
+        let is_tainted = |session: &Session| serials.contains(&session.incoming.serial);
         let has_ended = |session: &Session| {
             let keys = [session.key, session.opener.as_ref().map(|(_, key)| *key)];
-            keys.iter().flatten().any(|key| !self.keys.is_valid(key))
+            is_tainted(session) || keys.iter().flatten().any(|key| !self.keys.is_valid(key))
         };
         let ended = self.sessions.iter().filter(|(_, session)| has_ended(session));
         for index in ended.map(|(index, _)| index).collect::<Vec<_>>() {
             self.disconnect(now, index, machine);
+            // A thief may have begun a stream that none of the true holder's could follow.
+            if is_tainted(self.session(index)) {
+                self.sessions.touch(now, index, |session| session.follow(0, 0));
+            }
         }
     }
 

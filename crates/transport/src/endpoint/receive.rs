@@ -149,7 +149,7 @@ impl Endpoint {
                     if session.has_been_heard {
                         machine.handle_disconnect(now, peer);
                     }
-                    session.follow(header.stream.get());
+                    session.follow(header.stream.get(), key.peer_serial);
                 }
             }
             session.opener = cipher.map(|cipher| (cipher, key)).or(session.opener.take());

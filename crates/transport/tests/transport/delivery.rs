@@ -231,3 +231,17 @@ fn a_restarted_node_is_reached_at_once_by_whoever_has_heard_from_a_monitor_since
     rig.host(MONITOR).is_paused = true;
     assert!(rig.ping(LANE, A) <= 3 * crate::rig::ONE_WAY);
 }
+
+#[test]
+fn a_death_in_the_middle_of_any_frame_is_reported_once_and_then_forgotten() {
+    for len in 1340..1380 {
+        let mut rig = Rig::new(1, &[A, B]);
+        rig.ping(B, A);
+        rig.doomed.insert(rig.log.len() + 1);
+        [bulk(1, len), bulk(2, 100)].into_iter().for_each(|message| rig.send(B, A, message));
+        rig.take_turn(B);
+        rig.hosts.remove(&B);
+        rig.run_for(millis(100));
+        assert_eq!(rig.host(A).notes.disconnected, [B], "after {len} bytes");
+    }
+}

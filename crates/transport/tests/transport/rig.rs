@@ -127,6 +127,8 @@ pub struct Rig {
     pub doomed: BTreeSet<usize>,
     /// Every datagram, with its sender and receiver.
     pub log: Vec<(Peer, Peer, Vec<u8>)>,
+    /// Those that now show another certificate than [`serial`] gives.
+    pub renewed: BTreeSet<Peer>,
     pub random: StdRng,
     peers: BTreeMap<SocketAddr, Peer>,
     under_way: BTreeMap<(Time, u64), (Peer, Peer, Input)>,
@@ -145,6 +147,7 @@ impl Rig {
             mtu: 1472,
             doomed,
             log,
+            renewed: BTreeSet::new(),
             random,
             peers: known,
             under_way,
@@ -248,7 +251,8 @@ impl Rig {
 
     pub fn take_turn(&mut self, me: Peer) {
         let (now, mut sent) = (self.now, Sent { mtu: self.mtu, datagrams: Vec::new() });
-        let Host { endpoint, notes, inbox, .. } = self.host(me);
+        let Host { endpoint, notes, inbox, .. } = self.hosts.get_mut(&me).unwrap();
+        let serial = |peer| serial(peer) + if self.renewed.contains(&peer) { 100_000 } else { 0 };
         for (from, input) in inbox.drain(..) {
             match input {
                 Input::Datagram(mut bytes) => {

@@ -113,3 +113,14 @@ fn unfinished_messages_on_many_lanes_are_bounded_and_cost_only_their_sender() {
     rig.run_for(millis(100));
     assert_eq!(rig.host(A).notes.received, [(honest, bulk(1, 1_000_000))]);
 }
+
+#[test]
+fn a_thief_cannot_lock_the_true_holder_out_beyond_the_revocation() {
+    let mut rig = Rig::new(1, &[LANE, A]);
+    rig.start_at(LANE, u64::MAX - 1);
+    rig.ping(LANE, A);
+    rig.revoke(serial(LANE));
+    rig.renewed.insert(LANE);
+    rig.start(LANE);
+    assert!(rig.ping(LANE, A) < millis(1));
+}
