@@ -1,5 +1,7 @@
 # Sealing TLS records ourselves
 
+*This was removed when blocks [stopped travelling over TLS](transport.md#what-went-with-it).*
+
 A lane spent about a fifth of its time in `memmove`, the allocator and rustls's bookkeeping, and 1 MiB reads, which the lane
 limits, ran at half of Ceph's rate. rustls reads 4 KiB at a time into a buffer of its own, and copies each record to a fresh
 allocation in both directions.

@@ -3,6 +3,7 @@
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
+mod connections;
 mod deploy;
 mod flood;
 mod gray;

@@ -1,0 +1,112 @@
+# One transport: sealed datagrams, with no connection
+
+The mechanism is in [docs/transport.md](../docs/transport.md), and the figures at the fleet's size in [docs/scale.md](../docs/scale.md).
+
+## The problem
+
+At f130ff7 every lane had a TLS connection to every node that it used. The target fleet would have 6 million, each of which carries a
+request every three seconds, and a storage host that rebooted would take 84,000 handshakes. A lost packet cost 40 to 200 ms. Relays, which an
+operator had to choose, saved packets at the peak but no connection, and the simulator had never seen one. Nothing bounded the sum of a
+process's queues: one gateway's credential could pin 64 MiB on each of 256 lanes.
+
+## The rivals
+
+**Links from host to host** are measured here by the relays of f130ff7, which is the loser's commit; e8843c2 has them deleted. A finished form
+would also have ended the connections at the relay. It would have had the same packets and hops, so we did not build the rest. It would also have had to
+hold every daemon's keys, or leave the handshakes, and a firewall could no longer have cut one process from another.
+
+**Datagrams** were built whole. All three ran in turn on the same 16 virtual machines of 8 cores, each with 21 nodes in memory, a gateway and a load of 4 KiB
+requests, 70% writes. The monitors had three more. The network is a tunnel, run by one thread on each machine, with a round trip of about 1 ms and an MTU of
+60,000. **Each figure is one run** of 8 or 10 s. Latencies are the median machine's, in milliseconds. The datagrams' build also had the other changes of that hour,
+but the same detector. No answer was wrong.
+
+| | a connection for each pair | host to host | datagrams |
+| --- | --- | --- | --- |
+| **2,000 a second from each gateway:** packets for each operation | 7.8 | 6.2 | **5.2** |
+| processor µs for each | **340** | 500 | 360 |
+| p50, p99, p99.9 | 2.4, 8.6, 37 | 2.8, 14, 35 | **2.1, 4.7, 8.4** |
+| **5,000 a second:** packets; µs | 6.7; **249** | **4.3**; 317 | 5.1; 274 |
+| p50, p99, p99.9 | 5.5, 19, **33** | 5.7, 22, 73 | **2.9, 9.7**, 125 |
+| **1,024 in flight from each:** operations a second | 135,000 | **647,000** | 298,000 |
+| packets; µs; p99 | 6.9; 224; 1,180 | **0.31; 83; 59** | 4.8; 173; 463 |
+| **twice each one's own peak, for 10 s:** served a second | 167,000 | **577,000** | 452,000 |
+| longest wait; nodes sidelined | 14 s; 42 | 29 s; 42 | 13 s; **none** |
+| largest node and gateway, in MiB | 52; 472 | 56; 637 | 52; 391 |
+| TCP sockets on a machine | 6,000 | 6,000 | **148** |
+
+The datagrams' p99.9 at 5,000 a second comes from four moments, of 60 to 250 ms, that struck all machines alike, with no verdict and no full socket buffer. That is how a stall of one virtual machine looks, but we did not prove it.
+
+**Datagrams won, at a price.** Where packets are as dear as in that tunnel, which tops out at about 90,000 a second, relays have over twice the peak, and that peak is gone. But the
+target's gateways send 2,000 a second each, too few to share packets, and there a relay is only two more hops: three times the p99, for 40% more processor time. At the target a host of 20
+nodes sends about 100,000 packets a second, which is little for a real network card.
+
+We expected datagrams to save processor time against direct connections at that rate too, and they did not: 6% more in this run. Most of an operation's cost there is waking
+cold processes, whatever wakes them. They do save a third of the packets, since no acknowledgement travels alone.
+
+## At nine nodes
+
+Where every pair is busy, TCP batches well, so the aim was only to lose nothing. These are of 3eef4ac against e8843c2 or builds close to them, alternately on eight cores of
+a machine that was very busy with other work. Two runs of one build differed by up to 40% there. Still, datagrams were behind in most pairs, so **small requests probably cost about 5% more at
+the peak.** Two profiles were alike but for one more point in `memmove`: a payload is copied into its datagram before it is sealed. On an MTU of 1,500 each packet is also sealed on its own.
+
+| work for each core, datagrams against TCP, in each pair of runs | loopback's MTU | 1,500 |
+| --- | --- | --- |
+| writes of 4 KiB | 0.76, 1.00, 1.02 | 0.96, 0.81 |
+| 70% reads | 0.88, 0.94 | 0.93 |
+| writes of 1 MiB | 1.11 | 0.99, 0.99 |
+| reads of 1 MiB | 1.14 | 0.87, 0.98 |
+
+| 4,000 a second; two runs each | TCP | datagrams |
+| --- | --- | --- |
+| a node loses 5% of its packets: p99, in ms | 29; 47 | 2.8; 3.0 |
+| the longest wait | 68; 187 | 12; 15 |
+| a node is killed: the longest wait | 63; 42 | 56; 47 |
+
+A sender's timer for its probe outlives the answer, and so wakes the thread once for nothing. We tried moving it whenever the thread had little to do. That saved 2 to 3% of
+the wake-ups and no processor time that we could see, since other timers are as near, and was not kept.
+
+## Keys without handshakes
+
+With 1.5 million pairs and 10,000 requests a second, nearly every request is a first contact. So the cost of one decides the tail.
+
+| option | a first contact costs | fate |
+| --- | --- | --- |
+| QUIC, from a library | a TLS handshake, and tens of KiB for each of 4,000 lanes at a node | not built: it is the old design over UDP |
+| a key agreed from the two certificates | a signature check and a key agreement at each end, about 0.2 ms by estimate, which any stranger could make a node spend | not built |
+| keys from one secret in the monitors' state | nothing | not built: a revocation must change every key at once, and a gateway that has lost the monitors cannot reach a restarted node |
+| each node draws its own secret, and monitors cache it | two keyed hashes | **kept** |
+
+The last needs nothing in the log or the map. A node can always issue its own tickets, so the monitors only save handshakes, and nothing depends on them.
+
+At first a peer learned of a restart by being refused, and then asked a monitor. That put the leader on the path of a request just when it is busiest. Now the ticket travels ahead of the map.
+
+## Acknowledgements cost as much as messages
+
+TCP acknowledges in the kernel. Ours would wake two processes, and in a fleet where each pair speaks once in seconds nothing else is there to ride on. So a reply is not acknowledged
+at all: it carries the request's acknowledgement, and if it is lost the asker asks. We never send bytes again on a timer, only a probe. A paused peer therefore gets nothing twice, and
+the timer can be as short as 0.6 ms. A true loss pays one more round trip for that.
+
+Probes have a budget, since everything is late at once under overload. By our arithmetic the first form would have run out on a link that loses a fifth of its packets, so a probe that finds a loss is now refunded.
+
+## The pairs that stayed deaf
+
+[collapse.md](collapse.md#left-unsolved) has pairs of nodes that could not hear each other for a minute after a storm. We read the links' code again and **did not find the cause.** The minute matches the longest that a
+handshake was allowed to take, and up to 32 MiB of stale messages could also wait ahead of a ping; both are guesses. Between nodes there is now no dial, handshake or backlog in the kernel. A test plays 300 mixes of cuts, pauses, restarts, clocks
+that go back and total loss, and then requires an answer between every pair within 600 ms.
+
+## Retries
+
+A gateway's own timers are now only a backstop, so retries that answer no news come out of a budget of one for twenty pieces. In the simulator, with disks offered twice what they could do, that cut the retries for each request from
+65 to 4.9, nearly all after refusals. Credit from the nodes then removed the refusals. What is left comes from new intervals, which no budget may delay.
+
+## Two bugs that a second reading found
+
+- A peer that died with a frame's first few bytes sent left its receiver probing a closed port every millisecond, until it came back.
+- A thief could number a stream so high that the true holder's could never follow it, even after the revocation.
+
+Each now has a test, which failed first.
+
+## What went with it
+
+- **Couriers** took TCP and TLS off a node's thread. They raised one node's peak by a fifth and cost a quarter of the work for each core, and there is no TCP left to take.
+- **Our own TLS record layer** ([tls-records.md](tls-records.md)) never showed a gain from end to end, and no block passes through TLS now. In its place we have other security code of our own, `cipher.rs` and `keys.rs`.
