@@ -319,7 +319,9 @@ impl Cluster {
     pub fn roll(&self, names: &[String]) -> Result<()> {
         for name in names {
             if self.process(name)?.role == "node" {
-                self.run(&format!("node ok-to-stop {name}"))?;
+                // The answer is no while another member of one of its groups lags.
+                let ask = format!("node ok-to-stop {name}");
+                self.wait_until(&format!("`{ask}`"), START_LIMIT, |_| self.run(&ask).is_ok())?;
             }
             self.terminate(name)?;
             thread::sleep(ROLL_PAUSE);
