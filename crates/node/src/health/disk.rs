@@ -9,6 +9,8 @@ use ballast_store::device::{Io, IoClass, IoId};
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{Timing, Vitals};
 
+/// More operations than this in flight for tenants are a queue.
+const QUEUE: usize = 8;
 /// So many bytes are as much work as one more operation.
 const BYTES_TO_AN_OPERATION: usize = 16 << 10;
 
@@ -80,6 +82,11 @@ impl DiskTimes {
     /// When the oldest operation that tenants are waiting for started.
     pub fn oldest_awaited(&self) -> Option<Time> {
         self.reads.oldest_awaited().into_iter().chain(self.writes.oldest_awaited()).min()
+    }
+
+    /// Small appends are never held back, so the scheduler does not see every queue.
+    pub fn has_queue(&self) -> bool {
+        self.reads.in_flight.len() + self.writes.in_flight.len() > QUEUE
     }
 
     /// Every wait for reads, and for writes, that has been reported.

@@ -9,7 +9,7 @@ mod probe;
 
 use std::time::Duration;
 
-use ballast_map::{GroupId, NodeId, Time};
+use ballast_map::{BLOCK_SIZE, GroupId, NodeId, Time};
 use ballast_store::device::{Io, IoClass, IoId};
 use ballast_wire::control::FromNode;
 use ballast_wire::vitals::{ProbeAnswer, Vitals};
@@ -44,7 +44,8 @@ impl Health {
         if self.disk.started(now, io, self.probe.is_its_own(io)) {
             self.own.begin(now);
         }
-        if is_saturated || io.class == IoClass::Background && io.op.bytes() > 8192 {
+        let is_repair = io.class == IoClass::Background && io.op.bytes() > 2 * BLOCK_SIZE;
+        if is_saturated || is_repair || self.disk.has_queue() {
             self.load.handle_queue(now);
         }
     }
