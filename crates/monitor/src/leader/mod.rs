@@ -102,6 +102,7 @@ pub struct Leader {
     lag: lag::Lag,
     layers: layers::Layers,
     censuses: census::Censuses,
+    lag_roll_call: roll_call::LagRollCall,
     liveness: liveness::Liveness,
     operator: operator::Operator,
     overrule: overrule::Overrule,
@@ -131,6 +132,7 @@ impl Leader {
             lag: Default::default(),
             layers: Default::default(),
             censuses: census::Censuses::new(term),
+            lag_roll_call: Default::default(),
             liveness: liveness::Liveness::new(term),
             operator: Default::default(),
             overrule: Default::default(),
@@ -168,7 +170,10 @@ impl Leader {
                 self.publisher.subscribe(world, from, have, lost, self.term);
             }
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
-            (Peer::Node(_), Message::Pong { token, .. }) => self.lag.hear_pong(world.now, token),
+            (Peer::Node(node), Message::Pong { token, .. }) => {
+                self.lag.hear_pong(world.now, token);
+                self.has_news |= self.lag_roll_call.handle_pong(world.now, node, token);
+            }
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
                 self.hear_complaints(world, from, complaints);
             }
@@ -369,6 +374,7 @@ impl Leader {
         self.serve_operator(world, &mut commands);
         self.censuses.advance(world);
         self.overrule.decide(world.state, &mut commands);
+        self.lag_roll_call.hold_back(world, &mut commands);
         roll_call::hold_back_drops(world.state, &mut commands, |it| self.liveness.is_linked(it));
         commands
     }

@@ -5,13 +5,69 @@
 //! disowned. So a verdict waits until a witness in each of the node's groups has shown a sign of
 //! life, or the silent have been so for so long that they go in the same verdict, which drops nobody.
 //!
-//! A node that is alive must go quickly, so there it is enough that a witness's link is open.
+//! A node that is alive must go quickly, so there it is enough that a witness's link is open. A node
+//! that lags may be the first of several to be found stopped, so the others are pinged, which costs
+//! its drop one round trip.
 
-use ballast_map::{Group, Members, NodeId};
-use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
 
+use ballast_map::{Group, Members, NodeId, Peer, Time};
+use ballast_wire::Message;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::World;
 use crate::admin::{NodeOrder, Order};
+use crate::consensus::TICK;
 use crate::state::{Command, Doubts, NodeCommand, State};
+
+/// The roll calls for nodes that are about to lag.
+#[derive(Default)]
+pub struct LagRollCall {
+    /// When each began.
+    began: BTreeMap<NodeId, Time>,
+    /// When each node was last pinged, and when the last ping that it has answered was sent.
+    pinged: FxHashMap<NodeId, Time>,
+    answered: FxHashMap<NodeId, Time>,
+}
+
+impl LagRollCall {
+    /// Returns whether any roll call is waiting. The leader's pings all carry the time as their token.
+    pub fn handle_pong(&mut self, now: Time, node: NodeId, token: u64) -> bool {
+        if Time(token) <= now && self.pinged.contains_key(&node) {
+            let answered = self.answered.entry(node).or_default();
+            *answered = Time(token).max(*answered);
+        }
+        !self.began.is_empty()
+    }
+
+    /// Takes out each lag until a witness in every one of the node's groups has answered a ping that
+    /// was sent since the lag was first proposed. It is proposed again meanwhile.
+    pub fn hold_back(&mut self, world: &mut World, commands: &mut Vec<Command>) {
+        let earlier = std::mem::take(&mut self.began);
+        commands.retain_mut(|command| {
+            let Command::Lag { lagging, keeping_up } = command else { return true };
+            lagging.retain(|(node, _)| {
+                let began = earlier.get(node).copied().unwrap_or(world.now);
+                self.has_passed(world, *node, began)
+            });
+            !lagging.is_empty() || !keeping_up.is_empty()
+        });
+    }
+
+    fn has_passed(&mut self, world: &mut World, laggard: NodeId, began: Time) -> bool {
+        let is_heard = |node| self.answered.get(&node).is_some_and(|sent| *sent >= began);
+        let absentees = absentees(world.state, [laggard].into_iter(), is_heard);
+        for &node in &absentees {
+            let is_out = |sent: &Time| *sent >= began && world.now - *sent < TICK;
+            if !self.pinged.get(&node).is_some_and(is_out) {
+                self.pinged.insert(node, world.now);
+                world.outbox.push_back((Peer::Node(node), Message::Ping { token: world.now.0 }));
+            }
+        }
+        self.began.extend((!absentees.is_empty()).then_some((laggard, began)));
+        absentees.is_empty()
+    }
+}
 
 /// The other members of each group that would drop one of the `doomed` and that have not been
 /// heard, unless a witness has.
@@ -36,7 +92,7 @@ pub fn hold_back_drops(
     commands: &mut Vec<Command>,
     is_heard: impl Fn(NodeId) -> bool,
 ) {
-    let dropped: FxHashSet<_> = commands.iter().flat_map(|it| dropped_by(state, it)).collect();
+    let dropped: FxHashSet<_> = commands.iter().filter_map(|it| dropped_by(state, it)).collect();
     if dropped.is_empty() {
         return;
     }
@@ -46,25 +102,19 @@ pub fn hold_back_drops(
             |node: &NodeId| !missing(state, group, doubts, |it| it == *node, &is_heard).is_empty();
         needed.extend(group.acting.iter().copied().filter(is_needed));
     }
-    commands.retain_mut(|command| match command {
-        Command::Lag { lagging, keeping_up } => {
-            lagging.retain(|(node, _)| !needed.contains(node));
-            !lagging.is_empty() || !keeping_up.is_empty()
-        }
-        _ => dropped_by(state, command).iter().all(|node| !needed.contains(node)),
-    });
+    commands
+        .retain(|command| dropped_by(state, command).is_none_or(|node| !needed.contains(&node)));
 }
 
-/// The live nodes that `command` takes out of their acting sets.
-fn dropped_by(state: &State, command: &Command) -> Vec<NodeId> {
+/// The live node that `command` takes out of its acting sets for long, if any.
+fn dropped_by(state: &State, command: &Command) -> Option<NodeId> {
     use NodeCommand::{Faulty, Leaving, Sideline};
     match command {
-        Command::Lag { lagging, .. } => lagging.iter().map(|(node, _)| *node).collect(),
-        Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => vec![*node],
+        Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => Some(*node),
         Command::Order(_, Order::Node { name, order: NodeOrder::Sideline }) => {
-            state.find_node(name).into_iter().collect()
+            state.find_node(name).ok()
         }
-        _ => Vec::new(),
+        _ => None,
     }
 }
 

@@ -125,6 +125,29 @@ fn nor_does_a_node_lag_in_favour_of_two() {
 }
 
 #[test]
+fn nor_in_favour_of_two_that_have_stopped_with_it() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let images = [a, b].map(|node| (node, s.image(node)));
+    s.write(block(0, 0));
+    [c, a, b].into_iter().for_each(|node| s.pause(node));
+    s.order_lag(c, true);
+    s.run_for(millis(20));
+    [c, a, b].into_iter().for_each(|node| s.kill(node));
+    s.order_lag(c, false);
+    for (node, image) in images {
+        s.replace_disk(node, Some(image));
+        s.start(node);
+    }
+    s.run_for(seconds(5));
+    s.start(c);
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
 fn members_that_were_only_killed_go_on_without_the_third() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
