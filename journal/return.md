@@ -70,6 +70,10 @@ were quicker is no merit of the protocol: repair is paced by tenants' latency, a
 - **A lag during a drain would have moved data.** Only home nodes were learners, so a member away from home would have been dropped for good by one hiccup.
 - **The monitor could keep a stale mark for ever.** A member that finished its catch-up just as the interval ended, beside a dead third, was sound to its
   primary and stale to the monitor. The group waited for the dead node. This was so before lagging, and a model of the protocol pointed to it.
+- **An open link was too little for a lag's roll call.** That had done for a verdict, which takes seconds of evidence that the others are well. On real
+  processes, three nodes were stopped together and two came back with old disks. The third had been dropped from 62 groups, which then needed an
+  operator. Lags leave no log, so we could not see when; a story shows that being the first to be found stopped is enough. A lag now waits for a witness to answer a
+  ping. A node that truly lagged just before the other two went back still needs `node salvage`: nothing can prove that they wrote nothing without it.
 - **Five of the first 26 sabotage patches were not caught.** Two were too weak, and three had no story or the wrong one. A rule that
   seeds do not catch within 3,000 runs now has a story.
 
@@ -91,6 +95,18 @@ process needed all of them in the end. A lag changes about 160 groups three time
 
 The waits came from the window that protects Raft's heartbeats from the leader's own sends. Without it, 100 lags a second gave a longest wait of 1 ms, for
 438 MB/s. The target has eleven times the processes.
+
+With summaries, 1,500 nodes and 1,000 gateways, and 30,000 requests a second. No return needed a catch-up. The roll call below did not yet ping,
+and adds up to about 500 small messages to each lag.
+
+| lags a second | messages a second | traffic | p99 | longest |
+| --- | --- | --- | --- | --- |
+| 0 | 23,000 | 1.1 MB/s | 0.56 ms | 0.7 ms |
+| 30 | 71,000 | 3.5 MB/s | 0.66 ms | 1.2 ms |
+| 100 | 119,000 | 8.7 MB/s | 0.73 ms | 2.4 ms |
+| 300 | 233,000 | 21 MB/s | 0.76 ms | 2.8 ms |
+
+Whether one real core can handle that many messages has not been measured.
 
 | option | gain | why not |
 | --- | --- | --- |
