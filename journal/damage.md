@@ -53,3 +53,6 @@ that was harmless. Once they could be garbled, the second write destroyed acknow
 
 **Rejected: calling an unreadable end of the journal damage.** It may be a batch that was acknowledged, but it is just what a power cut
 leaves, on every node at once. It counts as a torn end. A batch that was in fact lost shows as an old disk, by the marker or in peering.
+
+**A test that the new format disarmed.** With segments, a small store's image is one frame, and losing it loses every chunk. The story of the
+flipped bit then passed even without verification. Its sabotage patch now names a story that rots a block beneath checksums which survive.

@@ -285,3 +285,35 @@ fn a_scrub_that_gives_way_to_a_catch_up_begins_again() {
     assert_eq!((scrub.nodes_left, scrub.corrupt, scrub.repaired), (0, 1, 1));
     s.end();
 }
+
+/// The rot stands for any way in which damage leaves a right checksum over wrong bytes.
+#[test]
+fn a_suspect_copy_is_read_through_even_if_it_restarts_first() {
+    use ballast_store::device::Device;
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.kill(c);
+    s.rot(c, 1);
+    let disk = s.tamper(c);
+    let image = ballast_store::testing::areas(disk.size(), &ballast_store::Config::tiny()).image;
+    // Past the roots, and short of the image: so the logs are lost, and the checksums are kept.
+    for offset in disk.written().into_iter().filter(|at| (1 << 20..image).contains(at)) {
+        if disk.read(offset, BLOCK_SIZE).is_ok_and(|it| is_metadata(&it)) {
+            disk.flip_bit(offset, 60 * 8);
+        }
+    }
+    let questions = s.lose(Route::out_of(c).only("AskChunks"));
+    s.start(c);
+    s.until_sent(questions);
+    s.run_for(seconds(1));
+    s.restart(c);
+    s.mend(questions);
+    s.run_for(seconds(1));
+    s.until_active(&[a, b, c]);
+    s.order(Order::Scrub);
+    s.run_for(seconds(2));
+    let scrub = s.status().expect("a quorum").scrub;
+    assert_eq!((scrub.checked, scrub.corrupt), (3, 0));
+}

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use ballast_map::{BLOCK_SIZE, SEGMENT_BLOCKS, Span};
 use ballast_store::Config;
-use ballast_store::device::aligned_zeroes;
+use ballast_wire::buffer::{Buffer, set_pool_limit};
 use ballast_wire::{Blocks, Op};
 use hdrhistogram::Histogram;
 use rand::rngs::StdRng;
@@ -56,6 +56,8 @@ pub fn run(options: &Options) {
     let size = options.disk_gb * 1_000_000_000;
     let config = Config::for_disk(size);
     let mut disk = Disk::new(&options.dir, size, options.sector_size, &config);
+    // Payloads come from a pool, as in a node.
+    set_pool_limit(config.journal_bytes as usize);
     let own_memory = peak_mib();
     let driver = Driver::format(&mut disk, Config { loose_checksums: 0, ..config.clone() });
     let chunks = driver.store.capacity_segments() / 5 * 4 / u32::from(options.segments);
@@ -149,7 +151,7 @@ impl Bench<'_> {
     fn draw(&mut self) -> (u32, Op) {
         let chunk = self.rng.random_range(0..self.chunks);
         let block = self.rng.random_range(0..self.options.segments * SEGMENT_BLOCKS);
-        (chunk, Op::Write(Blocks::seal(key(chunk), block, aligned_zeroes(BLOCK_SIZE).freeze())))
+        (chunk, Op::Write(Blocks::seal(key(chunk), block, Buffer::copy(&[0; BLOCK_SIZE]))))
     }
 
     fn report(&self, rate: f64, times: &Histogram<u64>, cpu_nanos: u64) {
