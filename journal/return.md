@@ -73,7 +73,7 @@ were quicker is no merit of the protocol: repair is paced by tenants' latency, a
 - **An open link was too little for a lag's roll call.** That had done for a verdict, which takes seconds of evidence that the others are well. On real
   processes, three nodes were stopped together and two came back with old disks. The third had been dropped from 62 groups, which then needed an
   operator. Lags leave no log, so we could not see when; a story shows that being the first to be found stopped is enough. A lag now waits for a witness to answer a
-  ping. A node that truly lagged just before the other two went back still needs `node salvage`: nothing can prove that they wrote nothing without it.
+  ping. At first a node that was still booting answered too, old disk and all, and 30 groups were left to two such. A node that truly lagged just before the other two went back still needs `node salvage`: nothing can prove that they wrote nothing without it.
 - **Five of the first 26 sabotage patches were not caught.** Two were too weak, and three had no story or the wrong one. A rule that
   seeds do not catch within 3,000 runs now has a story.
 

@@ -182,6 +182,8 @@ impl Node {
                     self.follow_map(&news);
                 }
             }
+            // Its disk is yet to be judged, so it must not pass for a witness in a roll call.
+            (Peer::Monitor(_), Message::Ping { .. }) if !self.session.is_serving() => {}
             (_, Message::Ping { token }) => self.cx.pong(from, token),
             (Peer::Node(node), Message::Pong { allowance, .. }) => {
                 self.cx.space.heard(node, allowance)

@@ -148,6 +148,21 @@ fn nor_in_favour_of_two_that_have_stopped_with_it() {
 }
 
 #[test]
+fn nor_in_favour_of_two_whose_disks_are_yet_to_be_judged() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    roll_back_two(&mut s);
+    s.lose(Route::default().only("Boot"));
+    start_all_but(&mut s, &[]);
+    s.until("a monitor leads", |it| it.leader().is_some());
+    s.order_lag(c, true);
+    let is_left_to_them =
+        |it: &Cluster| it.map().groups[0].acting.iter().all(|it| [a, b].contains(it));
+    assert!(!s.run_until(millis(500), is_left_to_them), "it was dropped in favour of old disks");
+    s.end();
+}
+
+#[test]
 fn members_that_were_only_killed_go_on_without_the_third() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
