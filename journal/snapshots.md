@@ -50,3 +50,24 @@ by itself only with a third round, in which all confirm that they kept it. That 
 slow. Bystanders' p99 was 552 us, against 557 before. The clones read 1,000 MiB, of which the nodes served about 20, once for each gateway. But the busiest of 12 nodes sent 3.7 times the mean, and
 2.5 times once reads of a parent were dealt round the members by segment. **That misses the target of twice.** What the caches do not absorb can come only from the two healthy members of that one group.
 To do better, gateways would have to share their caches, or hot chunks have more copies.
+
+**On real processes,** from `bench/snapshots` at 514d159: six nodes in memory, on eight cores of a busy machine. Two runs, in which the figure without snapshots itself varied threefold, so
+the ratios of tails are rough. Each pair was taken side by side in time.
+
+| measure | target | seen |
+| --- | --- | --- |
+| the whole command, 1 TiB under 2,000 writes a second | 100 ms | 11 to 23 ms in 24 tries, half of them shared; listing volumes takes 8 or 9 |
+| the longest write meanwhile | 10 ms | 9 to 21 ms, against 8 to 28 with no snapshot: not resolved |
+| p99 of writes just after a snapshot, against overwrites | 1.5x | 0.3 to 1.4x, in six pairs |
+| the same, for first writes to a clone | 1.5x | 0.4, 0.6, 1.0, 1.1, **1.6 and 4.7x** |
+| median read beneath 100 snapshots of 10 writes each | 1.25x | 0.5, 0.8, 1.2, 1.2, **1.3 and 1.4x** |
+| the same, where every snapshot wrote within one MiB | 1.25x | 0.7, 1.0, 1.1, **1.5, 1.9 and 2.8x** |
+| median read through clones three deep | 2x | 0.5 to 1.2x, with the gateway's cache |
+| 1,000 clones | 5 s, no space | 12 and 16 ms, and no bytes |
+| a diff of two close snapshots of 1 TiB | by what changed | 50 and 63 ms |
+| a bystander's p99 beside a flattening | 2x | 1.0 and **2.8x**; 256 MiB took 4 or 5 s |
+| a bystander's p99 beside 500 clones that boot, with no slow disk | 2x | **2.1 and 2.6x**, with 500 more threads on the same cores |
+
+A read pays for each layer that has its segment: a walk of the index, and then one read of checksums for each if there are more than two. That is up to 50 us
+beneath 100 layers, which shows against a read from memory of 30. A bitmap of blocks in the index would remove it. Volumes without snapshots were not timed
+against an older build: they gain a few branches for each request, and a byte on the wire. Nor was a snapshot timed at 1,500 nodes.
