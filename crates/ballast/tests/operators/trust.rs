@@ -32,7 +32,7 @@ fn every_operation() -> Vec<(String, String)> {
     let request = |(path, (method, operation)): (&String, (&String, &Value))| {
         let body = match operation["operationId"].as_str().unwrap() {
             "create_volumes" => r#"[{"name": "new", "size": 4096, "shared": false}]"#,
-            "change_volume" => r#""delete""#,
+            "change_volume" | "change_snapshot" => r#""delete""#,
             "change_node" => r#""drain""#,
             "set" => r#"{"isolation": false}"#,
             "add_token" => {

@@ -6,10 +6,10 @@
 use ballast_map::{ChunkKey, Map, NodeId, Peer};
 use ballast_store::Store;
 use ballast_wire::client::{Action, Outcome, Write};
-use ballast_wire::control::{FromGateway, ToGateway};
+use ballast_wire::control::{FromGateway, Rejection, ToGateway, ToNode};
 use ballast_wire::{CopyState, Message, Position};
 
-use crate::world::{Cluster, terse};
+use crate::world::{Cluster, name_of, terse};
 
 /// Called as each message is sent.
 pub(crate) fn message(
@@ -39,6 +39,13 @@ pub(crate) fn message(
             let highest = ledger.acknowledged.entry(key).or_default();
             *highest = position.max(*highest);
             check_members(cluster, key, position);
+        }
+        // A node that is admitted and removed in one epoch is on no map.
+        Message::ToNode(ToNode::Rejected { reason: Rejection::Removed, .. }) => {
+            let Peer::Node(node) = to else { return None };
+            if ledger.removing.contains(&name_of(node)) && !ledger.map.nodes.contains_key(&node) {
+                ledger.removed.insert(node);
+            }
         }
         Message::FromGateway(FromGateway::Attach { incarnation, token, name }) => {
             ledger.attaching.insert((from, *incarnation, *token), name.clone());

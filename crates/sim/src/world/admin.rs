@@ -124,6 +124,9 @@ impl Cluster {
             Order::Volume { name, order: VolumeOrder::Share(true) } => {
                 self.history.ever_shared.insert(name.clone());
             }
+            Order::Node { name, order: NodeOrder::Remove } => {
+                self.ledger.removing.insert(name.clone());
+            }
             Order::Volume { name, order: VolumeOrder::Delete } => {
                 self.ledger.deleting.insert(name.clone());
             }
