@@ -1,0 +1,64 @@
+# A reflex and a judgement in place of the detector
+
+**The problem.** A write stopped waiting for a member only after a verdict. A verdict cost 20 s on two copies, so it had to be sure, and being sure took 100 ms,
+a ration of places, and one more excuse after each failed run. Whatever was shorter than that, or beyond the ration, reached tenants whole. With one random stall a second
+among nine nodes, the worst volume's p99 was 107 times its baseline on real processes. Yet the drop itself took 3 ms.
+
+So the two decisions were separated. Leaving a node out is now cheap ([return.md](return.md)) and may be wrong. Sidelining looks only at how much a node has been left out.
+[docs/gray-failure.md](../docs/gray-failure.md) has the rules.
+
+## The two side by side
+
+The old detector is last whole in SIDE_OLD, which already has the incidents below and lagging in the monitors' state. Both were scored by
+`examples/gray.rs --seeds 1 --seconds 30 --hardware Fast`: nine nodes, 4,000 requests a second. Each cell is the worst volume's p99 against the healthy cluster, and the longest wait.
+
+SIDE_TABLE
+
+On real processes and a quiet machine, one run of 30 s each, at e7ab1e3 (before the scheduler):
+
+| incident | f130ff7 | the reflex |
+| --- | --- | --- |
+| one disk 50 ms slow: longest wait beyond the healthy cluster's | 85 ms | 4.8 ms |
+| one node paused: the same | 328 ms | 5.6 ms |
+| a stall each second: worst volume's p99 | 107x | **1.69x**, where the target is 1.5x |
+| no fault: lags | | 0 |
+
+Of the eleven waits over 12 ms in that run of stalls, the six that we looked at all fell where two stalls overlapped in one group. A group cannot leave out both.
+
+The code that decides who is slow went from 3,438 lines and 95 constants to about 2,000 and 45. The aim was a third. The rules for death and cuts, another 1,076 lines
+and 42 constants, were left as they were. Now that a silent node lags within milliseconds, most of their haste, and so most of their excuses, could go too.
+
+## Choices
+
+**What finds a mild, steady slowdown?** The model compared the backups on each entry. That sidelines every older model of disk, and needs a report for each pair of nodes.
+A node's own median append is exact, but depends on its load and misses links. We use the probe for this too: it passes the queue, covers disk, link and processor, and
+gives each node a past to be compared with. It costs four small writes a second on each disk. The other two were not built.
+
+**What finds delays that probes miss?** Counting lags alone would take about 50 s for a link that loses 1% (computed). The model's drafts that summed added wait gave false verdicts among noisy disks.
+Here the sum leads only to half a second of lagging, so a wrong guess is cheap, and the judgement has one input.
+
+**No rule for hosts.** With controls from other failure domains and no ration of places, the tests of starved and delayed hosts pass without one.
+
+## Wrong guesses
+
+- **"A queue and the median node's load make a node busy."** After any stall a node has a queue, and half of all nodes have the median's load. A paused node was then waited
+  for 30 ms in place of 5, and lossy links were excused for good. The load must also have *risen*, or be twice the median's.
+- **"Needless lags should raise the floor."** They should, but three hot nodes raised it to 11 ms for all nine. No node now counts for much more than the median.
+- **"A gateway can learn what is usual from its pings."** It pings only when a write is late, so it learnt that a slow path was usual, and made no detour. It goes by its writes.
+- **"The median account is the fleet's noise."** A node that is cut off accuses everyone, which raised every account and so the limit. The median now leaves out each account's loudest accuser.
+- **"A sidelined node that is still slow should stay lagging."** A group with two mildly slow members and a hung one then could not tell them apart, and stalled for 12 s. For a sidelined node, lagging means stuck.
+- **"Any stuck probe is worth a drop."** Routine probes met hiccups in idle clusters, and five seeds in 2,000 never came to rest. A probe that nobody is waiting on gets 240 ms.
+- **"Probes are cheap for the leader."** A leader with 3 ms of work for each message lost its place: repeats of unanswered probes fed its queue, and every node's reports came in one burst.
+  Repeats back off, routine probes are spread out and thin as they get slower, and the disk's timings ride in the heartbeat.
+- **"A node that was found down was absent."** A lossy node was falsely found down for 25 ms again and again, and each time its lag was forgiven. An absence must last half a second, and is forgiven once in a lag.
+- **"Dropping a member cannot cause a wrong answer."** It could. If the laggard held the only good copy of a block, a read gave EIO. And a lag that ended in a catch-up cancelled that copy's
+  scrub, which was then reported as finished. Fault tests on a crowded machine found both, because healthy nodes lagged there all the time. The simulator had not: it allows EIO once several disks have rot.
+
+## What is still wrong
+
+- **Oversubscribed machines lag too much.** At the closed-loop peak of nine nodes on eight cores, the map changed 147 times in 3 s. Making a stall stand out from the usual wait for an
+  acknowledgement brought that to 81, and f130ff7 makes none. Taking the fleet's runs of slow probes as its norm was also tried in simulated overload, without a clear gain, and not kept.
+- **On separate machines there are still verdicts that nobody injected:** 9 to 35 in each of three runs of 96 nodes near their hosts' limits. Many fell on hosts whose disks really took 50 to 100 ms. Others came from the ledger alone, on
+  nodes whose disks were prompt. Its 100 ms does not grow with the hardware's latency, and probably should. That was not tried.
+- **A group with two slow members waits longer than before,** since it recruits only once both are sidelined, which takes 2 s and not 0.1.
+- **On a starved machine single long waits make needless detours.** They move only primaries, but each is an event.
