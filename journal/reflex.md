@@ -51,6 +51,8 @@ Here the sum leads only to half a second of lagging, so a wrong guess is cheap, 
 - **"Probes are cheap for the leader."** A leader with 3 ms of work for each message lost its place: repeats of unanswered probes fed its queue, and every node's reports came in one burst.
   Repeats back off, routine probes are spread out and thin as they get slower, and the disk's timings ride in the heartbeat.
 - **"A node that was found down was absent."** A lossy node was falsely found down for 25 ms again and again, and each time its lag was forgiven. An absence must last half a second, and is forgiven once in a lag.
+- **"Only a node with more than its share of the load is late for its queue."** Six equal disks under one flood of large writes all had queues, and the ledger sidelined three of them in turn.
+  A node that has a queue and passes its probes is no longer charged.
 - **"Dropping a member cannot cause a wrong answer."** It could. If the laggard held the only good copy of a block, a read gave EIO. And a lag that ended in a catch-up cancelled that copy's
   scrub, which was then reported as finished. Fault tests on a crowded machine found both, because healthy nodes lagged there all the time. The simulator had not: it allows EIO once several disks have rot.
 
@@ -59,6 +61,6 @@ Here the sum leads only to half a second of lagging, so a wrong guess is cheap, 
 - **Oversubscribed machines lag too much.** At the closed-loop peak of nine nodes on eight cores, the map changed 147 times in 3 s. Making a stall stand out from the usual wait for an
   acknowledgement brought that to 81, and f130ff7 makes none. Taking the fleet's runs of slow probes as its norm was also tried in simulated overload, without a clear gain, and not kept.
 - **On separate machines there are still verdicts that nobody injected:** 9 to 35 in each of three runs of 96 nodes near their hosts' limits. Many fell on hosts whose disks really took 50 to 100 ms. Others came from the ledger alone, on
-  nodes whose disks were prompt. Its 100 ms does not grow with the hardware's latency, and probably should. That was not tried.
+  nodes whose disks were prompt. Its limit has since been made to grow with the hardware's latency, but that was not tried there again.
 - **A group with two slow members waits longer than before,** since it recruits only once both are sidelined, which takes 2 s and not 0.1.
 - **On a starved machine single long waits make needless detours.** They move only primaries, but each is an event.

@@ -14,17 +14,19 @@ use super::fade;
 use crate::state::State;
 
 const MEMORY: Duration = Duration::from_secs(3);
-/// An account runs over at this, plus four times the median node's.
+/// An account runs over at this or at the time of so many entries, plus four times the median node's.
 const LIMIT: Duration = Duration::from_millis(100);
+const ACKS: u32 = 100;
 /// Less than this is forgotten.
 const TRIFLE: Duration = Duration::from_micros(100);
 /// How often one accuser may start a probe, and how many it may start at once.
 const PROBE_GAP: Duration = Duration::from_millis(16);
 const PROBE_BURST: u32 = 16;
 
-/// The most that an account may hold, where the median node's holds `usual`.
-pub fn limit(usual: Duration) -> Duration {
-    LIMIT + usual * 4
+/// The most that an account may hold, where the median node's holds `usual`, and an entry usually
+/// takes `ack`. Slower hardware has longer hiccups, and its tenants feel them less.
+pub fn limit(usual: Duration, ack: Duration) -> Duration {
+    LIMIT.max(ack * ACKS) + usual * 4
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -85,7 +85,7 @@ impl Health {
             let Some(record) = self.records.get_mut(&delay.node).filter(|_| is_judged) else {
                 continue;
             };
-            if record.reflex.may_be_charged(now - delay.age, &self.norms) {
+            if record.reflex.may_be_charged(now - delay.age) {
                 let charged = record.account.charge(now, accuser, delay.overdue);
                 self.accusers.charge(accuser, charged);
                 self.blame(now, state, delay.node);
@@ -206,7 +206,7 @@ impl Health {
     /// Acts on a node's account, if that has run over.
     fn blame(&mut self, now: Time, state: &State, node: NodeId) {
         let record = self.records.get_mut(&node).expect("it has just been charged");
-        let limit = ledger::limit(self.usual_delay);
+        let limit = ledger::limit(self.usual_delay, self.norms.ack);
         match record.account.settle(state, node, limit, &self.accusers) {
             Some(Culprit::Node) => {
                 record.reflex.suspend(now);

@@ -49,7 +49,7 @@ pub struct Norms {
     /// How much longer than its past the latest probe took.
     excess: Duration,
     /// How long real entries take to be acknowledged.
-    ack: Duration,
+    pub ack: Duration,
     load: u32,
     routine: Duration,
 }
@@ -142,9 +142,10 @@ impl Reflex {
         self.stuck.is_some() || !self.lateness.is_zero()
     }
 
-    /// Whether a wait that began `then` belongs in the ledger, or has been explained otherwise.
-    pub fn may_be_charged(&self, then: Time, norms: &Norms) -> bool {
-        self.stuck.is_none() && then >= self.freed && !self.is_busy(norms)
+    /// Whether a wait that began `then` belongs in the ledger. A stall explains it otherwise, and so
+    /// does a queue, which real work must join and a probe passes.
+    pub fn may_be_charged(&self, then: Time) -> bool {
+        self.stuck.is_none() && then >= self.freed && !self.is_saturated
     }
 
     /// What the latest probe took, and what one used to.
