@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import multiprocessing
+import os
 import random
 import signal
 import subprocess
@@ -10,6 +11,7 @@ import threading
 import time
 
 from faults import Operator, after, crash, crash_in_start, isolate, lose_power, pause
+from links import Nbd
 from mishaps import overwrite, written_blocks
 from rewinds import go_on_from
 from shadow import BLOCK
@@ -57,10 +59,17 @@ class Echo(Tenant):
         return kind, offset + is_at_an_edge * SEGMENT * 3 // 4, length
 
 
-def admit_echo(stage, name, chunks, gateways, **habits):
+class Onlooker(Echo):
+    """Changes a shared volume through its second gateway, and reads through the first while that has room."""
+
+    def links_for(self, kind):
+        return self.links[:1] if kind == "read" and self.links[0].has_room() else self.links[1:]
+
+
+def admit_echo(stage, name, chunks, gateways, kind=Echo, **habits):
     stage.run("volume", "create", name, "--size", chunks * CHUNK, *["--shared"] * ("shared" in habits))
     places = [f"{stage.processes[f'gateway-{number}']['nbd']}/{name}" for number in gateways]
-    stage.tenants.append(Echo(name, chunks, places, rate=700, **habits))
+    stage.tenants.append(kind(name, chunks, places, rate=700, **habits))
     return stage.tenants[-1]
 
 
@@ -250,6 +259,23 @@ def flutter_and_one_away(stage):
         settle(stage)
 
 
+def islands(stage):
+    """A gateway and a node hear only each other, so neither learns that the node has been dropped."""
+    raise_cluster(stage, nodes=3)
+    for number in range(3):
+        admit_echo(stage, f"onlooker-{number}", 2, [0, 1], kind=Onlooker, shared=True)
+    for _ in range(30):
+        island = ["gateway-0", stage.random.choice(stage.names("node"))]
+        mainland = [name for name in stage.names() if name not in island]
+        stage.cut(mainland, island)
+        if stage.random.random() < 0.5:
+            stage.cut(island, mainland)
+        time.sleep(stage.random.choice([0.05, 0.3, 1]))
+        stage.mend_links()
+        time.sleep(stage.random.uniform(0.1, 1))
+    settle(stage)
+
+
 def flutter_on_a_bad_network(stage):
     """Packets are short, and those that carry data are lost, doubled and spoilt."""
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
@@ -332,5 +358,41 @@ def flutter_and_rot(stage):
     rot_in_turn(stage)
 
 
+def spoil(path, values):
+    """Changes a byte of each of those blocks, wherever it lies on the disk. Returns how many it found."""
+    wanted, found = {value[:32] for value in values}, 0
+    with open(path, "r+b") as disk:
+        for offset in written_blocks(path):
+            if (start := os.pread(disk.fileno(), 32, offset)) in wanted:
+                found += os.pwrite(disk.fileno(), bytes([start[0] ^ 1]), offset)
+    return found
+
+
+def only_good_copy_lags(stage):
+    """Blocks rot on two disks of three. A read must wait for the third, whatever it is doing."""
+    set_up(stage, nodes=3)
+    for number, keeper in enumerate(stage.names("node")):
+        stage.run("volume", "create", f"still-{number}", "--size", 8 * CHUNK)
+        link = Nbd(f"{stage.processes['gateway-0']['nbd']}/still-{number}")
+        segments = {chunk * CHUNK: stage.random.randbytes(SEGMENT) for chunk in range(8)}
+        for offset, data in segments.items():
+            link.handle.pwrite(data, offset)
+        time.sleep(2)
+        stage.tell_tenants("hold")
+        settle(stage)
+        blocks = {offset + at: data[at:at + BLOCK] for offset, data in segments.items() for at in range(0, SEGMENT, BLOCK)}
+        for name in set(stage.names("node")) - {keeper}:
+            require(spoil(stage.storage(name), blocks.values()) >= len(blocks), "the blocks were not found")
+        stage.tell_tenants("go")
+        with flutter(stage, rest=0.15, names=[keeper]):
+            for offset, value in blocks.items():
+                require(link.handle.pread(BLOCK, offset) == value, f"WRONG ANSWER: still-{number} at {offset}")
+                time.sleep(0.005)
+        link.close()
+        settle(stage)
+        stage.run("scrub", "--wait")
+
+
 PLAYS = [flutter_alone, flutter_and_crashes, flutter_and_one_away, flutter_on_a_bad_network, flutter_at_peak]
 PLAYS += [flutter_and_blackouts, flutter_and_amnesia, each_copy_after_flutter, never_one_copy, flutter_and_rot]
+PLAYS += [islands, only_good_copy_lags]

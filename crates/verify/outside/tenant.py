@@ -113,8 +113,11 @@ class Tenant(multiprocessing.Process):
             return "trim", chunk * CHUNK, CHUNK
         return kind, offset, unit * roll.randint(1, most // unit)
 
+    def links_for(self, _kind):
+        return self.links
+
     def send(self, kind, offset, length):
-        while not (links := [link for link in self.links if link.has_room()]):
+        while not (links := [link for link in self.links_for(kind) if link.has_room()]):
             self.pump(0.05)
         shadow, data, key, sent = self.shadow, None, object(), time.monotonic()
         if kind == "read":
