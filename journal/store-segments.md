@@ -38,7 +38,8 @@ changes and four times as much of a sweep, and frames that the sweep has lapped 
 | that looking a changed chunk up again was cheap | 19 µs a write at 10 TB, mostly waiting for memory, and p99 was 12 ms | generations keep the packed record, a leaf is fetched at once, and the cache is direct-mapped. With huge pages, which a busy node also has, 11 µs and 0.2 ms on sparse chunks |
 | that changes could be loaded in the order they came | 22 s to start with 30 million chunks | they are applied a group at a time: 9 s |
 
-The last two rows compare runs under different loads, so part of each gain is the machine's.
+The last two rows compare runs under different loads, so part of each gain is the machine's. Two earlier runs on sparse chunks
+took 9.2 and 9.6 s to start, and peaked at 928 and 1,036 MiB. In the second the benchmark gave each payload 8 KiB, where a node takes a page from its pool.
 
 ## Discards
 
