@@ -46,15 +46,15 @@ cold processes, whatever wakes them. They do save a third of the packets, since 
 ## At nine nodes
 
 Where every pair is busy, TCP batches well, so the aim was only to lose nothing. These are of 3eef4ac against e8843c2 or builds close to them, alternately on eight cores of
-a machine that was very busy with other work. Two runs of one build differed by up to 40% there. Still, datagrams were behind in most pairs, so **small requests probably cost about 5% more at
-the peak.** Two profiles were alike but for one more point in `memmove`: a payload is copied into its datagram before it is sealed. On an MTU of 1,500 each packet is also sealed on its own.
+a machine that was very busy with other work. Two runs of one build differed by up to 40% there. The median pair has datagrams **4% behind for small requests, and 3% behind for large ones on an MTU of 1,500.** That is
+within the noise, but it is not the gain that we wanted. Two profiles were alike but for one more point in `memmove`: a payload is copied into its datagram before it is sealed. On an MTU of 1,500 each packet is also sealed on its own.
 
 | work for each core, datagrams against TCP, in each pair of runs | loopback's MTU | 1,500 |
 | --- | --- | --- |
-| writes of 4 KiB | 0.76, 1.00, 1.02 | 0.96, 0.81 |
-| 70% reads | 0.88, 0.94 | 0.93 |
-| writes of 1 MiB | 1.11 | 0.99, 0.99 |
-| reads of 1 MiB | 1.14 | 0.87, 0.98 |
+| writes of 4 KiB | 0.76, 1.00, 1.02, 1.08, 0.94 | 0.96, 0.81, 1.11, 1.06 |
+| 70% reads | 0.88, 0.94, 0.93, 1.07 | 0.93 |
+| writes of 1 MiB | 1.11 | 0.99, 0.99, 0.90, 0.95 |
+| reads of 1 MiB | 1.14 | 0.87, 0.98, 0.88, 1.00 |
 
 | 4,000 a second; two runs each | TCP | datagrams |
 | --- | --- | --- |

@@ -160,9 +160,26 @@ fn a_link_that_is_lost_as_it_arrives_is_dialled_again() {
 }
 
 #[test]
+fn revocation_ends_datagrams_and_renewal_brings_them_back() {
+    let authority = authority();
+    let (mut a, mut b) = (Host::node(&authority, 1), Host::node(&authority, 2));
+    deliver(&mut a, &mut b);
+    b.keyring.revoke(&[a.keyring.identity().serial].into());
+    // With no connection to close, the holder finds out when it next sends.
+    for _ in 0..2 {
+        a.notes.disconnected.clear();
+        a.send(&b, PING);
+        assert_refused(&mut a, &mut b);
+    }
+    assert_eq!(b.notes.disconnected, [a.me]);
+    a.keyring.renew(credential(&authority, Role::Node, 1)).unwrap();
+    deliver(&mut a, &mut b);
+}
+
+#[test]
 fn revocation_closes_a_link_and_renewal_opens_another() {
     let authority = Authority::from_pem(&authority().to_pem()).unwrap();
-    let (mut a, mut b) = (Host::node(&authority, 1), Host::node(&authority, 2));
+    let (mut a, mut b) = (Host::node(&authority, 1), holder(&authority, Role::Monitor, 0));
     deliver(&mut a, &mut b);
     b.keyring.revoke(&[a.keyring.identity().serial].into());
     assert_refused(&mut a, &mut b);
