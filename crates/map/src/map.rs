@@ -181,16 +181,11 @@ impl Map {
         })
     }
 
-    /// The learners that are about to fill a group's empty place, or will once they keep up. One of
-    /// them may hold the only good copy of a block, so none is given up as lost meanwhile.
+    /// The live learners of a group that has an empty place. One of them may hold the only good copy
+    /// of a block, so none is given up as lost meanwhile.
     pub fn returning<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = NodeId> + 'a {
-        let is_returning = |learner: &&Learner| match self.state_of(learner.node) {
-            _ if group.acting.is_full() => false,
-            NodeState::Up => true,
-            NodeState::Sidelined => learner.wanted,
-            NodeState::Down | NodeState::Lost => false,
-        };
-        group.learners.iter().filter(move |it| is_returning(it)).map(|learner| learner.node)
+        let learners = group.learners.iter().map(|learner| learner.node);
+        learners.filter(|node| !group.acting.is_full() && self.is_alive(*node))
     }
 
     /// Three acting members, all at home and alive.
