@@ -41,6 +41,7 @@ by itself only with a third round, in which all confirm that they kept it. That 
 - The first rule for "every member has that map" counted a group whose interval was later than the map, since a member has the map of its interval. It has not, until it
   has entered it. A seed showed a primary, dropped unawares, taking an ended gateway's writes, and backups as ignorant keeping them. It took more than 1,500 seeds to find. The
   story `nor_does_a_new_interval_shut_it_out_before_the_members_have_entered_that` and the patch `interval-is-entered` keep it found.
+- A merge step that was under way when its volume was deleted met a chunk that the purge had left unsynced, and its primary declared its own sound copy stale. A seed found it. The step now stops.
 - The patch `end-has-spread` was at first not caught: the story sent its late write at the very instant of the answer, which the model allows.
 - The first flattening read and wrote 1 MiB at a time with a tenant's usual weight. A bystander's p99 went from 2.7 to 9.9 ms, on a busy machine.
 

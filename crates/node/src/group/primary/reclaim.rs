@@ -244,6 +244,10 @@ impl Primary {
         key: ChunkKey,
         op: Op,
     ) -> Result<(), Obstacle> {
+        // Its chunks are being purged from under the tail, so their versions say nothing of this copy.
+        if cx.map().deleted.contains(key.volume) {
+            return Err(Obstacle::Unreadable);
+        }
         if crate::layers::is_unsynced(&cx.store, key) {
             replica.distrust(cx);
             return Err(Obstacle::Wait);
