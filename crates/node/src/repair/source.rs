@@ -29,6 +29,7 @@ pub(crate) struct Errand {
     key: ChunkKey,
     span: Span,
     want: Want,
+    urgency: Urgency,
 }
 
 pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, ask: Ask) {
@@ -55,7 +56,7 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
     if cx.map().group_of(key) == replica.id && cx.repairs.errands.queued.len() < MOST_QUEUED {
         let (group, interval, token) = (replica.id, replica.interval, ask.token);
         let place = (ask.urgency, cx.token());
-        let errand = Errand { group, interval, from, token, key, span, want };
+        let errand = Errand { group, interval, from, token, key, span, want, urgency: ask.urgency };
         cx.repairs.errands.queued.insert(place, errand);
         cx.repairs.wake();
     }
@@ -126,7 +127,10 @@ impl Errand {
         let version = cx.store.version(self.key);
         if version == Position::UNSYNCED {
             blocks = Blocks::filled(self.span, Checksum::DAMAGED);
-        } else if !cx.repairs.lost.contains(&(self.key, self.span.first)) {
+        } else if self.urgency != Urgency::Now
+            && !cx.repairs.lost.contains(&(self.key, self.span.first))
+        {
+            // Not if the asker is mending: it lacks the block too, and we would ask each other for ever.
             replica.mend(cx, self.key, &blocks);
         }
         answer(cx, replica, self.from, self.token, Finding::Blocks { version, blocks });

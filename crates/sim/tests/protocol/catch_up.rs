@@ -253,7 +253,9 @@ fn a_block_whose_one_good_copy_lags_is_waited_for() {
     s.until_active(&[a, b]);
     let read = s.attempt(s.guest, Intent::Read, block(0, 0));
     s.order(Order::Scrub);
+    s.traffic = Default::default();
     s.run_for(seconds(1));
+    assert!(s.traffic.by_kind["AskData"].messages < 100, "the members ask each other without end");
     assert!(!s.is_answered(read) && s.status().expect("a quorum").lost_blocks.is_empty());
     s.take_back(c);
     s.await_answer(read);
