@@ -9,6 +9,7 @@ use std::time::Duration;
 const QUICKER: f64 = 0.2;
 /// How far one operation moves it.
 const STEP: f64 = 0.03;
+const JUMP: f64 = 1.25;
 /// A quick operation proves that the baseline is at most this many times its latency.
 const MAX_OVER_QUICKEST: f64 = 4.0;
 /// In seconds. Clocks and wake-ups are too coarse for anything shorter to mean much.
@@ -35,6 +36,13 @@ impl Baseline {
 
     pub fn known(&self) -> Option<Duration> {
         self.latency.map(Duration::from_secs_f64)
+    }
+
+    /// Moves a long way towards a latency that is known not to be of our own making.
+    pub fn jump_towards(&mut self, latency: Duration) {
+        let sample = latency.as_secs_f64();
+        self.latency = self.latency.map(|old| sample.min(old * JUMP).max(old));
+        self.ceiling = self.ceiling.max(self.latency.unwrap_or_default());
     }
 
     pub fn observe(&mut self, latency: Duration, may_be_queueing: bool) {

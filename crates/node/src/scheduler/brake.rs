@@ -31,6 +31,8 @@ const START: f64 = 8.0 * FLOOR;
 const OVER_AFTER: Duration = Duration::from_secs(5);
 /// The rate that is really used is averaged over about this long.
 const RECENT: Duration = Duration::from_millis(100);
+/// However slow the device has been, repair never pauses for longer.
+const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// A late timer may be made up for by this much.
 const CATCH_UP: Duration = Duration::from_micros(500);
 
@@ -132,7 +134,8 @@ impl Brake {
         if now - self.last_request > STALE_AFTER {
             self.tail.recent.clear();
         }
-        self.next_piece = self.next_piece.max(now - CATCH_UP) + time.div_f64(self.rate);
+        self.next_piece =
+            self.next_piece.max(now - CATCH_UP) + time.div_f64(self.rate).min(MAX_PAUSE);
         self.used = self.used(now) + time.div_duration_f64(RECENT);
         self.last_piece = Some(now);
     }

@@ -192,6 +192,10 @@ impl Device {
             let deferred = &self.deferred.window;
             let may_be_queueing =
                 (is_flooded || deferred.is_binding(now)) && !deferred.is_exhausted(now);
+            // With hardly any of ours in it, a device that is this late has itself turned slow.
+            if deferred.is_exhausted(now) && !is_flooded && latency > 2 * target {
+                self.baselines[kind].jump_towards(latency / 2);
+            }
             self.baselines[kind].observe(latency, may_be_queueing);
         }
     }

@@ -198,7 +198,7 @@ impl Shares {
     /// Whether repair has had less than a volume of this weight is entitled to.
     pub fn background_is_owed(&mut self, now: Time, weight: f64) -> bool {
         self.review(now);
-        self.background / weight <= self.greatest.used
+        self.background < SMALL_COST.into() || self.background / weight <= self.greatest.used
     }
 
     pub fn next_review(&self) -> Time {
