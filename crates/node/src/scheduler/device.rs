@@ -193,7 +193,7 @@ impl Device {
             let may_be_queueing =
                 (is_flooded || deferred.is_binding(now)) && !deferred.is_exhausted(now);
             // With hardly any of ours in it, a device that is this late has itself turned slow.
-            if deferred.is_exhausted(now) && !is_flooded && latency > 2 * target {
+            if deferred.is_exhausted(now) && !is_flooded && latency > 4 * target {
                 self.baselines[kind].jump_towards(latency / 2);
             }
             self.baselines[kind].observe(latency, may_be_queueing);

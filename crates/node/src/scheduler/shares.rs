@@ -2,6 +2,9 @@
 //!
 //! A volume is *heavy* if, for its weight, it has lately used this node at least half as much as any
 //! other, or has half as much outstanding in the whole cluster. Max-min fairness lets the rest go first.
+//!
+//! An *ordinary* volume is never heavy. That is one that asks little more of the whole cluster than the
+//! busiest did in calm times. However long its backlog after a stall, it cannot be held below its load.
 
 use std::time::Duration;
 
@@ -28,10 +31,12 @@ const DEEP_BACKLOG: f64 = 48.0;
 /// A volume that has been away for this long comes back as a stream that has moved here.
 const PAUSE: Duration = Duration::from_millis(100);
 /// Heavy volumes are held back only while they get this many times what the busiest volume has in
-/// calm times. So no tenant whose load is as usual can be held below it, whatever delays the node.
-const MIN_OVER_CALM: f64 = 2.5;
+/// calm times, whatever delays the node.
+const MIN_OVER_CALM: f64 = 1.5;
 /// They are held back no further from here, so that they do not keep crossing that line.
-const EASY_OVER_CALM: f64 = 3.0;
+const EASY_OVER_CALM: f64 = 2.0;
+/// A volume is ordinary up to this many times what the busiest uses of the cluster in calm times.
+const ORDINARY_OVER_CALM: f64 = 1.5;
 /// Calm times are remembered with this time constant.
 const CALM_MEMORY: Duration = Duration::from_secs(4);
 /// A volume that uses less than this part of what the busiest does goes before all that use more.
@@ -47,8 +52,10 @@ pub(super) struct Shares {
     /// What all volumes have lately used.
     total: f64,
     heavy: Heavy,
-    /// What the busiest volume has used while nobody was held, and how long that was watched for.
+    /// What the busiest volume has used while nobody was held, here and in the whole cluster, and
+    /// how long that was watched for.
     calm: f64,
+    calm_everywhere: f64,
     calm_time: Duration,
     has_held: bool,
     last_request: Option<Time>,
@@ -69,6 +76,7 @@ struct Account {
     weight: f64,
     /// Whether it is counted among the heavy volumes, as it then is until the next review.
     is_heavy: bool,
+    is_ordinary: bool,
     /// What has gone ahead of the heavy volumes since `burst_began`.
     burst: u32,
     burst_began: Time,
@@ -95,6 +103,9 @@ struct Heavy {
 
 impl Greatest {
     fn with(self, account: &Account) -> Self {
+        if account.is_ordinary {
+            return self;
+        }
         Self {
             used: self.used.max(account.used / account.weight),
             backlog: self.backlog.max(account.backlog / account.weight),
@@ -102,6 +113,9 @@ impl Greatest {
     }
 
     fn is_matched_by(self, account: &Account) -> bool {
+        if account.is_ordinary {
+            return false;
+        }
         let is_deep = account.backlog >= DEEP_BACKLOG;
         2.0 * account.used / account.weight >= self.used
             || is_deep && 2.0 * account.backlog / account.weight >= self.backlog
@@ -133,6 +147,7 @@ impl Shares {
         (account.backlog, account.last_request) = (demand.backlog.into(), now);
         account.used_everywhere = demand.used.into();
         account.weight = demand.weight.get().into();
+        account.is_ordinary = account.used_everywhere <= ORDINARY_OVER_CALM * self.calm_everywhere;
         self.greatest = self.greatest.with(account);
         if !account.is_heavy && self.greatest.is_matched_by(account) {
             (account.is_heavy, self.heavy) = (true, self.heavy.with(account));
@@ -266,21 +281,29 @@ impl Shares {
         }
         let has_held = std::mem::take(&mut self.has_held);
         if !has_held && is_present(now, self.last_entitled) {
-            self.learn_calm(now, elapsed.min(MEMORY));
+            self.learn_calm(elapsed.min(MEMORY));
         }
     }
 
-    fn learn_calm(&mut self, now: Time, elapsed: Duration) {
-        // A flood is held at other nodes more often than here, and must not become the norm meanwhile.
-        let is_flood = |it: &&Account| it.is_heavy && it.backlog >= DEEP_BACKLOG;
+    fn learn_calm(&mut self, elapsed: Duration) {
+        // A flood may be held at other nodes and not here, and must not become the norm meanwhile.
         let is_known = self.calm_time >= PRESENCE;
-        if is_known && self.is_contested(now) && self.accounts.values().any(|it| is_flood(&it)) {
-            return;
+        let flood_backlog = if is_known { DEEP_BACKLOG } else { VAST_BACKLOG };
+        let (mut here, mut everywhere) = (0.0_f64, 0.0_f64);
+        for account in self.accounts.values() {
+            if account.backlog < flood_backlog {
+                here = here.max(account.used);
+                everywhere = everywhere.max(account.used_everywhere);
+            } else if account.is_ordinary {
+                // It may be a flood that is just beginning, so it keeps the norm up and no more.
+                here = here.max(account.used.min(self.calm));
+                everywhere = everywhere.max(account.used_everywhere.min(self.calm_everywhere));
+            }
         }
-        let ordinary = self.accounts.values().filter(|it| it.backlog < VAST_BACKLOG);
-        let busiest = ordinary.map(|account| account.used).fold(0.0, f64::max);
         self.calm_time = (self.calm_time + elapsed).min(CALM_MEMORY);
-        self.calm += (busiest - self.calm) * elapsed.div_duration_f64(self.calm_time);
+        let gain = elapsed.div_duration_f64(self.calm_time);
+        self.calm += (here - self.calm) * gain;
+        self.calm_everywhere += (everywhere - self.calm_everywhere) * gain;
     }
 }
 

@@ -1,0 +1,73 @@
+# One scheduler
+
+**The problem.** Four control laws shared a disk, and each missed. On real processes a flood of small writes took quiet tenants' p99 to
+47 times its baseline, and a flood of large ones kept under a third of its speed. [docs/scheduler.md](../docs/scheduler.md) describes what replaced them.
+
+Unless it says otherwise, a figure here is **simulated, and from one run** of one or two seconds (`examples/floods.rs` and `examples/repair.rs`):
+nine disks of 200 MiB/s and 20,000 operations a second, and 16 quiet volumes at 4,000 requests a second.
+
+## Before and after
+
+The quiet tenants' p99, and what the floods got. "Before" is `c906d8e`, which has the old laws. The store and the detector also changed in between.
+
+@TABLE@
+
+## Where to hold a flood
+
+- **At the backups,** which could reorder across groups. That needs no controller, but an entry that is held is an entry unanswered, and
+  the backup would be named as lagging. Not built.
+- **At the gateway alone,** by delay. Each volume then needs its own idea of the unloaded latency, and the queue grows with the number of floods. That was the old law.
+- **At the primary.** However many volumes flood, each disk is fed by about three windows, so its queue does not grow with them. This is what we built.
+
+## Credits, or a window on marks
+
+Both are in `64dd1d3` (set `BALLAST_PRESSURE=marks`). With credits, each answer says what the volume may have outstanding. With marks, it says
+whether the request waited longer than the target, and the gateway runs DCTCP's law. The quiet p99, the floods' rate, and the least share against the greatest:
+
+| flood | credits | marks |
+| --- | --- | --- |
+| 1 of 4 KiB writes | 1.51x; 31,800 | 1.83x; 32,300 |
+| 8 of them | 1.62x; 29,100; 0.96 | 1.71x; 29,000; 0.79 |
+| 8 of 4 KiB reads | 1.34x; 145,000; 1.00 | 1.38x; 151,000; 1.00 |
+| 8 of 64 KiB writes | 2.10x; 219 MiB/s; 0.68 | 2.17x; 217 MiB/s; 0.98 |
+| 1 of 1 MiB reads, with nobody else | 722 MiB/s | 552 MiB/s |
+| 8 of them, with nobody else | 1,344 MiB/s | 1,184 MiB/s |
+
+They are close, since the intake does the work either way, and the shares are noisy. Credits were as good or better for the quiet tenants in most rows, faster
+for large reads alone, and need no second control law. They stay. We meant to compare them on real processes too, and did not.
+
+## What failed
+
+- **Judging a volume by its use of one node.** Placement is uneven, so one of eight equal floods was "light" at each node: 3.0x, with shares of 0.38. Requests now carry their volume's backlog.
+- **Fairness at each disk.** A flood's requests pile up at its slowest node, so its total depends on how many of its chunks are there: shares of 0.39. Ranking by use of the whole cluster, as dmClock does, gave 0.97.
+- **A baseline that rose whenever this window was not binding.** Other primaries' queues then became the norm: it went from 0.43 to 0.9 ms within a second.
+- **Three floods took a lane's whole memory,** and left the other five one request each. We looked for the cause in the node for some time. A client may now hold no more than is still free.
+- **Arrears counted on the checkpoints' clock,** which a trim advances by half its length. One flood of trims fell from 15,900 a second to 2,000. They are now counted in the journal.
+- **Late work left the device's window after a fixed time.** On a disk that had turned 40 times slower, that buried it, and a healthy node was sidelined. The wait now backs off.
+- **That in turn starved a disk that is slow but parallel,** until its baseline had crept up: p99 was 12,443x with every disk 50 ms slow. The baseline now jumps when the window is at its least, which gives 265x. The old laws gave 151x.
+
+## The trap that we knew of, and fell into
+
+[noisy-neighbours.md](noisy-neighbours.md) warns that a tenant held below its load never stops looking like a flood. We thought that two things kept us out of that: light
+volumes go first, and heavy ones must dominate. The simulator agreed. On real processes on a busy machine (healthy p99 6 to 13 ms), the hottest quiet volume waited for **up to 10 s**.
+
+Latency there was far over its unloaded value whatever the flood did, so the windows closed until each flood got less than the hottest quiet volume needed. That volume was then heavy, and
+had an equal share of too little. After a stall the same happened with no flood at all, since every volume has a backlog then. Our first guess, that checkpoints were starved, was wrong: a trace showed no arrears.
+
+A controller that idles a resource on purpose needs a floor that does not depend on latency. Heavy volumes are now held only while the busiest gets 2.5 times what the busiest got in calm times.
+The queueing that they may cause also grows with the usual tail. @REAL@
+
+## Repair
+
+Rebuilds of about 240 MiB, with the rate and the fleet's p99. They are far shorter than the 30 s that a fair test needs, and the brake's slow start takes most of a second.
+
+@REPAIR@
+
+A short queue in the device is enough on the usual disks. The brake is for the rest, and it is a learnt rate after all, though a far simpler one.
+A node that joined had no brake at first, and gave 3.7x behind narrow links. Borrowing its sources' usual tail made that 1.4x.
+
+## Left undone
+
+- **Large writes** are written twice once they are cut small. Every member could write a whole piece to a spare extent, in slices, before the primary numbers it. That should give both the speed and the tail.
+- **A gateway's own link** is not shared: a volume may always have one piece at each node.
+- **One late burst ends the brake's slow start,** and it then takes several seconds to reach full speed.
