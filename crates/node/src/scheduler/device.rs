@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::LATE;
 use super::baseline::Baseline;
+use super::shares::Flooding;
 use super::window::{Slot, Window};
 
 /// The queue that keeps any device busy, beyond its own latency.
@@ -141,10 +142,10 @@ impl Device {
         id: IoId,
         result: IoResult,
         queue: Duration,
-        is_flooded: bool,
+        flooding: Flooding,
     ) -> Option<IoResult> {
         let flight = self.in_flight.remove(&id).expect("each operation completes once");
-        self.learn(now, &flight, queue, is_flooded);
+        self.learn(now, &flight, queue, flooding);
         let Flight { class, rest, mut gathered, .. } = flight;
         let Ok(bytes) = result else { return Some(result) };
         match &rest {
@@ -182,7 +183,7 @@ impl Device {
         self.baselines[DURABLE].get()
     }
 
-    fn learn(&mut self, now: Time, flight: &Flight, queue: Duration, is_flooded: bool) {
+    fn learn(&mut self, now: Time, flight: &Flight, queue: Duration, flooding: Flooding) {
         self.lane(flight.class).window.finish(now, flight.slot, now);
         let Some(kind) = flight.kind else { return };
         let (latency, target) = (now - flight.started, self.target(flight.class, kind, queue));
@@ -190,10 +191,10 @@ impl Device {
         (self.latest_latency, self.last_progress) = (latency, now);
         if flight.cost <= SMALL_COST {
             let deferred = &self.deferred.window;
-            let may_be_queueing =
-                (is_flooded || deferred.is_binding(now)) && !deferred.is_exhausted(now);
+            let may_be_queueing = (flooding != Flooding::None || deferred.is_binding(now))
+                && !deferred.is_exhausted(now);
             // With hardly any of ours in it, a device that is this late has itself turned slow.
-            if deferred.is_exhausted(now) && !is_flooded && latency > 4 * target {
+            if deferred.is_exhausted(now) && flooding != Flooding::Sure && latency > 4 * target {
                 self.baselines[kind].jump_towards(latency / 2);
             }
             self.baselines[kind].observe(latency, may_be_queueing);

@@ -13,7 +13,7 @@ use ballast_wire::share::{self, Arrears, Credit, SMALL_COST};
 
 use super::LATE;
 use super::baseline::Baseline;
-use super::shares::Shares;
+use super::shares::{Flooding, Shares};
 use super::throttle::Throttle;
 use super::window::{Slot, Window};
 
@@ -22,9 +22,9 @@ const AMPLE_WINDOW: u32 = 384;
 /// The least window while they are: less than one request, which then goes only now and then.
 const RESERVE: f64 = 2.0;
 /// The queueing that they may cause meanwhile, against the latency of the slower kind of request.
-const QUEUE_SHARE: f64 = 0.4;
+const QUEUE_SHARE: f64 = 0.3;
 /// On a noisy machine the tail is long anyway, and they may cause this part of it, up to so many latencies.
-const TAIL_SHARE: f64 = 0.3;
+const TAIL_SHARE: f64 = 0.22;
 const MAX_QUEUE: u32 = 8;
 /// What a volume that is not heavy may send ahead of them in one round trip.
 const BURST: u32 = 8 * SMALL_COST;
@@ -213,7 +213,8 @@ impl Intake {
             tail.mul_f64(TAIL_SHARE).clamp(slower.mul_f64(QUEUE_SHARE), slower * MAX_QUEUE);
         let (latency, target) = (turn.latency(now), lane.target());
         if was_served && turn.cost <= SMALL_COST {
-            let may_be_queueing = shares.can_yield() && !lane.window.is_exhausted(now);
+            let may_be_queueing =
+                shares.flooding(now) != Flooding::None && !lane.window.is_exhausted(now);
             lane.baseline.observe(latency, may_be_queueing);
         }
         let Some(slot) = turn.slot else { return };

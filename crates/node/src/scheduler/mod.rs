@@ -207,7 +207,7 @@ impl Scheduler {
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
-        self.device.finish(now, id, result, self.deferred_queue(now), self.shares.can_yield())
+        self.device.finish(now, id, result, self.deferred_queue(now), self.shares.flooding(now))
     }
 
     /// A volume's read of so many blocks has started.

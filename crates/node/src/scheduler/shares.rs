@@ -60,6 +60,7 @@ pub(super) struct Shares {
     has_held: bool,
     last_request: Option<Time>,
     last_shallow: Option<Time>,
+    last_deep: Option<Time>,
     /// When a volume last came that heavy ones should give way to.
     last_entitled: Option<Time>,
 }
@@ -82,6 +83,15 @@ struct Account {
     burst_began: Time,
     /// When it last came as one to give way to, unless it has since turned out to be a flood.
     last_entitled: Option<Time>,
+}
+
+/// Whether a flood is what makes requests slow, so that their latency must not become the norm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Flooding {
+    None,
+    /// Some volume has a deep backlog. It may be beginning a flood, or the disks may be slow.
+    Possible,
+    Sure,
 }
 
 /// The most that any volume has, for its weight.
@@ -154,6 +164,9 @@ impl Shares {
         }
         let is_heavy = account.is_heavy;
         self.last_request = Some(now);
+        if account.backlog >= DEEP_BACKLOG {
+            self.last_deep = Some(now);
+        }
         if u32::from(demand.backlog) <= SHALLOW {
             self.last_shallow = Some(now);
             if !is_heavy {
@@ -234,8 +247,18 @@ impl Shares {
     ///
     /// Not once they are down to the level of ordinary tenants. What delay remains then has some
     /// other cause.
-    pub fn can_yield(&self) -> bool {
+    fn can_yield(&self) -> bool {
         self.is_dominated(EASY_OVER_CALM) && 2.0 * self.heavy.busiest > self.total - self.heavy.used
+    }
+
+    pub fn flooding(&self, now: Time) -> Flooding {
+        if self.can_yield() {
+            Flooding::Sure
+        } else if is_present(now, self.last_deep) && !self.is_contested(now) {
+            Flooding::Possible
+        } else {
+            Flooding::None
+        }
     }
 
     /// Whether heavy volumes are in the way of others.
