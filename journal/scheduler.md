@@ -10,7 +10,13 @@ nine disks of 200 MiB/s and 20,000 operations a second, and 16 quiet volumes at 
 
 The quiet tenants' p99, and what the floods got. "Before" is `c906d8e`, which has the old laws. The store and the detector also changed in between.
 
-@TABLE@
+| flood | one volume: before | after | eight: before | after |
+| --- | --- | --- | --- | --- |
+| 4 KiB writes | 1.94x; 146 MiB/s | 1.50x; 129 | 20.6x; 183 | 1.98x; 104 |
+| 4 KiB reads | 1.36x; 336 | 1.04x; 297 | 9.45x; 587 | 1.89x; 556 |
+| 64 KiB writes | 1.56x; 126 | 2.01x; 182 | 36.8x; 180 | 3.65x; 218 |
+| 1 MiB writes | 1.23x; 62 | 1.74x; 169 | 12.7x; 150 | 4.32x; 192 |
+| 1 MiB reads | 1.01x; 46 | 1.00x; 273 | 1.04x; 366 | 1.04x; 658 |
 
 ## Where to hold a flood
 
@@ -44,7 +50,7 @@ for large reads alone, and need no second control law. They stay. We meant to co
 - **Three floods took a lane's whole memory,** and left the other five one request each. We looked for the cause in the node for some time. A client may now hold no more than is still free.
 - **Arrears counted on the checkpoints' clock,** which a trim advances by half its length. One flood of trims fell from 15,900 a second to 2,000. They are now counted in the journal.
 - **Late work left the device's window after a fixed time.** On a disk that had turned 40 times slower, that buried it, and a healthy node was sidelined. The wait now backs off.
-- **That in turn starved a disk that is slow but parallel,** until its baseline had crept up: p99 was 12,443x with every disk 50 ms slow. The baseline now jumps when the window is at its least, which gives 265x. The old laws gave 151x.
+- **That in turn starved a disk that is slow but parallel,** until its baseline had crept up: p99 was 12,443x with every disk 50 ms slow. The baseline now jumps when the window is at its least, which gave 265x to 445x. The old laws gave 151x.
 
 ## The trap that we knew of, and fell into
 
@@ -54,14 +60,31 @@ volumes go first, and heavy ones must dominate. The simulator agreed. On real pr
 Latency there was far over its unloaded value whatever the flood did, so the windows closed until each flood got less than the hottest quiet volume needed. That volume was then heavy, and
 had an equal share of too little. After a stall the same happened with no flood at all, since every volume has a backlog then. Our first guess, that checkpoints were starved, was wrong: a trace showed no arrears.
 
-A controller that idles a resource on purpose needs a floor that does not depend on latency. Heavy volumes are now held only while the busiest gets 2.5 times what the busiest got in calm times.
-The queueing that they may cause also grows with the usual tail. @REAL@
+A controller that idles a resource on purpose needs a floor that does not depend on latency. The first floor compared volumes' use of one node with calm times, and was not enough:
+the wait was still 3 s, and 9 s beside large writes. The second exempts any volume that asks of the whole cluster at most 1.5 times what the busiest did in calm times. One run of small writes on the same busy machine
+then gave 1.80x for the worst volume, with the floods keeping 34%. Large writes were not run again.
+
+The floors cost something. Before them, eight simulated floods gave 1.6x for small writes, 1.3x for small reads and 2.1x for 64 KiB. After them they gave 2.3x, 2.3x and 5.3x. Part of that was the
+unloaded latency creeping up while a flood began, which is mended. We did not find the rest, and suspect moments in which a node stops counting as contested. We lowered the queueing that floods may cause from 0.4 of a
+latency to 0.3, which brought small writes to 1.98x and took large reads below half. That treats the symptom.
 
 ## Repair
 
 Rebuilds of about 240 MiB, with the rate and the fleet's p99. They are far shorter than the 30 s that a fair test needs, and the brake's slow start takes most of a second.
 
-@REPAIR@
+| disks | at 20% of the peak: before | after | at 60%: before | after |
+| --- | --- | --- | --- | --- |
+| usual | 101 MiB/s; 1.25x | 117; 1.32x | 9; 1.56x | 9; 1.69x |
+| that stall as they fill | 15; 1.18x | 11; 1.10x | 7; 1.57x | 12; 1.81x |
+| 50 MiB/s | 33; 1.26x | 23; 1.44x | 18; 1.35x | 12; 1.47x |
+| 20 MiB/s | 10; 1.46x | 6; 1.48x | 6; 2.84x | 6; **5,800x** |
+| behind links of 300 Mbit/s | 21; 1.34x | 27; 1.45x | 20; 1.39x | 25; 1.48x |
+
+"After" is from before the second floor. On the slowest disks at 60%, eight disks barely carry the load (5.6x once the repair is over), and it collapsed during the repair. We have not found why.
+At 60% the healthy p99 on the usual disks is also higher than before, 1.08 ms against 0.77, and we have not separated the scheduler's part in that from the store's.
+
+With 717 MiB to move under 4,000 requests a second, a rebuild ran at 194 MiB/s and 1.23x, a drain at 598 and 1.31x, and an addition at 93 and 1.18x.
+On real processes on a busy machine, whose healthy p99 was 8 to 22 ms, three rebuilds ran at 18 to 27 MiB/s, with the brake on.
 
 A short queue in the device is enough on the usual disks. The brake is for the rest, and it is a learnt rate after all, though a far simpler one.
 A node that joined had no brake at first, and gave 3.7x behind narrow links. Borrowing its sources' usual tail made that 1.4x.
