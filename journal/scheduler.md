@@ -62,7 +62,8 @@ had an equal share of too little. After a stall the same happened with no flood 
 
 A controller that idles a resource on purpose needs a floor that does not depend on latency. The first floor compared volumes' use of one node with calm times, and was not enough:
 the wait was still 3 s, and 9 s beside large writes. The second exempts any volume that asks of the whole cluster at most 1.5 times what the busiest did in calm times. One run of small writes on the same busy machine
-then gave 1.80x for the worst volume, with the floods keeping 34%. Large writes were not run again.
+then gave 1.80x for the worst volume, with the floods keeping 34%. A run of each at `da800dc`, with healthy p99s of 17 and 31 ms, gave 2.7x and 30% for small writes, and 11.5x and 25% for large ones.
+Nobody waited over half a second, but **every one of those four figures misses its target**. None of this has been run on a quiet machine.
 
 The floors cost something. Before them, eight simulated floods gave 1.6x for small writes, 1.3x for small reads and 2.1x for 64 KiB. After them they gave 2.3x, 2.3x and 5.3x. Part of that was the
 unloaded latency creeping up while a flood began, which is mended. We did not find the rest, and suspect moments in which a node stops counting as contested. We lowered the queueing that floods may cause from 0.4 of a
