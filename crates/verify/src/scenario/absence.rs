@@ -59,6 +59,7 @@ fn play(
     let mut returning: Vec<_> = roles.iter().flat_map(|role| cluster.names(role)).collect();
     returning.extend_from_slice(&nodes[..2]);
 
+    trial.hold_three_copies()?;
     // Monitors that are to die go first, so that no heartbeat tells them of the writes to be lost.
     if roles.contains(&"monitor") {
         trial.each(&cluster.names("monitor"), Cluster::kill)?;
@@ -73,6 +74,7 @@ fn play(
     let since = load.now();
     for _ in 0..starts {
         trial.each(&returning, Cluster::restart)?;
+        trial.allow_lagging()?;
         thread::sleep(LONG_ABSENCE / starts.min(2));
     }
     let (_, acknowledged) = load.writes_since(PROBE, since);
@@ -123,7 +125,7 @@ fn old_survivor(trial: &Trial) -> Result {
 
 fn sound_survivor(trial: &Trial) -> Result {
     let nodes = trial.probed()?;
-    trial.cluster.strike(&nodes)?;
+    trial.strike_at_three_copies(&nodes)?;
     trial.cluster.restart(&nodes[0])?;
     trial.audit("from one survivor")?;
     trial.serves("from one survivor")?;

@@ -149,8 +149,10 @@ fn two_of_six(trial: &Trial) -> Result {
     let mut spare = trial.cluster.names("node");
     spare.retain(|node| !members.contains(node));
     trial.probe_refuses_writes("with one copy", || {
+        trial.hold_three_copies()?;
         trial.cluster.strike(&members[..2])?;
         trial.each(&spare, |it, node| it.disk_fault(node, "stall"))?;
+        trial.allow_lagging()?;
         trial.each(&members[..2], Cluster::kill).map(drop)
     })?;
     trial.each(&spare, |it, node| it.disk_fault(node, "heal"))?;
@@ -212,7 +214,7 @@ fn one_stays_down(trial: &Trial) -> Result {
 fn declare_lost(trial: &Trial) -> Result {
     let members = trial.probed()?;
     trial.probe_refuses_writes("by a survivor whose disk may be old", || {
-        trial.cluster.strike(&members)?;
+        trial.strike_at_three_copies(&members)?;
         trial.each(&members, Cluster::power_off)?;
         Ok(trial.cluster.restart(&members[2])?)
     })?;

@@ -109,6 +109,7 @@ fn two_stale(trial: &Trial, nodes: &[String; 3], spoil: impl FnOnce() -> Result)
 
 fn restart_stale(trial: &Trial, nodes: &[String; 3], spoil: impl FnOnce() -> Result) -> Result {
     trial.cluster.strike(nodes)?;
+    trial.allow_lagging()?;
     trial.each(nodes, Cluster::kill)?;
     spoil()?;
     trial.each(&nodes[..2], Cluster::restart).map(drop)
@@ -117,11 +118,13 @@ fn restart_stale(trial: &Trial, nodes: &[String; 3], spoil: impl FnOnce() -> Res
 fn two_old(trial: &Trial) -> Result {
     let nodes = trial.probed()?;
     let backups = back_up(trial, &nodes[..2])?;
+    trial.hold_three_copies()?;
     two_stale(trial, &nodes, || roll_back(&backups))
 }
 
 fn two_empty(trial: &Trial) -> Result {
     let nodes = trial.probed()?;
+    trial.hold_three_copies()?;
     two_stale(trial, &nodes, || trial.each(&nodes[..2], Cluster::wipe).map(drop))
 }
 
@@ -131,6 +134,7 @@ fn two_stale_cold(trial: &Trial, nodes: &[String; 3], backups: &[Backup]) -> Res
     roll_back(backups)?;
     let since = trial.clients.load.now();
     trial.each(&trial.cluster.others(&nodes[2]), Cluster::restart)?;
+    trial.allow_lagging()?;
     sleep(10.0);
     let answered = trial.clients.load.answered_since(since);
     require(answered == 0, format!("two stale nodes answered {answered} requests"))?;
@@ -139,12 +143,15 @@ fn two_stale_cold(trial: &Trial, nodes: &[String; 3], backups: &[Backup]) -> Res
 
 fn two_old_cold(trial: &Trial) -> Result {
     let nodes = trial.probed()?;
-    two_stale_cold(trial, &nodes, &back_up(trial, &nodes[..2])?)
+    let backups = back_up(trial, &nodes[..2])?;
+    trial.hold_three_copies()?;
+    two_stale_cold(trial, &nodes, &backups)
 }
 
 fn barely_old(trial: &Trial) -> Result {
     let nodes = trial.probed()?;
     trial.probe_refuses_writes("by two stale nodes", || {
+        trial.hold_three_copies()?;
         let backups = back_up_just_now(trial, &nodes[..2])?;
         restart_stale(trial, &nodes, || roll_back(&backups))
     })?;
@@ -155,6 +162,7 @@ fn old_and_barely_old(trial: &Trial) -> Result {
     let nodes = trial.probed()?;
     let mut backups = back_up(trial, &nodes[1..2])?;
     trial.probe_refuses_writes("by two stale nodes", || {
+        trial.hold_three_copies()?;
         backups.extend(back_up_just_now(trial, &nodes[..1])?);
         restart_stale(trial, &nodes, || roll_back(&backups))
     })?;
@@ -163,6 +171,7 @@ fn old_and_barely_old(trial: &Trial) -> Result {
 
 fn barely_old_cold(trial: &Trial) -> Result {
     let nodes = trial.probed()?;
+    trial.hold_three_copies()?;
     two_stale_cold(trial, &nodes, &back_up_just_now(trial, &nodes[..2])?)
 }
 

@@ -131,6 +131,26 @@ impl Trial {
         self.audit(when)
     }
 
+    /// Waits until every group has three copies, and keeps it so until [`Self::allow_lagging`].
+    ///
+    /// The loss of two members is survived only from three, and on a busy machine any node may lag
+    /// at any moment. So lagging is barred for the instant of such a fault, and no longer.
+    pub fn hold_three_copies(&self) -> Result {
+        self.run_soon("config set isolation off")?;
+        self.wait_until("three copies of everything", Status::is_clean).map(drop)
+    }
+
+    pub fn allow_lagging(&self) -> Result {
+        self.run_soon("config set isolation on")
+    }
+
+    /// Kills `nodes` at one instant, in which every group has three copies.
+    pub fn strike_at_three_copies(&self, nodes: &[String]) -> Result {
+        self.hold_three_copies()?;
+        self.cluster.strike(nodes)?;
+        self.allow_lagging()
+    }
+
     /// The members of the probe's group, primary first.
     pub fn probed(&self) -> Result<[String; 3]> {
         let acting = self.members_of("probe")?;
