@@ -27,6 +27,23 @@ checkpoint. The weekly scrub had never looked at them. They are small, so each n
 **A wrong guess.** The first test of that hourly scrub passed without it. With the tiny journal of the stories, the probes of an
 idle disk bring about a new image within the hour. The test now uses a disk of ordinary size.
 
+## A torn end must have had no effect
+
+**The problem.** Seed 500020004076 found a complete copy with an old checksum over new bytes, in a block that no fault had touched.
+One journal write was slow, and seven later batches were written meanwhile, so none of them vouched for it. The disk then lost it.
+The store took it for durable, and a checkpoint began to drain its blocks. After a power cut, recovery saw a torn end and reported
+nothing. Reads of the block would have found the damage, but the copy counted as whole. A rebuild's direct writes had the same hole.
+
+| option | result |
+| --- | --- |
+| call it damage whenever a later batch is whole | not built: an ordinary power cut leaves just that, on every node at once |
+| verify the data after every crash | not built: recovery does not know which blocks the lost records named, so it would read the whole disk |
+| append an empty batch, and wait for it | not built: a full journal has no room until the checkpoint is over, so each would wait for the other |
+| **a voucher, in a sector that the ring keeps free** | chosen. It costs at most one sector's write for each checkpoint, and one for each round of a rebuild's patches. Recovery is unchanged, since it already searched the whole ring |
+
+**A wrong guess.** The first suspect was the checker, because the write that followed the fault in the trace was to the very block.
+But a mishap strikes the next write to *complete*, and that was the batch from 17 ms before.
+
 ## A bad sector costs only what it held
 
 **The problem.** One unreadable sector, even in a part of the journal that had never been written, kept a disk from opening. One in

@@ -1,6 +1,6 @@
 //! Patches that go straight to their extents, so that a rebuild writes each block once.
 //!
-//! A patch is written only after its record is durable. Recovery then knows which blocks to check,
+//! A patch is written only after its record is vouched for. Recovery then knows which blocks to check,
 //! and whatever they held before is dead, so older generations can be told to leave them alone.
 //! Its own generation is not drained until it has landed, so later changes land later.
 
@@ -88,7 +88,7 @@ impl Direct {
             && let Some(Run { order, places, offset, data, .. }) = self.runs.get(self.issued)
         {
             let in_flight = self.runs.iter().take(self.issued).map(|run| &run.places);
-            if order.ticket > core.journal.durable()
+            if !core.journal.vouch_for(order.ticket, &mut core.ops)
                 || !reads.have_passed(order.fence)
                 || in_flight.chain(draining).any(|other| overlap(other, places))
             {

@@ -3,6 +3,11 @@
 //! A batch starts on a fresh sector, so tearing it harms nothing that was acknowledged. Several may
 //! be in flight, and one counts as durable only once all before it are. Positions count bytes
 //! and never wrap, so nothing from an earlier lap can pass for new.
+//!
+//! Each batch vouches for those that were durable before it. Recovery takes the loss of any other
+//! for a torn end, so nothing is overwritten for a record's sake until something vouches for it. If
+//! no batch does yet, a *voucher* is written: a frame that changes nothing, in a sector that the
+//! ring keeps free.
 
 use std::collections::VecDeque;
 
@@ -32,6 +37,10 @@ pub struct Journal {
     /// Where `open` will go.
     head: u64,
     durable: Ticket,
+    /// Recovery would notice the loss of any record up to this one.
+    vouched: Ticket,
+    /// The one that is being written.
+    voucher: Option<Voucher>,
     last: Ticket,
     /// From the oldest that is being written. `writing` counts those that are not done.
     in_flight: VecDeque<Flight>,
@@ -57,7 +66,14 @@ struct Flight {
     position: u64,
     end: u64,
     last: Ticket,
+    vouches_for: Ticket,
     is_done: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Voucher {
+    position: u64,
+    vouches_for: Ticket,
 }
 
 /// The oldest records whose bytes go elsewhere than the journal, and are not there yet.
@@ -87,6 +103,8 @@ impl Journal {
             settled: found.end,
             head: found.end,
             durable: found.last,
+            vouched: found.last,
+            voucher: None,
             last: found.last,
             in_flight: VecDeque::new(),
             writing: 0,
@@ -188,7 +206,28 @@ impl Journal {
         self.writing -= 1;
         while let Some(flight) = self.in_flight.pop_front_if(|flight| flight.is_done) {
             (self.settled, self.durable) = (flight.end, flight.last);
+            self.vouched = self.vouched.max(flight.vouches_for);
         }
+    }
+
+    /// Says whether recovery would notice the loss of this record, and if not, sees to it.
+    pub fn vouch_for(&mut self, ticket: Ticket, ops: &mut Ops) -> bool {
+        if self.vouched < ticket && ticket <= self.durable && self.voucher.is_none() {
+            let position = self.limit();
+            // It is stamped with a position that is not its own, so that it is never replayed.
+            let (stamp, mut frame) = (self.stamp(self.start), Builder::default());
+            frame.push(&mut Record::Sync);
+            let (_, parts) = frame.finish(stamp, self.sector(), &mut ops.scratch);
+            ops.write_durably(Purpose::Voucher, IoClass::Journal, self.offset_of(position), parts);
+            self.voucher = Some(Voucher { position, vouches_for: self.durable });
+        }
+        ticket <= self.vouched
+    }
+
+    /// The voucher is durable.
+    pub fn handle_vouched(&mut self) {
+        let voucher = self.voucher.take().expect("it is in flight");
+        self.vouched = self.vouched.max(voucher.vouches_for);
     }
 
     fn sector(&self) -> u64 {
@@ -196,16 +235,29 @@ impl Journal {
     }
 
     fn has_room_for(&self, batch: &Batch) -> bool {
-        batch.position + batch.frame.bytes(self.sector()) <= self.start + self.shape.journal_bytes
+        batch.position + batch.frame.bytes(self.sector()) <= self.limit()
+    }
+
+    /// Where batches must end: at the voucher's sector, which is the last of the ring.
+    fn limit(&self) -> u64 {
+        let last_sector = self.start + self.shape.journal_bytes - self.sector();
+        self.voucher.map_or(last_sector, |voucher| voucher.position)
+    }
+
+    fn stamp(&self, position: u64) -> Stamp {
+        Stamp { stream: self.salt, position, life: self.life, mark: self.settled }
+    }
+
+    fn offset_of(&self, position: u64) -> u64 {
+        self.shape.journal().start + position % self.shape.journal_bytes
     }
 
     fn write(&mut self, Batch { frame, position, last, .. }: Batch, ops: &mut Ops) {
         let end = position + frame.bytes(self.sector());
-        let stamp = Stamp { stream: self.salt, position, life: self.life, mark: self.settled };
-        let (_, parts) = frame.finish(stamp, self.sector(), &mut ops.scratch);
-        let offset = self.shape.journal().start + position % self.shape.journal_bytes;
+        let (_, parts) = frame.finish(self.stamp(position), self.sector(), &mut ops.scratch);
+        let (offset, vouches_for) = (self.offset_of(position), self.durable);
         ops.write_durably(Purpose::Journal(position), IoClass::Journal, offset, parts);
-        self.in_flight.push_back(Flight { position, end, last, is_done: false });
+        self.in_flight.push_back(Flight { position, end, last, vouches_for, is_done: false });
         self.writing += 1;
     }
 }

@@ -15,6 +15,7 @@ use crate::{Stats, Ticket};
 pub enum Purpose {
     /// The batch at this position.
     Journal(u64),
+    Voucher,
     /// The bytes of the entry with this ticket, to a spare extent.
     Place(Ticket),
     /// A read, and which of its pieces.

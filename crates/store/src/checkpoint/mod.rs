@@ -2,7 +2,7 @@
 //!
 //! One runs at a time, oldest first: [`drain`], [`fold`], [`image`], [`logs`], a flush, and the root.
 //! Until the root is written the previous checkpoint stands. Blocks that the drain has overwritten
-//! by then are all in the journal, since it waits for the generation's records to be durable. Pages,
+//! by then are all in the journal, since it waits for the generation's records to be vouched for. Pages,
 //! the image and the logs are never written where the standing root points.
 
 mod drain;
@@ -251,9 +251,9 @@ impl Checkpoints {
         state.dirty.close();
     }
 
-    fn is_safe(&self, core: &Core, direct: &Direct) -> bool {
+    fn is_safe(&self, core: &mut Core, direct: &Direct) -> bool {
         let generation = core.state.dirty.oldest_number();
-        core.journal.durable() >= self.cuts[0].point.ticket
+        core.journal.vouch_for(self.cuts[0].point.ticket, &mut core.ops)
             && direct.oldest().is_none_or(|patch| patch.generation > generation)
     }
 

@@ -77,6 +77,7 @@ impl Store {
             // What the disk says of its writes can no longer be believed.
             _ if self.is_faulty => {}
             Purpose::Journal(position) => self.handle_journalled(position),
+            Purpose::Voucher => core.journal.handle_vouched(),
             Purpose::Place(ticket) => self.placing.handle_written(ticket, core),
             Purpose::Direct(first) => self.direct.handle_written(first, core),
             Purpose::Reclaim(segment, extent) => self.handle_thinned_page(segment, extent, &bytes),

@@ -46,8 +46,8 @@ fn a_hot_block_goes_to_its_extent_once() {
     rig.store.checkpoint();
     rig.submit();
     rig.checkpoint();
-    // The block, the image, the logs and two roots.
-    assert_eq!(rig.store.stats().writes - before, 5);
+    // The voucher, the block, the image, the logs and two roots.
+    assert_eq!(rig.store.stats().writes - before, 6);
 }
 
 #[test]

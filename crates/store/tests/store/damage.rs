@@ -128,6 +128,40 @@ fn a_damaged_batch_is_told_from_a_torn_end() {
     assert!(!rig.store.was_damaged() && !rig.after_power_cut(0).store.was_damaged());
 }
 
+/// Loses the next batch, and cuts the power after each operation that follows. `ONE` must then be
+/// sound, unless the store says that it was damaged.
+fn lose_a_batch(mut rig: Rig) {
+    rig.disk.mishandle_next_write(Mishap::Lost);
+    loop {
+        rig.submit();
+        let Some(id) = rig.disk.in_flight().next() else { return };
+        rig.complete(id);
+        for mut after in (0..8).map(|seed| rig.after_power_cut(seed)) {
+            let is_sound = sum(&mut after, ONE, Want::Verified) != Checksum::DAMAGED;
+            assert!(is_sound || after.store.was_damaged());
+        }
+    }
+}
+
+#[test]
+fn a_lost_batch_that_a_checkpoint_has_acted_on_is_no_torn_end() {
+    let mut rig = rig_with_pages();
+    write_through(&mut rig, 1, 0);
+    rig.apply(KEY, Op::Write(blocks(KEY, ONE, 2)));
+    rig.store.checkpoint();
+    lose_a_batch(rig);
+}
+
+#[test]
+fn a_lost_batch_that_a_rebuild_has_acted_on_is_no_torn_end() {
+    let mut rig = rig_with_pages();
+    write_through(&mut rig, 1, 0);
+    rig.store.set_state(GROUP, CopyState::Incomplete);
+    rig.store.set_version(KEY, Position::UNSYNCED).unwrap();
+    rig.store.patch(KEY, blocks(KEY, Span { first: 0, count: 64 }, 2)).unwrap();
+    lose_a_batch(rig);
+}
+
 #[test]
 fn a_damaged_extent_in_a_tail_is_damage() {
     let mut rig = Rig::tiny();
