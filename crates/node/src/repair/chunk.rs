@@ -128,6 +128,13 @@ impl ChunkRepair {
         }
     }
 
+    /// Forgets the questions put to nodes that are down. A group's last two members stay in its
+    /// interval even then, and that is when its repair can least afford to wait.
+    pub fn give_up_on_the_dead(&mut self, cx: &Context) {
+        self.pending
+            .retain(|it| !matches!(it.step, Step::Ask(node, _) if !cx.map().is_alive(node)));
+    }
+
     /// Forgets questions that have gone unanswered, and returns whom they were put to.
     pub fn expire(&mut self, now: Time, patience: Patience) -> Vec<NodeId> {
         let late = |pending: &mut Pending| {

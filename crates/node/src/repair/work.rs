@@ -189,6 +189,7 @@ impl Work {
             return false;
         }
         for chunk in &mut self.chunks {
+            chunk.give_up_on_the_dead(cx);
             for source in chunk.expire(cx.now, cx.repairs.patience) {
                 self.slow_source = Some(source);
                 cx.repairs.patience.expired();
