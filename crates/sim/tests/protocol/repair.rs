@@ -31,8 +31,9 @@ fn empty_other_groups(cluster: &mut Cluster) {
     for (older, guest) in (0..).zip(guests.into_iter().rev()) {
         for index in 0..32 {
             let id = cluster.map().group_of(ChunkKey::new(VolumeId(latest.0 - older), index));
-            let acting = &cluster.map().group(id).unwrap().acting;
-            if !(acting.contains(&NodeId(0)) && acting.contains(&NodeId(1))) {
+            // Not the acting members, since either node may lag just now.
+            let home = &cluster.map().group(id).unwrap().home;
+            if !(home.contains(&NodeId(0)) && home.contains(&NodeId(1))) {
                 let first = u64::from(index) * CHUNK_SECTORS;
                 cluster.perform(guest, Intent::Zero, first..first + CHUNK_SECTORS);
             }
