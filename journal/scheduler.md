@@ -90,6 +90,12 @@ On real processes on a busy machine, whose healthy p99 was 8 to 22 ms, three reb
 A short queue in the device is enough on the usual disks. The brake is for the rest, and it is a learnt rate after all, though a far simpler one.
 A node that joined had no brake at first, and gave 3.7x behind narrow links. Borrowing its sources' usual tail made that 1.4x.
 
+## One-copy repair waited for its own old questions
+
+A question keeps its urgency in the source's queue. One that a group had asked just before it fell to one copy therefore yielded to that same group's repair,
+and its chunk waited out the asker's patience of 500 ms. Such questions are now asked again at once, and those of other groups, which are set aside too, no longer count against the 16 pieces of a group with one copy.
+Over 13 simulated clusters the time on one copy, among other repair, fell from 403-641 ms to 403-433. With no other repair it fell from 399-536 to 390-412, and the worst ratio of the two from 1.52 to 1.05.
+
 ## Left undone
 
 - **Large writes** are written twice once they are cut small. Every member could write a whole piece to a spare extent, in slices, before the primary numbers it. That should give both the speed and the tail.

@@ -121,11 +121,16 @@ impl ChunkRepair {
 
     /// No question of the last interval will be answered, and only `members` count in this one.
     pub fn enter_interval(&mut self, members: &Members) {
-        self.pending.retain(|pending| matches!(pending.step, Step::Read(..)));
+        self.forget_questions();
         self.lacks.retain(|(node, _)| members.contains(node));
         if !self.compared {
             self.opinions.retain(|opinion| members.contains(&opinion.from));
         }
+    }
+
+    /// They are then asked again, and any answers to the old ones are ignored.
+    pub fn forget_questions(&mut self) {
+        self.pending.retain(|pending| matches!(pending.step, Step::Read(..)));
     }
 
     /// Forgets the questions put to nodes that are down. A group's last two members stay in its

@@ -48,6 +48,13 @@ impl Load {
     }
 }
 
+/// Sources set other repair aside in an emergency, so what it waits for takes no room from that.
+#[derive(Default)]
+struct Loads {
+    one_copy: Load,
+    all: Load,
+}
+
 /// Returns whether it ran.
 pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
     if !cx.repairs.unwritten.settle(&cx.store) && cx.now < cx.repairs.due {
@@ -57,7 +64,8 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
     queue.retain(|(_, id)| groups.get(*id).is_some_and(|group| !group.replica.work.is_idle()));
 
     let mut load = Load::default();
-    for (_, id) in &queue {
+    for (urgency, id) in &queue {
+        groups.replica(*id).work.follow_urgency(*urgency);
         if groups.replica(*id).settle_repairs(cx, &mut load) {
             groups.stir(*id);
         }
@@ -75,11 +83,17 @@ fn line_up(groups: &Groups, cx: &Context) -> Queue {
 }
 
 fn start_pieces(groups: &mut Groups, cx: &mut Context, queue: &[(Urgency, GroupId)]) {
-    let mut load = Load::default();
-    queue.iter().for_each(|(_, id)| groups.replica(*id).work.count(cx.now, &mut load));
+    let mut loads = Loads::default();
+    for &(urgency, id) in queue {
+        let work = &groups.replica(id).work;
+        work.count(cx.now, &mut loads.all);
+        if urgency == Urgency::OneCopy {
+            work.count(cx.now, &mut loads.one_copy);
+        }
+    }
 
     cx.repairs.due = loop {
-        match (source::serve_one(groups, cx), start_piece(groups, cx, queue, &mut load)) {
+        match (source::serve_one(groups, cx), start_piece(groups, cx, queue, &mut loads)) {
             (Err(to_serve), Err(to_start)) => break to_serve.min(to_start),
             _ => continue,
         }
@@ -91,13 +105,17 @@ fn start_piece(
     groups: &mut Groups,
     cx: &mut Context,
     queue: &[(Urgency, GroupId)],
-    load: &mut Load,
+    loads: &mut Loads,
 ) -> Result<(), Time> {
     let piece = usize::from(cx.scheduler.piece_blocks(cx.now)) * BLOCK_SIZE;
-    if load.pieces >= MAX_PIECES || !cx.repairs.unwritten.has_room(&cx.store, piece) {
+    if !cx.repairs.unwritten.has_room(&cx.store, piece) {
         return Err(Time::NEVER);
     }
     for &(urgency, id) in queue {
+        let load = if urgency == Urgency::OneCopy { &mut loads.one_copy } else { &mut loads.all };
+        if load.pieces >= MAX_PIECES {
+            break;
+        }
         let due = cx.scheduler.next_piece(cx.now, urgency);
         if due > cx.now {
             return Err(due);
