@@ -63,6 +63,8 @@ pub(super) struct Shares {
     last_deep: Option<Time>,
     /// When a volume last came that heavy ones should give way to.
     last_entitled: Option<Time>,
+    /// The least that such a volume asks of the whole cluster, for its weight.
+    least_asked: f64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -108,7 +110,15 @@ struct Heavy {
     announced: f64,
     /// The most that one of them has used or announced.
     busiest: f64,
+    /// The most that one of them asks of the whole cluster, for its weight.
+    most_asked: f64,
     weight: f64,
+}
+
+impl Account {
+    fn asked(&self) -> f64 {
+        (self.used_everywhere + self.announced) / self.weight
+    }
 }
 
 impl Greatest {
@@ -139,6 +149,7 @@ impl Heavy {
             used: self.used + account.used,
             announced: self.announced + account.announced,
             busiest: self.busiest.max(account.used + account.announced),
+            most_asked: self.most_asked.max(account.asked()),
             weight: self.weight + account.weight,
         }
     }
@@ -163,6 +174,9 @@ impl Shares {
             (account.is_heavy, self.heavy) = (true, self.heavy.with(account));
         }
         let is_heavy = account.is_heavy;
+        if is_heavy {
+            self.heavy.most_asked = self.heavy.most_asked.max(account.asked());
+        }
         self.last_request = Some(now);
         if account.backlog >= DEEP_BACKLOG {
             self.last_deep = Some(now);
@@ -171,6 +185,7 @@ impl Shares {
             self.last_shallow = Some(now);
             if !is_heavy {
                 (account.last_entitled, self.last_entitled) = (Some(now), Some(now));
+                self.least_asked = self.least_asked.min(account.asked());
             }
         } else if is_heavy {
             // Every flood begins with one lone request.
@@ -261,9 +276,12 @@ impl Shares {
         }
     }
 
-    /// Whether heavy volumes are in the way of others.
+    /// Whether heavy volumes are in the way of others that ask clearly less of the cluster. Among
+    /// equals, it is only the luck of placement that makes some heavy here.
     pub fn is_contested(&self, now: Time) -> bool {
-        self.is_dominated(MIN_OVER_CALM) && is_present(now, self.last_entitled)
+        self.is_dominated(MIN_OVER_CALM)
+            && is_present(now, self.last_entitled)
+            && self.heavy.most_asked > DOMINANCE * self.least_asked
     }
 
     /// Whether any queue here is mostly of the heavy volumes' making.
@@ -295,6 +313,8 @@ impl Shares {
             now - account.last_request < PRESENCE
         });
         self.last_entitled = self.accounts.values().filter_map(|it| it.last_entitled).max();
+        let entitled = self.accounts.values().filter(|it| is_present(now, it.last_entitled));
+        self.least_asked = entitled.map(Account::asked).fold(f64::MAX, f64::min);
         self.greatest = self.accounts.values().fold(Greatest::default(), Greatest::with);
         (self.total, self.heavy) = Default::default();
         for account in self.accounts.values_mut() {
