@@ -96,6 +96,26 @@ A question keeps its urgency in the source's queue. One that a group had asked j
 and its chunk waited out the asker's patience of 500 ms. Such questions are now asked again at once, and those of other groups, which are set aside too, no longer count against the 16 pieces of a group with one copy.
 Over 13 simulated clusters the time on one copy, among other repair, fell from 403-641 ms to 403-433. With no other repair it fell from 399-536 to 390-412, and the worst ratio of the two from 1.52 to 1.05.
 
+## Two things that were taken for the cause, and were not
+
+**Equal tenants.** Sixteen equal volumes that turned busy together had a p99 of up to 3 s, on real processes at a third of the peak. Each is heavy on some
+nodes and light on others, by the luck of its placement, and nothing had yet been learnt of calm times, so nodes counted as contested. The simulator
+never showed it, even at 300,000 a second: its latencies are too even for the window to shrink. A node is now contested only if the heavy
+volumes ask clearly more *of the whole cluster* than one that waits. Writes' p99 in ms, on four machines of 8 cores, one run of 6 s each:
+
+| requests a second | f130ff7 | before | after |
+| --- | --- | --- | --- |
+| 60,000 | 7.1, 2.9, 6.8, 5.0 | 3,116, 7.2, 14, 8.9 | 22, 6.3, 15, 10 |
+| 100,000 | 24, 7.3, 21, 9.9 | 905, 16, 354, 44 | 64, 14, 612, 193 |
+
+So the trap at moderate load is gone, but the healthy tail is still two to three times that of f130ff7, and far more near the processors' limit.
+The last two columns were built without link-time optimisation. What remains has not been profiled.
+
+**Stalls.** One stall a second made a simulated rebuild take 3.4 times as long, and a scrub 2.3 times, since the brake blamed repair for every late
+request. The first guess was the requests under way when a member is dropped: disregarding them left 1.8x. Most were late in the 100 ms after the member's
+*return*, behind its catch-up. The brake now disregards what begins soon after either. The worst of eight runs was 1.55x with 50 ms, 1.44x with 150
+and 1.52x with 300, and the calm scrub alone varies from 98 to 163 s with the seed. The price is that a repair which itself causes lags is braked later.
+
 ## Left undone
 
 - **Large writes** are written twice once they are cut small. Every member could write a whole piece to a spare extent, in slices, before the primary numbers it. That should give both the speed and the tail.

@@ -22,7 +22,7 @@ impl Node {
             MapNews::Everything => self.review_everything(),
             MapNews::Delta(delta) => {
                 delta.changes.iter().for_each(|change| self.review(change));
-                self.log_failover(delta);
+                self.note_trouble(delta);
             }
         }
         self.groups.follow_scrub_round(&mut self.cx);
@@ -32,12 +32,19 @@ impl Node {
         }
     }
 
-    /// Beside the monitor's log, this shows how long the news took to get here.
-    fn log_failover(&self, delta: &Delta) {
+    /// Takes note of a lag or a failure among this node's peers.
+    fn note_trouble(&mut self, delta: &Delta) {
         let is_ours = |it: &Change| matches!(it, Change::Group(_, it) if it.involves(self.cx.id));
+        if !delta.changes.iter().any(is_ours) {
+            return;
+        }
+        if delta.changes.iter().any(|it| matches!(it, Change::Lagging(..))) {
+            self.cx.scheduler.note_lag(self.cx.now);
+        }
         let is_failure =
             |it: &Change| matches!(it, Change::Node(_, Some(it)) if it.state != NodeState::Up);
-        if delta.changes.iter().any(is_failure) && delta.changes.iter().any(is_ours) {
+        if delta.changes.iter().any(is_failure) {
+            // Beside the monitor's log, this shows how long the news took to get here.
             tracing::info!(epoch = %delta.epoch, "carrying on without a peer");
         }
     }

@@ -40,6 +40,8 @@ const LATE: u32 = 6;
 const SATURATION_LASTS: Duration = Duration::from_millis(250);
 /// How long other repair yields after a piece for a group with one copy.
 const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
+/// How long tenants feel a member's drop, or its catch-up and return.
+const LAG_IS_FELT: Duration = Duration::from_millis(150);
 /// A piece of repair is what the brake allows in this many latencies of the device.
 const PIECE_LATENCIES: f64 = 8.0;
 /// It is no more than this many of the device's windows.
@@ -67,6 +69,8 @@ pub(crate) struct Scheduler {
     emergency_until: Time,
     /// Until when repair is for a group that is slow or stalled without it.
     urgent_until: Time,
+    /// Requests that began before this may be late because a member lagged.
+    unsettled_until: Time,
 }
 
 /// Tenants' requests.
@@ -95,7 +99,8 @@ impl Scheduler {
     pub fn finish(&mut self, now: Time, turn: Turn, was_served: bool) -> (Credit, Duration) {
         let tail = self.brake.usual_tail().unwrap_or_default();
         self.intake.finish(now, turn, was_served, &self.shares, tail);
-        if was_served && turn.cost <= SMALL_COST && !self.is_saturated(now) {
+        let is_telling = !self.is_saturated(now) && now - turn.latency(now) >= self.unsettled_until;
+        if was_served && turn.cost <= SMALL_COST && is_telling {
             let leeway = if now < self.urgent_until { URGENT_LEEWAY } else { 1.0 };
             self.brake.observe(now, turn.latency(now), leeway);
         }
@@ -159,6 +164,12 @@ impl Scheduler {
         let is_braked = self.expects_tenants(now) && !self.is_saturated(now);
         let time = (self.device.latency() * cost).div_f64(self.haste(now));
         self.brake.charge(now, if is_braked { time } else { Duration::ZERO });
+    }
+
+    /// A member of one of this node's groups has begun or ceased to lag. Slowing repair would not
+    /// help the tenants who feel that, so the brake does not hear of them.
+    pub fn note_lag(&mut self, now: Time) {
+        self.unsettled_until = now + LAG_IS_FELT;
     }
 
     /// One of this node's groups has just been left with one copy, and its repair is about to begin.
