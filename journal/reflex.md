@@ -9,10 +9,29 @@ So the two decisions were separated. Leaving a node out is now cheap ([return.md
 
 ## The two side by side
 
-The old detector is last whole in SIDE_OLD, which already has the incidents below and lagging in the monitors' state. Both were scored by
+The old detector is last whole in 030e143, which already has the incidents below and lagging in the monitors' state. Both were scored by
 `examples/gray.rs --seeds 1 --seconds 30 --hardware Fast`: nine nodes, 4,000 requests a second. Each cell is the worst volume's p99 against the healthy cluster, and the longest wait.
 
-SIDE_TABLE
+| incident | the old detector | the reflex, with the scheduler |
+| --- | --- | --- |
+| a slow disk | 0.97x, 86 ms | 0.99x, 5 ms |
+| a mildly slow disk | 1.03x, 2 ms | 1.00x, 2 ms |
+| a hung disk | 1.00x, 252 ms | 0.99x, 5 ms |
+| a paused node | 1.00x, 338 ms | 0.99x, 6 ms |
+| a killed node | 0.98x, 34 ms | 0.99x, 6 ms |
+| a node cut off | 0.98x, 334 ms | 0.99x, 6 ms |
+| a node cut off from its peers only | 0.99x, 334 ms | 0.99x, 114 ms |
+| one long stall | 0.99x, 252 ms, and a false verdict | 0.99x, 5 ms |
+| a stall each second | 266x, 294 ms | 1.00x, 7 ms |
+| three stalls a second | 408x, 371 ms | 1.10x, 149 ms |
+| a lossy link | 169x, 616 ms | 0.99x, 78 ms |
+| every disk rarely slow | 112x, 101 ms | 1.01x, 53 ms |
+| two slow disks at once | 0.98x, 102 ms | **92x**, 98 ms |
+| a quarter of the disks slow, in turn | 0.97x, 109 ms | **90x**, 99 ms |
+| every disk 50 ms slow | 151x, 99 ms | **364x**, 296 ms |
+
+The last three are worse. A group with two slow members can drop only one, and waits for a verdict before it takes a new member. The verdict now comes after 2 s, where it came after 0.1 s.
+With every disk slow, the scheduler's windows add a queue of their own.
 
 On real processes and a quiet machine, one run of 30 s each, at e7ab1e3 (before the scheduler):
 

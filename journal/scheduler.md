@@ -116,6 +116,10 @@ request. The first guess was the requests under way when a member is dropped: di
 *return*, behind its catch-up. The brake now disregards what begins soon after either. The worst of eight runs was 1.55x with 50 ms, 1.44x with 150
 and 1.52x with 300, and the calm scrub alone varies from 98 to 163 s with the seed. The price is that a repair which itself causes lags is braked later.
 
+**No margin.** When the journal got its voucher, eight small floods went from 1.98x to 2.10x, and two other seeds gave 2.03x and 2.04x: the first figure had been luck.
+Neither the burst nor the arrears made any difference. Allowing floods a queue of 0.2 latencies in place of 0.3 gives 1.92x to 1.96x, and leaves them 52% of their lone
+speed in place of 56%; 0.1 gives 1.86x to 1.96x and 51%. This is tuning, and both targets are only just met. The other floods' figures were taken at 0.3.
+
 ## Left undone
 
 - **Large writes** are written twice once they are cut small. Every member could write a whole piece to a spare extent, in slices, before the primary numbers it. That should give both the speed and the tail.

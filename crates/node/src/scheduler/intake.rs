@@ -22,9 +22,9 @@ const AMPLE_WINDOW: u32 = 384;
 /// The least window while they are: less than one request, which then goes only now and then.
 const RESERVE: f64 = 2.0;
 /// The queueing that they may cause meanwhile, against the latency of the slower kind of request.
-const QUEUE_SHARE: f64 = 0.3;
+const QUEUE_SHARE: f64 = 0.2;
 /// On a noisy machine the tail is long anyway, and they may cause this part of it, up to so many latencies.
-const TAIL_SHARE: f64 = 0.22;
+const TAIL_SHARE: f64 = 0.15;
 const MAX_QUEUE: u32 = 8;
 /// What a volume that is not heavy may send ahead of them in one round trip.
 const BURST: u32 = 8 * SMALL_COST;
