@@ -5,11 +5,92 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/guarantees.md) gives those for each promise. *Plays* belong to `crates/verify/outside/check`, which uses libnbd
 and has a judge of its own. Every play ends with all read back, a scrub, and no panic in any log.
 
-## What is promised, and the last check
+## The fourth check: lagging, datagrams, segments and snapshots
+
+The list was made afresh from the design, the interface, the README and `docs/`, by someone who wrote none of the code. Twenty plays are new.
+
+**Method.** In a *flutter* (`races.py`), every process is hindered for 5 to 320 ms, again and again, regardless of the others: its disk
+stalls or slows, it is paused, or it loses packets of UDP, TCP or both. That makes some 20 epochs a second, so drops, replays and promotions race with
+whatever else the play does: kills, power cuts that tear sectors, old and blank disks, rot. Tenants read each change back as soon as it is acknowledged.
+A *curator* (`layers.py`) takes, compares, exports, clones, flattens, restores and deletes snapshots meanwhile. Tenants write down when each
+block's change was sent and acknowledged, and the curator must find one moment within the command that explains every block of a snapshot.
+
+The last code is `554b390`. The runs shared a 32-core machine whose processors were several times oversubscribed, so waits there are not timings.
+The builds had thin link-time optimisation, where a release has fat. **No run returned wrong bytes or lost a write.** No limit or seed was changed.
+
+| commit | plays that passed | on separate machines |
+| --- | --- | --- |
+| five earlier ones, from `37980d0`, each with some of the plays | 70 runs of 76: findings 16 and 17, a play that no longer filled its disks, and a void run | `060a7d8`: 2.0 million answers and 224 snapshots, none wrong |
+| `da800dc` | **61 of 65:** findings 16, 17, 19 and 20 | 1.5 million answers and 197 snapshots, none wrong |
+| `554b390` | **64 of 65,** with 7.0 million answers: finding 16 | 1.6 million answers and 241 snapshots, none wrong |
+
+Nothing between the last two commits was aimed at findings 17, 19 or 20. **That they did not recur does not show that they are mended.**
+The scenarios of `ballast verify` were left to the test suite.
+
+| promise | checked by | result |
+| --- | --- | --- |
+| (1) An acknowledged write is durable on two disks at least, whoever lags | `never-one-copy`, `flutter-and-blackouts`; power loss on separate machines | held |
+| (1) A copy that returns by replay holds everything | `each-copy-after-flutter` and `each-copy-of-snapshots`, which empty the other two disks | held |
+| (2) Each block is linearizable, on one gateway or two, through drops and promotions | every play; `islands`, where a gateway hears only a node that has been dropped | held |
+| (2) Lost, doubled and spoilt datagrams cost only time | `flutter-on-a-bad-network`; reordering on separate machines | held |
+| (3) No single fault loses data, or needs an operator, though others lag | `flutter-and-one-away`, `flutter-and-crashes`, `flutter-at-peak` | held |
+| (3) An old or empty disk or monitor catches up first | `flutter-and-amnesia`, `snapshots-and-amnesia`; the older plays | held |
+| (4) Corrupt copies are found, repaired and never served | `flutter-and-rot`, `snapshots-and-rot`; the older plays | held |
+| (4) Only a block with no good copy gives EIO | `only-good-copy-lags` | **not wholly:** finding 16 |
+| (5) Repair completes | `repair-at-peak`, `storm-when-full`, `snapshots-in-drains` | held in the last run; findings 17 and 19 |
+| (5) p99 stays within 2x meanwhile | not here, since the machine was busy | see [results.md](../docs/results.md) |
+| A snapshot is one moment within its command, and never changes, on private and shared volumes | `snapshots-in-*`, `snapshots-with-silent-gateways` | held |
+| A clone or a rollback begins as its snapshot; deleting and flattening change no reader's view; a trim hides the parent | the same | held |
+| A diff covers every change; a backup, whole or incremental, equals its snapshot; a full cluster refuses cleanly | the same; `snapshots-when-full` | held |
+| The rest of the third check's list, below, but for relays, which are gone | the 45 older plays | held, but for finding 20 |
+
+### On separate machines
+
+Six two-core machines had two nodes each, three of them a monitor and two a gateway. A seventh ran the tenants and the curator. The MTU was 1,500.
+In 200 s came: power loss of single machines, one returning blank; the first monitor's machine cut off and then losing power; a one-way cut; three
+against three for 8 s; capped disks; 10% of packets lost, reordered and doubled; a pause; and power loss of all six, three times. We removed the markers ourselves.
+
+The longest wait was always the 8 s of the even split. In the last run the next were 2.3 s, during the loss of packets, and 1.5 s, as the load began. Requests whose
+gateway died are not timed. Every cluster became healthy unaided, the last 77 s after its load had stopped, and its scrub found nothing.
+
+### What it found
+
+| | found by | what went wrong | what became of it |
+| --- | --- | --- | --- |
+| 16 | `flipped-twice`, and then `only-good-copy-lags` | a block rots on two disks while the third lags. The read got EIO, and `status` advised overwriting the block. After a first fix, the same once the laggard was sidelined | `e731044`, `02b45b9`: nothing is called lost, and the read waits. **If the node stays sidelined for some 20 s it still gets EIO, so the play still fails** |
+| 17 | `repair-at-peak`, on `64dd1d3` and `060a7d8` | of six equal disks, all flat out, healthy ones were sidelined again and again, and the cluster was never healthy | a queue now counts as load (`09b56c4`). **It failed again on `da800dc`,** and passed on `64982a9` and `554b390` |
+| 18 | separate machines | most verdicts (11 of 15, 7 of 11, 8 of 10) fell on nodes that we were not touching, above all on the two machines that also ran a gateway. We did not establish whether those were really slower | **not mended.** It costs time on two copies |
+| 19 | `storm-when-full`, one run of four | 5 minutes after the faults, on disks 96 to 99% full, the catch-up of ten groups stood still. In the last minute the fullest node was sidelined as slow | **not mended.** Probably a lack of room, which promise 5 assumes; not proved |
+| 20 | `starved-hosts`, one run of three | one rack ran 5% of the time and was sidelined, and another was then cut off. **Five groups of 2,048 took no writes for over 120 s,** beside 32 healthy nodes | **not mended;** cause not found. Three tries at the same two faults did not bring it back |
+
+One run of `starved-in-pairs`, on `64982a9`, was void: five stopped daemons were ended by a SIGHUP from outside, just as the shell that had started the play ended.
+
+### Checking the checks
+
+The program was built with one rule broken at a time.
+
+| broken | play | result |
+| --- | --- | --- |
+| one retained entry in 20 is replayed empty | `flutter-alone` | a trimmed block came back |
+| an entry is acknowledged before it is durable | `never-one-copy` | one disk took a write |
+| a shared volume's holders do not pause for a snapshot | `snapshots-in-flutter` | the snapshot was no moment |
+| reads of a shared volume are not confirmed | `flutter-alone` | **passed.** `islands` was written for it, and gets a stale read |
+
+Every test that was changed since `f130ff7` was read against its diff by someone who had not changed it. These needed more than a nod:
+
+- **Scenarios that take two copies for good now bar lagging for the instant of the fault.** Their premise, three current copies, no longer held by itself. They demand
+  what they did, but are **not as strict:** it was at that instant that they had found two holes (`a0d971e`, `40cf7b0`). Two stories and the seeds now guard those.
+- The simulator's tests of a slow disk had come to pass on one momentary drop. They now bound p99 until the verdict.
+- The storms had stopped resetting TCP links, `two-rewound` skipped five rounds of eight because of lags, and `storm-when-full` no longer filled its disks. All three are restored.
+- The test of the time on one copy has a new control, whose first two versions were unfair. Its limit is unchanged, and it depends on the seed.
+
+**Not covered:** clusters large enough for the map to travel in summaries, a real disk's write cache, Ceph's stream formats, and all that the third check left out.
+
+## The third check
 
 The list was made afresh from the design, the interface, the README and `docs/`. Thirteen plays were written for what nothing had checked.
 
-The last code is `820c213`. The one-machine runs shared a 32-core machine with other tests, and its processors were full.
+Its last code was `820c213`. The one-machine runs shared a 32-core machine with other tests, and its processors were full.
 
 | commit | scenarios | plays | on separate machines |
 | --- | --- | --- | --- |
