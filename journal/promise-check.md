@@ -22,9 +22,10 @@ The builds had thin link-time optimisation, where a release has fat. **No run re
 | --- | --- | --- |
 | five earlier ones, from `37980d0`, each with some of the plays | 70 runs of 76: findings 16 and 17, a play that no longer filled its disks, and a void run | `060a7d8`: 2.0 million answers and 224 snapshots, none wrong |
 | `da800dc` | **61 of 65:** findings 16, 17, 19 and 20 | 1.5 million answers and 197 snapshots, none wrong |
-| `554b390` | **64 of 65,** with 7.0 million answers: finding 16 | 1.6 million answers and 241 snapshots, none wrong |
+| `b8cbba5` | the 10 that were run | |
+| `554b390` | **64 of 65,** with 7.0 million answers: finding 16; see also 21 | 1.6 million answers and 241 snapshots, none wrong |
 
-Nothing between the last two commits was aimed at findings 17, 19 or 20. **That they did not recur does not show that they are mended.**
+Nothing after `da800dc` was aimed at findings 17, 19 or 20. **That they did not recur does not show that they are mended.**
 The scenarios of `ballast verify` were left to the test suite.
 
 | promise | checked by | result |
@@ -42,7 +43,7 @@ The scenarios of `ballast verify` were left to the test suite.
 | A snapshot is one moment within its command, and never changes, on private and shared volumes | `snapshots-in-*`, `snapshots-with-silent-gateways` | held |
 | A clone or a rollback begins as its snapshot; deleting and flattening change no reader's view; a trim hides the parent | the same | held |
 | A diff covers every change; a backup, whole or incremental, equals its snapshot; a full cluster refuses cleanly | the same; `snapshots-when-full` | held |
-| The rest of the third check's list, below, but for relays, which are gone | the 45 older plays | held, but for finding 20 |
+| The rest of the third check's list, below, but for relays, which are gone | the 45 older plays | held, but for findings 20 and 21 |
 
 ### On separate machines
 
@@ -62,6 +63,7 @@ gateway died are not timed. Every cluster became healthy unaided, the last 77 s 
 | 18 | separate machines | most verdicts (11 of 15, 7 of 11, 8 of 10) fell on nodes that we were not touching, above all on the two machines that also ran a gateway. We did not establish whether those were really slower | **not mended.** It costs time on two copies |
 | 19 | `storm-when-full`, one run of four | 5 minutes after the faults, on disks 96 to 99% full, the catch-up of ten groups stood still. In the last minute the fullest node was sidelined as slow | **not mended.** Probably a lack of room, which promise 5 assumes; not proved |
 | 20 | `starved-hosts`, one run of three | one rack ran 5% of the time and was sidelined, and another was then cut off. **Five groups of 2,048 took no writes for over 120 s,** beside 32 healthy nodes | **not mended;** cause not found. Three tries at the same two faults did not bring it back |
+| 21 | `collapse`, which passes whatever it waits below 120 s | **a request waited 62.5 s** on `554b390`. It was 8.4 s on `64982a9`, 15.4 s on `da800dc`, and 3.7 s in the third check, when the last fault was milder | **not mended;** cause not found |
 
 One run of `starved-in-pairs`, on `64982a9`, was void: five stopped daemons were ended by a SIGHUP from outside, just as the shell that had started the play ended.
 
