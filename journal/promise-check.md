@@ -63,7 +63,7 @@ gateway died are not timed. Every cluster became healthy unaided, the last 77 s 
 | 18 | separate machines | most verdicts (11 of 15, 7 of 11, 8 of 10) fell on nodes that we were not touching, above all on the two machines that also ran a gateway. We did not establish whether those were really slower | **not mended.** It costs time on two copies |
 | 19 | `storm-when-full`, one run of four | 5 minutes after the faults, on disks 96 to 99% full, the catch-up of ten groups stood still. In the last minute the fullest node was sidelined as slow | **not mended.** Probably a lack of room, which promise 5 assumes; not proved |
 | 20 | `starved-hosts`, one run of three | one rack ran 5% of the time and was sidelined, and another was then cut off. **Five groups of 2,048 took no writes for over 120 s,** beside 32 healthy nodes | **not mended;** cause not found. Three tries at the same two faults did not bring it back |
-| 21 | `collapse`, which passes whatever it waits below 120 s | **a request waited 62.5 s** on `554b390`. It was 8.4 s on `64982a9`, 15.4 s on `da800dc`, and 3.7 s in the third check, when the last fault was milder | **not mended;** cause not found |
+| 21 | `collapse`, which passes whatever it waits below 120 s | **a request waited 62.5 s** on `554b390`, from the moment that one host lost power while another starved: the shape of finding 20. It was 8.4 s on `64982a9`, 15.4 s on `da800dc`, and 3.7 s in the third check | **not mended;** cause not found |
 
 One run of `starved-in-pairs`, on `64982a9`, was void: five stopped daemons were ended by a SIGHUP from outside, just as the shell that had started the play ended.
 
