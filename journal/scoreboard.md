@@ -19,7 +19,7 @@ logic, and these do not: a list of timed actions, random stalls and one flood co
 **The disk does each operation at once, and holds back only the answer.** The other way is to hold the request and carry it out when it is due. That
 must copy every delayed write, and puts all the I/O that a stall has gathered on one timer thread, which on a real disk would add to the stall. A disk
 may store a write before it says so, so nothing is lost in realism. A loss of power then needs only what each write replaced. With this disk
-f130ff7's healthy p99 is 1.3 to 1.6 ms at 4,000 requests a second; the earlier figures, with the outside disk and on another machine, were 0.8 to 1.3. We did not
+f130ff7's healthy p99 is 1.2 to 2.3 ms at 4,000 requests a second; the earlier figures, with the outside disk and on another machine, were 0.8 to 1.3. We did not
 run the two side by side.
 
 **Time on two copies is sampled.** One `ballast status` costs 22 ms of processor time, so it cannot be run often. A counter in the monitor would be
@@ -48,6 +48,16 @@ So the wait must also be at most twice the freeze. Verdicts ignore freezes altog
   nearly twice as common. The scoreboard follows the model.
 - **Twice the peak was no overload** when the peak was taken with 32 requests in flight on each volume, and packets were the limit. A deeper queue packs more into each packet: f130ff7 served 1.9 times
   that peak, on a busy machine. The overloads now take their peak at a depth of 256.
+
+## The first scores
+
+f130ff7 and b8cbba5 each played the core once, on fresh machines of one kind but not alternately. Only each run's figures came back from those machines, not its report and logs.
+
+- Of the new build's twelve incidents, the nine of sick and stalling nodes met every target. With no fault its worst volume read 1.00x.
+- Both floods and the rebuild missed: the small flood took the worst volume to 2.12x and kept 39% of its rate, the large one kept 44%, and the rebuild ran at 118 MiB/s. The floods' own longest waits were 4.7 and 10.7 s.
+- f130ff7 rebuilt at only 57 MiB/s here, against 105 to 220 elsewhere. We do not know why. These machines may be slow to supply memory that has never been touched, which a rebuild onto disks in memory needs.
+- `stalls` is close to the edge in a short run. Over 60 s the worst volume read 1.13x. An earlier state of the same detector read 1.69x over the first 30 s of the same stalls, where most of the long waits came as two stalls overlapped.
+- The largest node's memory reached 177 MiB in `calm` and 620 in `rebuild`, against 46 and 104 before. That covers the filling of the volumes too, and we have not looked for the cause.
 
 ## Readings of the targets
 
