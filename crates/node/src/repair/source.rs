@@ -71,18 +71,7 @@ fn decline(cx: &mut Context, replica: &Replica, to: NodeId, ask: Ask) {
         _ => return,
     };
     let (version, blocks) = (Position::UNSYNCED, Blocks::filled(span, Checksum::DAMAGED));
-    let finding = Finding::Blocks { version, blocks };
-    let (token, commit) = (ask.token, ask.since);
-    replica.send(
-        cx,
-        to,
-        Body::Answer(Answer {
-            token,
-            commit,
-            finding,
-            usual_tail_us: cx.scheduler.usual_tail_us(cx.now),
-        }),
-    );
+    answer_as_of(cx, replica, to, ask.token, ask.since, Finding::Blocks { version, blocks });
 }
 
 /// Starts the next read if it is time to. If not, says when it may be.
@@ -144,14 +133,17 @@ fn can_answer(cx: &Context, replica: &Replica) -> bool {
 
 fn answer(cx: &mut Context, replica: &Replica, to: NodeId, token: u64, finding: Finding) {
     let commit = replica.log(cx).commit;
-    replica.send(
-        cx,
-        to,
-        Body::Answer(Answer {
-            token,
-            commit,
-            finding,
-            usual_tail_us: cx.scheduler.usual_tail_us(cx.now),
-        }),
-    );
+    answer_as_of(cx, replica, to, token, commit, finding);
+}
+
+fn answer_as_of(
+    cx: &mut Context,
+    replica: &Replica,
+    to: NodeId,
+    token: u64,
+    commit: Position,
+    finding: Finding,
+) {
+    let usual_tail_us = cx.scheduler.usual_tail_us(cx.now);
+    replica.send(cx, to, Body::Answer(Answer { token, commit, finding, usual_tail_us }));
 }

@@ -110,17 +110,23 @@ fn nor_is_a_node_sidelined_in_favour_of_two() {
     s.end();
 }
 
-#[test]
-fn nor_does_a_node_lag_in_favour_of_two() {
-    let mut s = Script::exclusive();
+/// Orders the third member to lag, which must not leave the group to the other two.
+fn third_is_kept(s: &mut Script, complaint: &str) {
     let [a, b, c, ..] = s.cast;
-    roll_back_two(&mut s);
-    start_all_but(&mut s, &[a, b]);
     s.until("a monitor leads", |it| it.leader().is_some());
     s.order_lag(c, true);
     let is_left_to_them =
         |it: &Cluster| it.map().groups[0].acting.iter().all(|it| [a, b].contains(it));
-    assert!(!s.run_until(millis(500), is_left_to_them), "it was dropped in favour of the dead");
+    assert!(!s.run_until(millis(500), is_left_to_them), "{complaint}");
+}
+
+#[test]
+fn nor_does_a_node_lag_in_favour_of_two() {
+    let mut s = Script::exclusive();
+    let [a, b, ..] = s.cast;
+    roll_back_two(&mut s);
+    start_all_but(&mut s, &[a, b]);
+    third_is_kept(&mut s, "it was dropped in favour of the dead");
     s.end();
 }
 
@@ -150,15 +156,10 @@ fn nor_in_favour_of_two_that_have_stopped_with_it() {
 #[test]
 fn nor_in_favour_of_two_whose_disks_are_yet_to_be_judged() {
     let mut s = Script::exclusive();
-    let [a, b, c, ..] = s.cast;
     roll_back_two(&mut s);
     s.lose(Route::default().only("Boot"));
     start_all_but(&mut s, &[]);
-    s.until("a monitor leads", |it| it.leader().is_some());
-    s.order_lag(c, true);
-    let is_left_to_them =
-        |it: &Cluster| it.map().groups[0].acting.iter().all(|it| [a, b].contains(it));
-    assert!(!s.run_until(millis(500), is_left_to_them), "it was dropped in favour of old disks");
+    third_is_kept(&mut s, "it was dropped in favour of old disks");
     s.end();
 }
 
