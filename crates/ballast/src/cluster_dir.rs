@@ -3,15 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use ballast_daemon::api::Client;
+use ballast_daemon::config::{self, Monitors};
+use ballast_daemon::files;
 use ballast_map::ClusterId;
 use ballast_monitor::admin::{FIRST_ADMIN, first_serial};
 use ballast_runtime::Keyring;
 use ballast_runtime::trust::{Authority, Credential, Identity, Role};
 use serde::{Deserialize, Serialize};
-
-use crate::api::Client;
-use crate::config::{self, Monitors};
-use crate::files;
 
 pub struct ClusterDir(PathBuf);
 

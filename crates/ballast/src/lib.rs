@@ -1,4 +1,5 @@
-//! The one program: the daemons, the command line, and what an operator sees of a cluster.
+//! The one program: its command line, and a whole cluster on one machine. The daemons that it
+//! starts are in `ballast-daemon`.
 
 #![deny(
     clippy::print_stdout,
@@ -6,19 +7,9 @@
     reason = "use `output`, which survives a closed pipe"
 )]
 
-pub mod api;
 mod backup;
 pub mod cli;
 mod cluster_dir;
-pub mod config;
-pub mod daemon;
-mod dashboard;
 mod deploy;
-mod diagnosis;
-mod files;
-mod http;
 mod local;
-mod logging;
-mod metrics;
 pub mod output;
-pub mod units;

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::io::Write;
 
 use anyhow::Context;
+use ballast_daemon::api::Client;
 use ballast_monitor::admin::{Extent, NO_SNAPSHOT, VolumeDetail};
 use ballast_verify::nbd::Command;
 use indicatif::ProgressBar;
 
 use super::stream::Writer;
 use super::{Change, MAX_DATA, Section, WINDOW, open, pump, sift};
-use crate::api::Client;
 use crate::cli::SnapshotName;
 
 const UNWRITABLE: &str = "cannot write the stream";

@@ -7,6 +7,7 @@
 use std::io::Read;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use ballast_daemon::api::Client;
 use ballast_monitor::admin::{
     NewVolume, SnapshotOrder, SnapshotSummary, VolumeDetail, VolumeOrder, check_name,
 };
@@ -14,7 +15,6 @@ use ballast_verify::nbd::Command;
 
 use super::foreign::{DIFF_V1, DIFF_V2, IMAGE_V2, Raw, Rbd};
 use super::{Change, Section, Source, WINDOW, open, pump, stream, take_array};
-use crate::api::Client;
 use crate::cli::{SnapshotName, patiently};
 
 const SECTOR: u64 = 512;
@@ -127,7 +127,7 @@ impl Import<'_> {
             if detail.open_on.is_empty() {
                 Ok(detail)
             } else {
-                Err(crate::api::ClientError::Conflict(open))
+                Err(ballast_daemon::api::ClientError::Conflict(open))
             }
         })?)
     }

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
+use ballast_daemon::units::parse_size;
 use ballast_verify::bench::{Experiment, Fleet, Layout, Outcome, Pace, Workload};
 use ballast_verify::cluster::{self, Action, Cluster, Injector};
 use ballast_verify::nbd::export_uri;
@@ -16,7 +17,6 @@ use indicatif::{ProgressBar, ProgressStyle};
 use super::Options;
 use super::volume::CREATED_AT_ONCE;
 use crate::output::{note, print};
-use crate::units::parse_size;
 
 const MIXED_SIZES: &str = "512:5,4K:60,8K:10,16K:12,64K:10,256K:3";
 /// What one thread can offer and still be punctual.

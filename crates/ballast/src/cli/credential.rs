@@ -5,19 +5,19 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::ensure;
+use ballast_daemon::api::Client;
+use ballast_daemon::files;
+use ballast_daemon::http::RENEWAL_POLL;
+use ballast_daemon::units::count;
 use ballast_monitor::admin::Certificate;
 use ballast_runtime::trust::{self, Authority, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::Options;
 use super::output::table;
-use crate::api::Client;
 use crate::cluster_dir::ClusterDir;
 use crate::deploy::{Step, obtain, replace_authority};
-use crate::files;
-use crate::http::RENEWAL_POLL;
 use crate::output::note;
-use crate::units::count;
 
 #[derive(clap::Subcommand)]
 pub enum Credential {

@@ -2,6 +2,7 @@
 
 mod bench;
 mod credential;
+mod daemon;
 mod demo;
 mod manual;
 mod monitor;
@@ -20,13 +21,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
+use ballast_daemon::api::Client;
 use ballast_runtime::trust::Credential;
 
 pub(crate) use self::snapshot::SnapshotName;
 pub(crate) use self::volume::patiently;
-use crate::api::Client;
 use crate::cluster_dir::ClusterDir;
-use crate::daemon::Daemon;
 use crate::deploy::{self, InitArgs, JoinArgs, Token, TokenArgs};
 use crate::local::{self, UpArgs};
 use crate::output::note;
@@ -140,7 +140,7 @@ enum Command {
     Credential(credential::Credential),
     /// Run one monitor, node or gateway
     #[command(subcommand)]
-    Daemon(Daemon),
+    Daemon(daemon::Daemon),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
     /// Write the man pages into a directory

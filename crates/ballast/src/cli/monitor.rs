@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use axum::http::Method;
+use ballast_daemon::files;
+use ballast_daemon::units::show_size;
 use ballast_monitor::admin::MonitorStatus;
 
 use super::Options;
 use super::output::{confirm_loss, table, word};
 use crate::cluster_dir::ClusterDir;
 use crate::deploy::{self, NewMonitor};
-use crate::units::show_size;
-use crate::{daemon, files};
 
 #[derive(clap::Subcommand)]
 pub enum Monitor {
@@ -69,7 +69,12 @@ impl Restore {
         };
         let inventories: Vec<_> = self.inventories.iter().map(read).collect::<Result<_, _>>()?;
         let backup = fs::read(&self.backup).context("cannot read the backup")?;
-        daemon::restore(&daemon::load(&self.config)?, &backup, &inventories, self.forget_missing)
+        ballast_daemon::restore(
+            &ballast_daemon::load(&self.config)?,
+            &backup,
+            &inventories,
+            self.forget_missing,
+        )
     }
 }
 

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use ballast_daemon::units::{count, show_seconds, show_size};
 use ballast_monitor::admin::{
     DiskFigures, Explanation, NodeCondition, NodeOrder, NodeStatus, StopAdvice,
 };
@@ -10,9 +11,7 @@ use ballast_monitor::admin::{
 use super::output::{confirm, confirm_loss, fields, table, word};
 use super::status::describe_event;
 use super::{Options, wait};
-use crate::daemon;
 use crate::local::{self, DiskArgs};
-use crate::units::{count, show_seconds, show_size};
 
 #[derive(clap::Subcommand)]
 pub enum Node {
@@ -133,7 +132,7 @@ impl Node {
                 order(target, NodeOrder::Salvage, "now has the copies that count")
             }
             Self::Inventory { config } => {
-                let inventory = daemon::inventory(&daemon::load(&config)?)?;
+                let inventory = ballast_daemon::inventory(&ballast_daemon::load(&config)?)?;
                 options.show(&inventory, |it| serde_json::json!(it).to_string())
             }
             Self::OkToStop { names } => ok_to_stop(options, &names),

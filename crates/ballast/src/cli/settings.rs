@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use ballast_daemon::config::FailureDomain;
 use ballast_monitor::admin::{Setting, Settings};
 use clap::builder::BoolishValueParser;
 
 use super::Options;
 use super::output::{fields, word};
-use crate::config::FailureDomain;
 
 #[derive(clap::Subcommand)]
 pub enum Config {

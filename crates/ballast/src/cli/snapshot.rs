@@ -8,16 +8,16 @@ use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use ballast_daemon::api::{Client, ClientError};
+use ballast_daemon::units::{parse_size, show_size};
 use ballast_monitor::admin::{Diff, Extent, SnapshotOrder, SnapshotSummary};
 use ballast_verify::cluster::Cluster;
 
 use super::output::{confirm, table};
 use super::volume::{patiently, yes_or_no};
 use super::{Options, wait};
-use crate::api::{Client, ClientError};
 use crate::backup::{self, Format};
 use crate::output::note;
-use crate::units::{parse_size, show_size};
 
 #[derive(clap::Subcommand)]
 pub enum Snapshot {

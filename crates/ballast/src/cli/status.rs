@@ -3,14 +3,14 @@
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
+use ballast_daemon::api::{Client, Report, ScrubRound};
+use ballast_daemon::units::{count, show_seconds, show_size};
 use ballast_monitor::admin::{Event, NodeCondition, RepairProgress, ScrubProgress, Status};
 
 use super::Options;
 use super::output::{fields, word};
 use super::wait::{self, Progress};
-use crate::api::{Client, Report, ScrubRound};
 use crate::output::Reader;
-use crate::units::{count, show_seconds, show_size};
 
 pub fn status(options: &Options, wait: bool) -> anyhow::Result<()> {
     let client = options.client()?;

@@ -5,14 +5,14 @@ use std::io::{self, IsTerminal};
 use std::thread;
 use std::time::Duration;
 
+use ballast_daemon::api::Report;
+use ballast_daemon::units::{show_micros, show_size};
 use ballast_monitor::admin::{Activity, NodeCondition, NodeStatus, Status, VolumeActivity};
 
 use super::Options;
 use super::output::{table, word};
 use super::status::describe_repair;
-use crate::api::Report;
 use crate::output::{Reader, print};
-use crate::units::{show_micros, show_size};
 
 #[derive(clap::Args)]
 pub struct Top {

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
+use ballast_daemon::gateway::exports::{self, Export, Order};
+
 use super::{Options, output};
-use crate::daemon::gateway::exports::{self, Export, Order};
 
 const PACKAGED_DIRECTORY: &str = "/run/ballast/vhost";
 

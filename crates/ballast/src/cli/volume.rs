@@ -3,6 +3,8 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use ballast_daemon::api::{Client, ClientError};
+use ballast_daemon::units::{count, parse_size, show_size};
 use ballast_monitor::admin::{
     Location, NewVolume, SnapshotOrder, Usage, VolumeDetail, VolumeOrder, VolumeSummary,
     VolumeUsage,
@@ -14,9 +16,7 @@ use super::Options;
 use super::output::{confirm, fields, names_or, table};
 use super::snapshot::SnapshotName;
 use super::wait;
-use crate::api::{Client, ClientError};
 use crate::output::note;
-use crate::units::{count, parse_size, show_size};
 
 /// Each batch is one entry in the monitors' log.
 pub const CREATED_AT_ONCE: usize = 1000;

@@ -4,11 +4,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::bail;
+use ballast_daemon::api::Client;
 use ballast_monitor::admin::{Flattening, Status, VolumeDetail};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::status::describe_repair;
-use crate::api::Client;
 
 const POLL: Duration = Duration::from_millis(200);
 

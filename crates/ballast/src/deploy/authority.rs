@@ -6,11 +6,11 @@
 use std::fs;
 
 use anyhow::{Context, bail, ensure};
+use ballast_daemon::config::CREDENTIAL_LIFETIME;
+use ballast_daemon::files;
 use ballast_runtime::trust::{Authority, Credential, Role};
 
 use crate::cluster_dir::ClusterDir;
-use crate::config::CREDENTIAL_LIFETIME;
-use crate::files;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Step {

@@ -7,15 +7,14 @@ use std::process::Command;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
+use ballast_daemon::config::{self, GatewayConfig, LogConfig, NodeConfig, Ports};
+use ballast_daemon::files::{self, SYSTEM_DIR};
 use ballast_map::{FailureDomain, NodeId};
 use ballast_monitor::admin;
 use ballast_runtime::trust::Role;
 use ballast_store::device::Device;
 
 use super::{Token, obtain};
-use crate::config::{self, GatewayConfig, LogConfig, NodeConfig, Ports};
-use crate::daemon;
-use crate::files::{self, SYSTEM_DIR};
 
 #[derive(clap::Args)]
 pub struct JoinArgs {
@@ -68,7 +67,7 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
     let disk = args
         .disk
         .as_ref()
-        .map(|disk| daemon::open_vetted(disk, args.sparse, None, args.force))
+        .map(|disk| ballast_daemon::open_vetted(disk, args.sparse, None, args.force))
         .transpose()?;
 
     let credential = obtain(&args.token.client()?, &["join", &args.token.secret], role, &name)?;
@@ -78,7 +77,7 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
             let identity = credential.identity();
             let (node, sizes) =
                 (NodeId(identity.number as u32), ballast_store::Config::for_disk(disk.size()));
-            daemon::claim(&mut disk, identity.cluster, node, &sizes, args.force)?;
+            ballast_daemon::claim(&mut disk, identity.cluster, node, &sizes, args.force)?;
             let (target, link) = (path::absolute(path)?, path::absolute(file("disk"))?);
             if target != link {
                 symlink(target, &link)

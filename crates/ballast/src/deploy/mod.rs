@@ -10,9 +10,8 @@ pub use join::{JoinArgs, join};
 pub use monitors::{InitArgs, NewMonitor, add_monitor, init};
 pub use token::{Token, TokenArgs};
 
+use ballast_daemon::api::{Application, Certified, Client};
 use ballast_runtime::trust::{Credential, KeyRequest, Role};
-
-use crate::api::{Application, Certified, Client};
 
 /// Makes a key here, and has the monitors sign it at `path`.
 pub fn obtain(

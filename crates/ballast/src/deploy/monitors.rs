@@ -6,15 +6,15 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
+use ballast_daemon::api::{self, Client};
+use ballast_daemon::config::{self, FailureDomain, LogConfig, MonitorConfig, Monitors, Ports};
+use ballast_daemon::files;
 use ballast_map::MonitorId;
 use ballast_monitor::admin::{MonitorInfo, MonitorState};
 use ballast_runtime::trust::{Credential, Role};
 
 use super::obtain;
-use crate::api::{self, Client};
 use crate::cluster_dir::ClusterDir;
-use crate::config::{self, FailureDomain, LogConfig, MonitorConfig, Monitors, Ports};
-use crate::files;
 
 const STATE_DIR: &str = "/var/lib/ballast-monitor";
 

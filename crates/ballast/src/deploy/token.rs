@@ -6,6 +6,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ballast_daemon::api::{Client, NewToken};
+use ballast_daemon::config::Monitors;
 use ballast_map::FailureDomain;
 use ballast_monitor::admin::{Role, Settings};
 use ballast_runtime::trust::Credential;
@@ -13,9 +15,6 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
 use serde::{Deserialize, Serialize};
-
-use crate::api::{Client, NewToken};
-use crate::config::Monitors;
 
 const PREFIX: &str = "ballast1.";
 

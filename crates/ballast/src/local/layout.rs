@@ -6,10 +6,10 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixListener};
 
 use anyhow::Context;
+use ballast_daemon::config::{self, Ports};
 use serde::{Deserialize, Serialize};
 
 use super::member::Role;
-use crate::config::{self, Ports};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

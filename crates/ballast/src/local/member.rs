@@ -6,17 +6,17 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use ballast_daemon::api::Client;
+use ballast_daemon::config::{
+    self, FailureDomain, GatewayConfig, LogConfig, MonitorConfig, Monitors, NodeConfig, Ports,
+};
+use ballast_daemon::files;
 use ballast_map::MonitorId;
 use ballast_runtime::trust::{self, Authority};
 use serde::Serialize;
 
 use super::plan::{self, Disk, Plan};
-use crate::api::Client;
 use crate::cluster_dir::ClusterDir;
-use crate::config::{
-    self, FailureDomain, GatewayConfig, LogConfig, MonitorConfig, Monitors, NodeConfig, Ports,
-};
-use crate::files;
 
 const LONGEST_SOCKET_PATH: usize = 107;
 

@@ -4,12 +4,12 @@
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use ballast_daemon::units::parse_size;
+use ballast_daemon::{config, files};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 
 use super::layout::Layout;
-use crate::units::parse_size;
-use crate::{config, files};
 
 pub const FILE: &str = "plan.toml";
 const MOST_NODES: usize = 9_999;
@@ -49,7 +49,7 @@ pub struct UpArgs {
     #[arg(long)]
     never_poll: bool,
     /// The memory that each node keeps checksums in
-    #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = ballast_daemon::units::parse_size)]
     checksum_cache: Option<u64>,
     /// Put a fault injector beneath each node's store
     #[arg(long)]

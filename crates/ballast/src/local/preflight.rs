@@ -4,11 +4,11 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use anyhow::{anyhow, ensure};
+use ballast_daemon::units::show_size;
+use ballast_daemon::{open_vetted, patiently};
 use ballast_map::{ClusterId, NodeId};
 
 use super::member::Member;
-use crate::daemon::{open_vetted, patiently};
-use crate::units::show_size;
 
 pub fn check_ports(member: Member) -> anyhow::Result<()> {
     member.listens_on().into_iter().try_for_each(|address| {

@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::Context;
+use ballast_daemon::files;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, wait};
 
 use super::member::Member;
 use super::plan::Plan;
-use crate::files;
 
 /// How long members have to stop by themselves, and then how long to die of SIGKILL.
 const PATIENCE: Duration = Duration::from_secs(2);

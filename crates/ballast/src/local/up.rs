@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, bail, ensure};
+use ballast_daemon::api::Client;
+use ballast_daemon::patiently;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -16,8 +18,6 @@ use super::plan::{DiskArgs, Plan, UpArgs};
 use super::preflight;
 use super::process::{self, Pids};
 use super::readiness::{self, Progress};
-use crate::api::Client;
-use crate::daemon::patiently;
 use crate::output::{note, print};
 
 const POLL: Duration = Duration::from_millis(50);

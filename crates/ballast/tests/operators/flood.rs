@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use ballast::config::{self, GatewayConfig};
+use ballast_daemon::config::{self, GatewayConfig};
 use ballast_map::{Incarnation, MonitorId, Peer, Time, VolumeId};
 use ballast_runtime::trust::Credential;
 use ballast_runtime::{Keyring, Reactor, ReactorConfig, now};

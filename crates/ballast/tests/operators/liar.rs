@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast::config::{self, GatewayConfig};
+use ballast_daemon::config::{self, GatewayConfig};
 use ballast_gateway::{Command, Event, Gateway};
 use ballast_map::{Peer, Time, VolumeId};
 use ballast_runtime::trust::Credential;

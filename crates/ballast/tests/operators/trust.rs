@@ -25,7 +25,7 @@ fn issue(cluster: &Cluster, role: &str, name: &str) {
 
 /// A well-formed request for each operation in the OpenAPI file, so that a new one is not forgotten.
 fn every_operation() -> Vec<(String, String)> {
-    let description = serde_json::to_value(ballast::api::openapi()).unwrap();
+    let description = serde_json::to_value(ballast_daemon::api::openapi()).unwrap();
     let paths = description["paths"].as_object().unwrap().iter();
     let all = paths
         .flat_map(|(path, methods)| methods.as_object().unwrap().iter().map(move |it| (path, it)));

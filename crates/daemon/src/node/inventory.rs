@@ -12,7 +12,7 @@ use ballast_wire::control::Boot;
 
 use super::open_vetted;
 use crate::config::NodeConfig;
-use crate::daemon::load_keyring;
+use crate::load_keyring;
 
 pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     let identity = load_keyring(&config.credential, Role::Node)?.identity();

@@ -1,11 +1,24 @@
 //! The daemons: each reads one file, and runs its role's machine on real sockets and disks.
+//!
+//! Beside them is what they serve to operators: the admin API, the dashboard and the metrics.
 
+#![deny(clippy::print_stdout, clippy::print_stderr, reason = "a daemon speaks through its log")]
+
+pub mod api;
+pub mod config;
+mod dashboard;
+mod diagnosis;
+pub mod files;
 pub mod gateway;
+pub mod http;
+mod logging;
+mod metrics;
 mod monitor;
 mod node;
+pub mod units;
 
 use std::net::TcpListener;
-use std::path::{self, Path, PathBuf};
+use std::path::{self, Path};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
@@ -14,47 +27,32 @@ use ballast_runtime::trust::{Credential, Role};
 use ballast_runtime::{Keyring, raise_descriptor_limit};
 use serde::de::DeserializeOwned;
 
-use crate::config::{self, GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
-use crate::logging;
+use crate::config::{GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
 pub use monitor::restore;
 pub use node::{claim, inventory, open_vetted};
 
-#[derive(clap::Subcommand)]
-pub enum Daemon {
-    /// Keep the map and the volume catalogue
-    Monitor { config: PathBuf },
-    /// Store data on one disk
-    Node {
-        config: PathBuf,
-        /// Format the disk even if it holds foreign data, or another cluster's
-        #[arg(long)]
-        force: bool,
-    },
-    /// Serve volumes to the VMs of this machine
-    Gateway { config: PathBuf },
+/// Runs the monitor that the file at `path` configures, until it is told to stop.
+pub fn run_monitor(path: &Path) -> anyhow::Result<()> {
+    raise_descriptor_limit();
+    let path = path::absolute(path)?;
+    let config: MonitorConfig = load(&path)?;
+    _ = patiently(|| TcpListener::bind(config.listen));
+    logged(&config.log, || monitor::run(&config, path))
 }
 
-impl Daemon {
-    pub fn run(self) -> anyhow::Result<()> {
-        raise_descriptor_limit();
-        match self {
-            Self::Monitor { config } => {
-                let path = path::absolute(config)?;
-                let config: MonitorConfig = load(&path)?;
-                _ = patiently(|| TcpListener::bind(config.listen));
-                logged(&config.log, || monitor::run(&config, path))
-            }
-            Self::Node { config, force } => {
-                let config: NodeConfig = load(&config)?;
-                logged(&config.log, || node::run(&config, force))
-            }
-            Self::Gateway { config } => {
-                let config: GatewayConfig = load(&config)?;
-                _ = patiently(|| config.nbd.map(TcpListener::bind).transpose());
-                logged(&config.log, || gateway::run(&config))
-            }
-        }
-    }
+/// Runs a node. With `force`, it formats a disk that holds foreign data, or another cluster's.
+pub fn run_node(path: &Path, force: bool) -> anyhow::Result<()> {
+    raise_descriptor_limit();
+    let config: NodeConfig = load(path)?;
+    logged(&config.log, || node::run(&config, force))
+}
+
+/// Runs the gateway that the file at `path` configures, until it is told to stop.
+pub fn run_gateway(path: &Path) -> anyhow::Result<()> {
+    raise_descriptor_limit();
+    let config: GatewayConfig = load(path)?;
+    _ = patiently(|| config.nbd.map(TcpListener::bind).transpose());
+    logged(&config.log, || gateway::run(&config))
 }
 
 /// Tries for a moment: the kernel frees a killed process's ports and locks after the signal is sent.
