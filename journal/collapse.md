@@ -1,7 +1,7 @@
 # The monitors under overload: why they collapsed, and what bounds them now
 
 **The problem.** Among 1,500 nodes on crowded hosts, a cold start took 130 s and 28 terms. Later, with one machine sick, another restarted and every relay stopped,
-there were over a thousand false verdicts, and the leader was at 100% until we gave up ([scale.md](../docs/scale.md)). The data path's share in that is in [relay.md](relay.md).
+there were over a thousand false verdicts, and the leader was at 100% until we gave up ([scale.md](../docs/results/scale.md)). The data path's share in that is in [relay.md](relay.md).
 
 Everything here was measured on one machine that was busy with other work, or in the simulator. None of it has been run on separate machines.
 

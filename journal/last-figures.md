@@ -84,12 +84,12 @@ So both meet their targets when there are cores to spare. The other rows in bold
 
 | | |
 | --- | --- |
-| repair | in [docs/repair.md](../docs/repair.md) |
+| repair | in [docs/concepts/repair.md](../docs/concepts/repair.md) |
 | rolling restart, longest request, worst of three | 8 ms |
 | six nodes serving; past a paused leader; no quorum said | 0.93 s; 0.63 s; 7.0 s |
 | creating 60,000 volumes; listing them | 0.54 s; 0.10 s |
 
-**Not repeated:** the comparison with Ceph (`14d3632`, two small changes earlier), everything in `docs/scale.md`,
+**Not repeated:** the comparison with Ceph (`14d3632`, two small changes earlier), everything in `docs/results/scale.md`,
 the transports, the store alone, and the runs on separate machines other than the promise check. Each page names its commit.
 
 ## Later, at `0fe9107`

@@ -62,7 +62,7 @@ repeated. It takes a third of a screen, and one sick disk stands out.
 ## The units, under a real systemd
 
 `systemd-analyze` checks them on every test run, but cannot say whether the daemons survive the hardening. So once, at
-bc195cb, we installed the package on a throwaway machine, booted systemd in a container, and followed `docs/deploy.md` with
+bc195cb, we installed the package on a throwaway machine, booted systemd in a container, and followed `docs/operating/deploy.md` with
 loop devices: init, three joins, a gateway, load, a renewal, a restart and removal. All worked, with io_uring. A node gets its
 one device by `chown`, since the `disk` group would open every disk on the machine to it.
 

@@ -1,7 +1,7 @@
 # Peering: where we left the starting design, and why
 
 These were settled by working through counterexamples, and then checked in the simulator
-([simulator.md](../docs/simulator.md)).
+([simulator.md](../docs/internals/simulator.md)).
 
 **A no-op ends every peering.** The design commits the winner's tail as soon as all members hold it.
 Suppose that entry A from interval 1 is committed that way in interval 3, and acknowledged to a

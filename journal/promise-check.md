@@ -2,7 +2,7 @@
 
 The check is written apart from the system, from its documents alone, and sees it only through NBD, vhost-user-blk, the command
 line and `cluster.json`. There are two, which share no code. *Scenarios* belong to `ballast verify`, and
-[guarantees.md](../docs/guarantees.md) gives those for each promise. *Plays* belong to `crates/verify/outside/check`, which uses libnbd
+[guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* belong to `crates/verify/outside/check`, which uses libnbd
 and has a judge of its own. Every play ends with all read back, a scrub, and no panic in any log.
 
 ## The fourth check: lagging, datagrams, segments and snapshots
@@ -39,7 +39,7 @@ The scenarios of `ballast verify` were left to the test suite.
 | (4) Corrupt copies are found, repaired and never served | `flutter-and-rot`, `snapshots-and-rot`; the older plays | held |
 | (4) Only a block with no good copy gives EIO | `only-good-copy-lags` | **not wholly:** finding 16 |
 | (5) Repair completes | `repair-at-peak`, `storm-when-full`, `snapshots-in-drains` | held in the last run; findings 17 and 19 |
-| (5) p99 stays within 2x meanwhile | not here, since the machine was busy | see [results.md](../docs/results.md) |
+| (5) p99 stays within 2x meanwhile | not here, since the machine was busy | see [results.md](../docs/results/results.md) |
 | A snapshot is one moment within its command, and never changes, on private and shared volumes | `snapshots-in-*`, `snapshots-with-silent-gateways` | held |
 | A clone or a rollback begins as its snapshot; deleting and flattening change no reader's view; a trim hides the parent | the same | held |
 | A diff covers every change; a backup, whole or incremental, equals its snapshot; a full cluster refuses cleanly | the same; `snapshots-when-full` | held |
@@ -111,7 +111,7 @@ The last two also passed six scenarios on a FUSE disk, `power-loss` among them, 
 | (3) The same when two disks go back by a moment as the third is sidelined, when sealed disks go back, or all do | `two-rewound`, `all-rewound`, `cluster-rewound`; `site-rebooted` | held |
 | (4) Corrupt or stale copies are found, repaired and never served | `flipped-*`; `mixed-ages`, `torn-copies`, `partly-zeroed`, `wrong-disks`, `rotten-monitors` | held, after finding 10 |
 | (5) Repair completes | `rebuild`, `drain`, `death-in-rebuild`; `repair-at-peak`, `storm-when-full` | held, after findings 6 and 12 |
-| (5) p99 stays within 2x meanwhile | `bench/repair`, since a check's machine is busy | see [repair.md](../docs/repair.md) |
+| (5) p99 stays within 2x meanwhile | `bench/repair`, since a check's machine is busy | see [repair.md](../docs/concepts/repair.md) |
 | Requests wait, and get no error but ENOSPC, or EIO for a block with no good copy | every scenario and play | held |
 | One gateway at a time; a client's former self never overwrites it | `take-from-*`, `reconnect`; a tenant in the storms that keeps changing gateways | held |
 | Open volumes work with no monitor, or none in reach | `no-monitors`; `gateways-cut-off` | held |
@@ -190,7 +190,7 @@ Prometheus, set up from the packaged file, across a node's death and rebuild. Th
 
 - What guarantees.md says that nothing can tell.
 - A real reboot, a real disk's write cache, and clocks that run at different rates.
-- Faults on more than 96 nodes. [scale.md](../docs/scale.md) has its own checked runs.
+- Faults on more than 96 nodes. [scale.md](../docs/results/scale.md) has its own checked runs.
 - Members that lie, NBD over TLS and the dashboard. Only the tests written along with them try these.
 - Narrow races in the admin API. `roles` passed while a revoked admin could still give orders through a monitor that had just
   restarted. A reading of the code found that (`e0fff25`).
@@ -246,7 +246,7 @@ what happens the second time.
 - **A power loss at 1,500 nodes was reported to give 418 wrong reads.** That run was invalid: on both machines that reported them,
   a second load had made some 7,000 writes to the same volumes, and a load's ledger assumes that it is the only writer. The 20 machines with
   no overlap were clean. The record cannot tell a later load's bytes from lost writes, so it was replaced by a run with one load.
-  That was clean on all 24 surviving machines, though on quieter hosts: see [scale.md](../docs/scale.md).
+  That was clean on all 24 surviving machines, though on quieter hosts: see [scale.md](../docs/results/scale.md).
 - **A unit test of the detector had been loosened without need:** no verdict on rare stalls by 3 s, where it had said 4. The old bound held, and is
   back, with two more tests against false verdicts (`47c780b`).
 - **Two tests changed with a policy,** and are not as strict as they were. A swamped host may now be sidelined whole, so "no verdict" became "exactly

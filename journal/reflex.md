@@ -5,7 +5,7 @@ a ration of places, and one more excuse after each failed run. Whatever was shor
 among nine nodes, the worst volume's p99 was 107 times its baseline on real processes. Yet the drop itself took 3 ms.
 
 So the two decisions were separated. Leaving a node out is now cheap ([return.md](return.md)) and may be wrong. Sidelining looks only at how much a node has been left out.
-[docs/gray-failure.md](../docs/gray-failure.md) has the rules.
+[docs/concepts/gray-failure.md](../docs/concepts/gray-failure.md) has the rules.
 
 ## The two side by side
 

@@ -1,7 +1,7 @@
 # Fewer packets for each operation: the relay
 
-The figures here guided decisions. The final ones are in [docs/scale.md](../docs/scale.md), and the mechanism in
-`docs/runtime.md` of commit f130ff7. Relays have since been [replaced by datagrams](transport.md).
+The figures here guided decisions. The final ones are in [docs/results/scale.md](../docs/results/scale.md), and the mechanism in
+`docs/internals/runtime.md` of commit f130ff7. Relays have since been [replaced by datagrams](transport.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Going to 1,500 nodes: what broke
 
-The figures are in [docs/scale.md](../docs/scale.md). The simulator ran 1,500 nodes at the first try, and was no guide to any of
+The figures are in [docs/results/scale.md](../docs/results/scale.md). The simulator ran 1,500 nodes at the first try, and was no guide to any of
 what follows: there, processors and the leader's link were never the limit. Everything that broke was a cold start feeding its own load.
 
 **The first 1,500 processes never started.** On a busy machine they had not served after four minutes, at a load average of 1,500. We
@@ -34,7 +34,7 @@ after a cold start (107,000 for about 55,000 pairs), which doubles its handshake
 
 ## Three runs before the last change
 
-These were at cc54668, on one machine, and [docs/scale.md](../docs/scale.md) has the three that followed at 402a195. One had a noisy host: its processors waited 400 s in all for the host's,
+These were at cc54668, on one machine, and [docs/results/scale.md](../docs/results/scale.md) has the three that followed at 402a195. One had a noisy host: its processors waited 400 s in all for the host's,
 against 49 and 4 s. It has rows of its own; the others show the worse of two. While data moved, the rebuild's p99 was 1.28x, 1.33x and 2.13x, and
 the cold starts took 31, 39 and 52 s. There was no false verdict. Peering and pacing were among the changes in between, and the hosts differed too, so we claim no cause for the difference.
 

@@ -1,7 +1,7 @@
 # One scheduler
 
 **The problem.** Four control laws shared a disk, and each missed. On real processes a flood of small writes took quiet tenants' p99 to
-47 times its baseline, and a flood of large ones kept under a third of its speed. [docs/scheduler.md](../docs/scheduler.md) describes what replaced them.
+47 times its baseline, and a flood of large ones kept under a third of its speed. [docs/concepts/scheduler.md](../docs/concepts/scheduler.md) describes what replaced them.
 
 Unless it says otherwise, a figure here is **simulated, and from one run** of one or two seconds (`examples/floods.rs` and `examples/repair.rs`):
 nine disks of 200 MiB/s and 20,000 operations a second, and 16 quiet volumes at 4,000 requests a second.

@@ -4,7 +4,7 @@
 
 Each kind of incident had a script of its own: six of them, in shell and Python, each with its own idea of a figure. Their faults came
 from an injector inside the node, or from a FUSE disk that the project did not contain. Figures were copied into the documents by hand,
-among the commits that they came from. One miss in `docs/repair.md` had no known cause, because its report had not been kept. And the next
+among the commits that they came from. One miss in `docs/concepts/repair.md` had no known cause, because its report had not been kept. And the next
 changes would drop and readmit members within milliseconds, which a poll of `status` every 200 ms cannot see.
 
 ## Choices

@@ -1,6 +1,6 @@
 # The simulator: how it is aimed, and what it found
 
-[docs/simulator.md](../docs/simulator.md) says what it does. This is why, and what came of it.
+[docs/internals/simulator.md](../docs/internals/simulator.md) says what it does. This is why, and what came of it.
 
 ## The first version found almost nothing
 

@@ -4,7 +4,7 @@
 
 A snapshot must be one moment of a volume that is spread over thousands of groups, taken without visiting them, and must then never
 change, though gateways can be cut off with writes in the air. Whatever it costs must not fall on volumes that have none.
-[The page](../docs/snapshots.md) says what was built. This says why. Except where a figure is given, options were weighed on paper and not built.
+[The page](../docs/operating/snapshots.md) says what was built. This says why. Except where a figure is given, options were weighed on paper and not built.
 
 ## Decisions
 

@@ -1,7 +1,7 @@
 # More work from each core
 
 The aim was half as much again as `f130ff7` from each core, with disks in memory, and large requests as fast as Ceph's. The results are in
-[docs/performance.md](../docs/performance.md). The figures here only guided the work. They were taken on eight cores of a **busy** 32-core
+[docs/results/performance.md](../docs/results/performance.md). The figures here only guided the work. They were taken on eight cores of a **busy** 32-core
 Xeon virtual machine, with nine nodes and 16 volumes at depth 32, as the median of a few alternate runs of 1 to 3 s. Such runs differ by 10%
 and more, and the machine has no cycle counters, so we compared processor time for each request.
 

@@ -3,7 +3,7 @@
 The figures here guided decisions, and are single runs of 2 s: nine nodes, 16 volumes, fio at depth 32,
 disks in memory, on quiet 32-core AMD EPYC virtual machines. Two such machines differed by a quarter
 with the same program, so only figures within one table compare. The final ones, beside Ceph's, are in
-[docs/performance.md](../docs/performance.md), and the starting ones in [baseline.md](baseline.md).
+[docs/results/performance.md](../docs/results/performance.md), and the starting ones in [baseline.md](baseline.md).
 
 ## Where the time went
 
@@ -95,7 +95,7 @@ Four lanes stay the default, for the sake of writes for each core. The last colu
 ## The comparison at 14d3632
 
 Before the work in [real-disk.md](real-disk.md); the worst of three, against Ceph's median. The next comparison, at `0fe9107`,
-is in docs/performance.md. Its best runs at depth 1 in memory equal these, and its worst are half as slow again. We did not run
+is in docs/results/performance.md. Its best runs at depth 1 in memory equal these, and its worst are half as slow again. We did not run
 the two commits side by side, so cannot say that all of that is noise.
 
 | | in memory | on the real disk |

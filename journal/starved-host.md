@@ -1,6 +1,6 @@
 # One starved host must not stall the fleet
 
-The mechanisms are in [gray-failure.md](../docs/gray-failure.md#a-whole-host). Relays have since been [replaced by datagrams](transport.md).
+The mechanisms are in [gray-failure.md](../docs/concepts/gray-failure.md). Relays have since been [replaced by datagrams](transport.md).
 
 ## The problem
 

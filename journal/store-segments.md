@@ -4,7 +4,7 @@
 bytes for each, and at 40,000 writes a second it stalled for up to 458 ms, about as long as replacing its image outlasted the journal.
 
 `measure aged` repeats the figures here. Its disk is a model, and its processor time is real. All its runs were on a machine that was
-also compiling and running clusters, one run each, so times are pessimistic. [store.md](../docs/store.md#figures) has the last ones.
+also compiling and running clusters, one run each, so times are pessimistic. [store.md](../docs/internals/store.md#figures) has the last ones.
 
 ## What is addressed by what
 

@@ -1,6 +1,6 @@
 # One transport: sealed datagrams, with no connection
 
-The mechanism is in [docs/transport.md](../docs/transport.md), and the figures at the fleet's size in [docs/scale.md](../docs/scale.md).
+The mechanism is in [docs/internals/transport.md](../docs/internals/transport.md), and the figures at the fleet's size in [docs/results/scale.md](../docs/results/scale.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The 418 wrong answers
 
-**The problem.** In the collapse at 1,500 nodes ([scale.md](../docs/scale.md)), the loads on two machines read back 416 and 2 wrong blocks. Our script had started the next load on
+**The problem.** In the collapse at 1,500 nodes ([scale.md](../docs/results/scale.md)), the loads on two machines read back 416 and 2 wrong blocks. Our script had started the next load on
 their volumes too early. But the report said only "holds write 0", which stood for zeroes, an earlier run's data and a later run's alike. So it could have been lost writes.
 
 **The report now says which.** A run's number was random, and is now the time at which it began. Each wrong read is counted as an older write of this run, an earlier run's,

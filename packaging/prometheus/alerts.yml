@@ -1,4 +1,4 @@
-# Alerts for one cluster. Each `runbook` is a section of docs/runbook.md.
+# Alerts for one cluster. Each `runbook` is a section of docs/operating/runbook.md.
 groups:
   - name: ballast
     rules:

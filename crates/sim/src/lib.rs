@@ -6,7 +6,7 @@
 //! - [`load`] drives a cluster open-loop and times each request, to compare policies.
 //! - [`repair`] times a repair under such a load, on hardware of many kinds.
 //!
-//! `docs/simulator.md` has the fault model, and how to replay a seed.
+//! `docs/internals/simulator.md` has the fault model, and how to replay a seed.
 
 pub mod check;
 pub mod flood;

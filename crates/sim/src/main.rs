@@ -1,4 +1,4 @@
-//! Runs the simulator from the command line. See `docs/simulator.md`.
+//! Runs the simulator from the command line. See `docs/internals/simulator.md`.
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;

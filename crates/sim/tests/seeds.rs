@@ -1,4 +1,4 @@
-//! Random runs. See `docs/simulator.md`.
+//! Random runs. See `docs/internals/simulator.md`.
 
 use ballast_sim::seed::{FIRST_DATAGRAM_SEED, FIRST_SNAPSHOT_SEED, run, search};
 use ballast_sim::world::Trace;

@@ -6,7 +6,7 @@
 //! A change is a `record`. It is applied to the `state` and added to the `journal`, which is
 //! all that its caller waits for. The blocks that it commits stay `dirty` in memory until a
 //! `checkpoint` writes them to their extents and their checksums to `sums`, and frees the journal.
-//! `recover` loads the last checkpoint and applies the same records again. `docs/store.md` has more.
+//! `recover` loads the last checkpoint and applies the same records again. `docs/internals/store.md` has more.
 
 mod arena;
 mod cache;

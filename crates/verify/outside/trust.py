@@ -1,4 +1,4 @@
-"""The claims of docs/security.md, tried under load and across failures."""
+"""The claims of docs/operating/security.md, tried under load and across failures."""
 
 import signal
 import time

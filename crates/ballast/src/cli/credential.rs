@@ -49,7 +49,7 @@ pub enum Credential {
     },
     /// End every join token; members that have joined keep their credentials
     WithdrawTokens,
-    /// Replace the cluster's signing key, in three steps; see docs/deploy.md
+    /// Replace the cluster's signing key, in three steps; see docs/operating/deploy.md
     ReplaceAuthority { step: Step },
     /// Replace a lost or expired admin credential, using the signing key in the cluster's directory
     RecoverAdmin,

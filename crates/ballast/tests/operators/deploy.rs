@@ -1,4 +1,4 @@
-//! docs/deploy.md, followed on five machines that are network namespaces; and the runbook's restore.
+//! docs/operating/deploy.md, followed on five machines that are network namespaces; and the runbook's restore.
 
 use std::process::Command;
 

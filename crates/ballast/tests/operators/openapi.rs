@@ -4,7 +4,7 @@ use std::{env, fs};
 
 #[test]
 fn the_openapi_file_is_current() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/openapi.json");
     let current = ballast_daemon::api::openapi().to_pretty_json().unwrap() + "\n";
     if env::var_os("UPDATE_OPENAPI").is_some() {
         fs::write(path, &current).unwrap();

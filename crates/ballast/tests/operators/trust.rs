@@ -1,4 +1,4 @@
-//! Attempts to do what docs/security.md says cannot be done. Those on the links between daemons
+//! Attempts to do what docs/operating/security.md says cannot be done. Those on the links between daemons
 //! are among the runtime's tests, and those on NBD among the guests'.
 
 use std::time::Duration;

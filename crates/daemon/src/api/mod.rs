@@ -1,4 +1,4 @@
-//! The admin API: JSON over HTTPS, with mutual TLS. `docs/openapi.json` describes it, and the
+//! The admin API: JSON over HTTPS, with mutual TLS. `docs/reference/openapi.json` describes it, and the
 //! command line uses nothing else.
 
 mod client;

@@ -1,4 +1,4 @@
-//! One scheduler for everything that shares the node. `docs/scheduler.md` has the whole picture.
+//! One scheduler for everything that shares the node. `docs/concepts/scheduler.md` has the whole picture.
 //!
 //! Latency depends on whether something is in the way, far more than on how often. So queues are
 //! kept short wherever their order is fixed, and work waits where it can still be passed:

@@ -1,4 +1,4 @@
-//! Plays incidents on any build of Ballast, and scores them. See `docs/measuring.md`.
+//! Plays incidents on any build of Ballast, and scores them. See `docs/results/measuring.md`.
 
 use std::fs;
 use std::io;
