@@ -12,7 +12,7 @@ use crate::units::{count, show_seconds};
 /// A shorter lag is no news.
 const LONG_LAG_SECONDS: u64 = 2;
 const NEARLY_FULL_PERCENT: u64 = 85;
-const MOST_NAMES: usize = 5;
+const MAX_NAMES: usize = 5;
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Finding {
@@ -231,7 +231,7 @@ fn slow_monitors(status: &Status) -> Option<Finding> {
 
 fn nodes_that_are(status: &Status, condition: NodeCondition) -> Option<String> {
     let nodes: Vec<_> = status.nodes.iter().filter(|node| node.state == condition).collect();
-    if nodes.len() > MOST_NAMES {
+    if nodes.len() > MAX_NAMES {
         return Some(format!(
             "{} nodes ({}); `ballast node list` names them",
             nodes.len(),
@@ -269,7 +269,7 @@ fn share(status: &Status, groups: u32) -> String {
 }
 
 fn list(mut items: impl Iterator<Item = String>) -> Option<String> {
-    let first: Vec<_> = items.by_ref().take(MOST_NAMES).collect();
+    let first: Vec<_> = items.by_ref().take(MAX_NAMES).collect();
     match items.count() {
         0 => (!first.is_empty()).then(|| first.join(", ")),
         more => Some(format!("{} and {more} more", first.join(", "))),

@@ -24,7 +24,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-const MOST_CONNECTIONS: usize = 256;
+const MAX_CONNECTIONS: usize = 256;
 /// How many of those one address is sure to keep, apart from admins' connections.
 const MAX_FROM_ONE_ADDRESS: usize = 16;
 /// How long a connection keeps its place while others wait for one. It is longer than a monitor takes
@@ -131,7 +131,7 @@ async fn accept(listener: TcpListener, router: Router, tls: Option<Keyring>) {
 async fn make_room(open: &mut Vec<Place>) {
     loop {
         open.retain(|place| !place.task.is_finished());
-        if open.len() < MOST_CONNECTIONS {
+        if open.len() < MAX_CONNECTIONS {
             return;
         }
         match next_to_leave(open) {
@@ -201,7 +201,7 @@ mod tests {
         let echo = Router::new().route("/", post(async |body: String| body));
         tokio::spawn(accept(listener, echo, None));
         let mut stuck = Vec::new();
-        for _ in 0..MOST_CONNECTIONS {
+        for _ in 0..MAX_CONNECTIONS {
             stuck.push(promise_two_bytes(address, "o").await);
         }
 

@@ -6,7 +6,7 @@ use ballast_map::{
     BLOCK_SIZE, ChunkKey, ClusterId, DiskId, Epoch, GroupId, NodeId, Span, VolumeId,
 };
 use ballast_store::device::{Device, aligned_zeroes};
-use ballast_store::testing::{SimDisk, reseal};
+use ballast_store::testing::{SimDisk, rechecksum};
 use ballast_store::{Config, Label, OpenError, ReadId, Store, Want};
 use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
 
@@ -15,7 +15,7 @@ use crate::choices::Choices;
 const GROUP: GroupId = GroupId(0);
 const FILLER: u8 = 0xa5;
 /// Far more than opening, reading and checkpointing so small a store can need.
-const MOST_OPERATIONS: usize = 100_000;
+const MAX_OPERATIONS: usize = 100_000;
 
 /// It has an image, checksum pages, and a journal with commits and a tail.
 static USED_DISK: LazyLock<SimDisk> = LazyLock::new(|| {
@@ -28,7 +28,7 @@ static USED_DISK: LazyLock<SimDisk> = LazyLock::new(|| {
         let key = ChunkKey::new(VolumeId(1), sequence as u32 % 3);
         let mut data = aligned_zeroes(4 * BLOCK_SIZE);
         data.fill(FILLER);
-        let blocks = Blocks::seal(key, sequence as u16 * 40, data.freeze());
+        let blocks = Blocks::checksummed(key, sequence as u16 * 40, data.freeze());
         let op = if sequence % 5 == 0 {
             Op::Zero(Span { first: 41, count: 90 })
         } else {
@@ -103,16 +103,17 @@ fn spoil_a_block(choices: &mut Choices, disk: &mut SimDisk) -> bool {
     let old = disk.read(offset, BLOCK_SIZE).unwrap();
     let mut new = aligned_zeroes(BLOCK_SIZE);
     new.copy_from_slice(&old);
-    let is_sealed = !choices.rarely() && reseal(&mut new, |contents| choices.spoil(contents));
-    if !is_sealed {
+    let is_checksummed =
+        !choices.rarely() && rechecksum(&mut new, |contents| choices.spoil(contents));
+    if !is_checksummed {
         new[choices.below(BLOCK_SIZE)] ^= choices.byte();
     }
     disk.write(offset, &new).unwrap();
-    is_sealed
+    is_checksummed
 }
 
 fn settle(store: &mut Store, disk: &mut SimDisk) {
-    for _ in 0..MOST_OPERATIONS {
+    for _ in 0..MAX_OPERATIONS {
         let Some(io) = store.poll_io() else { return };
         let id = io.id;
         disk.submit(io);

@@ -138,7 +138,7 @@ impl Rig {
             mark: Default::default(),
             lineage: Default::default(),
             behind_marker: false,
-            sealed: false,
+            was_clean: false,
             latest_interval: Default::default(),
             damaged: false,
         };

@@ -1,7 +1,7 @@
 //! An NBD client, from its greeting to its last request.
 
 use ballast_nbd::{
-    Command, Extent, Handshake, MOST_BYTES, Piece, Refusal, Replies, Request, Session, Step, Tls,
+    Command, Extent, Handshake, MAX_BYTES, Piece, Refusal, Replies, Request, Session, Step, Tls,
 };
 use bytes::{Buf, BufMut, BytesMut};
 
@@ -122,7 +122,7 @@ fn answer(Request { ticket, command }: Request, replies: &mut Replies) {
     assert!(is_within || matches!(command, Command::Answer(_) | Command::Disconnect));
     match command {
         Command::Read => {
-            assert!(ticket.len <= MOST_BYTES);
+            assert!(ticket.len <= MAX_BYTES);
             let hole = (ticket.len > 1).then(|| Piece::Hole(ticket.len - 1));
             replies.read(ticket, hole.into_iter().chain([Piece::Data(b"x"[..].into())]));
         }

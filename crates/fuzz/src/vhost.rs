@@ -4,7 +4,7 @@ use std::io::Read;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 
-use ballast_gateway::{Answer, Command, CommandError, MOST_BYTES, Segment};
+use ballast_gateway::{Answer, Command, CommandError, MAX_BYTES, Segment};
 use ballast_vhost::front_end::{
     AVAILABLE, Descriptor, FREE, FrontEnd, MEMORY_SIZE, RING_SIZE, message, tell,
 };
@@ -14,7 +14,7 @@ use crate::choices::Choices;
 
 const DATA: u64 = 0x1000;
 /// The used ring can be laid over the available one, so that answers pose as new requests.
-const MOST_TAKEN_AT_ONCE: usize = 64;
+const MAX_TAKEN_AT_ONCE: usize = 64;
 
 struct Rig {
     guest: FrontEnd,
@@ -111,8 +111,8 @@ impl Rig {
             }
         }
         while self.device.poll_watch().is_some() {}
-        for _ in 0..MOST_TAKEN_AT_ONCE {
-            match self.device.take(|cost| has_room && cost <= MOST_BYTES as usize) {
+        for _ in 0..MAX_TAKEN_AT_ONCE {
+            match self.device.take(|cost| has_room && cost <= MAX_BYTES as usize) {
                 Taken::Command(tag, command) => self.outstanding.push((tag, command)),
                 Taken::Answered | Taken::Refused => {}
                 Taken::Blocked if has_room => panic!("a request is too large"),

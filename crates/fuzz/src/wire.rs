@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 pub fn run(input: &[u8]) {
     if let Some(Ok((head, payload))) = input.first_chunk().copied().map(frame::lengths) {
-        assert!(head + payload <= frame::MOST_BYTES);
+        assert!(head + payload <= frame::MAX_BYTES);
     }
     // Most inputs would be refused for their surplus, so try each length until one is a message.
     let payload = Bytes::from_static(&[0; 4096]);

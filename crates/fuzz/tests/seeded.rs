@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 /// Twice the largest request or frame.
-const MOST_AT_ONCE: usize = 128 << 20;
+const MAX_AT_ONCE: usize = 128 << 20;
 
 struct Thrifty;
 
@@ -18,7 +18,7 @@ static ALLOCATOR: Thrifty = Thrifty;
 // SAFETY: it is the system's allocator, except that it may fail, which an allocator is allowed to.
 unsafe impl GlobalAlloc for Thrifty {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if layout.size() > MOST_AT_ONCE {
+        if layout.size() > MAX_AT_ONCE {
             return std::ptr::null_mut();
         }
         // SAFETY: the caller's promises are passed on.

@@ -12,16 +12,16 @@ use smallvec::SmallVec;
 
 use crate::attach::VolumeSlot;
 use crate::stats::Completion;
-use crate::{Answer, ClientId, Command, CommandError, Event, Extent, Gateway, MOST_BYTES, Segment};
+use crate::{Answer, ClientId, Command, CommandError, Event, Extent, Gateway, MAX_BYTES, Segment};
 
 /// How much one answer to [`Command::Status`] covers.
-const MOST_STATUS_BYTES: u64 = 64 * CHUNK_SIZE;
+const MAX_STATUS_BYTES: u64 = 64 * CHUNK_SIZE;
 /// A fill is written this much at a time, and each part waits for the volume's limits.
 const FILL_BYTES: u64 = 4 << 20;
 /// What a command weighs against the limits below, besides its data.
 const COMMAND_BYTES: u64 = 4096;
-const MOST_CLIENT_BYTES: u64 = 32 << 20;
-const MOST_LANE_BYTES: u64 = 96 << 20;
+const MAX_CLIENT_BYTES: u64 = 32 << 20;
+const MAX_LANE_BYTES: u64 = 96 << 20;
 /// A client may have this much outstanding however much the others have.
 const CLIENT_RESERVE: u64 = 256 << 10;
 
@@ -113,7 +113,7 @@ impl Job {
         }
     }
 
-    pub fn is_cut(&self) -> bool {
+    pub fn is_divided(&self) -> bool {
         self.cursor == self.range.end
     }
 
@@ -135,7 +135,7 @@ fn zeroes() -> Bytes {
 
 /// What `command` does, and where, in a volume of `size` bytes. A flush does nothing.
 fn interpret(command: Command, size: u64) -> Result<Option<(Kind, Range<u64>)>, CommandError> {
-    let most = u64::from(MOST_BYTES);
+    let most = u64::from(MAX_BYTES);
     let (offset, len, most, kind) = match command {
         Command::Read { offset, len } => (offset, len.into(), most, Kind::Read(SmallVec::new())),
         Command::Write { offset, data } => (offset, data.len() as u64, most, Kind::Write(data)),
@@ -150,7 +150,7 @@ fn interpret(command: Command, size: u64) -> Result<Option<(Kind, Range<u64>)>, 
     if offset > size || len > size - offset {
         return Err(CommandError::OutOfRange);
     }
-    let len = if let Kind::Status(_) = kind { len.min(MOST_STATUS_BYTES) } else { len };
+    let len = if let Kind::Status(_) = kind { len.min(MAX_STATUS_BYTES) } else { len };
     Ok(Some((kind, offset..offset + len)))
 }
 
@@ -191,7 +191,7 @@ impl Gateway {
         };
         job.weight += job.data_len();
         volume.jobs += 1;
-        self.metronome.handle_request(now, self.jobs.is_empty());
+        self.batch_timer.handle_request(now, self.jobs.is_empty());
         state.outstanding += job.weight;
         self.outstanding += job.weight;
         let slot = JobSlot(self.jobs.insert(job));
@@ -202,8 +202,8 @@ impl Gateway {
     pub fn has_room(&self, client: ClientId) -> bool {
         let own = self.clients.get(&client).map_or(0, |client| client.outstanding);
         // None may hold more than is still free, so clients that all want more get equal parts.
-        let free = MOST_LANE_BYTES.saturating_sub(self.outstanding);
-        own < CLIENT_RESERVE || own < MOST_CLIENT_BYTES.min(free)
+        let free = MAX_LANE_BYTES.saturating_sub(self.outstanding);
+        own < CLIENT_RESERVE || own < MAX_CLIENT_BYTES.min(free)
     }
 
     /// The bytes of memory that the volume's former clients still hold, in unfinished commands.
@@ -213,7 +213,7 @@ impl Gateway {
 
     /// Reports the command if nothing of it is left to send or to wait for.
     pub(crate) fn complete_if_done(&mut self, now: Time, slot: JobSlot) {
-        if self.jobs[slot.0].pieces > 0 || !self.jobs[slot.0].is_cut() {
+        if self.jobs[slot.0].pieces > 0 || !self.jobs[slot.0].is_divided() {
             return;
         }
         let job = &self.jobs[slot.0];
@@ -238,7 +238,7 @@ impl Gateway {
         let earlier_parts = job.range.start - job.whole.start;
         let (bytes, latency) = (earlier_parts + job.data_len(), now - job.submitted);
         self.meter.record(now, &mut volume.meter, Completion { is_write, bytes, latency, failed });
-        self.metronome.handle_answer(now, latency, is_write);
+        self.batch_timer.handle_answer(now, latency, is_write);
         let result = job.error.map_or_else(|| Ok(job.kind.into_answer()), Err);
         self.events.push_back(Event::Completed { client: job.client, tag: job.tag, result });
     }

@@ -18,7 +18,7 @@ const LATE_SHARE: f64 = 0.02;
 /// The most hedges for each read.
 const BUDGET_SHARE: f64 = 0.045;
 /// The hedges that can be saved up for the moment when a disk goes bad.
-const MOST_SAVED: f64 = 32.0;
+const MAX_SAVED: f64 = 32.0;
 /// How far one late read moves the delay.
 const STEP: f64 = 0.1;
 /// In seconds.
@@ -45,7 +45,7 @@ impl Hedging {
     /// Returns how long the read may take before it is late.
     fn begin_read(&mut self) -> Duration {
         self.delay = (self.delay * (1.0 - STEP * LATE_SHARE)).max(DELAYS.0);
-        self.saved = (self.saved + BUDGET_SHARE).min(MOST_SAVED);
+        self.saved = (self.saved + BUDGET_SHARE).min(MAX_SAVED);
         Duration::from_nanos((self.delay * 1e9) as u64)
     }
 

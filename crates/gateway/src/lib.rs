@@ -1,6 +1,6 @@
 //! One lane of a gateway, as a state machine.
 //!
-//! A guest's command is checked in `command`, waits its turn in `schedule`, and is `cut` into
+//! A guest's command is checked in `command`, waits its turn in `schedule`, and is cut by `divide` into
 //! pieces. Each `piece` is tried until its group answers, on the occasions that `retry` picks. Reads
 //! are placed by `steer` and `hedge`, and checked in `read`. The right to do any of this comes from
 //! the monitor, through `session` and `attach`.
@@ -9,7 +9,7 @@ mod attach;
 mod catalogue;
 mod command;
 mod credit;
-mod cut;
+mod divide;
 mod drain;
 mod groups;
 mod guest;
@@ -44,7 +44,7 @@ use catalogue::{Catalogue, Topic};
 use command::{Client, Job};
 use groups::Groups;
 pub use guest::{
-    Answer, ClientId, Command, CommandError, Event, Extent, MOST_BYTES, Opened, Segment, Ticket,
+    Answer, ClientId, Command, CommandError, Event, Extent, MAX_BYTES, Opened, Segment, Ticket,
 };
 use hedge::Hedging;
 use layers::Layering;
@@ -57,7 +57,7 @@ use session::Session;
 use stats::Meter;
 pub use stats::{Counters, Latencies, VolumeStats};
 use steer::Steering;
-use tempo::Metronome;
+use tempo::BatchTimer;
 
 /// A sweep that is this late means that the lane itself was not running.
 const OWN_PAUSE: Duration = Duration::from_millis(30);
@@ -96,7 +96,7 @@ pub struct Gateway {
     steering: Steering,
     hedging: Hedging,
     transits: transit::Transits,
-    metronome: Metronome,
+    batch_timer: BatchTimer,
     liveness: Liveness,
     overdue: Overdue,
     slowest_write: retry::Slowest,
@@ -139,7 +139,7 @@ impl Gateway {
             steering: Steering::default(),
             hedging: Hedging::default(),
             transits: transit::Transits::default(),
-            metronome: Metronome::default(),
+            batch_timer: BatchTimer::default(),
             liveness: Liveness::default(),
             overdue: Overdue::default(),
             slowest_write: retry::Slowest::default(),
@@ -413,7 +413,7 @@ impl Machine for Gateway {
     }
 
     fn tempo(&self) -> Tempo {
-        self.metronome.tempo(!self.jobs.is_empty())
+        self.batch_timer.tempo(!self.jobs.is_empty())
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

@@ -12,7 +12,7 @@ use ballast_wire::control::Limits;
 use crate::{ClientId, Gateway};
 
 /// Timers fire late. Without some allowance a volume would fall short of its limit by that much.
-const LEAST_BURST: Duration = Duration::from_millis(10);
+const MIN_BURST: Duration = Duration::from_millis(10);
 
 /// How a volume stands with its limits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,7 +53,7 @@ impl Limiter {
 
     /// A clock that is this far behind has saved up all that it may.
     fn oldest(&self, now: Time) -> Time {
-        let burst = self.limits.burst.max(LEAST_BURST);
+        let burst = self.limits.burst.max(MIN_BURST);
         Time(now.0.saturating_sub((Time(0) + burst).0))
     }
 

@@ -15,7 +15,7 @@ use ballast_wire::{Allowance, Complaints, Message, Outbox};
 const PING_AFTER: Duration = Duration::from_millis(50);
 const REDIAL_AFTER: Duration = Duration::from_millis(20);
 /// A node that is heard from while it owes only old answers is left alone for up to this long.
-const LONGEST_RESPITE: Duration = Duration::from_millis(400);
+const MAX_RESPITE: Duration = Duration::from_millis(400);
 /// A debt is noticed within this long, unless the lane was not running.
 const NOTICE: Duration = Duration::from_millis(20);
 const SILENCE: Duration = Duration::from_millis(150);
@@ -64,7 +64,7 @@ impl Liveness {
             if take(&mut watch.is_accused) {
                 self.retractions.push((node, now - watch.silent_since));
             }
-            let since = now + ((now - watch.latest_debt) / 2).min(LONGEST_RESPITE);
+            let since = now + ((now - watch.latest_debt) / 2).min(MAX_RESPITE);
             (watch.heard, watch.silent_since, watch.next_ping) = (now, since, since + PING_AFTER);
             (watch.is_disconnected, watch.is_awaited) = (false, false);
         }

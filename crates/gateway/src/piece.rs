@@ -21,7 +21,7 @@ use crate::command::JobSlot;
 use crate::credit::Debit;
 use crate::layers::Path;
 use crate::read::Salvage;
-use crate::{CommandError, Gateway, cut};
+use crate::{CommandError, Gateway, divide};
 
 pub struct Piece {
     pub job: JobSlot,
@@ -111,7 +111,7 @@ impl Piece {
         match &self.work {
             Work::Write(write) => write.cost(),
             Work::Read { sums_only: false, .. } => {
-                share::cost(cut::span_of(&self.range).count.into())
+                share::cost(divide::span_of(&self.range).count.into())
             }
             Work::Read { .. } | Work::Fence { .. } => share::cost(1),
         }
@@ -133,7 +133,7 @@ impl Piece {
     fn action(&self, settled: u64, confirm: bool, fence: Epoch) -> Action {
         match &self.work {
             &Work::Read { sums_only, .. } => {
-                Action::Read(Read { span: cut::span_of(&self.range), sums_only, confirm, fence })
+                Action::Read(Read { span: divide::span_of(&self.range), sums_only, confirm, fence })
             }
             Work::Fence { .. } => Action::Write { settled, write: Write::Fence },
             Work::Write(write) => Action::Write { settled, write: write.clone() },
@@ -214,7 +214,7 @@ impl Gateway {
             stack: level.map(|level| level.stack.clone()),
             pass: level.map_or(grant.pass, |level| level.pass),
             acknowledged,
-            lockstep: self.metronome.is_in_lockstep(),
+            lockstep: self.batch_timer.is_in_lockstep(),
             demand: volume.backlog.demand(self.transits.to(node)),
             action: piece.action(settled, confirm, level.map_or(grant.fence, |it| it.fence)),
         };

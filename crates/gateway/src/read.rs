@@ -8,7 +8,7 @@ use ballast_map::{Epoch, Members, NodeId, Span, Time};
 use ballast_wire::{Blocks, Checksum};
 
 use crate::command::{JobSlot, Kind};
-use crate::cut::{self, BLOCK};
+use crate::divide::{self, BLOCK};
 use crate::piece::Work;
 use crate::{CommandError, Extent, Gateway, Segment};
 
@@ -104,7 +104,8 @@ impl Gateway {
         let (map, tries) = (self.feed.map(), piece.tries);
         let group = piece.group(map);
         let Work::Read { sums_only, salvage } = &mut piece.work else { return };
-        if blocks.span() != cut::span_of(&piece.range) || !(*sums_only || blocks.verify(piece.key))
+        if blocks.span() != divide::span_of(&piece.range)
+            || !(*sums_only || blocks.verify(piece.key))
         {
             self.counters.bad_answers += 1;
             return self.retry_soon(now, number, from);

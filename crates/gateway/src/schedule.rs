@@ -15,7 +15,7 @@ use crate::command::{Job, JobSlot, Kind};
 use crate::credit::{Credits, Flow, Route};
 use crate::limit::Limiter;
 use crate::piece::{Piece, Work};
-use crate::{Gateway, Timer, cut, steer};
+use crate::{Gateway, Timer, divide, steer};
 
 /// Commands of up to this many bytes are small.
 const SMALL_BYTES: u64 = 32 << 10;
@@ -190,7 +190,7 @@ impl Gateway {
             return Some(0);
         }
         let cost = self.send_piece(now, slot);
-        if self.jobs[slot.0].is_cut() {
+        if self.jobs[slot.0].is_divided() {
             self.complete_if_done(now, slot);
         } else {
             self.wait_for_credit(now, slot, true);
@@ -201,12 +201,12 @@ impl Gateway {
     /// Sends the command's next piece, if it has one, and returns its cost.
     fn send_piece(&mut self, now: Time, slot: JobSlot) -> Option<u32> {
         let job = &self.jobs[slot.0];
-        if job.is_cut() {
+        if job.is_divided() {
             return None;
         }
         let (volume, route) = (job.volume, self.route(job));
         let credit = self.volumes[volume.0].backlog.credits.at(now, route.node);
-        let mut piece = self.cut_piece(slot, credit.piece_blocks())?;
+        let mut piece = self.next_piece(slot, credit.piece_blocks())?;
         let cost = piece.cost();
         let backlog = &mut self.volumes[volume.0].backlog;
         backlog.spend(now, if piece.is_read() { cost } else { 2 * cost });
@@ -226,22 +226,22 @@ impl Gateway {
         }
     }
 
-    fn cut_piece(&mut self, slot: JobSlot, most_blocks: u16) -> Option<Piece> {
+    fn next_piece(&mut self, slot: JobSlot, max_blocks: u16) -> Option<Piece> {
         let job = &mut self.jobs[slot.0];
-        if job.is_cut() || job.error.is_some() {
+        if job.is_divided() || job.error.is_some() {
             job.cursor = job.range.end;
             return None;
         }
-        let range = cut::first_piece(&job.kind, job.cursor..job.range.end, most_blocks);
+        let range = divide::first_piece(&job.kind, job.cursor..job.range.end, max_blocks);
         let key = self.volumes[job.volume.0].key_at(range.start);
         let work = match &job.kind {
             Kind::Read(_) => Work::Read { sums_only: false, salvage: None },
             Kind::Status(_) => Work::Read { sums_only: true, salvage: None },
-            Kind::Zero => Work::Write(cut::seal(key, &range, None)),
+            Kind::Zero => Work::Write(divide::write_of(key, &range, None)),
             Kind::Write(data) => {
                 let within = |offset| (offset - job.range.start) as usize;
                 let data = data.slice(within(range.start)..within(range.end));
-                Work::Write(cut::seal(key, &range, Some(data)))
+                Work::Write(divide::write_of(key, &range, Some(data)))
             }
         };
         job.cursor = range.end;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use ballast_map::{ChunkKey, Group, Map, NodeId, Time};
 use rustc_hash::FxHashMap;
 
-use crate::cut;
+use crate::divide;
 use crate::piece::Piece;
 
 /// How many times slower than another member the usual one may be.
@@ -19,7 +19,7 @@ const TOLERANCE: u32 = 3;
 const HALF_LIFE: Duration = Duration::from_millis(500);
 /// What a broken link counts as.
 const UNREACHABLE: Duration = Duration::from_millis(200);
-const MOST_STRAGGLERS: usize = 64;
+const MAX_STRAGGLERS: usize = 64;
 
 #[derive(Default)]
 pub struct Steering {
@@ -46,7 +46,7 @@ impl Mark {
 
 /// How many small reads a piece is worth, in time.
 pub fn effort(piece: &Piece) -> u32 {
-    1 + u32::from(cut::span_of(&piece.range).count.min(ballast_wire::MOST_BLOCKS)) / 8
+    1 + u32::from(divide::span_of(&piece.range).count.min(ballast_wire::MAX_BLOCKS)) / 8
 }
 
 /// The member that is asked first for a chunk, unless it has been slow.
@@ -87,7 +87,7 @@ impl Steering {
                 let capped = latency.min(self.typical * 2 + Duration::from_micros(50));
                 self.typical = (self.typical * 31 + capped) / 32;
             } else {
-                if self.stragglers.len() == MOST_STRAGGLERS {
+                if self.stragglers.len() == MAX_STRAGGLERS {
                     self.stragglers.pop_front();
                 }
                 self.stragglers.push_back((number, node, sent));

@@ -20,14 +20,14 @@ const LOCKSTEP: u32 = 16;
 
 const WINDOW: Duration = Duration::from_millis(10);
 /// No write counts for longer than this, so that a few behind a sick disk do not pass for a queue.
-const LONGEST_COUNTED: Duration = Duration::from_millis(5);
+const MAX_COUNTED_WAIT: Duration = Duration::from_millis(5);
 /// More writes in flight than this are a queue.
 const QUEUE: u32 = 48;
 const PERIOD_FOR_EACH: Duration = Duration::from_micros(16);
-const LONGEST_PERIOD: Duration = Duration::from_micros(800);
+const MAX_PERIOD: Duration = Duration::from_micros(800);
 
 #[derive(Default)]
-pub struct Metronome {
+pub struct BatchTimer {
     last_answer: Time,
     last_event: Time,
     /// How many requests running were alone, prompt and soon answered.
@@ -39,7 +39,7 @@ pub struct Metronome {
     in_flight: u32,
 }
 
-impl Metronome {
+impl BatchTimer {
     pub fn handle_request(&mut self, now: Time, is_alone: bool) {
         let is_in_step = is_alone && now - self.last_answer <= PROMPT;
         self.lockstep = if is_in_step { self.lockstep.saturating_add(1) } else { self.stumble() };
@@ -48,7 +48,7 @@ impl Metronome {
 
     pub fn handle_answer(&mut self, now: Time, latency: Duration, is_write: bool) {
         (self.last_answer, self.last_event) = (now, now);
-        if latency > Tempo::LONGEST_POLL {
+        if latency > Tempo::MAX_POLL {
             self.lockstep = self.stumble();
         }
         let elapsed = now - self.window_start;
@@ -57,7 +57,7 @@ impl Metronome {
             (self.window_start, self.waited) = (now, Duration::ZERO);
         }
         if is_write {
-            self.waited += latency.min(LONGEST_COUNTED);
+            self.waited += latency.min(MAX_COUNTED_WAIT);
         }
     }
 
@@ -67,10 +67,10 @@ impl Metronome {
 
     pub fn tempo(&self, is_awaiting_answer: bool) -> Tempo {
         if self.is_in_lockstep() {
-            let patience = if is_awaiting_answer { Tempo::LONGEST_POLL } else { PROMPT };
+            let patience = if is_awaiting_answer { Tempo::MAX_POLL } else { PROMPT };
             Tempo::Poll { until: self.last_event + patience }
         } else if self.in_flight > QUEUE && is_awaiting_answer {
-            let period = (PERIOD_FOR_EACH * (self.in_flight - QUEUE)).min(LONGEST_PERIOD);
+            let period = (PERIOD_FOR_EACH * (self.in_flight - QUEUE)).min(MAX_PERIOD);
             Tempo::Batch { period }
         } else {
             Tempo::Prompt
@@ -93,17 +93,17 @@ mod tests {
         let mut events: Vec<_> =
             requests.flat_map(|at| [(at, true), (at + latency, false)]).collect();
         events.sort_unstable();
-        let (mut metronome, mut in_flight) = (Metronome::default(), 0);
+        let (mut batch_timer, mut in_flight) = (BatchTimer::default(), 0);
         for (at, is_request) in events.into_iter().take_while(|(at, _)| *at < 100_000) {
             if is_request {
-                metronome.handle_request(Time(at * 1000), in_flight == 0);
+                batch_timer.handle_request(Time(at * 1000), in_flight == 0);
                 in_flight += 1;
             } else {
-                metronome.handle_answer(Time(at * 1000), Duration::from_micros(latency), true);
+                batch_timer.handle_answer(Time(at * 1000), Duration::from_micros(latency), true);
                 in_flight -= 1;
             }
         }
-        metronome.tempo(true)
+        batch_timer.tempo(true)
     }
 
     #[test]

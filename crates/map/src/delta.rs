@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Groups stop splitting here: a million would serve 24,000 nodes.
-const MOST_GROUPS: usize = 1 << 20;
+const MAX_GROUPS: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
@@ -106,7 +106,7 @@ fn groups_after(groups: usize, change: &Change) -> Option<usize> {
         Change::Group(id, group) => {
             ((id.0 as usize) < groups && has_copies(group)).then_some(groups)
         }
-        Change::Split => (groups < MOST_GROUPS).then_some(groups * 2),
+        Change::Split => (groups < MAX_GROUPS).then_some(groups * 2),
         _ => Some(groups),
     }
 }

@@ -56,14 +56,14 @@ impl Stored {
 }
 
 /// A record: the format, a checksum of the rest, and the value.
-pub(crate) fn seal(value: &impl Serialize) -> Bytes {
+pub(crate) fn encode_record(value: &impl Serialize) -> Bytes {
     let mut bytes = postcard::to_extend(value, vec![FORMAT; HEADER]).expect("records serialize");
     let sum = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &bytes[HEADER..]);
     bytes[1..HEADER].copy_from_slice(&sum.to_le_bytes());
     bytes.into()
 }
 
-pub(crate) fn unseal<T: DeserializeOwned>(record: &[u8]) -> Result<T, StoredError> {
+pub(crate) fn decode_record<T: DeserializeOwned>(record: &[u8]) -> Result<T, StoredError> {
     let (header, body) = record.split_at_checked(HEADER).ok_or(StoredError::Damaged)?;
     if header[1..] != crc_fast::checksum(CrcAlgorithm::Crc64Nvme, body).to_le_bytes() {
         return Err(StoredError::Damaged);

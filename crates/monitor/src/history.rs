@@ -12,7 +12,7 @@ use ballast_wire::LARGE_NEWS;
 use crate::state::State;
 
 /// Even a small map keeps this much history.
-const LEAST: usize = 4096;
+const MIN_KEPT: usize = 4096;
 
 /// Holds no more changes than would make it cheaper to send the whole map.
 #[derive(Default)]
@@ -46,7 +46,7 @@ impl History {
         }
         self.weight += weight(&delta);
         self.deltas.push_back(Arc::new(delta));
-        while self.weight > map.groups.len().max(LEAST) && self.deltas.len() > 1 {
+        while self.weight > map.groups.len().max(MIN_KEPT) && self.deltas.len() > 1 {
             self.weight -= self.deltas.pop_front().map_or(0, |delta| weight(&delta));
         }
     }

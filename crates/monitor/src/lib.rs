@@ -6,8 +6,8 @@
 
 pub mod admin;
 mod consensus;
-mod desk;
 mod durable;
+mod forward;
 mod health;
 mod history;
 mod leader;
@@ -46,7 +46,7 @@ pub struct Founding {
     pub expected_nodes: u32,
     pub failure_domain: FailureDomain,
     /// Groups split whenever that leaves the average node with no more copies than this.
-    pub most_copies_per_node: u32,
+    pub max_copies_per_node: u32,
     /// With more nodes and gateway lanes than this, the first lag turns summaries on for good.
     pub max_broadcast: u32,
 }
@@ -56,7 +56,7 @@ impl Default for Founding {
         Self {
             expected_nodes: 0,
             failure_domain: FailureDomain::Host,
-            most_copies_per_node: 180,
+            max_copies_per_node: 180,
             max_broadcast: 256,
         }
     }

@@ -9,8 +9,8 @@ use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
 use crate::admin::{Answer, Key, MonitorState, Reply, Request};
 use crate::consensus::{self, Committed, Consensus, TICK};
-use crate::desk::{Desk, Errand};
-use crate::durable::{seal, unseal};
+use crate::durable::{decode_record, encode_record};
+use crate::forward::{AdminMessage, Forwarder};
 use crate::history::History;
 use crate::leader::{Leader, World};
 use crate::share::Shares;
@@ -24,7 +24,7 @@ pub struct Monitor {
     state: State,
     history: History,
     leader: Option<Leader>,
-    desk: Desk,
+    forwarder: Forwarder,
     shares: Shares,
     next_tick: Time,
     /// An input has come since the last [`Machine::advance`].
@@ -42,8 +42,9 @@ impl Stored {
         inventories: &[crate::Inventory],
         forget_missing: bool,
     ) -> Result<Self, crate::RestoreError> {
-        let state = unseal::<State>(backup)?.restored(config, inventories, forget_missing)?;
-        Ok(consensus::first_disk(config, seal(&state)))
+        let state =
+            decode_record::<State>(backup)?.restored(config, inventories, forget_missing)?;
+        Ok(consensus::first_disk(config, encode_record(&state)))
     }
 }
 
@@ -53,11 +54,16 @@ impl Monitor {
         let mut monitor = Self {
             id: config.id,
             unix_ms_at_zero: config.unix_ms_at_zero,
-            consensus: Consensus::new(&config, stored, seal(&State::genesis(&config)), now)?,
+            consensus: Consensus::new(
+                &config,
+                stored,
+                encode_record(&State::genesis(&config)),
+                now,
+            )?,
             state: State::default(),
             history: History::default(),
             leader: None,
-            desk: Desk::default(),
+            forwarder: Forwarder::default(),
             shares: Shares::default(),
             next_tick: now,
             has_news: false,
@@ -102,17 +108,17 @@ impl Monitor {
             }
             _ => None,
         };
-        self.desk.accept(now, key, request);
+        self.forwarder.accept(now, key, request);
         // One with an empty disk knows no names, and leaves the answer to another.
         if let Some(lost) = lost.filter(|_| !self.state.monitors.is_empty()) {
             let outcome = lost.and_then(|id| self.consensus.declare_lost(now, id));
-            self.desk.answer(key, outcome.map(|()| Reply::Done));
+            self.forwarder.answer(key, outcome.map(|()| Reply::Done));
         }
         self.has_news = true;
     }
 
     pub fn poll_admin(&mut self) -> Option<(Key, Answer)> {
-        self.desk.poll_answer()
+        self.forwarder.poll_answer()
     }
 
     /// For tests: if this monitor leads, it has `node` lag until told otherwise, whatever it hears.
@@ -146,11 +152,13 @@ impl Monitor {
         while let Some(committed) = self.consensus.poll_committed(now) {
             match committed {
                 Committed::Snapshot(bytes) => {
-                    self.state = unseal(&bytes).expect("a snapshot is checked as it arrives");
+                    self.state =
+                        decode_record(&bytes).expect("a snapshot is checked as it arrives");
                     self.history = History::default();
                 }
                 Committed::Entry(bytes) => {
-                    let proposal = unseal(&bytes).expect("an entry is checked as it arrives");
+                    let proposal =
+                        decode_record(&bytes).expect("an entry is checked as it arrives");
                     if let Some(delta) = self.state.apply(proposal) {
                         self.leader.iter_mut().for_each(|leader| leader.handle_delta(&delta));
                         self.history.push(delta, &self.state);
@@ -165,7 +173,7 @@ impl Monitor {
             self.consensus.learn_removed(self.state.retired_monitors());
         }
         self.consensus.review_soundness(self.state.policy.trust_disks);
-        self.consensus.compact(|| seal(&self.state));
+        self.consensus.compact(|| encode_record(&self.state));
         self.follow_role(now);
     }
 
@@ -196,11 +204,11 @@ impl Monitor {
             history: &self.history,
             consensus: &self.consensus,
             outbox: &mut self.outbox,
-            errands: Vec::new(),
+            admin_messages: Vec::new(),
         };
         act(leader, &mut world);
-        for (to, errand) in world.errands {
-            self.send_errand(now, to, errand);
+        for (to, admin_message) in world.admin_messages {
+            self.send_admin_message(now, to, admin_message);
         }
     }
 
@@ -214,7 +222,7 @@ impl Monitor {
             round = leader.begin_confirming();
         });
         if !proposal.commands.is_empty() {
-            self.consensus.propose(seal(&proposal));
+            self.consensus.propose(encode_record(&proposal));
         }
         if let Some(round) = round {
             self.consensus.confirm(round);
@@ -239,21 +247,21 @@ impl Monitor {
         }
     }
 
-    fn send_errand(&mut self, now: Time, to: MonitorId, errand: Errand) {
+    fn send_admin_message(&mut self, now: Time, to: MonitorId, admin_message: AdminMessage) {
         if to == self.id {
-            self.handle_errand(now, to, errand);
+            self.handle_admin_message(now, to, admin_message);
         } else {
-            self.consensus.send_errand(to, errand);
+            self.consensus.send_admin_message(to, admin_message);
         }
     }
 
-    fn handle_errand(&mut self, now: Time, from: MonitorId, errand: Errand) {
-        match errand {
-            Errand::Request(key, request) => {
+    fn handle_admin_message(&mut self, now: Time, from: MonitorId, admin_message: AdminMessage) {
+        match admin_message {
+            AdminMessage::Request(key, request) => {
                 self.lead(now, |leader, _| leader.handle_admin(from, key, request));
             }
-            Errand::Working(key) => self.desk.extend(now, key),
-            Errand::Answer(key, answer) => self.desk.answer(key, answer),
+            AdminMessage::Working(key) => self.forwarder.extend(now, key),
+            AdminMessage::Answer(key, answer) => self.forwarder.answer(key, answer),
         }
     }
 }
@@ -267,8 +275,8 @@ impl Machine for Monitor {
         let leader = self.consensus.leader();
         match (from, message) {
             (Peer::Monitor(from), Message::Consensus(bytes)) => {
-                if let Some(errand) = self.consensus.handle_message(now, from, &bytes) {
-                    self.handle_errand(now, from, errand);
+                if let Some(admin_message) = self.consensus.handle_message(now, from, &bytes) {
+                    self.handle_admin_message(now, from, admin_message);
                 }
             }
             (Peer::Monitor(_), _) => {}
@@ -299,8 +307,12 @@ impl Machine for Monitor {
             self.tick(now);
         }
         let leader = self.consensus.leader().filter(|id| *id != self.id || self.leader.is_some());
-        for errand in self.desk.advance(now, leader) {
-            self.send_errand(now, leader.expect("errands have somewhere to go"), errand);
+        for admin_message in self.forwarder.advance(now, leader) {
+            self.send_admin_message(
+                now,
+                leader.expect("admin_messages have somewhere to go"),
+                admin_message,
+            );
         }
         self.lead(now, Leader::advance);
         self.propose(now);

@@ -7,15 +7,15 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, TryGetError};
 
-use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, MOST_BYTES, Session};
+use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, MAX_BYTES, Session};
 
 const SERVER_MAGIC: &[u8; 8] = b"NBDMAGIC";
 const OPTION_MAGIC: &[u8; 8] = b"IHAVEOPT";
 const REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
 const OPTION_HEADER_LEN: usize = 16;
 /// A name and a few queries, each of the 4 KiB that the protocol allows.
-const MOST_OPTION_BYTES: usize = 32 << 10;
-const MOST_STRING_BYTES: usize = 4096;
+const MAX_OPTION_BYTES: usize = 32 << 10;
+const MAX_STRING_BYTES: usize = 4096;
 const ALLOCATION: &str = "base:allocation";
 /// Followed by the name of an older snapshot. Its flag marks where the export may differ from that.
 const CHANGED: &str = "ballast:changed:";
@@ -240,7 +240,7 @@ impl Handshake {
         self.option = header.get_u32();
         match header.get_u32() as usize {
             0 => self.read_option(&[]),
-            len if len > MOST_OPTION_BYTES => Err(HandshakeError::TooLong(len)),
+            len if len > MAX_OPTION_BYTES => Err(HandshakeError::TooLong(len)),
             len => {
                 self.expecting = Expecting::Data;
                 Ok(Step::Read(len))
@@ -337,7 +337,7 @@ impl Handshake {
         let (kind, flags) = (export::INFO_SIZE.to_be_bytes(), self.export_flags().to_be_bytes());
         self.answer(answer::INFO, &[&kind, &size.to_be_bytes(), &flags]);
         // Any alignment will do: a primary merges part of a block atomically, which a client can't.
-        let sizes = [1, export::PREFERRED_BLOCK_SIZE, MOST_BYTES].map(u32::to_be_bytes);
+        let sizes = [1, export::PREFERRED_BLOCK_SIZE, MAX_BYTES].map(u32::to_be_bytes);
         self.answer(answer::INFO, &[&export::INFO_BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()]);
     }
 
@@ -359,7 +359,7 @@ impl Handshake {
 
     /// Sends the last answer to the current option.
     fn conclude(&mut self, kind: u32, message: &str) -> Step {
-        let message = &message[..message.floor_char_boundary(MOST_STRING_BYTES)];
+        let message = &message[..message.floor_char_boundary(MAX_STRING_BYTES)];
         self.answer(kind, &[message.as_bytes()]);
         self.next_option()
     }
@@ -393,7 +393,7 @@ fn read_string<'a>(data: &mut &'a [u8]) -> Result<&'a str, Invalid> {
 }
 
 fn text(bytes: &[u8]) -> Result<&str, Invalid> {
-    let fits = bytes.len() <= MOST_STRING_BYTES && !bytes.contains(&0);
+    let fits = bytes.len() <= MAX_STRING_BYTES && !bytes.contains(&0);
     str::from_utf8(bytes).ok().filter(|_| fits).ok_or(Invalid("a string is too long or not text"))
 }
 

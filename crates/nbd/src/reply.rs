@@ -6,14 +6,14 @@ use std::sync::LazyLock;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, MOST_BYTES, Ticket};
+use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, MAX_BYTES, Ticket};
 
 const SIMPLE_MAGIC: u32 = 0x6744_6698;
 const CHUNK_MAGIC: u32 = 0x668e_33ef;
 const HOLE_AND_ZERO: u32 = 0b11;
 /// Headers share buffers of this size, so that a reply rarely allocates.
 const HEADERS_CAPACITY: usize = 4096;
-const LONGEST_HEADER: usize = 32;
+const MAX_HEADER: usize = 32;
 
 mod chunk {
     pub const NONE: u16 = 0;
@@ -23,9 +23,9 @@ mod chunk {
     pub const ERROR: u16 = 1 << 15 | 1;
 }
 
-/// Up to [`MOST_BYTES`] of zeroes. The pages behind them are never written, and so cost nothing.
+/// Up to [`MAX_BYTES`] of zeroes. The pages behind them are never written, and so cost nothing.
 fn zeroes(len: usize) -> Bytes {
-    static ZEROES: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; MOST_BYTES as usize]);
+    static ZEROES: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; MAX_BYTES as usize]);
     Bytes::from_static(&ZEROES[..len])
 }
 
@@ -200,7 +200,7 @@ impl Replies {
     }
 
     fn make_room(&mut self) {
-        if self.headers.capacity() - self.headers.len() < LONGEST_HEADER {
+        if self.headers.capacity() - self.headers.len() < MAX_HEADER {
             self.headers.reserve(HEADERS_CAPACITY);
         }
     }

@@ -7,14 +7,14 @@ use bytes::{Buf, Bytes, BytesMut};
 use crate::{Failure, Replies};
 
 /// The most data in one read or write.
-pub const MOST_BYTES: u32 = 32 << 20;
+pub const MAX_BYTES: u32 = 32 << 20;
 /// The id that the handshake gives to `base:allocation`.
 pub(crate) const ALLOCATION_CONTEXT: u32 = 1;
 /// And to the changes since an older snapshot.
 pub(crate) const CHANGES_CONTEXT: u32 = 2;
 
 /// The most that one answer to a block status request covers. The client asks again for the rest.
-const MOST_STATUS_BYTES: u32 = 256 << 20;
+const MAX_STATUS_BYTES: u32 = 256 << 20;
 /// At worst, an answer spends eight bytes on each block of 4 KiB.
 const STATUS_RATIO: u32 = 512;
 
@@ -210,9 +210,9 @@ impl Session {
     }
 
     fn check(&self, header: Header) -> Result<(), Failure> {
-        let (flags, most_bytes) = match header.kind {
-            kind::READ if self.structured => (flag::DONT_FRAGMENT, MOST_BYTES),
-            kind::READ | kind::WRITE => (0, MOST_BYTES),
+        let (flags, max_bytes) = match header.kind {
+            kind::READ if self.structured => (flag::DONT_FRAGMENT, MAX_BYTES),
+            kind::READ | kind::WRITE => (0, MAX_BYTES),
             kind::FLUSH | kind::TRIM => (0, u32::MAX),
             kind::WRITE_ZEROES => (flag::NO_HOLE | flag::FAST_ZERO, u32::MAX),
             kind::BLOCK_STATUS if !self.block_status && self.changes.is_none() => {
@@ -225,7 +225,7 @@ impl Session {
         let end = header.offset.checked_add(header.len.into());
         if header.has(!(flags | flag::FUA)) {
             Err(Failure::UnknownFlag)
-        } else if header.len > most_bytes {
+        } else if header.len > max_bytes {
             Err(Failure::TooLong)
         } else if end.is_none_or(|end| end > self.size) {
             let writes = matches!(header.kind, kind::WRITE | kind::WRITE_ZEROES);
@@ -238,7 +238,7 @@ impl Session {
     }
 
     fn ticket(&self, header: Header) -> Ticket {
-        let most = if header.kind == kind::BLOCK_STATUS { MOST_STATUS_BYTES } else { u32::MAX };
+        let most = if header.kind == kind::BLOCK_STATUS { MAX_STATUS_BYTES } else { u32::MAX };
         Ticket {
             offset: header.offset,
             len: header.len.min(most),

@@ -6,7 +6,7 @@ use ballast_wire::Message;
 use crate::context::Context;
 
 /// Beyond this, messages are dropped, and their senders try again.
-const MOST_BYTES: usize = 16 << 20;
+const MAX_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct Held {
@@ -18,7 +18,7 @@ impl Held {
     pub fn push(&mut self, cx: &mut Context, from: Peer, needs: Epoch, mut message: Message) {
         cx.feed.want(cx.now, needs, from);
         let bytes = size_of::<Message>() + message.payload_mut().map_or(0, |payload| payload.len());
-        if self.bytes + bytes <= MOST_BYTES {
+        if self.bytes + bytes <= MAX_BYTES {
             self.bytes += bytes;
             self.messages.push((from, message));
         }

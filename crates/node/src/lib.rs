@@ -117,13 +117,13 @@ impl Node {
     }
 
     /// Stops for good, and says so on the disk. That proves the disk at the next start, even if the
-    /// host reboots meanwhile, since no older copy has both this incarnation and the seal.
-    pub fn seal(&mut self) {
-        self.session.seal(&mut self.cx, &mut self.groups);
+    /// host reboots meanwhile, since no older copy has both this incarnation and the record of the stop.
+    pub fn stop_cleanly(&mut self) {
+        self.session.stop_cleanly(&mut self.cx, &mut self.groups);
     }
 
-    pub fn is_sealing(&self) -> bool {
-        self.session.is_sealing(&self.cx)
+    pub fn is_stopping(&self) -> bool {
+        self.session.is_stopping(&self.cx)
     }
 
     /// Why the monitor will not have this node, if it will not.
@@ -196,7 +196,7 @@ impl Node {
         let cx = &mut self.cx;
         let receipt = Receipt::new(gateway, &request, Turn::new(cx.now, &request));
         if request.lockstep {
-            cx.awaited = Some((receipt, cx.now + Tempo::LONGEST_POLL));
+            cx.awaited = Some((receipt, cx.now + Tempo::MAX_POLL));
         }
         let Some(key) = self.session.key().filter(|_| request.epoch <= cx.map().epoch) else {
             return self.held.push(

@@ -10,7 +10,7 @@ use ballast_map::{NodeId, Peer, Time};
 use ballast_wire::{Message, Outbox};
 
 /// With a tick before and after, this is still less than a backup waits before it asks.
-const LONGEST_WAIT: Duration = Duration::from_millis(150);
+const MAX_WAIT: Duration = Duration::from_millis(150);
 
 /// Each group adds at most one for each member in a tick.
 #[derive(Default)]
@@ -20,7 +20,7 @@ pub(crate) struct Notices {
 
 impl Notices {
     pub fn hold(&mut self, now: Time, to: NodeId, message: Message) {
-        self.waiting.entry(to).or_insert((now + LONGEST_WAIT, Vec::new())).1.push(message);
+        self.waiting.entry(to).or_insert((now + MAX_WAIT, Vec::new())).1.push(message);
     }
 
     /// Something else is going to `peer`.
@@ -50,10 +50,10 @@ mod tests {
         let (mut notices, mut out) = (Notices::default(), Outbox::new());
         let notice = |node| (Peer::Node(NodeId(node)), Message::Ping { token: node.into() });
         (1..=2).for_each(|node| notices.hold(Time(0), NodeId(node), notice(node).1));
-        assert!(notices.tick(Time(0) + LONGEST_WAIT / 2, &mut out));
+        assert!(notices.tick(Time(0) + MAX_WAIT / 2, &mut out));
         notices.release(notice(2).0, &mut out);
         assert_eq!(out, [notice(2)]);
-        assert!(!notices.tick(Time(0) + LONGEST_WAIT, &mut out));
+        assert!(!notices.tick(Time(0) + MAX_WAIT, &mut out));
         assert_eq!(out, [notice(2), notice(1)]);
     }
 }

@@ -16,7 +16,7 @@ const COMPLAIN_AFTER: Duration = Duration::from_millis(150);
 const REPEAT: Duration = Duration::from_millis(75);
 /// So many silent peers are pinged every `REPEAT`, and complained of in one tick.
 const CROWD: usize = 8;
-const LONGEST_REPEAT: Duration = Duration::from_secs(1);
+const MAX_REPEAT: Duration = Duration::from_secs(1);
 /// A tick this late means that we were the ones not running.
 const OWN_PAUSE: Duration = Duration::from_millis(25);
 
@@ -83,7 +83,7 @@ impl Peers {
 
     pub fn tick(&mut self, now: Time, map: &Map) -> Vec<(NodeId, Overdue)> {
         self.owing.retain(|node, _| map.is_alive(*node));
-        let repeat = (REPEAT * (self.owing.len() / CROWD).max(1) as u32).min(LONGEST_REPEAT);
+        let repeat = (REPEAT * (self.owing.len() / CROWD).max(1) as u32).min(MAX_REPEAT);
         let (mut overdue, mut complaints) = (Vec::new(), 0);
         for (&node, debt) in &mut self.owing {
             if now >= debt.next_ping {

@@ -44,7 +44,7 @@ enum Stage {
     Recording(PassKey, Ticket),
     Serving(PassKey),
     /// It has stopped for good, and the disk says so once the ticket is durable.
-    Sealing(Ticket),
+    Stopping(Ticket),
     Ended,
 }
 
@@ -85,15 +85,15 @@ impl Session {
         self.leaving = true;
     }
 
-    pub fn seal(&mut self, cx: &mut Context, groups: &mut Groups) {
+    pub fn stop_cleanly(&mut self, cx: &mut Context, groups: &mut Groups) {
         if self.is_serving() {
             groups.clear(cx);
-            self.stage = Stage::Sealing(cx.store.seal());
+            self.stage = Stage::Stopping(cx.store.record_clean_stop());
         }
     }
 
-    pub fn is_sealing(&self, cx: &Context) -> bool {
-        matches!(self.stage, Stage::Sealing(ticket) if cx.store.durable() < ticket)
+    pub fn is_stopping(&self, cx: &Context) -> bool {
+        matches!(self.stage, Stage::Stopping(ticket) if cx.store.durable() < ticket)
     }
 
     /// Ends the session if the map names a later incarnation of this node, or no longer names it.
@@ -178,7 +178,7 @@ impl Session {
             self.next_heartbeat = cx.now + HEARTBEAT;
             match self.stage {
                 Stage::Booting => cx.tell_monitor(FromNode::Boot(self.boot(cx))),
-                Stage::Sealing(_) | Stage::Ended => {}
+                Stage::Stopping(_) | Stage::Ended => {}
                 _ => {
                     let heartbeat = self.heartbeat(cx, groups);
                     cx.tell_monitor(FromNode::Heartbeat(heartbeat));
@@ -216,7 +216,7 @@ impl Session {
             mark: cx.store.mark(),
             lineage: self.lineage,
             behind_marker: self.config.marker.is_some_and(|it| it.lineage != self.lineage),
-            sealed: cx.store.is_sealed(),
+            was_clean: cx.store.was_stopped_cleanly(),
             latest_interval: cx.store.latest_interval(),
             damaged: cx.store.was_damaged(),
         }

@@ -13,7 +13,7 @@ use mio::unix::SourceFd;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::clock::{cpu_time, now};
-use crate::net::{Greeter, Input, LinkInput, Links, Udp, socket};
+use crate::net::{Connector, Input, LinkInput, Links, Udp, socket};
 use crate::poller::{DISK, Poller, Ready, daemon_token};
 use crate::{Keyring, Mailbox, Sender, Waker};
 
@@ -47,18 +47,18 @@ pub struct Reactor {
     /// How many messages the last wait brought.
     delivered: u64,
     address: Option<SocketAddr>,
-    vigilance: Vigilance,
+    poll_policy: PollPolicy,
 }
 
 /// The daemon's say in whether a wait polls.
 #[derive(Clone, Copy, PartialEq)]
-enum Vigilance {
+enum PollPolicy {
     AsAsked,
     Until(Time),
     Never,
 }
 
-impl Vigilance {
+impl PollPolicy {
     fn amend(self, asked: Tempo) -> Tempo {
         match (self, asked) {
             (Self::Never, Tempo::Poll { .. }) => Tempo::Prompt,
@@ -89,7 +89,7 @@ impl Reactor {
             }
         };
         let keyring = config.keyring.clone();
-        let greeter = Greeter::spawn(config, listener, &poller.waker)?;
+        let connector = Connector::spawn(config, listener, &poller.waker)?;
         let started = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos().try_into().unwrap_or(0);
         Ok(Self {
             endpoint: Endpoint::new(ballast_transport::Config {
@@ -97,14 +97,14 @@ impl Reactor {
                 seed: rand::random(),
                 started,
             }),
-            links: Links::new(me, keyring.clone(), greeter, poller.registry().try_clone()?),
+            links: Links::new(me, keyring.clone(), connector, poller.registry().try_clone()?),
             udp,
             keyring,
             revocations_seen: 0,
             delivered: 0,
             poller,
             address,
-            vigilance: Vigilance::AsAsked,
+            poll_policy: PollPolicy::AsAsked,
         })
     }
 
@@ -164,7 +164,7 @@ impl Reactor {
         let due =
             machine.poll_timeout().min(self.endpoint.poll_timeout()).min(self.links.ration_due());
         let deadline = if self.is_behind() { Time(0) } else { deadline.min(due) };
-        let tempo = self.vigilance.amend(machine.tempo());
+        let tempo = self.poll_policy.amend(machine.tempo());
         let now = self.poller.wait(deadline, tempo, |token, event| match &mut self.udp {
             Some(udp) if token == Udp::TOKEN => udp.handle_event(event),
             _ => self.links.handle_event(token, event),
@@ -204,14 +204,14 @@ impl Reactor {
 
     /// Has waits poll until then, whether or not the machine asks for it.
     pub fn stay_awake(&mut self, until: Option<Time>) {
-        if self.vigilance != Vigilance::Never {
-            self.vigilance = until.map_or(Vigilance::AsAsked, Vigilance::Until);
+        if self.poll_policy != PollPolicy::Never {
+            self.poll_policy = until.map_or(PollPolicy::AsAsked, PollPolicy::Until);
         }
     }
 
     /// Has every wait sleep, whoever asks otherwise.
     pub fn never_poll(&mut self) {
-        self.vigilance = Vigilance::Never;
+        self.poll_policy = PollPolicy::Never;
     }
 
     /// The processor time that this thread has used, other than for polling.
@@ -265,8 +265,11 @@ mod tests {
         let poll = |until| Tempo::Poll { until: Time(until) };
         let batch = Tempo::Batch { period: Duration::from_micros(500) };
         let amended =
-            |by: Vigilance| [Tempo::Prompt, poll(1), poll(9), batch].map(|it| by.amend(it));
-        assert_eq!(amended(Vigilance::Until(Time(5))), [poll(5), poll(5), poll(9), batch]);
-        assert_eq!(amended(Vigilance::Never), [Tempo::Prompt, Tempo::Prompt, Tempo::Prompt, batch]);
+            |by: PollPolicy| [Tempo::Prompt, poll(1), poll(9), batch].map(|it| by.amend(it));
+        assert_eq!(amended(PollPolicy::Until(Time(5))), [poll(5), poll(5), poll(9), batch]);
+        assert_eq!(
+            amended(PollPolicy::Never),
+            [Tempo::Prompt, Tempo::Prompt, Tempo::Prompt, batch]
+        );
     }
 }

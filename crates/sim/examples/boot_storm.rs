@@ -7,7 +7,7 @@ use ballast_monitor::admin::{Order, SnapshotOrder};
 use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
 use ballast_sim::load::{Load, Profile, Samples};
 use ballast_sim::world::{
-    Ailment, Cluster, ConnectionState, Spec, gateway, micros, millis, seconds,
+    Cluster, ConnectionState, DiskFault, Spec, gateway, micros, millis, seconds,
 };
 
 const CLONES: usize = 500;
@@ -36,7 +36,7 @@ fn main() {
     assert!(guests.iter().all(|guest| *cluster.state_of(*guest) == ConnectionState::Open));
     let group = cluster.map().group_of(ChunkKey::new(VolumeId(1), 0));
     let slow = cluster.map().group(group).expect("it is on the map").primary();
-    cluster.afflict(slow, Some(Ailment::Slow(millis(50))));
+    cluster.afflict(slow, Some(DiskFault::Slow(millis(50))));
 
     let sent = |cluster: &Cluster| -> Vec<u64> {
         let of = |node| cluster.traffic.sent.get(&Peer::Node(node)).map_or(0, |tally| tally.bytes);

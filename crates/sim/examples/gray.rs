@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use ballast_sim::gray::{Hardware, Outcome, SHAPES, Ward};
+use ballast_sim::gray::{Hardware, Outcome, Rig, SHAPES};
 use ballast_sim::load::Profile;
 use clap::Parser;
 use rayon::prelude::*;
@@ -37,8 +37,8 @@ fn main() {
         shapes.flat_map(|shape| hardware.clone().map(move |it| (shape, it))).collect();
     let profile = Profile { requests_per_second: options.rate, ..Profile::default() };
     let run = |&(shape, hardware)| -> Vec<Outcome> {
-        let ward = |seed| Ward::new(hardware, seed, options.nodes, profile.clone());
-        let suffer = |seed| ward(seed).suffer(shape, Duration::from_secs(options.seconds));
+        let rig = |seed| Rig::new(hardware, seed, options.nodes, profile.clone());
+        let suffer = |seed| rig(seed).suffer(shape, Duration::from_secs(options.seconds));
         (0..options.seeds).into_par_iter().map(suffer).collect()
     };
     let outcomes: Vec<_> = rows.par_iter().map(run).collect();

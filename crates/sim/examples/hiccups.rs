@@ -2,9 +2,9 @@
 //!
 //! `cargo run --profile sim -p ballast-sim --example hiccups`
 
-use ballast_sim::gray::{Hardware, Ward};
+use ballast_sim::gray::{Hardware, Rig};
 use ballast_sim::load::Profile;
-use ballast_sim::world::{Ailment, millis, seconds};
+use ballast_sim::world::{DiskFault, millis, seconds};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 8;
@@ -14,19 +14,19 @@ fn main() {
     for longest in [60, 300].map(millis) {
         let run = |seed| {
             let profile = Profile { requests_per_second: 2000.0, ..Profile::default() };
-            let mut ward = Ward::new(Hardware::Fast, seed, 9, profile);
-            ward.run(seconds(120), |ward, age| ward.hiccup(age, longest));
-            let false_verdicts = ward.verdicts();
-            ward.cluster
+            let mut rig = Rig::new(Hardware::Fast, seed, 9, profile);
+            rig.run(seconds(120), |rig, age| rig.hiccup(age, longest));
+            let false_verdicts = rig.verdicts();
+            rig.cluster
                 .nodes()
                 .collect::<Vec<_>>()
                 .into_iter()
-                .for_each(|it| ward.cluster.afflict(it, None));
-            ward.run(seconds(3), |_, _| {});
-            ward.sicken(Ailment::Slow(millis(50)));
+                .for_each(|it| rig.cluster.afflict(it, None));
+            rig.run(seconds(3), |_, _| {});
+            rig.sicken(DiskFault::Slow(millis(50)));
             let mut took = millis(0);
-            ward.run(seconds(3), |ward, age| {
-                if !ward.is_sidelined(ward.patient) {
+            rig.run(seconds(3), |rig, age| {
+                if !rig.is_sidelined(rig.patient) {
                     took = age;
                 }
             });

@@ -21,7 +21,7 @@ fn main() {
         nodes,
         gateways: nodes * 2 / 3,
         racks: (nodes / 30).max(5),
-        most_copies_per_node: 180,
+        max_copies_per_node: 180,
         ..Spec::default()
     });
     cluster.expect_cheap_returns();

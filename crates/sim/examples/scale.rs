@@ -34,7 +34,7 @@ fn main() {
         nodes,
         gateways,
         racks,
-        most_copies_per_node: 180,
+        max_copies_per_node: 180,
         store,
         ..Spec::default()
     };

@@ -110,7 +110,7 @@ impl Trial {
     pub fn prepare(self) -> (Cluster, Load) {
         let Self { kind, floods, hardware, requests_per_second, seed, .. } = self;
         let store = ballast_store::Config::for_disk(DISK_BYTES);
-        let shape = Spec { nodes: 9, gateways: 2, most_copies_per_node: 180, ..Spec::default() };
+        let shape = Spec { nodes: 9, gateways: 2, max_copies_per_node: 180, ..Spec::default() };
         let mut cluster = Cluster::serving(Spec { seed, disk_bytes: DISK_BYTES, store, ..shape });
         let profile = Profile { requests_per_second, blocks_per_chunk: 16, ..Profile::default() };
         let mut load = Load::attach(&mut cluster, profile);

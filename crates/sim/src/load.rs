@@ -3,12 +3,12 @@
 //! ```
 //! use ballast_map::NodeId;
 //! use ballast_sim::load::{Load, Profile};
-//! use ballast_sim::world::{Ailment, Cluster, Spec, millis, seconds};
+//! use ballast_sim::world::{DiskFault, Cluster, Spec, millis, seconds};
 //!
 //! let mut cluster = Cluster::serving(Spec { nodes: 9, ..Spec::default() });
 //! let mut load = Load::attach(&mut cluster, Profile::default());
 //! let healthy = load.run(&mut cluster, seconds(1));
-//! cluster.afflict(NodeId(4), Some(Ailment::Slow(millis(50))));
+//! cluster.afflict(NodeId(4), Some(DiskFault::Slow(millis(50))));
 //! let incident = load.run(&mut cluster, seconds(1));
 //! println!("{:?} against {:?}", incident.worst_volume(0.99, 100), healthy.quantile(0.99));
 //! cluster.history.check();
@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use ballast_map::{CHUNK_BLOCKS, CHUNK_SIZE, GatewayId, Time};
 use ballast_monitor::admin::{NewVolume, Order};
-use ballast_wire::MOST_BLOCKS;
+use ballast_wire::MAX_BLOCKS;
 
 use crate::check::{BLOCK_SECTORS, Intent, RequestNumber};
 use crate::world::{Cluster, Connection, ConnectionState, Dice, Notice, gateway, seconds};
@@ -170,9 +170,9 @@ impl Load {
     pub fn prefill(&mut self, cluster: &mut Cluster) {
         let Profile { chunks_per_volume, blocks_per_chunk, .. } = self.profile;
         for chunk in 0..chunks_per_volume {
-            for first in (0..blocks_per_chunk).step_by(MOST_BLOCKS.into()) {
+            for first in (0..blocks_per_chunk).step_by(MAX_BLOCKS.into()) {
                 let sectors =
-                    sectors(chunk, first, (blocks_per_chunk - first).min(MOST_BLOCKS.into()));
+                    sectors(chunk, first, (blocks_per_chunk - first).min(MAX_BLOCKS.into()));
                 (0..self.profile.volumes)
                     .for_each(|it| self.arrive(cluster, it, Intent::Write, sectors.clone()));
                 self.drain(cluster);

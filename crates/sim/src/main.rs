@@ -22,7 +22,7 @@ enum Command {
         threads: Option<usize>,
         /// Stops after this many failures.
         #[arg(long, default_value_t = 100)]
-        most_failures: usize,
+        max_failures: usize,
         /// Also lists how many seeds reached each fault and each kind of message.
         #[arg(long)]
         reached: bool,
@@ -33,12 +33,12 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Search { from, count, threads, most_failures, reached } => {
+        Command::Search { from, count, threads, max_failures, reached } => {
             let cores = || std::thread::available_parallelism().map_or(1, usize::from);
             std::panic::set_hook(Box::new(|_| {}));
             let began = Instant::now();
             let summary =
-                seed::search(from..from + count, threads.unwrap_or_else(cores), most_failures);
+                seed::search(from..from + count, threads.unwrap_or_else(cores), max_failures);
             print_summary(&summary, reached, began);
             if !summary.failures.is_empty() {
                 return ExitCode::FAILURE;

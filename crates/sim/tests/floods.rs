@@ -6,7 +6,7 @@ use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::flood::{Kind, Trial};
 use ballast_sim::repair::Hardware;
 use ballast_sim::world::{
-    Ailment, Cluster, Cut, Latency, Route, Spec, gateway, micros, millis, seconds,
+    Cluster, Cut, DiskFault, Latency, Route, Spec, gateway, micros, millis, seconds,
 };
 use ballast_wire::control::Limits;
 use ballast_wire::share::Weight;
@@ -57,9 +57,9 @@ fn tenants_work_off_a_stall_on_a_machine_that_stays_slow() {
     load.profile.requests_per_second = 12_000.0;
     load.run(&mut cluster, seconds(2));
     let nodes: Vec<_> = cluster.nodes().collect();
-    nodes.iter().for_each(|node| cluster.afflict(*node, Some(Ailment::Hang)));
+    nodes.iter().for_each(|node| cluster.afflict(*node, Some(DiskFault::Hang)));
     load.run(&mut cluster, millis(100));
-    nodes.iter().for_each(|node| cluster.afflict(*node, Some(Ailment::Slow(millis(2)))));
+    nodes.iter().for_each(|node| cluster.afflict(*node, Some(DiskFault::Slow(millis(2)))));
     load.run(&mut cluster, seconds(1));
     let longest = load.run(&mut cluster, seconds(1)).quantile(1.0);
     assert!(longest < millis(50), "{longest:?}");

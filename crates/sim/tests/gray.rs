@@ -6,56 +6,56 @@ use std::time::Duration;
 
 use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{EventKind, NodeOrder};
-use ballast_sim::gray::{Hardware, Outcome, SHAPES, Ward};
+use ballast_sim::gray::{Hardware, Outcome, Rig, SHAPES};
 use ballast_sim::load::{Profile, Samples};
-use ballast_sim::world::{Ailment, Port, gateway, millis, seconds};
+use ballast_sim::world::{DiskFault, Port, gateway, millis, seconds};
 use rayon::prelude::*;
 
-const SLOW: Ailment = Ailment::Slow(millis(50));
+const SLOW: DiskFault = DiskFault::Slow(millis(50));
 
-fn ward(hardware: Hardware, requests_per_second: f64) -> Ward {
-    Ward::new(hardware, 1, 9, Profile { requests_per_second, ..Profile::default() })
+fn rig(hardware: Hardware, requests_per_second: f64) -> Rig {
+    Rig::new(hardware, 1, 9, Profile { requests_per_second, ..Profile::default() })
 }
 
 /// Runs the load until the patient is sidelined, or is not, and says how long that took.
-fn time_until(ward: &mut Ward, sidelined: bool, patience: Duration) -> Duration {
-    let start = ward.cluster.now();
-    while ward.is_sidelined(ward.patient) != sidelined {
-        assert!(ward.cluster.now() - start < patience, "sidelined is not {sidelined} in time");
-        ward.run(millis(10), |_, _| {});
+fn time_until(rig: &mut Rig, sidelined: bool, patience: Duration) -> Duration {
+    let start = rig.cluster.now();
+    while rig.is_sidelined(rig.patient) != sidelined {
+        assert!(rig.cluster.now() - start < patience, "sidelined is not {sidelined} in time");
+        rig.run(millis(10), |_, _| {});
     }
-    ward.cluster.now() - start
+    rig.cluster.now() - start
 }
 
 /// Runs the load until no write waits for the patient. It must then be sidelined too, and only it.
 /// Meanwhile it may return, but tenants must be as well off as if it could not.
-fn is_dropped_within(ward: &mut Ward, patience: Duration) {
-    let start = ward.cluster.now();
-    while !ward.is_dropped(ward.patient) {
-        assert!(ward.cluster.now() - start < patience, "not dropped from {:?}", ward.hardware);
-        ward.run(millis(5), |_, _| {});
+fn is_dropped_within(rig: &mut Rig, patience: Duration) {
+    let start = rig.cluster.now();
+    while !rig.is_dropped(rig.patient) {
+        assert!(rig.cluster.now() - start < patience, "not dropped from {:?}", rig.hardware);
+        rig.run(millis(5), |_, _| {});
     }
-    ward.run(patience.saturating_sub(ward.cluster.now() - start).max(millis(130)), |_, _| {});
+    rig.run(patience.saturating_sub(rig.cluster.now() - start).max(millis(130)), |_, _| {});
     let mut meanwhile = Samples::default();
-    while !ward.is_sidelined(ward.patient) {
-        assert!(ward.cluster.now() - start < seconds(20), "not sidelined on {:?}", ward.hardware);
-        meanwhile.0.extend(ward.run(millis(10), |_, _| {}).0);
+    while !rig.is_sidelined(rig.patient) {
+        assert!(rig.cluster.now() - start < seconds(20), "not sidelined on {:?}", rig.hardware);
+        meanwhile.0.extend(rig.run(millis(10), |_, _| {}).0);
     }
-    let afterwards = ward.run(seconds(3), |_, _| {});
+    let afterwards = rig.run(seconds(3), |_, _| {});
     let [meanwhile, afterwards] = [meanwhile, afterwards].map(|it| it.quantile(0.99));
-    assert!(meanwhile < afterwards.mul_f64(1.5), "p99 was {meanwhile:?} on {:?}", ward.hardware);
-    assert_eq!(ward.verdicts().len(), 1);
+    assert!(meanwhile < afterwards.mul_f64(1.5), "p99 was {meanwhile:?} on {:?}", rig.hardware);
+    assert_eq!(rig.verdicts().len(), 1);
 }
 
 #[test]
 fn every_shape_is_blamed_on_the_right_node_or_on_none() {
     SHAPES.par_iter().for_each(|shape| {
-        let mut outcome = ward(Hardware::Fast, 4000.0).suffer(shape, seconds(10));
+        let mut outcome = rig(Hardware::Fast, 4000.0).suffer(shape, seconds(10));
         if outcome.caught < outcome.sick {
             // The judgement may take its time only while tenants are shielded.
             assert!(outcome.p99_ratio < 1.25, "{}: {outcome:?}", shape.name);
             assert!(outcome.longest_stall < millis(20), "{}: {outcome:?}", shape.name);
-            outcome = ward(Hardware::Fast, 4000.0).suffer(shape, seconds(40));
+            outcome = rig(Hardware::Fast, 4000.0).suffer(shape, seconds(40));
         }
         let is_right = outcome.caught == outcome.sick && outcome.false_verdicts.is_empty();
         assert!(is_right && outcome.flaps == 0, "{}: {outcome:?}", shape.name);
@@ -66,47 +66,47 @@ fn every_shape_is_blamed_on_the_right_node_or_on_none() {
 #[test]
 fn a_slow_disk_is_out_of_every_acting_set_within_50_ms_on_any_hardware() {
     for hardware in Hardware::ALL {
-        let mut ward = ward(hardware, 4000.0);
-        ward.sicken(SLOW);
-        is_dropped_within(&mut ward, millis(50));
+        let mut rig = rig(hardware, 4000.0);
+        rig.sicken(SLOW);
+        is_dropped_within(&mut rig, millis(50));
     }
 }
 
 #[test]
 fn where_disks_are_known_to_hiccup_a_slow_one_is_dropped_as_soon() {
-    let mut ward = ward(Hardware::Fast, 2000.0);
-    let nodes: Vec<_> = ward.cluster.nodes().filter(|node| *node != ward.patient).collect();
-    let stall = Ailment::StopAndGo { stop: millis(90), go: seconds(3600) };
-    for (node, ailment) in nodes.into_iter().zip([stall, stall, Ailment::Slow(millis(30))]) {
-        ward.cluster.afflict(node, Some(ailment));
-        ward.run(millis(120), |_, _| {});
-        ward.cluster.afflict(node, None);
-        ward.run(seconds(10), |_, _| {});
+    let mut rig = rig(Hardware::Fast, 2000.0);
+    let nodes: Vec<_> = rig.cluster.nodes().filter(|node| *node != rig.patient).collect();
+    let stall = DiskFault::StopAndGo { stop: millis(90), go: seconds(3600) };
+    for (node, disk_fault) in nodes.into_iter().zip([stall, stall, DiskFault::Slow(millis(30))]) {
+        rig.cluster.afflict(node, Some(disk_fault));
+        rig.run(millis(120), |_, _| {});
+        rig.cluster.afflict(node, None);
+        rig.run(seconds(10), |_, _| {});
     }
-    assert!(ward.verdicts().is_empty());
-    ward.sicken(SLOW);
-    is_dropped_within(&mut ward, millis(20));
+    assert!(rig.verdicts().is_empty());
+    rig.sicken(SLOW);
+    is_dropped_within(&mut rig, millis(20));
 }
 
 #[test]
 fn a_stall_of_every_disk_at_once_does_not_slow_the_next_verdict() {
-    let mut ward = ward(Hardware::Fast, 2000.0);
-    for node in ward.cluster.nodes().collect::<Vec<_>>() {
-        ward.cluster
-            .afflict(node, Some(Ailment::StopAndGo { stop: millis(150), go: seconds(3600) }));
+    let mut rig = rig(Hardware::Fast, 2000.0);
+    for node in rig.cluster.nodes().collect::<Vec<_>>() {
+        rig.cluster
+            .afflict(node, Some(DiskFault::StopAndGo { stop: millis(150), go: seconds(3600) }));
     }
-    ward.run(seconds(30), |_, _| {});
-    ward.sicken(SLOW);
-    is_dropped_within(&mut ward, millis(20));
+    rig.run(seconds(30), |_, _| {});
+    rig.sicken(SLOW);
+    is_dropped_within(&mut rig, millis(20));
 }
 
 #[test]
 fn a_slow_disk_that_turns_three_times_slower_does_not_pass_for_busy() {
     (0..9).into_par_iter().for_each(|seed| {
-        let mut ward = Ward::new(Hardware::SlowDisks, seed, 9, Profile::default());
-        ward.run(seconds(5), |_, _| {});
-        ward.sicken(Ailment::Slow(millis(10)));
-        time_until(&mut ward, true, seconds(10));
+        let mut rig = Rig::new(Hardware::SlowDisks, seed, 9, Profile::default());
+        rig.run(seconds(5), |_, _| {});
+        rig.sicken(DiskFault::Slow(millis(10)));
+        time_until(&mut rig, true, seconds(10));
     });
 }
 
@@ -114,120 +114,120 @@ fn a_slow_disk_that_turns_three_times_slower_does_not_pass_for_busy() {
 fn a_link_that_was_lossy_before_the_load_came_is_not_excused_by_it() {
     (0..4).into_par_iter().for_each(|seed| {
         let idle = Profile { requests_per_second: 50.0, ..Profile::default() };
-        let mut ward = Ward::new(Hardware::Fast, seed, 9, idle);
-        ward.run(seconds(10), |_, _| {});
-        ward.load.profile.requests_per_second = 4000.0;
-        *ward.cluster.network.port(ward.patient) =
+        let mut rig = Rig::new(Hardware::Fast, seed, 9, idle);
+        rig.run(seconds(10), |_, _| {});
+        rig.load.profile.requests_per_second = 4000.0;
+        *rig.cluster.network.port(rig.patient) =
             Port { packet_loss: 0.05, quick_recovery: Some(millis(4)), ..Port::default() };
-        is_dropped_within(&mut ward, seconds(2));
+        is_dropped_within(&mut rig, seconds(2));
     });
 }
 
 #[test]
 fn a_hung_disk_takes_the_place_of_one_that_is_merely_slow_at_every_operation() {
     let shape = SHAPES.iter().find(|shape| shape.name == "a hang after two mild").unwrap();
-    let outcome = ward(Hardware::SlowDisks, 4000.0).suffer(shape, seconds(8));
+    let outcome = rig(Hardware::SlowDisks, 4000.0).suffer(shape, seconds(8));
     assert!(outcome.caught == 3 && outcome.longest_stall < seconds(1), "{outcome:?}");
 }
 
 #[test]
 fn the_nodes_that_work_are_not_held_to_the_pace_of_drained_ones() {
     let profile = Profile { requests_per_second: 1000.0, ..Profile::default() };
-    let mut ward = Ward::new(Hardware::Fast, 1, 6, profile);
-    let nodes: Vec<_> = ward.cluster.nodes().collect();
-    nodes[..3].iter().for_each(|node| ward.cluster.order_node(*node, NodeOrder::Drain));
-    nodes[3..].iter().for_each(|node| ward.cluster.network.port(*node).delay = millis(5));
-    ward.run(seconds(10), |_, _| {});
-    assert_eq!(ward.verdicts(), []);
+    let mut rig = Rig::new(Hardware::Fast, 1, 6, profile);
+    let nodes: Vec<_> = rig.cluster.nodes().collect();
+    nodes[..3].iter().for_each(|node| rig.cluster.order_node(*node, NodeOrder::Drain));
+    nodes[3..].iter().for_each(|node| rig.cluster.network.port(*node).delay = millis(5));
+    rig.run(seconds(10), |_, _| {});
+    assert_eq!(rig.verdicts(), []);
 }
 
 #[test]
 fn nor_are_their_disks_but_one_that_is_slow_among_them_is_found() {
     let profile = Profile { requests_per_second: 1000.0, ..Profile::default() };
-    let mut ward = Ward::new(Hardware::Fast, 1, 6, profile);
-    let nodes: Vec<_> = ward.cluster.nodes().collect();
-    nodes[..3].iter().for_each(|node| ward.cluster.order_node(*node, NodeOrder::Drain));
-    nodes[3..].iter().for_each(|node| ward.cluster.afflict(*node, Some(Ailment::Slow(millis(3)))));
-    ward.run(seconds(10), |_, _| {});
-    assert_eq!(ward.verdicts(), []);
-    ward.patient = nodes[4];
-    ward.sicken(SLOW);
-    is_dropped_within(&mut ward, seconds(1));
+    let mut rig = Rig::new(Hardware::Fast, 1, 6, profile);
+    let nodes: Vec<_> = rig.cluster.nodes().collect();
+    nodes[..3].iter().for_each(|node| rig.cluster.order_node(*node, NodeOrder::Drain));
+    nodes[3..].iter().for_each(|node| rig.cluster.afflict(*node, Some(DiskFault::Slow(millis(3)))));
+    rig.run(seconds(10), |_, _| {});
+    assert_eq!(rig.verdicts(), []);
+    rig.patient = nodes[4];
+    rig.sicken(SLOW);
+    is_dropped_within(&mut rig, seconds(1));
 }
 
 #[test]
 fn two_sick_nodes_of_five_are_both_sidelined() {
     let shape = SHAPES.iter().find(|shape| shape.name == "two at once").unwrap();
-    let outcome = Ward::new(Hardware::Fast, 1, 5, Profile::default()).suffer(shape, seconds(5));
+    let outcome = Rig::new(Hardware::Fast, 1, 5, Profile::default()).suffer(shape, seconds(5));
     assert!(outcome.caught == 2 && outcome.false_verdicts.is_empty(), "{outcome:?}");
 }
 
 #[test]
 fn an_idle_disk_is_caught_by_probes() {
-    let mut ward = ward(Hardware::Fast, 0.001);
-    ward.sicken(SLOW);
-    time_until(&mut ward, true, seconds(3));
+    let mut rig = rig(Hardware::Fast, 0.001);
+    rig.sicken(SLOW);
+    time_until(&mut rig, true, seconds(3));
 }
 
 #[test]
 fn a_disk_stays_out_while_it_is_sick_and_returns_unaided_when_it_is_not() {
-    let mut ward = ward(Hardware::Noisy, 500.0);
-    ward.sicken(Ailment::SlowReads(millis(50)));
-    ward.run(seconds(60), |_, _| {});
-    assert!(ward.is_sidelined(ward.patient));
-    ward.cluster.afflict(ward.patient, None);
-    time_until(&mut ward, false, seconds(50));
-    assert!(ward.cluster.becomes_clean(seconds(10)));
-    assert_eq!(ward.verdicts().len(), 1);
+    let mut rig = rig(Hardware::Noisy, 500.0);
+    rig.sicken(DiskFault::SlowReads(millis(50)));
+    rig.run(seconds(60), |_, _| {});
+    assert!(rig.is_sidelined(rig.patient));
+    rig.cluster.afflict(rig.patient, None);
+    time_until(&mut rig, false, seconds(50));
+    assert!(rig.cluster.becomes_clean(seconds(10)));
+    assert_eq!(rig.verdicts().len(), 1);
 }
 
 #[test]
 fn a_node_that_an_operator_readmits_starts_with_a_clean_slate() {
-    let mut ward = ward(Hardware::Fast, 500.0);
-    ward.sicken(Ailment::Errors { reads: 0.5, writes: 0.0 });
-    time_until(&mut ward, true, seconds(20));
-    ward.cluster.afflict(ward.patient, None);
-    ward.run(millis(100), |_, _| {});
-    ward.cluster.order_node(ward.patient, NodeOrder::Readmit);
-    ward.run(seconds(3), |_, _| {});
-    assert_eq!(ward.verdicts().len(), 1);
+    let mut rig = rig(Hardware::Fast, 500.0);
+    rig.sicken(DiskFault::Errors { reads: 0.5, writes: 0.0 });
+    time_until(&mut rig, true, seconds(20));
+    rig.cluster.afflict(rig.patient, None);
+    rig.run(millis(100), |_, _| {});
+    rig.cluster.order_node(rig.patient, NodeOrder::Readmit);
+    rig.run(seconds(3), |_, _| {});
+    assert_eq!(rig.verdicts().len(), 1);
 }
 
 #[test]
 fn any_number_of_nodes_are_sidelined_and_every_group_keeps_two_members() {
-    let mut ward = ward(Hardware::Fast, 500.0);
-    for node in ward.cluster.nodes().take(3).collect::<Vec<_>>() {
-        ward.cluster.afflict(node, Some(SLOW));
-        ward.run(seconds(4), |_, _| {});
+    let mut rig = rig(Hardware::Fast, 500.0);
+    for node in rig.cluster.nodes().take(3).collect::<Vec<_>>() {
+        rig.cluster.afflict(node, Some(SLOW));
+        rig.run(seconds(4), |_, _| {});
     }
-    assert_eq!(ward.verdicts().len(), 3);
-    assert!(ward.cluster.map().groups.iter().all(|group| group.acting.len() >= 2));
-    ward.run(seconds(10), |_, _| {});
-    assert!(ward.run(seconds(5), |_, _| {}).quantile(1.0) < millis(20));
+    assert_eq!(rig.verdicts().len(), 3);
+    assert!(rig.cluster.map().groups.iter().all(|group| group.acting.len() >= 2));
+    rig.run(seconds(10), |_, _| {});
+    assert!(rig.run(seconds(5), |_, _| {}).quantile(1.0) < millis(20));
 }
 
 #[test]
 fn a_node_to_which_everyone_seems_slow_is_the_suspect() {
-    let mut ward = ward(Hardware::Fast, 4000.0);
-    ward.cluster.network.port(Peer::Node(ward.patient)).delay = millis(30);
-    ward.run(seconds(5), |_, _| {});
-    assert!(ward.is_sidelined(ward.patient));
-    assert_eq!(ward.verdicts().len(), 1);
+    let mut rig = rig(Hardware::Fast, 4000.0);
+    rig.cluster.network.port(Peer::Node(rig.patient)).delay = millis(30);
+    rig.run(seconds(5), |_, _| {});
+    assert!(rig.is_sidelined(rig.patient));
+    assert_eq!(rig.verdicts().len(), 1);
 }
 
 #[test]
 fn a_link_whose_losses_cost_only_milliseconds_is_convicted_within_a_second_or_two() {
     for hardware in [Hardware::Fast, Hardware::Crowded] {
-        let mut ward = ward(hardware, 4000.0);
-        *ward.cluster.network.port(ward.patient) =
+        let mut rig = rig(hardware, 4000.0);
+        *rig.cluster.network.port(rig.patient) =
             Port { packet_loss: 0.05, quick_recovery: Some(millis(4)), ..Port::default() };
-        is_dropped_within(&mut ward, seconds(2));
+        is_dropped_within(&mut rig, seconds(2));
     }
 }
 
 /// Whether any group that holds all of `members` is led by one of them.
-fn leads(ward: &Ward, members: &[NodeId]) -> bool {
-    let groups = ward.cluster.map().groups.iter();
+fn leads(rig: &Rig, members: &[NodeId]) -> bool {
+    let groups = rig.cluster.map().groups.iter();
     let mut groups = groups.filter(|group| members.iter().all(|node| group.acting.contains(node)));
     groups.any(|group| members.contains(&group.primary()))
 }
@@ -235,59 +235,59 @@ fn leads(ward: &Ward, members: &[NodeId]) -> bool {
 #[test]
 fn writes_go_round_a_slow_path_for_as_long_as_it_is_slow_and_keep_three_copies() {
     [true, false].par_iter().for_each(|&is_gateway| {
-        let mut ward = ward(Hardware::Fast, 1000.0);
+        let mut rig = rig(Hardware::Fast, 1000.0);
         let (near, members) = match is_gateway {
-            true => (gateway(0).into(), vec![ward.patient]),
-            false => (Peer::Node(ward.another()), vec![ward.patient, ward.another()]),
+            true => (gateway(0).into(), vec![rig.patient]),
+            false => (Peer::Node(rig.another()), vec![rig.patient, rig.another()]),
         };
-        ward.cluster.network.path(near, ward.patient).delay = millis(10);
-        ward.run(seconds(2), |_, _| {});
+        rig.cluster.network.path(near, rig.patient).delay = millis(10);
+        rig.run(seconds(2), |_, _| {});
         // The path is tried again when its probation is over.
         let mut in_use = Duration::ZERO;
-        let samples = ward.run(seconds(30), |ward, _| {
-            in_use += if leads(ward, &members) { millis(5) } else { Duration::ZERO };
+        let samples = rig.run(seconds(30), |rig, _| {
+            in_use += if leads(rig, &members) { millis(5) } else { Duration::ZERO };
         });
         assert!(in_use < seconds(1), "{in_use:?}");
         assert!(samples.quantile(0.99) < millis(2));
-        assert!(ward.cluster.map().groups.iter().all(|group| group.acting.is_full()));
-        ward.cluster.network.path(near, ward.patient).delay = Duration::ZERO;
-        ward.run(seconds(32), |_, _| {});
-        assert!(leads(&ward, &members));
-        assert_eq!((ward.events(EventKind::Detour).len(), ward.verdicts().len()), (2, 0));
-        ward.cluster.history.check();
+        assert!(rig.cluster.map().groups.iter().all(|group| group.acting.is_full()));
+        rig.cluster.network.path(near, rig.patient).delay = Duration::ZERO;
+        rig.run(seconds(32), |_, _| {});
+        assert!(leads(&rig, &members));
+        assert_eq!((rig.events(EventKind::Detour).len(), rig.verdicts().len()), (2, 0));
+        rig.cluster.history.check();
     });
 }
 
 #[test]
 fn one_gateway_cannot_reshuffle_the_cluster() {
-    [(4, 2), (9, 0)].par_iter().for_each(|&(slow_paths, most_detours)| {
-        let mut ward = ward(Hardware::Fast, 2000.0);
-        for node in ward.cluster.nodes().take(slow_paths).collect::<Vec<_>>() {
-            ward.cluster.network.path(gateway(0), node).delay = millis(10);
-            ward.run(seconds(2) * u32::from(most_detours > 0), |_, _| {});
+    [(4, 2), (9, 0)].par_iter().for_each(|&(slow_paths, max_detours)| {
+        let mut rig = rig(Hardware::Fast, 2000.0);
+        for node in rig.cluster.nodes().take(slow_paths).collect::<Vec<_>>() {
+            rig.cluster.network.path(gateway(0), node).delay = millis(10);
+            rig.run(seconds(2) * u32::from(max_detours > 0), |_, _| {});
         }
-        ward.run(seconds(5), |_, _| {});
-        assert_eq!(ward.events(EventKind::Detour).len(), most_detours);
-        assert!(ward.verdicts().is_empty());
+        rig.run(seconds(5), |_, _| {});
+        assert_eq!(rig.events(EventKind::Detour).len(), max_detours);
+        assert!(rig.verdicts().is_empty());
     });
 }
 
 #[test]
 fn a_group_that_loses_another_node_takes_the_sidelined_one_back() {
-    let mut ward = ward(Hardware::Fast, 2000.0);
-    ward.sicken(SLOW);
-    ward.run(seconds(3), |_, _| {});
-    ward.cluster.kill(ward.another());
-    let samples = ward.run(seconds(5), |_, _| {});
-    let rest = ward.load.drain(&mut ward.cluster);
+    let mut rig = rig(Hardware::Fast, 2000.0);
+    rig.sicken(SLOW);
+    rig.run(seconds(3), |_, _| {});
+    rig.cluster.kill(rig.another());
+    let samples = rig.run(seconds(5), |_, _| {});
+    let rest = rig.load.drain(&mut rig.cluster);
     assert!(samples.quantile(1.0).max(rest.quantile(1.0)) < seconds(2));
-    ward.cluster.history.check();
+    rig.cluster.history.check();
 }
 
 /// One run of a shape that makes nobody sick.
 fn endure(hardware: Hardware, nodes: u32, name: &str) -> Outcome {
     let shape = SHAPES.iter().find(|shape| shape.name == name).unwrap();
-    let outcome = Ward::new(hardware, 1, nodes, Profile::default()).suffer(shape, seconds(30));
+    let outcome = Rig::new(hardware, 1, nodes, Profile::default()).suffer(shape, seconds(30));
     assert!(outcome.false_verdicts.is_empty(), "{name} on {hardware:?}: {outcome:?}");
     outcome
 }
@@ -313,16 +313,16 @@ fn a_node_that_is_paused_cut_off_or_killed_holds_nobody_for_20_ms() {
 fn a_slower_model_of_disk_is_not_sick_until_it_turns_slower_still() {
     assert!(endure(Hardware::Mixed, 9, "no fault").two_copies < 0.001);
     (0..2).into_par_iter().for_each(|seed| {
-        let mut ward = Ward::new(Hardware::Mixed, seed, 9, Profile::default());
-        ward.sicken(Ailment::Slow(millis(5)));
-        is_dropped_within(&mut ward, seconds(1));
+        let mut rig = Rig::new(Hardware::Mixed, seed, 9, Profile::default());
+        rig.sicken(DiskFault::Slow(millis(5)));
+        is_dropped_within(&mut rig, seconds(1));
     });
 }
 
 #[test]
 fn a_disk_that_is_sick_from_its_first_day_is_no_slower_model() {
-    let mut ward = ward(Hardware::Mixed, 1000.0);
-    ward.patient = ward.cluster.add_node();
-    ward.sicken(Ailment::Slow(millis(20)));
-    time_until(&mut ward, true, seconds(10));
+    let mut rig = rig(Hardware::Mixed, 1000.0);
+    rig.patient = rig.cluster.add_node();
+    rig.sicken(DiskFault::Slow(millis(20)));
+    time_until(&mut rig, true, seconds(10));
 }

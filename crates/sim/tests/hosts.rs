@@ -7,7 +7,7 @@ use std::time::Duration;
 use ballast_map::{NodeId, NodeState};
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
 use ballast_sim::load::{Load, Profile, Samples};
-use ballast_sim::world::{Ailment, Cluster, Spec, millis, seconds};
+use ballast_sim::world::{Cluster, DiskFault, Spec, millis, seconds};
 
 const HOSTS: u32 = 6;
 
@@ -106,7 +106,7 @@ fn a_host_that_is_out_leaves_room_for_a_sick_disk() {
     fleet.delay(0, millis(10));
     fleet.run(seconds(5));
     let patient = fleet.host(1)[0];
-    fleet.cluster.afflict(patient, Some(Ailment::Slow(millis(50))));
+    fleet.cluster.afflict(patient, Some(DiskFault::Slow(millis(50))));
     fleet.run(millis(250));
     assert!(fleet.out().contains(&patient));
     assert_eq!(fleet.out().len(), 7);
@@ -151,7 +151,7 @@ fn a_host_that_is_far_behind_is_sent_less() {
     fleet.delay(0, millis(10));
     fleet.run(seconds(2));
     for node in fleet.host(0) {
-        fleet.cluster.afflict(node, Some(Ailment::Slow(seconds(3))));
+        fleet.cluster.afflict(node, Some(DiskFault::Slow(seconds(3))));
     }
     fleet.run(seconds(20));
     assert!(fleet.bytes_sent_to(0, seconds(20)) < healthy / 2);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ballast_map::NodeId;
 use ballast_monitor::admin::{Order, Setting};
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Ailment, Cluster, Dice, DiskModel, Spec, millis, seconds};
+use ballast_sim::world::{Cluster, Dice, DiskFault, DiskModel, Spec, millis, seconds};
 
 const DEAD: NodeId = NodeId(0);
 
@@ -16,7 +16,7 @@ enum Job {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Weather {
+enum Conditions {
     Calm,
     /// Once a second, some disk or process stands still for 10 to 300 ms.
     Stalls,
@@ -41,7 +41,7 @@ impl Job {
         }
     }
 
-    fn time(self, weather: Weather) -> Duration {
+    fn time(self, conditions: Conditions) -> Duration {
         let disk = DiskModel { bytes_per_second: Some(10 << 20), ..DiskModel::default() };
         let mut cluster = Cluster::serving(Spec { nodes: 9, disk, ..Spec::default() });
         let shape = Profile { chunks_per_volume: 16, blocks_per_chunk: 512, ..Profile::default() };
@@ -53,7 +53,7 @@ impl Job {
         let (began, mut dice) = (cluster.now(), Dice::new(1));
         self.begin(&mut cluster);
         for step in 0.. {
-            if weather == Weather::Stalls && step % 10 == 0 {
+            if conditions == Conditions::Stalls && step % 10 == 0 {
                 stall_one(&mut cluster, &mut load, &mut dice);
             } else {
                 load.run(&mut cluster, millis(95));
@@ -68,7 +68,7 @@ impl Job {
     }
 
     fn is_hardly_slowed(self) {
-        let (calm, stalled) = (self.time(Weather::Calm), self.time(Weather::Stalls));
+        let (calm, stalled) = (self.time(Conditions::Calm), self.time(Conditions::Stalls));
         println!("the {self:?} takes {calm:?} when calm, and {stalled:?} among stalls");
         assert!(calm > seconds(4), "it is too short to span many stalls");
         assert!(stalled <= calm.mul_f64(1.5));
@@ -80,7 +80,7 @@ fn stall_one(cluster: &mut Cluster, load: &mut Load, dice: &mut Dice) {
     if dice.chance(0.5) {
         cluster.pause(node);
     } else {
-        cluster.afflict(node, Some(Ailment::Hang));
+        cluster.afflict(node, Some(DiskFault::Hang));
     }
     load.run(cluster, millis(10) + dice.up_to(millis(290)));
     cluster.resume(node);

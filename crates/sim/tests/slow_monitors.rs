@@ -5,13 +5,13 @@ use std::time::Duration;
 use ballast_map::{MonitorId, NodeId};
 use ballast_monitor::admin::Bottleneck;
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Ailment, Cluster, Latency, Spec, millis, seconds};
+use ballast_sim::world::{Cluster, DiskFault, Latency, Spec, millis, seconds};
 
 type Fault = fn(&mut Cluster, MonitorId);
 
-const HUNG_DISK: Fault = |cluster, id| cluster.afflict_monitor(id, Some(Ailment::Hang));
+const HUNG_DISK: Fault = |cluster, id| cluster.afflict_monitor(id, Some(DiskFault::Hang));
 const SLOW_DISK: Fault =
-    |cluster, id| cluster.afflict_monitor(id, Some(Ailment::Slow(millis(200))));
+    |cluster, id| cluster.afflict_monitor(id, Some(DiskFault::Slow(millis(200))));
 const STARVED: Fault = |cluster, id| cluster.cpu(id).wake = Latency::around(millis(50));
 const PAUSED: Fault = Cluster::pause;
 

@@ -16,13 +16,13 @@ pub struct Arena {
     current: BytesMut,
     /// Full slabs, oldest first.
     used: VecDeque<BytesMut>,
-    most_slabs: usize,
+    max_slabs: usize,
 }
 
 impl Arena {
     /// It keeps up to `bytes` for reuse.
     pub fn new(bytes: usize) -> Self {
-        Self { current: aligned(SLAB_BYTES), used: VecDeque::new(), most_slabs: bytes / SLAB_BYTES }
+        Self { current: aligned(SLAB_BYTES), used: VecDeque::new(), max_slabs: bytes / SLAB_BYTES }
     }
 
     pub fn copy(&mut self, bytes: &[u8]) -> Bytes {
@@ -47,7 +47,7 @@ impl Arena {
     fn next_slab(&mut self) -> BytesMut {
         let is_free = |slab: &mut BytesMut| slab.try_reclaim(SLAB_BYTES + BLOCK_SIZE);
         let free = self.used.pop_front_if(is_free);
-        if self.used.len() >= self.most_slabs {
+        if self.used.len() >= self.max_slabs {
             // Whoever still holds its blocks will free it.
             self.used.pop_front();
         }

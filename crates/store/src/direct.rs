@@ -69,7 +69,7 @@ impl Direct {
             let Some(extent) = chunk.segments[usize::from(segment)].extent() else { continue };
             let mut place = extent.place(part.first);
             let alike = blocks.sums_of(part).chunk_by(|a, b| a.has_bytes() == b.has_bytes());
-            for sums in alike.flat_map(|sums| sums.chunks(pacing::MOST_DIRECT_BLOCKS)) {
+            for sums in alike.flat_map(|sums| sums.chunks(pacing::MAX_DIRECT_BLOCKS)) {
                 let (places, offset) =
                     (place..place.plus(sums.len()), core.layout.offset_of(place));
                 place = places.end;

@@ -142,13 +142,13 @@ impl Dirty {
     }
 
     /// The chunk's packed body when the oldest generation was closed, if it has changed since.
-    pub fn at_cut(&self, key: ChunkKey) -> Option<&[u8]> {
+    pub fn at_boundary(&self, key: ChunkKey) -> Option<&[u8]> {
         let mut later = self.generations.iter().skip(1);
         later.find_map(|it| it.touched.get(&key).map(|touched| it.body(&touched.before)))
     }
 
     /// The chunks that have been removed since then.
-    pub fn removed_since_cut(&self) -> Vec<ChunkKey> {
+    pub fn removed_since_boundary(&self) -> Vec<ChunkKey> {
         self.generations.iter().skip(1).flat_map(|later| &later.removed).copied().collect()
     }
 

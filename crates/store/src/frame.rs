@@ -116,8 +116,8 @@ impl Header {
     }
 }
 
-/// See [`reseal`](crate::testing::reseal).
-pub fn reseal(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
+/// See [`rechecksum`](crate::testing::rechecksum).
+pub fn rechecksum(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
     let stream = Header::read_from_prefix(block).ok()?.0.stream.get();
     let items_len = Header::parse(block, stream)?.items_len.get() as usize;
     let mut contents = block.get(..HEADER_LEN + items_len)?.to_vec();

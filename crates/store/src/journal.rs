@@ -20,7 +20,7 @@ use crate::record::Record;
 
 /// With this many batches being written, the open one waits and gathers more records.
 const GATHER_AT: usize = 4;
-/// One that is sealed gains nothing by waiting, and a slow disk may have many channels.
+/// One that is closed gains nothing by waiting, and a slow disk may have many channels.
 const MAX_IN_FLIGHT: usize = 32;
 /// A batch this long takes no more records.
 const FULL_BYTES: u64 = 256 << 10;
@@ -45,7 +45,7 @@ pub struct Journal {
     /// From the oldest that is being written. `writing` counts those that are not done.
     in_flight: VecDeque<Flight>,
     writing: usize,
-    sealed: VecDeque<Batch>,
+    closed: VecDeque<Batch>,
     open: Builder,
     /// Somebody waits for a record in `open`.
     is_wanted: bool,
@@ -108,7 +108,7 @@ impl Journal {
             last: found.last,
             in_flight: VecDeque::new(),
             writing: 0,
-            sealed: VecDeque::new(),
+            closed: VecDeque::new(),
             open: Builder::default(),
             is_wanted: false,
             gate: None,
@@ -138,37 +138,37 @@ impl Journal {
 
     /// A batch waits for a checkpoint to make room.
     pub fn is_full(&self) -> bool {
-        self.sealed.front().is_some_and(|batch| !self.has_room_for(batch))
+        self.closed.front().is_some_and(|batch| !self.has_room_for(batch))
     }
 
     /// A batch can never be written. It takes a record far larger than any entry.
     pub fn is_jammed(&self) -> bool {
         let most = self.shape.max_batch_bytes();
-        self.sealed.front().is_some_and(|batch| batch.frame.bytes(self.sector()) > most)
+        self.closed.front().is_some_and(|batch| batch.frame.bytes(self.sector()) > most)
     }
 
     pub fn push(&mut self, record: &mut Record) -> Ticket {
         if self.open.bytes(self.sector()) >= FULL_BYTES.min(self.shape.journal_bytes / 16) {
-            self.seal();
+            self.close_batch();
         }
         self.open.push(record);
         self.is_wanted |= !matches!(record, Record::Commit { .. });
         self.last.0 += 1;
         if matches!(record, Record::Place { .. }) {
             // What is in the batch already should not wait for the large entries to come.
-            self.seal();
+            self.close_batch();
         }
         self.last
     }
 
     /// Holds back the records to come until the direct patch with this ticket has landed.
     pub fn wait_for_patch(&mut self, patch: Ticket) {
-        self.seal();
+        self.close_batch();
         self.gate = self.gate.max(Some(patch));
     }
 
     /// Ends the open batch, so that the next record starts at [`Journal::end`].
-    pub fn seal(&mut self) {
+    pub fn close_batch(&mut self) {
         if self.open.is_empty() {
             return;
         }
@@ -176,7 +176,7 @@ impl Journal {
         let position = self.head;
         self.head += frame.bytes(self.sector());
         self.is_wanted = false;
-        self.sealed.push_back(Batch { frame, position, last: self.last, gate: self.gate.take() });
+        self.closed.push_back(Batch { frame, position, last: self.last, gate: self.gate.take() });
     }
 
     /// A checkpoint has taken the place of everything before `position`.
@@ -186,16 +186,16 @@ impl Journal {
 
     pub fn pump(&mut self, outside: Outside, ops: &mut Ops) {
         while self.writing < MAX_IN_FLIGHT {
-            if self.sealed.is_empty() && self.is_wanted && self.writing < GATHER_AT {
-                self.seal();
+            if self.closed.is_empty() && self.is_wanted && self.writing < GATHER_AT {
+                self.close_batch();
             }
-            let Some(batch) = self.sealed.front() else { return };
+            let Some(batch) = self.closed.front() else { return };
             let is_gated = outside.patch.is_some_and(|patch| Some(patch) <= batch.gate)
                 || outside.entry.is_some_and(|entry| entry <= batch.last);
             if is_gated || self.is_full() || self.is_jammed() {
                 return;
             }
-            let batch = self.sealed.pop_front().expect("just seen");
+            let batch = self.closed.pop_front().expect("just seen");
             self.write(batch, ops);
         }
     }

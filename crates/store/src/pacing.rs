@@ -6,14 +6,14 @@
 //! channels keeps up, while on a first-come-first-served one clients wait behind very little.
 
 /// The longest writes to extents, in blocks.
-const MOST_DRAIN_BLOCKS: usize = 32;
-pub const MOST_DIRECT_BLOCKS: usize = 16;
+const MAX_DRAIN_BLOCKS: usize = 32;
+pub const MAX_DIRECT_BLOCKS: usize = 16;
 
 /// The cost of a frame of the image, which is mostly the time that the thread takes to encode it.
 pub const IMAGE_FRAME_COST: usize = 32;
 
-const LEAST_DEPTH: usize = 2;
-const MOST_DEPTH: usize = 256;
+const MIN_DEPTH: usize = 2;
+const MAX_DEPTH: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
@@ -40,12 +40,12 @@ pub fn depth(progress: Progress, urgency: Urgency) -> usize {
     let deadline = generation * 3 / 4;
     let due = total * elapsed / deadline;
     let lag = due.saturating_sub(done).max(elapsed.saturating_sub(deadline));
-    let behind = (lag * 32 / generation).min(MOST_DEPTH as u64) as usize;
+    let behind = (lag * 32 / generation).min(MAX_DEPTH as u64) as usize;
     match urgency {
         Urgency::Paced if lag == 0 => 0,
-        Urgency::Blocking => MOST_DEPTH,
+        Urgency::Blocking => MAX_DEPTH,
         // The cube is for a sick disk, which must keep up in case a group needs it back.
-        _ => MOST_DEPTH.min(LEAST_DEPTH + behind + behind.pow(3) / 64),
+        _ => MAX_DEPTH.min(MIN_DEPTH + behind + behind.pow(3) / 64),
     }
 }
 
@@ -56,12 +56,12 @@ pub fn cost(blocks: usize) -> usize {
 
 /// The longest write that a checkpoint of this depth makes. A client may wait for the whole of it.
 pub fn drain_blocks(depth: usize) -> usize {
-    (depth * 4).min(MOST_DRAIN_BLOCKS)
+    (depth * 4).min(MAX_DRAIN_BLOCKS)
 }
 
 /// How many direct writes may be in flight. The caller paces those: a long queue means hurry.
 pub fn direct_depth(queued: usize) -> usize {
-    (LEAST_DEPTH + queued / 16).min(8)
+    (MIN_DEPTH + queued / 16).min(8)
 }
 
 #[cfg(test)]
@@ -75,14 +75,14 @@ mod tests {
     #[test]
     fn a_checkpoint_that_is_on_time_rests_unless_asked() {
         assert_eq!(depth(at(100, 100), Urgency::Paced), 0);
-        assert_eq!(depth(at(100, 100), Urgency::Asked), LEAST_DEPTH);
-        assert_eq!(depth(at(100, 101), Urgency::Paced), LEAST_DEPTH);
+        assert_eq!(depth(at(100, 100), Urgency::Asked), MIN_DEPTH);
+        assert_eq!(depth(at(100, 101), Urgency::Paced), MIN_DEPTH);
     }
 
     #[test]
     fn depth_grows_with_lag() {
         let depths = [200, 500, 1000, 3000].map(|elapsed| depth(at(100, elapsed), Urgency::Paced));
-        assert_eq!(depths, [3, 11, 58, MOST_DEPTH]);
+        assert_eq!(depths, [3, 11, 58, MAX_DEPTH]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::dirty::Block;
 use crate::index::Mapping;
 use crate::layout::{BLOCK, Place};
 use crate::ops::{Ops, Purpose};
-use crate::sums::{Seal, sum_in};
+use crate::sums::{Digest, sum_in};
 use crate::{Core, ReadId, Want};
 
 /// Stands behind the reads that had begun when it was made.
@@ -62,7 +62,7 @@ struct Read {
 struct Unknown {
     blocks: Range<usize>,
     first: Place,
-    seal: Seal,
+    digest: Digest,
     offset: u64,
 }
 
@@ -134,11 +134,11 @@ impl Reads {
     pub fn handle_page(&mut self, number: u64, offset: u64, page: &[u8], core: &mut Core) {
         self.advance(number, |read| {
             for unknown in read.unknown.iter().filter(|unknown| unknown.offset == offset) {
-                let Unknown { ref blocks, first, seal, .. } = *unknown;
+                let Unknown { ref blocks, first, digest, .. } = *unknown;
                 let sums = core.layout.sums_in(page, first.extent());
-                if seal.matches(sums) {
+                if digest.matches(sums) {
                     fill(&mut read.blocks[blocks.clone()], first, |at| Some(sum_in(sums, at)));
-                    core.cache.insert(first.extent(), seal, sums);
+                    core.cache.insert(first.extent(), digest, sums);
                 }
             }
         });
@@ -166,14 +166,14 @@ pub fn recall(blocks: &mut [Option<Block>], first: Place, source: Source, core: 
             return fill(blocks, first, |_| Some(background));
         }
     }
-    let (loose, seal) = (core.sums.loose(extent), core.sums.seal(extent));
+    let (loose, digest) = (core.sums.loose(extent), core.sums.digest(extent));
     fill(blocks, first, |at| {
         let found = loose.binary_search_by_key(&at, |(at, _)| *at).ok();
-        found.map(|found| loose[found].1).or(seal.background())
+        found.map(|found| loose[found].1).or(digest.background())
     });
     if source == Source::Cache
         && blocks.iter().any(Option::is_none)
-        && let Some(sums) = core.cache.get(extent, seal)
+        && let Some(sums) = core.cache.get(extent, digest)
     {
         fill(blocks, first, |at| Some(sum_in(sums, at)));
     }
@@ -211,15 +211,15 @@ impl Read {
             self.plan(blocks.clone(), core.layout.offset_of(first));
         }
         if self.blocks[blocks.clone()].iter().any(Option::is_none) {
-            let seal = core.sums.seal(first.extent());
+            let digest = core.sums.digest(first.extent());
             let page = core.layout.page_of(first.extent());
-            let offset = core.layout.offset_of_page(page, seal.side());
+            let offset = core.layout.offset_of_page(page, digest.side());
             if self.unknown.iter().all(|other| other.offset != offset) {
                 let len = core.layout.shape.sector_size;
                 core.ops.read(Purpose::ReadPage(number, offset), class, offset, len);
                 self.in_flight += 1;
             }
-            self.unknown.push(Unknown { blocks, first, seal, offset });
+            self.unknown.push(Unknown { blocks, first, digest, offset });
         }
     }
 

@@ -45,7 +45,7 @@ impl Store {
                 && let Some(segment) = self.core.state.thinned.pop_first()
                 && let Some(extent) = self.free_if_empty(segment)
             {
-                let (layout, side) = (&self.core.layout, self.core.sums.seal(extent).side());
+                let (layout, side) = (&self.core.layout, self.core.sums.digest(extent).side());
                 let offset = layout.offset_of_page(layout.page_of(extent), side);
                 let (purpose, len) = (Purpose::Reclaim(segment, extent), layout.shape.sector_size);
                 self.core.ops.read(purpose, IoClass::Background, offset, len);
@@ -59,9 +59,10 @@ impl Store {
     /// `page` is empty after an error.
     pub(crate) fn handle_thinned_page(&mut self, segment: SegmentKey, extent: Extent, page: &[u8]) {
         self.reclaim.reading -= 1;
-        let (seal, sums) = (self.core.sums.seal(extent), self.core.layout.sums_in(page, extent));
-        if seal.matches(sums) {
-            self.core.cache.insert(extent, seal, sums);
+        let (digest, sums) =
+            (self.core.sums.digest(extent), self.core.layout.sums_in(page, extent));
+        if digest.matches(sums) {
+            self.core.cache.insert(extent, digest, sums);
             self.free_if_empty(segment);
         }
     }

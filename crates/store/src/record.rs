@@ -66,7 +66,7 @@ pub enum Record {
     SetIncarnation(Incarnation),
     Damaged,
     Sync,
-    Seal,
+    CleanStop,
 }
 
 impl Item for Record {

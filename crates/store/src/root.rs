@@ -19,7 +19,7 @@ pub const FORMAT_VERSION: u32 = 3;
 const MAGIC: &[u8; 8] = b"BALLAST\0";
 const SECTOR_SIZE: usize = MIN_SECTOR_SIZE;
 /// A sector is the magic, the version and the root, then zeroes, and last a CRC of all that.
-const SEALED_LEN: usize = SECTOR_SIZE - size_of::<u64>();
+const CHECKED_LEN: usize = SECTOR_SIZE - size_of::<u64>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
@@ -49,7 +49,7 @@ impl Root {
     pub fn encode(&self) -> Bytes {
         let mut sector = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat();
         postcard::to_io(self, &mut sector).expect("roots serialize");
-        sector.resize(SEALED_LEN, 0);
+        sector.resize(CHECKED_LEN, 0);
         sector.extend(crc(&sector).to_le_bytes());
         let mut block = aligned(BLOCK_SIZE);
         block.extend_from_slice(&sector.repeat(BLOCK_SIZE / SECTOR_SIZE));
@@ -90,9 +90,9 @@ impl Root {
     }
 
     fn decode(sector: &[u8]) -> Option<Result<Self, OpenError>> {
-        let (sealed, seal) = sector.split_at(SEALED_LEN);
-        let (version, body) = sealed.strip_prefix(MAGIC)?.split_first_chunk()?;
-        if crc(sealed).to_le_bytes() != seal {
+        let (checked, stored_crc) = sector.split_at(CHECKED_LEN);
+        let (version, body) = checked.strip_prefix(MAGIC)?.split_first_chunk()?;
+        if crc(checked).to_le_bytes() != stored_crc {
             return None;
         }
         match u32::from_le_bytes(*version) {
@@ -118,8 +118,8 @@ impl Root {
     }
 }
 
-/// See [`reseal`](crate::testing::reseal).
-pub fn reseal(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
+/// See [`rechecksum`](crate::testing::rechecksum).
+pub fn rechecksum(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
     let mut root = Root::decode(&block[..SECTOR_SIZE])?.ok()?;
     root.number += 1;
     let mut sector = postcard::to_stdvec(&root).ok()?;

@@ -1,6 +1,6 @@
 //! The checksum of every block, as of the checkpoint being written.
 //!
-//! Checksums lie in pages of one sector, apart from the data. Memory and the image hold a *seal* for
+//! Checksums lie in pages of one sector, apart from the data. Memory and the image hold a *digest* for
 //! each extent, a CRC of its checksums, so a page that is stale or misplaced fails just as a rotten
 //! one does, even if its data is stale to match. A page has two sides and is rewritten on the other,
 //! so a torn write never touches the side that the root vouches for.
@@ -27,9 +27,9 @@ const EXTENT_WEIGHT: usize = 4;
 /// The lowest bit is the page's side. The rest is the CRC, or else it is the checksum that every
 /// block has, a hole's or a zeroed one's, and the page is not to be read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal(#[serde(with = "postcard::fixint::le")] pub u32);
+pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u32);
 
-impl Seal {
+impl Digest {
     const MIN_CRC: u32 = Checksum::ZEROED.0 as u32 + 1;
 
     /// For checksums that lie on this side.
@@ -67,29 +67,29 @@ pub type Loose = SmallVec<[(u8, Checksum); 1]>;
 pub struct Change {
     pub extent: Extent,
     /// A new one, which also ends the earlier loose checksums.
-    pub seal: Option<Seal>,
+    pub digest: Option<Digest>,
     pub loose: Loose,
 }
 
 #[derive(Debug)]
 pub struct Sums {
     /// As plain numbers, so that those of unused extents take no real memory.
-    seals: Vec<u32>,
+    digests: Vec<u32>,
     loose: BTreeMap<Extent, Loose>,
     ripe: BTreeSet<Extent>,
     weight: usize,
-    /// The new seal and loose checksums of each, as in a [`Change`].
-    changed: BTreeMap<Extent, (Option<Seal>, Loose)>,
+    /// The new digest and loose checksums of each, as in a [`Change`].
+    changed: BTreeMap<Extent, (Option<Digest>, Loose)>,
 }
 
 impl Sums {
     pub fn new(extents: u32) -> Self {
         let (loose, ripe, changed) = Default::default();
-        Self { seals: vec![0; extents as usize], loose, ripe, weight: 0, changed }
+        Self { digests: vec![0; extents as usize], loose, ripe, weight: 0, changed }
     }
 
-    pub fn seal(&self, extent: Extent) -> Seal {
-        Seal(self.seals[extent.0 as usize])
+    pub fn digest(&self, extent: Extent) -> Digest {
+        Digest(self.digests[extent.0 as usize])
     }
 
     pub fn loose(&self, extent: Extent) -> &[(u8, Checksum)] {
@@ -98,7 +98,7 @@ impl Sums {
 
     /// Whether the page on the disk has anything left to say of the extent.
     pub fn needs_page(&self, extent: Extent) -> bool {
-        self.seal(extent).background().is_none()
+        self.digest(extent).background().is_none()
             && self.loose(extent).len() < usize::from(SEGMENT_BLOCKS)
     }
 
@@ -126,8 +126,8 @@ impl Sums {
         self.loose.range(extents).map(|(&extent, loose)| (extent, loose))
     }
 
-    pub fn seals_of(&self, extents: Range<Extent>) -> &[u32] {
-        &self.seals[extents.start.0 as usize..extents.end.0 as usize]
+    pub fn digests_of(&self, extents: Range<Extent>) -> &[u32] {
+        &self.digests[extents.start.0 as usize..extents.end.0 as usize]
     }
 
     pub fn put(&mut self, place: Place, sum: Checksum) {
@@ -137,21 +137,21 @@ impl Sums {
 
     /// Gives every block of the extent this checksum, which has no bytes.
     pub fn empty(&mut self, extent: Extent, background: Checksum) {
-        let seal = Seal((background.0 as u32) << 1).on_side(self.seal(extent).side());
-        if seal != self.seal(extent) || !self.loose(extent).is_empty() {
-            self.set(extent, seal);
+        let digest = Digest((background.0 as u32) << 1).on_side(self.digest(extent).side());
+        if digest != self.digest(extent) || !self.loose(extent).is_empty() {
+            self.set(extent, digest);
         }
     }
 
-    /// The seal takes the place of the extent's loose checksums.
-    pub fn set(&mut self, extent: Extent, seal: Seal) {
-        self.load_seal(extent, seal);
-        self.changed.insert(extent, (Some(seal), Loose::new()));
+    /// The digest takes the place of the extent's loose checksums.
+    pub fn set(&mut self, extent: Extent, digest: Digest) {
+        self.load_digest(extent, digest);
+        self.changed.insert(extent, (Some(digest), Loose::new()));
     }
 
     /// For the image.
     pub fn pop_change(&mut self) -> Option<Change> {
-        self.changed.pop_first().map(|(extent, (seal, loose))| Change { extent, seal, loose })
+        self.changed.pop_first().map(|(extent, (digest, loose))| Change { extent, digest, loose })
     }
 
     /// [`Sums::put`], for what the image holds already.
@@ -170,8 +170,8 @@ impl Sums {
     }
 
     /// [`Sums::set`], for what the image holds already.
-    pub fn load_seal(&mut self, extent: Extent, seal: Seal) {
-        self.seals[extent.0 as usize] = seal.0;
+    pub fn load_digest(&mut self, extent: Extent, digest: Digest) {
+        self.digests[extent.0 as usize] = digest.0;
         if let Some(loose) = self.loose.remove(&extent) {
             self.weight -= loose.len() + EXTENT_WEIGHT;
             self.ripe.remove(&extent);
@@ -179,13 +179,13 @@ impl Sums {
     }
 
     /// The same for consecutive extents, at the cost of one lookup.
-    pub fn load_seals(&mut self, first: Extent, seals: &[[u8; 4]]) {
-        let end = Extent(first.0 + seals.len() as u32);
+    pub fn load_digests(&mut self, first: Extent, digests: &[[u8; 4]]) {
+        let end = Extent(first.0 + digests.len() as u32);
         while let Some((&extent, _)) = self.loose.range(first..end).next() {
-            self.load_seal(extent, Seal::default());
+            self.load_digest(extent, Digest::default());
         }
-        for (own, seal) in self.seals[first.0 as usize..].iter_mut().zip(seals) {
-            *own = u32::from_le_bytes(*seal);
+        for (own, digest) in self.digests[first.0 as usize..].iter_mut().zip(digests) {
+            *own = u32::from_le_bytes(*digest);
         }
     }
 }

@@ -24,8 +24,10 @@ type Sectors = u8;
 
 /// Edits a root, or the first block of a frame, and makes its CRCs right again, as only a forger or
 /// a bug could. Returns false for any other block.
-pub fn reseal(block: &mut [u8], mut edit: impl FnMut(&mut Vec<u8>)) -> bool {
-    crate::root::reseal(block, &mut edit).or_else(|| crate::frame::reseal(block, edit)).is_some()
+pub fn rechecksum(block: &mut [u8], mut edit: impl FnMut(&mut Vec<u8>)) -> bool {
+    crate::root::rechecksum(block, &mut edit)
+        .or_else(|| crate::frame::rechecksum(block, edit))
+        .is_some()
 }
 
 /// Where each part of a store begins.
@@ -52,7 +54,7 @@ pub fn areas(disk_bytes: u64, config: &Config) -> Areas {
 
 /// What becomes of a write that the disk reports as done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mishap {
+pub enum WriteFault {
     /// It lands nowhere.
     Lost,
     /// It lands at this offset instead.
@@ -71,7 +73,7 @@ pub struct SimDisk {
     /// With the value of `writes` when each was submitted, which is what a flush covers.
     in_flight: BTreeMap<IoId, (IoOp, u64)>,
     writes: u64,
-    mishap: Option<Mishap>,
+    write_fault: Option<WriteFault>,
     unreadable: BTreeMap<u64, Sectors>,
     /// The blocks that a fault has ever touched.
     harmed: BTreeSet<u64>,
@@ -94,8 +96,18 @@ impl SimDisk {
     /// A blank disk with sectors of this size.
     pub fn with_sectors(size: u64, sector_size: usize) -> Self {
         let (medium, cache, in_flight, unreadable, harmed) = Default::default();
-        let (writes, mishap) = (0, None);
-        Self { size, sector_size, medium, cache, in_flight, writes, mishap, unreadable, harmed }
+        let (writes, write_fault) = (0, None);
+        Self {
+            size,
+            sector_size,
+            medium,
+            cache,
+            in_flight,
+            writes,
+            write_fault,
+            unreadable,
+            harmed,
+        }
     }
 
     /// Makes the disk larger.
@@ -169,13 +181,13 @@ impl SimDisk {
     }
 
     /// The next write is reported as done, whatever becomes of it.
-    pub fn mishandle_next_write(&mut self, mishap: Mishap) {
-        self.mishap = Some(mishap);
+    pub fn mishandle_next_write(&mut self, write_fault: WriteFault) {
+        self.write_fault = Some(write_fault);
     }
 
     /// Takes back [`SimDisk::mishandle_next_write`], if no write has come since.
     pub fn forget_mishap(&mut self) {
-        self.mishap = None;
+        self.write_fault = None;
     }
 
     /// `bit` counts from the byte at `offset`.
@@ -229,9 +241,9 @@ impl SimDisk {
 
     fn put(&mut self, mut offset: u64, data: &[u8], durable: bool) {
         self.check_range(offset, data.len());
-        if let Some(mishap) = self.mishap.take() {
+        if let Some(write_fault) = self.write_fault.take() {
             self.harmed.extend(cover(offset, data.len()).map(|(block, _)| block));
-            let Mishap::Misdirected(elsewhere) = mishap else { return };
+            let WriteFault::Misdirected(elsewhere) = write_fault else { return };
             offset = elsewhere.min(self.size - data.len() as u64);
             self.harmed.extend(cover(offset, data.len()).map(|(block, _)| block));
         }

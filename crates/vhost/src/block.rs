@@ -1,6 +1,6 @@
 //! The block device's own vocabulary: its features, its configuration and its requests.
 
-use ballast_gateway::{Command, MOST_BYTES, Segment};
+use ballast_gateway::{Command, MAX_BYTES, Segment};
 use bytes::{Buf, BufMut, BytesMut};
 
 use crate::memory::{BadAddress, Memory};
@@ -9,9 +9,9 @@ use crate::ring::Buffers;
 const SECTOR: u64 = 512;
 const SECTORS_IN_BLOCK: u16 = 8;
 /// With the header and the status, this fills a ring of the usual size.
-const MOST_SEGMENTS: u32 = 126;
-const MOST_SEGMENT_BYTES: u32 = 256 << 10;
-const MOST_DISCARD_SECTORS: u32 = 1 << 21;
+const MAX_SEGMENTS: u32 = 126;
+const MAX_SEGMENT_BYTES: u32 = 256 << 10;
+const MAX_DISCARD_SECTORS: u32 = 1 << 21;
 const SERIAL_LEN: usize = 20;
 const MAY_UNMAP: u32 = 1;
 
@@ -49,8 +49,8 @@ impl From<BadAddress> for Status {
 pub fn configuration(size: u64, queues: u16) -> Vec<u8> {
     let mut space = Vec::new();
     space.put_u64_le(size / SECTOR);
-    space.put_u32_le(MOST_SEGMENT_BYTES);
-    space.put_u32_le(MOST_SEGMENTS);
+    space.put_u32_le(MAX_SEGMENT_BYTES);
+    space.put_u32_le(MAX_SEGMENTS);
     space.put_u32_le(0); // Cylinders, heads and sectors.
     space.put_u32_le(SECTOR as u32);
     space.put_slice(&[SECTORS_IN_BLOCK.ilog2() as u8, 0]); // The physical block, and its offset.
@@ -58,7 +58,7 @@ pub fn configuration(size: u64, queues: u16) -> Vec<u8> {
     space.put_u32_le(0); // The most efficient.
     space.put_u16_le(0); // No write cache.
     space.put_u16_le(queues);
-    for limit in [MOST_DISCARD_SECTORS, 1, SECTORS_IN_BLOCK.into(), MOST_BYTES / SECTOR as u32, 1] {
+    for limit in [MAX_DISCARD_SECTORS, 1, SECTORS_IN_BLOCK.into(), MAX_BYTES / SECTOR as u32, 1] {
         space.put_u32_le(limit); // Sectors, ranges and alignment of a discard; then of zeroing.
     }
     space.put_u8(1); // Zeroing may free space.
@@ -117,7 +117,7 @@ impl Request {
         let len = u64::from(sectors) * SECTOR;
         match (kind, range.get_u32_le()) {
             _ if readable.len > 0 => Err(Status::Unsupported),
-            _ if sectors > MOST_DISCARD_SECTORS => Err(Status::Failed),
+            _ if sectors > MAX_DISCARD_SECTORS => Err(Status::Failed),
             (kind::DISCARD, 0) | (kind::WRITE_ZEROES, MAY_UNMAP) => Ok(Self::Zero { offset, len }),
             (kind::WRITE_ZEROES, 0) => Ok(Self::Fill { offset, len: data_len(len)? }),
             _ => Err(Status::Unsupported),
@@ -170,7 +170,7 @@ fn offset_of(sector: u64) -> Result<u64, Status> {
 }
 
 fn data_len(len: u64) -> Result<u32, Status> {
-    let is_valid = (1..=MOST_BYTES.into()).contains(&len) && len.is_multiple_of(SECTOR);
+    let is_valid = (1..=MAX_BYTES.into()).contains(&len) && len.is_multiple_of(SECTOR);
     if is_valid { Ok(len as u32) } else { Err(Status::Failed) }
 }
 

@@ -9,15 +9,15 @@ use bytes::{Buf, BufMut, TryGetError};
 use crate::block;
 use crate::device::{Device, Watch};
 use crate::in_flight::InFlight;
-use crate::memory::{self, MOST_REGIONS, Region};
+use crate::memory::{self, MAX_REGIONS, Region};
 use crate::message::{self, IS_REPLY, Message, VERSION, kind};
 use crate::queue::Queue;
-use crate::ring::MOST_RING_SIZE;
+use crate::ring::MAX_RING_SIZE;
 use crate::shrink::Tolerant;
 
 /// A queue's number is one byte in some messages. QEMU asks for one queue for each processor.
-const MOST_QUEUES: u16 = 256;
-const MOST_CONFIGURATION_BYTES: usize = 256;
+const MAX_QUEUES: u16 = 256;
+const MAX_CONFIGURATION_BYTES: usize = 256;
 
 pub mod feature {
     pub const LOG_DIRTY: u64 = 1 << 26;
@@ -102,8 +102,8 @@ impl Device {
         match message.kind {
             kind::GET_FEATURES => return Ok(number(feature::ALL | block::FEATURES)),
             kind::GET_PROTOCOL_FEATURES => return Ok(number(PROTOCOL_FEATURES)),
-            kind::GET_QUEUE_NUM => return Ok(number(MOST_QUEUES.into())),
-            kind::GET_MAX_MEM_SLOTS => return Ok(number(MOST_REGIONS as u64)),
+            kind::GET_QUEUE_NUM => return Ok(number(MAX_QUEUES.into())),
+            kind::GET_MAX_MEM_SLOTS => return Ok(number(MAX_REGIONS as u64)),
             kind::GET_CONFIG => return self.get_configuration(body),
             kind::GET_INFLIGHT_FD => return create_in_flight(body),
             kind::GET_VRING_BASE => return self.begin_stopping(body.try_get_u32_ne()?),
@@ -150,15 +150,15 @@ impl Device {
 
     fn get_configuration(&self, body: &mut &[u8]) -> Result<Reply, ControlError> {
         let (offset, len) = (body.try_get_u32_ne()?, body.try_get_u32_ne()?);
-        let mut space = block::configuration(self.size, MOST_QUEUES);
-        space.resize(MOST_CONFIGURATION_BYTES, 0);
+        let mut space = block::configuration(self.size, MAX_QUEUES);
+        space.resize(MAX_CONFIGURATION_BYTES, 0);
         let wanted = space.get(offset as usize..offset as usize + len as usize);
         let header = [offset, len, 0].map(u32::to_ne_bytes);
         Ok(Reply::Body([header.as_flattened(), wanted.ok_or(Invalid("too much"))?].concat()))
     }
 
     fn queue(&mut self, index: u32) -> Result<&mut Queue, ControlError> {
-        if index >= MOST_QUEUES.into() {
+        if index >= MAX_QUEUES.into() {
             return Err(Invalid("too many queues"));
         }
         self.queues.resize_with(self.queues.len().max(index as usize + 1), Queue::default);
@@ -236,7 +236,7 @@ impl Device {
 fn describe_queue(queue: &mut Queue, kind: u32, body: &mut &[u8]) -> Result<(), ControlError> {
     let value = body.try_get_u32_ne()?;
     match kind {
-        kind::SET_VRING_NUM if value.is_power_of_two() && value <= MOST_RING_SIZE.into() => {
+        kind::SET_VRING_NUM if value.is_power_of_two() && value <= MAX_RING_SIZE.into() => {
             queue.layout.size = value as u16;
         }
         kind::SET_VRING_NUM => return Err(Invalid("a ring that is not a power of two up to 1024")),
@@ -269,7 +269,7 @@ fn read_padded_region(body: &mut &[u8]) -> Result<Region, TryGetError> {
 fn read_in_flight(body: &mut &[u8]) -> Result<(u64, u64, u16, u16), ControlError> {
     let (len, offset) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?);
     let (queues, queue_size) = (body.try_get_u16_ne()?, body.try_get_u16_ne()?);
-    if queues > MOST_QUEUES || queue_size > MOST_RING_SIZE {
+    if queues > MAX_QUEUES || queue_size > MAX_RING_SIZE {
         return Err(Invalid("too many queues, or too large"));
     }
     Ok((len, offset, queues, queue_size))

@@ -11,7 +11,7 @@ use vm_memory::{
     GuestRegionMmap, MmapRegion, VolatileMemory,
 };
 
-pub const MOST_REGIONS: usize = 256;
+pub const MAX_REGIONS: usize = 256;
 /// One bit of the log of dirty pages stands for this much.
 const LOG_PAGE: u64 = 4096;
 
@@ -55,7 +55,7 @@ pub fn map(file: OwnedFd, offset: u64, size: u64) -> io::Result<MmapRegion> {
 
 impl Memory {
     pub fn add(&mut self, region: Region, file: OwnedFd) -> io::Result<()> {
-        if self.regions.len() == MOST_REGIONS {
+        if self.regions.len() == MAX_REGIONS {
             return Err(io::Error::other("too many regions"));
         }
         let mapping = map(file, region.file_offset, region.size)?;

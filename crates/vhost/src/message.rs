@@ -11,8 +11,8 @@ use rustix::net::{
 };
 
 const HEADER_LEN: usize = 12;
-const MOST_BODY_BYTES: usize = 4096;
-const MOST_FILES: usize = 8;
+const MAX_BODY_BYTES: usize = 4096;
+const MAX_FILES: usize = 8;
 
 pub const VERSION: u32 = 1;
 pub const IS_REPLY: u32 = 1 << 2;
@@ -66,7 +66,7 @@ impl Inbox {
     pub fn receive(&mut self, socket: impl AsFd) -> io::Result<Option<Message>> {
         loop {
             let body_len = self.bytes.get(8..HEADER_LEN).map_or(0, |mut len| len.get_u32_ne());
-            if body_len as usize > MOST_BODY_BYTES || self.files.len() > MOST_FILES {
+            if body_len as usize > MAX_BODY_BYTES || self.files.len() > MAX_FILES {
                 return Err(io::Error::new(ErrorKind::InvalidData, "a message is too large"));
             }
             let missing = HEADER_LEN + body_len as usize - self.bytes.len();
@@ -84,7 +84,7 @@ impl Inbox {
 
     fn read(&mut self, socket: BorrowedFd, most: usize) -> io::Result<usize> {
         let mut bytes = vec![0; most];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_FILES))];
         let mut beside = RecvAncillaryBuffer::new(&mut space);
         let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
         let places = &mut [IoSliceMut::new(&mut bytes)];

@@ -8,10 +8,10 @@ use smallvec::SmallVec;
 use crate::in_flight::Record;
 use crate::memory::{BadAddress, Memory};
 
-pub const MOST_RING_SIZE: u16 = 1024;
+pub const MAX_RING_SIZE: u16 = 1024;
 pub const DESCRIPTOR_LEN: u64 = 16;
 /// Ends a chain that loops.
-const MOST_DESCRIPTORS: usize = 1024;
+const MAX_DESCRIPTORS: usize = 1024;
 
 pub const NEXT: u16 = 1;
 pub const WRITABLE: u16 = 2;
@@ -115,7 +115,7 @@ impl Ring {
         let mut chain = Chain::default();
         let (mut table, mut table_size) = (self.layout.table, u32::from(self.layout.size));
         let (mut index, mut is_indirect) = (head, false);
-        for _ in 0..MOST_DESCRIPTORS {
+        for _ in 0..MAX_DESCRIPTORS {
             if u32::from(index) >= table_size {
                 return Err(RingError::Index);
             }

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 /// The most blocks of data in one message or entry. Larger requests are cut up by the gateway, so
 /// that a small request never waits long behind one.
-pub const MOST_BLOCKS: u16 = 64;
+pub const MAX_BLOCKS: u16 = 64;
 
 /// Covers a block's address as well as its bytes, so that a misdirected write shows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub struct Blocks {
 
 impl Blocks {
     /// Checksums `data`, a whole number of blocks.
-    pub fn seal(key: ChunkKey, first: u16, data: Bytes) -> Self {
+    pub fn checksummed(key: ChunkKey, first: u16, data: Bytes) -> Self {
         assert!(data.len().is_multiple_of(BLOCK_SIZE));
         let blocks = data.chunks_exact(BLOCK_SIZE).zip(first..);
         let sums = blocks.map(|(bytes, block)| Checksum::of(key, block, bytes)).collect();
@@ -80,8 +80,8 @@ impl Blocks {
     }
 
     /// Whether these are fit to be written: few enough, all with bytes, and intact.
-    pub fn is_sealed(&self, key: ChunkKey) -> bool {
-        self.sums.len() <= MOST_BLOCKS.into()
+    pub fn is_writable(&self, key: ChunkKey) -> bool {
+        self.sums.len() <= MAX_BLOCKS.into()
             && self.sums.iter().all(|sum| sum.has_bytes())
             && self.verify(key)
     }

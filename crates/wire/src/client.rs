@@ -45,7 +45,7 @@ pub enum Action {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
-    /// At most [`MOST_BLOCKS`](crate::MOST_BLOCKS), unless `sums_only`.
+    /// At most [`MAX_BLOCKS`](crate::MAX_BLOCKS), unless `sums_only`.
     pub span: Span,
     /// Enough to tell holes from data.
     pub sums_only: bool,

@@ -60,7 +60,7 @@ pub struct Boot {
     /// The host's marker shows that the disk has gone back.
     pub behind_marker: bool,
     /// The incarnation in `mark` stopped in good order, and this is the disk as it left it.
-    pub sealed: bool,
+    pub was_clean: bool,
     /// Of any entry on the disk.
     pub latest_interval: Epoch,
     /// Recovery found damage that may have cost it acknowledged writes.

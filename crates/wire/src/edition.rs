@@ -19,7 +19,7 @@ use crate::MapMessage;
 /// How long a holder has to hand an edition over. In a cold start that includes a handshake.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A cold start has a whole map and then a delta going round at once.
-const MOST_KEPT: usize = 2;
+const MAX_KEPT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest([u8; 32]);
@@ -56,7 +56,7 @@ impl Edition {
 
 /// The editions that one process holds for others, and the one that it is fetching.
 #[derive(Default)]
-pub(crate) struct Shelf {
+pub(crate) struct EditionCache {
     kept: VecDeque<Kept>,
     fetching: Option<(Referral, Time)>,
 }
@@ -68,7 +68,7 @@ struct Kept {
     copies_left: usize,
 }
 
-impl Shelf {
+impl EditionCache {
     pub fn begin_fetch(&mut self, now: Time, referral: Referral) {
         self.fetching = Some((referral, now));
     }
@@ -96,7 +96,7 @@ impl Shelf {
         };
         let digest = edition.digest();
         let news = vouched.is_none_or(|it| it == digest).then(|| edition.open())??;
-        if self.kept.len() == MOST_KEPT {
+        if self.kept.len() == MAX_KEPT {
             self.kept.pop_front();
         }
         self.kept.push_back(Kept {
@@ -138,7 +138,7 @@ mod tests {
     #[test]
     fn a_node_is_believed_only_for_the_bytes_that_a_monitor_named() {
         let (true_one, forged) = (Edition::of(&whole(7)), Edition::of(&whole(8)));
-        let (holder, mut shelf) = (NodeId(1), Shelf::default());
+        let (holder, mut shelf) = (NodeId(1), EditionCache::default());
         let referral = Referral { digest: true_one.digest(), holder, address: ([0; 4], 1).into() };
         assert_eq!(shelf.receive(Time(0), holder.into(), true_one.clone()), None);
         shelf.begin_fetch(Time(0), referral);

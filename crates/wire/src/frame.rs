@@ -10,7 +10,7 @@ pub const VERSION: u16 = 4;
 
 pub const PREFIX_LEN: usize = 8;
 /// Room for the whole map, or a monitor's snapshot.
-pub const MOST_BYTES: usize = 64 << 20;
+pub const MAX_BYTES: usize = 64 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -25,7 +25,7 @@ pub enum FrameError {
 /// The longest head and payload, together, that a process such as `sender` has any reason to send.
 pub fn max_len(sender: Peer) -> usize {
     match sender {
-        Peer::Monitor(_) => MOST_BYTES,
+        Peer::Monitor(_) => MAX_BYTES,
         // A node passes the whole map on.
         Peer::Node(_) => 8 << 20,
         Peer::Gateway(_) => 1 << 20,
@@ -60,7 +60,7 @@ pub fn encode(mut message: Message, out: &mut Vec<u8>) -> Bytes {
 pub fn lengths(prefix: [u8; PREFIX_LEN]) -> Result<(usize, usize), FrameError> {
     let both = u64::from_le_bytes(prefix);
     let (head, payload) = (both as u32 as usize, (both >> 32) as usize);
-    if head + payload > MOST_BYTES {
+    if head + payload > MAX_BYTES {
         return Err(FrameError::TooLong(head + payload));
     }
     Ok((head, payload))

@@ -23,7 +23,7 @@ pub enum Tempo {
 
 impl Tempo {
     /// Beside a longer wait than this, a wake-up is not worth a core.
-    pub const LONGEST_POLL: Duration = Duration::from_millis(1);
+    pub const MAX_POLL: Duration = Duration::from_millis(1);
 }
 
 /// A role's logic. It does no I/O, reads no clock, and is deterministic.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use ballast_map::{Change, Delta, Epoch, Group, GroupId, Map, MonitorId, Peer, Roles, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::edition::Shelf;
+use crate::edition::EditionCache;
 use crate::{Allowance, Digest, Edition, Message, Outbox, Referral};
 
 /// How often a follower of the map checks in with the leader: just after two heartbeats of a node.
@@ -92,7 +92,7 @@ pub struct MapFeed {
     history: VecDeque<Arc<Delta>>,
     /// Roles that came before their epoch, and from whom.
     early_roles: BTreeMap<GroupId, (Peer, Roles)>,
-    shelf: Shelf,
+    shelf: EditionCache,
     seeds: BTreeMap<MonitorId, SocketAddr>,
     /// The one that is being asked.
     monitor: MonitorId,
@@ -124,7 +124,7 @@ impl MapFeed {
             map,
             history,
             early_roles: BTreeMap::new(),
-            shelf: Shelf::default(),
+            shelf: EditionCache::default(),
             seeds,
             monitor,
             leader: None,

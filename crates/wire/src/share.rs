@@ -5,7 +5,7 @@ use std::time::Duration;
 use ballast_map::{CHUNK_BLOCKS, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::MOST_BLOCKS;
+use crate::MAX_BLOCKS;
 use crate::client::{Action, Write};
 
 /// The weight of a volume that has not been given one.
@@ -76,7 +76,7 @@ pub struct Credit {
 
 impl Credit {
     /// What a volume has until a node says otherwise.
-    pub const AMPLE: Self = Self { cost: 768, piece_blocks: MOST_BLOCKS };
+    pub const AMPLE: Self = Self { cost: 768, piece_blocks: MAX_BLOCKS };
 
     /// Lets a volume have `cost` outstanding, in pieces of at most `piece_blocks`.
     pub fn new(cost: f64, piece_blocks: usize) -> Self {
@@ -90,7 +90,7 @@ impl Credit {
 
     /// The longest piece that it should send. That is a power of two, so pieces stay aligned.
     pub fn piece_blocks(self) -> u16 {
-        1 << self.piece_blocks.clamp(MIN_PIECE_BLOCKS, MOST_BLOCKS).ilog2()
+        1 << self.piece_blocks.clamp(MIN_PIECE_BLOCKS, MAX_BLOCKS).ilog2()
     }
 }
 
@@ -145,7 +145,7 @@ impl Action {
     pub fn cost(&self) -> u32 {
         match self {
             Self::Read(read) if read.sums_only => cost(1),
-            Self::Read(read) => cost(read.span.count.min(MOST_BLOCKS).into()),
+            Self::Read(read) => cost(read.span.count.min(MAX_BLOCKS).into()),
             Self::Write { write, .. } => write.cost(),
         }
     }

@@ -16,7 +16,7 @@ use crate::control::{Complaint, Trouble};
 const BURST: u32 = 8;
 /// After that the gap between them grows with the cluster, until it is that of the heartbeats.
 const GAP_FOR_EACH_PROCESS: Duration = Duration::from_micros(500);
-const LONGEST_GAP: Duration = Duration::from_millis(250);
+const MAX_GAP: Duration = Duration::from_millis(250);
 
 /// A token bucket.
 #[derive(Default)]
@@ -34,8 +34,8 @@ impl Allowance {
     /// A packet may also go out of turn, beside something that had to. That runs up no debt.
     pub fn spend(&mut self, now: Time, map: &Map) {
         let gap = match map.nodes.len() + map.gateways.len() {
-            0 => LONGEST_GAP,
-            processes => (GAP_FOR_EACH_PROCESS * processes as u32).min(LONGEST_GAP),
+            0 => MAX_GAP,
+            processes => (GAP_FOR_EACH_PROCESS * processes as u32).min(MAX_GAP),
         };
         let spent = (self.full_at - now + gap).min(gap * BURST);
         self.full_at = now + spent;
@@ -63,7 +63,7 @@ enum Sort {
 
 impl Complaints {
     /// The leader reads no more of one message.
-    pub const MOST_IN_DIGEST: usize = 32;
+    pub const MAX_IN_DIGEST: usize = 32;
 
     pub fn add(&mut self, complaint: Complaint) {
         let sort = match complaint.trouble {
@@ -85,7 +85,7 @@ impl Complaints {
     pub fn take_digest(&mut self) -> Vec<Complaint> {
         let in_turn = self.waiting.range(self.resume..).chain(self.waiting.range(..self.resume));
         let mut keys = in_turn.map(|(key, _)| *key);
-        let chosen: Vec<_> = keys.by_ref().take(Self::MOST_IN_DIGEST).collect();
+        let chosen: Vec<_> = keys.by_ref().take(Self::MAX_IN_DIGEST).collect();
         self.resume = keys.next().unwrap_or_default();
         chosen.iter().filter_map(|key| self.waiting.remove(key)).collect()
     }
@@ -111,7 +111,7 @@ mod tests {
             turns.push(allowance.next_turn() - Time(0));
             allowance.spend(allowance.next_turn(), &Map::default());
         }
-        assert_eq!(turns[BURST as usize - 1..], [Duration::ZERO, LONGEST_GAP, LONGEST_GAP * 2]);
+        assert_eq!(turns[BURST as usize - 1..], [Duration::ZERO, MAX_GAP, MAX_GAP * 2]);
     }
 
     #[test]
@@ -130,7 +130,7 @@ mod tests {
         for _ in 0..4 {
             (0..100).for_each(|node| complaints.add(about(node, Trouble::Silent)));
             let digest = complaints.take_digest();
-            assert_eq!(digest.len(), Complaints::MOST_IN_DIGEST);
+            assert_eq!(digest.len(), Complaints::MAX_IN_DIGEST);
             named.extend(digest.iter().map(|it| it.node));
         }
         assert_eq!(named.len(), 100);

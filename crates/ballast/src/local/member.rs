@@ -18,7 +18,7 @@ use serde::Serialize;
 use super::plan::{self, Disk, Plan};
 use crate::cluster_dir::ClusterDir;
 
-const LONGEST_SOCKET_PATH: usize = 107;
+const MAX_SOCKET_PATH: usize = 107;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -129,7 +129,7 @@ impl Member<'_> {
 
     fn socket(&self, extension: &str) -> Option<PathBuf> {
         // A directory of sockets needs room for at least its own control socket.
-        let fits = |path: &PathBuf| path.join("control").as_os_str().len() <= LONGEST_SOCKET_PATH;
+        let fits = |path: &PathBuf| path.join("control").as_os_str().len() <= MAX_SOCKET_PATH;
         Some(self.path("", extension)).filter(fits)
     }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::layout::Layout;
 
 pub const FILE: &str = "plan.toml";
-const MOST_NODES: usize = 9_999;
+const MAX_NODES: usize = 9_999;
 
 #[derive(clap::Args)]
 pub struct UpArgs {
@@ -167,7 +167,7 @@ impl Plan {
     }
 
     fn grow_to(&mut self, nodes: usize) -> anyhow::Result<()> {
-        ensure!(nodes <= MOST_NODES, "one machine runs at most {MOST_NODES} nodes");
+        ensure!(nodes <= MAX_NODES, "one machine runs at most {MAX_NODES} nodes");
         self.disks.resize(nodes.max(self.disks.len()), Disk::Created { size: self.disk_size });
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blkio::{Blkio, Blkioq, MemoryRegion, ReqFlags};
 
-const MOST_COMPLETIONS: usize = 128;
+const MAX_COMPLETIONS: usize = 128;
 
 /// A connection. Each queue has a buffer of its own, which the gateway can see.
 pub struct Disk {
@@ -55,7 +55,7 @@ impl Queue {
 
     /// Submits what is queued, and waits for one request or more. Says of each if it succeeded.
     pub fn wait(&mut self) -> Vec<(usize, bool)> {
-        let mut done = [const { MaybeUninit::uninit() }; MOST_COMPLETIONS];
+        let mut done = [const { MaybeUninit::uninit() }; MAX_COMPLETIONS];
         let count =
             self.ring.do_io(&mut done, 1, Some(&mut Duration::from_secs(120)), None).unwrap();
         // SAFETY: `do_io` has filled that many.

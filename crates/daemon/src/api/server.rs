@@ -16,7 +16,7 @@ use crate::config::{MonitorConfig, Ports};
 use crate::http::Server;
 use crate::{dashboard, files, metrics};
 
-const MOST_BODY_BYTES: usize = 1 << 20;
+const MAX_BODY_BYTES: usize = 1 << 20;
 /// How many joins a monitor has under way at once. Anybody can send one, and the rest of the
 /// monitors' queues must stay free for admins.
 const MAX_JOINS: usize = 16;
@@ -60,7 +60,7 @@ pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Resu
         api.authority()?;
     }
     let router =
-        routes::router().merge(dashboard::router()).layer(DefaultBodyLimit::max(MOST_BODY_BYTES));
+        routes::router().merge(dashboard::router()).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
     let router = router.with_state(api.clone());
 
     server.serve_tls(Ports(config.listen).admin(), router.clone())?;

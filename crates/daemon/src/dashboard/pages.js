@@ -5,7 +5,7 @@ import {
 } from './parts.js';
 
 const MARKED = ['sidelined', 'readmitted', 'down', 'up', 'leaving', 'cut', 'rebuilding', 'takeover'];
-const MOST_KEPT = 600;
+const MAX_KEPT = 600;
 
 let status, events = [];
 // The monitors keep the whole cluster's history. One node's or volume's starts when its page opens.
@@ -19,7 +19,7 @@ async function get(path) {
 }
 
 function remember(sample) {
-  samples = [...samples.slice(-MOST_KEPT), {unix_ms: Date.now(), ...sample}];
+  samples = [...samples.slice(-MAX_KEPT), {unix_ms: Date.now(), ...sample}];
   return samples;
 }
 

@@ -65,7 +65,7 @@ export function heatMap(nodes) {
 
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [900, 230, 52, 850, 32, 208];
 const COLOURS = ['#8a97a5', '#2464b4', '#b46a00'];
-const LONGEST_GAP_MS = 3500;
+const MAX_GAP_MS = 3500;
 
 // Latency on a logarithmic scale. `series` maps each line's label to a field of the samples.
 export function chart(samples, series, events) {
@@ -84,7 +84,7 @@ export function chart(samples, series, events) {
     .map(ms => svg('text', {x: x(ms), y: HEIGHT - 4, 'text-anchor': 'middle'}, clock(ms)));
   const lines = Object.entries(series).flatMap(([label, field], index) => {
     const points = samples.filter(sample => sample[field]);
-    const step = (point, at) => (point.unix_ms - points[at - 1]?.unix_ms < LONGEST_GAP_MS ? 'L' : 'M') +
+    const step = (point, at) => (point.unix_ms - points[at - 1]?.unix_ms < MAX_GAP_MS ? 'L' : 'M') +
       `${x(point.unix_ms)},${y(point[field])}`;
     const legend = svg('text', {x: RIGHT + 6, y: BOTTOM - 8 - 16 * index}, label);
     legend.style.fill = COLOURS[index];

@@ -26,7 +26,7 @@ use super::vhost::Connection;
 
 const CONTROL: &str = "control";
 const SUFFIX: &str = ".sock";
-const MOST_ORDER_BYTES: u64 = 4096;
+const MAX_ORDER_BYTES: u64 = 4096;
 const ORDER_LIMIT: Duration = Duration::from_secs(15);
 
 /// One line of JSON on the control socket. The answer is another: the exports, or an error.
@@ -95,9 +95,7 @@ impl Exports {
 
     async fn converse(&mut self, mut socket: UnixStream, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
         let mut line = String::new();
-        tokio::io::BufReader::new((&mut socket).take(MOST_ORDER_BYTES))
-            .read_line(&mut line)
-            .await?;
+        tokio::io::BufReader::new((&mut socket).take(MAX_ORDER_BYTES)).read_line(&mut line).await?;
         let result = self.obey(serde_json::from_str(&line)?, lanes).await;
         let export = |volume: &String| Export { volume: volume.clone(), socket: self.path(volume) };
         let exports = result.map(|()| self.listening.keys().map(export).collect::<Vec<_>>());

@@ -28,7 +28,7 @@ const BOOT_POLL: Duration = Duration::from_millis(5);
 const STOP_LIMIT: Duration = Duration::from_secs(3);
 /// Each guest has a reserve of memory, so their number needs a bound too. A volume's own count
 /// twice when it asks for another, so that it never takes more places than it leaves.
-const MOST_GUESTS_ON_A_LANE: usize = 4096;
+const MAX_GUESTS_ON_A_LANE: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -39,18 +39,18 @@ pub enum OpenError {
 }
 
 pub struct Lanes {
-    doors: Vec<Door>,
+    lane_handles: Vec<LaneHandle>,
     /// Held from asking where a volume is until its lane has been told to open it.
     choosing: Mutex<()>,
 }
 
 #[derive(Clone)]
-struct Door(Sender<Order>);
+struct LaneHandle(Sender<Order>);
 
 /// An open volume that waits for its guest. Dropping it closes the volume.
 pub struct Claim {
     pub size: u64,
-    door: Door,
+    lane_handle: LaneHandle,
     client: Option<ClientId>,
 }
 
@@ -58,37 +58,40 @@ impl Lanes {
     pub fn start(config: &GatewayConfig, keyring: &Keyring, count: u8) -> anyhow::Result<Self> {
         ensure!(count > 0, "a gateway needs at least one lane");
         let pool = Pool::default();
-        let doors = (0..count).map(|lane| spawn(config, keyring, lane, pool.clone()));
-        Ok(Self { doors: doors.collect::<anyhow::Result<_>>()?, choosing: Mutex::new(()) })
+        let lane_handles = (0..count).map(|lane| spawn(config, keyring, lane, pool.clone()));
+        Ok(Self {
+            lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
+            choosing: Mutex::new(()),
+        })
     }
 
     pub async fn list(&self) -> Result<Vec<Listing>, AttachError> {
         let (reply, listed) = oneshot::channel();
-        self.doors[0].tell(move |lane, now| lane.list(now, reply));
+        self.lane_handles[0].tell(move |lane, now| lane.list(now, reply));
         answered(listed).await
     }
 
     pub async fn describe(&self, volume: String) -> Result<Listing, AttachError> {
         let (reply, described) = oneshot::channel();
-        self.doors[0].tell(move |lane, now| lane.describe(now, &volume, reply));
+        self.lane_handles[0].tell(move |lane, now| lane.describe(now, &volume, reply));
         answered(described).await
     }
 
     pub async fn diff(&self, name: String, old: String) -> Result<Vec<Range<u64>>, AttachError> {
         let (reply, diffed) = oneshot::channel();
-        self.doors[0].tell(move |lane, now| lane.diff(now, name, old, reply));
+        self.lane_handles[0].tell(move |lane, now| lane.diff(now, name, old, reply));
         answered(diffed).await
     }
 
     pub async fn open(&self, volume: String) -> Result<Claim, OpenError> {
         timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)?;
         let choosing = self.choosing.lock().await;
-        let door = self.choose(&volume).await?.clone();
+        let lane_handle = self.choose(&volume).await?.clone();
         let (reply, opened) = oneshot::channel();
         let (give, claim) = oneshot::channel();
-        door.clone().tell(move |lane, now| {
+        lane_handle.clone().tell(move |lane, now| {
             let client = Some(lane.open(now, volume, reply));
-            let _ = give.send(Claim { size: 0, door, client });
+            let _ = give.send(Claim { size: 0, lane_handle, client });
         });
         drop(choosing);
         let mut claim = claim.await.map_err(|_| AttachError::NoQuorum)?;
@@ -101,7 +104,8 @@ impl Lanes {
         &self,
         question: impl FnOnce(&mut Lane, Time) -> T + Clone + Send + 'static,
     ) -> Vec<T> {
-        let asked: Vec<_> = self.doors.iter().map(|door| door.ask(question.clone())).collect();
+        let asked: Vec<_> =
+            self.lane_handles.iter().map(|lane_handle| lane_handle.ask(question.clone())).collect();
         let mut answers = Vec::new();
         for answer in asked {
             answers.extend(answer.await);
@@ -134,15 +138,15 @@ impl Lanes {
     }
 
     /// The lane that holds the volume or its limits, or else the one with the fewest volumes.
-    async fn choose(&self, volume: &str) -> Result<&Door, OpenError> {
+    async fn choose(&self, volume: &str) -> Result<&LaneHandle, OpenError> {
         let volume = volume.to_owned();
         let rank = move |lane: &mut Lane, _| {
-            let is_crowded = lane.guest_count() + lane.guests_of(&volume) >= MOST_GUESTS_ON_A_LANE;
+            let is_crowded = lane.guest_count() + lane.guests_of(&volume) >= MAX_GUESTS_ON_A_LANE;
             (!lane.gateway.holds(&volume), is_crowded, lane.gateway.volume_count())
         };
         let ranks = self.ask_all(rank).await;
-        match ranks.into_iter().zip(&self.doors).min_by_key(|(rank, _)| *rank) {
-            Some(((_, false, _), door)) => Ok(door),
+        match ranks.into_iter().zip(&self.lane_handles).min_by_key(|(rank, _)| *rank) {
+            Some(((_, false, _), lane_handle)) => Ok(lane_handle),
             _ => Err(OpenError::Crowded),
         }
     }
@@ -153,7 +157,12 @@ async fn answered<T>(answer: oneshot::Receiver<Result<T, AttachError>>) -> Resul
     answer.await.unwrap_or(Err(AttachError::NoQuorum))
 }
 
-fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8, pool: Pool) -> anyhow::Result<Door> {
+fn spawn(
+    config: &GatewayConfig,
+    keyring: &Keyring,
+    lane: u8,
+    pool: Pool,
+) -> anyhow::Result<LaneHandle> {
     let gateway = Gateway::new(ballast_gateway::Config {
         name: keyring.identity().name.clone(),
         monitors: config.monitors.clone(),
@@ -166,17 +175,17 @@ fn spawn(config: &GatewayConfig, keyring: &Keyring, lane: u8, pool: Pool) -> any
         reactor.never_poll();
     }
     let writer = Writer::spawn(format!("writer-{lane}"), &reactor)?;
-    let (door, orders) = reactor.mailbox();
+    let (lane_handle, orders) = reactor.mailbox();
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
         if let Err(error) = Lane::new(gateway, reactor, writer, pool).run(&orders, &keyring) {
             tracing::error!(lane, "cannot go on: {error}");
             process::exit(1);
         }
     })?;
-    Ok(Door(door))
+    Ok(LaneHandle(lane_handle))
 }
 
-impl Door {
+impl LaneHandle {
     fn tell(&self, order: impl FnOnce(&mut Lane, Time) + Send + 'static) {
         // A lane that has stopped drops the order, and with it whatever would carry the answer.
         let _ = self.0.send(Box::new(order));
@@ -196,7 +205,7 @@ impl Claim {
     /// Moves the guest to the volume's lane.
     pub fn seat(mut self, guest: impl Guest + 'static) {
         if let Some(client) = self.client.take() {
-            self.door.tell(move |lane, now| lane.seat(now, client, Box::new(guest)));
+            self.lane_handle.tell(move |lane, now| lane.seat(now, client, Box::new(guest)));
         }
     }
 }
@@ -204,7 +213,7 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         if let Some(client) = self.client {
-            self.door.tell(move |lane, now| lane.close(now, client));
+            self.lane_handle.tell(move |lane, now| lane.close(now, client));
         }
     }
 }

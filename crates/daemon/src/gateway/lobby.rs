@@ -29,7 +29,7 @@ use super::stream::Stream;
 use crate::config::{GatewayConfig, NbdTls};
 
 /// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.
-const MOST_HANDSHAKES: usize = 4096;
+const MAX_HANDSHAKES: usize = 4096;
 const BACKLOG: u32 = 4096;
 /// How long a client may take over any one step.
 const STEP_LIMIT: Duration = Duration::from_secs(30);
@@ -79,9 +79,9 @@ impl Lobby {
                     sleep(ACCEPT_RETRY).await;
                 }
             }
-            if handshakes.len() > MOST_HANDSHAKES {
+            if handshakes.len() > MAX_HANDSHAKES {
                 handshakes.retain(|handshake| !handshake.is_finished());
-                let surplus = handshakes.len().saturating_sub(MOST_HANDSHAKES);
+                let surplus = handshakes.len().saturating_sub(MAX_HANDSHAKES);
                 handshakes.drain(..surplus).for_each(|oldest| oldest.abort());
             }
         }

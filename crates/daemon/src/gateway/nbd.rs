@@ -19,8 +19,8 @@ use super::stream::{FarEnd, Stream, far_end};
 use super::writer::{self, Writer};
 
 const INPUT_BYTES: usize = 64 << 10;
-const LEAST_READ: usize = 8 << 10;
-const MOST_SLICES: usize = 128;
+const MIN_READ: usize = 8 << 10;
+const MAX_SLICES: usize = 128;
 
 struct Pending {
     ticket: Ticket,
@@ -95,7 +95,7 @@ impl Connection {
         };
         if self.arriving.take().is_some_and(|payload| payload > INPUT_BYTES) {
             // Let go of the large buffer, which an idle connection would otherwise keep for ever.
-            let rest = std::mem::replace(&mut self.input, BytesMut::with_capacity(2 * LEAST_READ));
+            let rest = std::mem::replace(&mut self.input, BytesMut::with_capacity(2 * MIN_READ));
             self.input.extend_from_slice(&rest);
         }
         self.start(intake, request, cost);
@@ -150,7 +150,7 @@ impl Connection {
 
     fn receive(&mut self) -> io::Result<usize> {
         // The session has made room for the whole of a payload that is arriving.
-        if self.arriving.is_none() && self.input.capacity() - self.input.len() < LEAST_READ {
+        if self.arriving.is_none() && self.input.capacity() - self.input.len() < MIN_READ {
             self.input.reserve(INPUT_BYTES);
         }
         match self.stream.receive(&mut self.input, TURN_BYTES) {
@@ -173,7 +173,7 @@ impl Connection {
         if self.replies.has_remaining() {
             self.replies.advance(self.probe.take_early());
         }
-        let mut slices = [IoSlice::new(&[]); MOST_SLICES];
+        let mut slices = [IoSlice::new(&[]); MAX_SLICES];
         let shown = self.replies.chunks_vectored(&mut slices);
         let mut before = 0;
         let within_turn = |slice: &&IoSlice| {
@@ -258,7 +258,7 @@ impl Guest for Connection {
             && let Some(socket) = self.stream.share()
         {
             self.replies.advance(self.probe.take_early());
-            writer.write(token, socket, self.replies.share(MOST_SLICES, writer::MAX_BYTES));
+            writer.write(token, socket, self.replies.share(MAX_SLICES, writer::MAX_BYTES));
             self.hand_off = HandOff::UnderWay;
         }
         matches!(self.hand_off, HandOff::UnderWay | HandOff::Outdated)

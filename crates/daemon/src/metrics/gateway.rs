@@ -8,7 +8,7 @@ use ballast_runtime::Counters as TransportCounters;
 use super::{Page, describe_transport};
 
 /// Only so many volumes get series of their own: those that have done the most.
-const MOST_VOLUMES: usize = 500;
+const MAX_VOLUMES: usize = 500;
 
 pub struct LaneSnapshot {
     latencies: Latencies,
@@ -68,7 +68,7 @@ pub fn describe(lanes: Vec<LaneSnapshot>) -> Page {
     volumes.sort_by_key(|(_, stats)| Reverse(stats.reads + stats.writes));
     for (name, help, count) in FOR_EACH_VOLUME {
         page.family(name, help);
-        for (volume, stats) in volumes.iter().take(MOST_VOLUMES) {
+        for (volume, stats) in volumes.iter().take(MAX_VOLUMES) {
             page.sample(&[("volume", volume)], count(stats));
         }
     }

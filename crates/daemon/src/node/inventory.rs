@@ -41,7 +41,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         mark: store.mark(),
         lineage: Lineage(rand::random()),
         behind_marker: false,
-        sealed: false,
+        was_clean: false,
         latest_interval: store.latest_interval(),
         damaged: store.was_damaged(),
     };

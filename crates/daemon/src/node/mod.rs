@@ -31,7 +31,7 @@ use crate::metrics::{self, Page, node::Snapshot};
 /// How long a node that was told to stop waits to be relieved. There may be nobody to relieve it.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
 /// And then for its disk, which may have hung.
-const SEAL_LIMIT: Duration = Duration::from_secs(1);
+const CLEAN_STOP_LIMIT: Duration = Duration::from_secs(1);
 /// How often the node is told how much processor time it has used.
 const CPU_READING: Duration = Duration::from_millis(5);
 
@@ -166,15 +166,15 @@ impl NodeDaemon {
             self.turn(give_up_at)?;
         }
         tracing::info!(relieved = self.node.has_left(), "stopping");
-        if self.node.has_left() { Ok(()) } else { Ok(self.seal()?) }
+        if self.node.has_left() { Ok(()) } else { Ok(self.stop_cleanly()?) }
     }
 
     /// Its groups may have to rely on this disk after the host has rebooted.
-    fn seal(&mut self) -> io::Result<()> {
-        let give_up_at = now() + SEAL_LIMIT;
-        self.node.seal();
+    fn stop_cleanly(&mut self) -> io::Result<()> {
+        let give_up_at = now() + CLEAN_STOP_LIMIT;
+        self.node.stop_cleanly();
         self.turn(Time(0))?;
-        while self.node.is_sealing() && now() < give_up_at {
+        while self.node.is_stopping() && now() < give_up_at {
             self.turn(give_up_at)?;
         }
         Ok(())

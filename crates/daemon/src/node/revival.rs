@@ -16,7 +16,7 @@ use ballast_store::{Config, Label, OpenError, Store};
 use super::claim::claim;
 
 const FIRST_WAIT: Duration = Duration::from_secs(5);
-const LONGEST_WAIT: Duration = Duration::from_secs(600);
+const MAX_WAIT: Duration = Duration::from_secs(600);
 /// A disk that has lasted this long starts again from the first wait.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
 
@@ -29,7 +29,7 @@ pub fn persist(
     while let Some(error) = outcome.as_ref().err().filter(|error| may_pass(error)) {
         tracing::error!("cannot open the store: {error:#}; it will be tried again in {wait:?}");
         thread::sleep(wait);
-        (outcome, wait) = (claim(), LONGEST_WAIT.min(2 * wait));
+        (outcome, wait) = (claim(), MAX_WAIT.min(2 * wait));
     }
     outcome
 }
@@ -109,7 +109,7 @@ impl Revival {
     fn rest(&mut self, now: Time, why: &str) {
         tracing::error!("{why}; it will be tried again in {:?}", self.wait);
         self.stage = Stage::Resting { until: now + self.wait };
-        self.wait = LONGEST_WAIT.min(2 * self.wait);
+        self.wait = MAX_WAIT.min(2 * self.wait);
     }
 
     fn recover(&mut self) {

@@ -28,7 +28,7 @@ use self::cache::Cache;
 use self::flatten::Flattening;
 use crate::attach::VolumeSlot;
 use crate::piece::{Piece, Work};
-use crate::{Gateway, cut};
+use crate::{Gateway, divide};
 
 /// What a lane's layered volumes have in common.
 #[derive(Default)]
@@ -92,7 +92,7 @@ impl Layers {
     }
 
     fn holds(&self, write: &Piece) -> bool {
-        let span = cut::span_of(&write.range);
+        let span = divide::span_of(&write.range);
         self.view.as_ref().is_some_and(|view| view.is_paused)
             || self.older_writes.iter().any(|(key, it)| *key == write.key && it.overlaps(span))
     }
@@ -126,7 +126,7 @@ impl Gateway {
                 piece.is_older = true;
                 layers.older += 1;
                 if matches!(piece.work, Work::Write(_)) {
-                    layers.older_writes.push((piece.key, cut::span_of(&piece.range)));
+                    layers.older_writes.push((piece.key, divide::span_of(&piece.range)));
                 }
             }
             self.release_writes(now, slot);
@@ -167,7 +167,7 @@ impl Gateway {
         let view = layers.view.clone().expect("a volume never loses its layers");
         let path = Path { view, depth: 0, then: None };
         if path.has_more() {
-            layers.absences.note_written(piece.key, cut::span_of(&piece.range));
+            layers.absences.note_written(piece.key, divide::span_of(&piece.range));
         } else if let Work::Write(write @ Write::Overlay { .. }) = &mut piece.work {
             // The clone has been flattened meanwhile, and an absent block is now one of zeroes.
             *write = through::without_base(piece.key, write);
@@ -187,7 +187,7 @@ impl Gateway {
         let layers = &mut self.volumes[piece.volume.0].layers;
         layers.older -= 1;
         if matches!(piece.work, Work::Write(_)) {
-            let place = (piece.key, cut::span_of(&piece.range));
+            let place = (piece.key, divide::span_of(&piece.range));
             let at = layers.older_writes.iter().position(|other| *other == place);
             layers.older_writes.swap_remove(at.expect("it was listed when it became older"));
             self.release_writes(now, piece.volume);

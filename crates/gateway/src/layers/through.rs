@@ -9,12 +9,12 @@ use ballast_wire::{Blocks, Checksum};
 
 use super::Path;
 use crate::piece::{Piece, Work};
-use crate::{Gateway, cut};
+use crate::{Gateway, divide};
 
 impl Gateway {
     /// Sends a read to the first level from `path` on that may have some of its blocks.
     pub(super) fn read_from(&mut self, now: Time, mut piece: Piece, mut path: Path) {
-        let span = cut::span_of(&piece.range);
+        let span = divide::span_of(&piece.range);
         while path.has_more() && self.is_known_absent(now, &piece, &path, span) {
             path.depth += 1;
         }
@@ -101,7 +101,7 @@ impl Gateway {
         let Work::Read { sums_only, .. } = piece.work else { unreachable!("it has been answered") };
         for (span, is_beneath) in blocks.runs(is_beneath) {
             let start = piece.key.offset_of(span.first);
-            let end = start + u64::from(span.count) * cut::BLOCK;
+            let end = start + u64::from(span.count) * divide::BLOCK;
             let range = start.max(piece.range.start)..end.min(piece.range.end);
             if !is_beneath {
                 self.keep_found(piece.job, range, &blocks.slice(span));
@@ -128,7 +128,7 @@ fn with_base(key: ChunkKey, partial: Write, base: &Blocks) -> Write {
     bytes.resize(BLOCK_SIZE, 0);
     bytes[offset.into()..][..data.len()].copy_from_slice(&data);
     let len = u16::try_from(data.len()).expect("it is part of a block");
-    Write::Overlay { offset, len, whole: Blocks::seal(key, block, bytes.into()) }
+    Write::Overlay { offset, len, whole: Blocks::checksummed(key, block, bytes.into()) }
 }
 
 /// Undoes [`with_base`].

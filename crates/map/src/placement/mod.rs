@@ -41,9 +41,9 @@ pub struct Site {
 #[error("three copies need nodes in three failure domains, and there would be only {0}")]
 pub struct TooFewDomains(pub usize);
 
-/// How many groups suit `nodes`: the most that leave the average node within `most_copies`.
-pub fn groups_for(nodes: usize, most_copies: u32) -> usize {
-    1 << (nodes * most_copies as usize / COPIES).clamp(1, 1 << 20).ilog2()
+/// How many groups suit `nodes`: the most that leave the average node within `max_copies`.
+pub fn groups_for(nodes: usize, max_copies: u32) -> usize {
+    1 << (nodes * max_copies as usize / COPIES).clamp(1, 1 << 20).ilog2()
 }
 
 /// Brings `homes`, which may be empty, into line with `sites`, which are in order of node. The first

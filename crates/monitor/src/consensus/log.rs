@@ -9,11 +9,11 @@ use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
-use crate::durable::{seal, unseal};
+use crate::durable::{decode_record, encode_record};
 use crate::{Save, Stored, StoredError};
 
 /// The log is folded into a snapshot once it is twice the size of the last, and at least this.
-const LEAST_BYTES: usize = 16 << 10;
+const MIN_BYTES: usize = 16 << 10;
 /// How much longer the log may grow before the leader waits for its own disk, to fold it.
 const GRACE_BYTES: usize = 1 << 20;
 /// What an entry costs in memory and on disk, beyond its data.
@@ -71,18 +71,19 @@ fn snapshot(index: u64, term: u64, members: ConfState, data: Bytes) -> Snapshot 
 }
 
 fn to_record(message: &impl protobuf::Message) -> Bytes {
-    seal(&Bytes::from(message.write_to_bytes().expect("Raft's types serialize")))
+    encode_record(&Bytes::from(message.write_to_bytes().expect("Raft's types serialize")))
 }
 
 fn from_record<T: protobuf::Message>(record: &[u8]) -> Result<T, StoredError> {
-    T::parse_from_carllerche_bytes(&unseal::<Bytes>(record)?).map_err(|_| StoredError::Damaged)
+    T::parse_from_carllerche_bytes(&decode_record::<Bytes>(record)?)
+        .map_err(|_| StoredError::Damaged)
 }
 
 impl Log {
     pub fn load(stored: Stored) -> Result<Self, StoredError> {
         let mut log = Self::default();
         if !stored.promises.is_empty() {
-            log.promises = unseal(&stored.promises)?;
+            log.promises = decode_record(&stored.promises)?;
         }
         if !stored.snapshot.is_empty() {
             log.snapshot = from_record(&stored.snapshot)?;
@@ -159,7 +160,7 @@ impl Log {
     }
 
     fn max_bytes(&self) -> usize {
-        (2 * self.snapshot.data.len()).max(LEAST_BYTES)
+        (2 * self.snapshot.data.len()).max(MIN_BYTES)
     }
 
     /// The entry at an index after the snapshot's.
@@ -189,7 +190,7 @@ impl Log {
         let Unsaved { snapshot, entries_from, .. } = std::mem::take(&mut self.unsaved);
         let entries = entries_from.map_or(&[][..], |first| &self.entries[self.offset_of(first)..]);
         Save {
-            promises: seal(&self.promises),
+            promises: encode_record(&self.promises),
             snapshot: snapshot.then(|| to_record(&self.snapshot)),
             entries: entries.iter().map(|entry| (entry.index, to_record(entry))).collect(),
         }
@@ -210,14 +211,14 @@ impl raft::Storage for Log {
         &self,
         low: u64,
         high: u64,
-        most_bytes: impl Into<Option<u64>>,
+        max_bytes: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         if low <= self.base() {
             return Err(StorageError::Compacted.into());
         }
         let mut entries = self.entries[self.offset_of(low)..self.offset_of(high)].to_vec();
-        raft::util::limit_size(&mut entries, most_bytes.into());
+        raft::util::limit_size(&mut entries, max_bytes.into());
         Ok(entries)
     }
 

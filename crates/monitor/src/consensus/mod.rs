@@ -7,12 +7,12 @@
 mod delay;
 mod disk;
 mod election;
-mod greet;
 mod handover;
 mod log;
 mod membership;
 mod pieces;
 mod rejoin;
+mod rejoining;
 mod soundness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,8 +27,8 @@ use raft::eraftpb::{ConfChange, Entry, EntryType, Message, MessageType};
 use raft::{INVALID_ID, RawNode, StateRole};
 use serde::{Deserialize, Serialize};
 
-use crate::desk::Errand;
-use crate::durable::{seal, unseal};
+use crate::durable::{decode_record, encode_record};
+use crate::forward::AdminMessage;
 use crate::{Config, Save, Stored, StoredError};
 use log::Log;
 
@@ -59,7 +59,7 @@ enum Body {
     },
     /// Tells a monitor that is behind on lives of the latest.
     Hello,
-    Errand(Errand),
+    AdminMessage(AdminMessage),
     /// Of another envelope, which is too long to go whole.
     Piece(pieces::Piece),
 }
@@ -96,9 +96,9 @@ pub struct Consensus {
     addresses: BTreeMap<MonitorId, SocketAddr>,
     contacts: BTreeMap<MonitorId, membership::Contact>,
     /// Until this is over, Raft hears nothing and its clock stands still.
-    rejoining: Option<greet::Rejoining>,
+    rejoining: Option<rejoining::Rejoining>,
     /// The asking that goes on afterwards, while the floor is out of reach.
-    reviewing: Option<greet::Rejoining>,
+    reviewing: Option<rejoining::Rejoining>,
     has_life: bool,
     /// No log behind this one gets a vote.
     floor: (u64, u64),
@@ -235,12 +235,17 @@ impl Consensus {
         self.raft.read_index(number.to_le_bytes().to_vec());
     }
 
-    pub fn send_errand(&mut self, to: MonitorId, errand: Errand) {
-        self.send(to, Body::Errand(errand));
+    pub fn send_admin_message(&mut self, to: MonitorId, admin_message: AdminMessage) {
+        self.send(to, Body::AdminMessage(admin_message));
     }
 
-    pub fn handle_message(&mut self, now: Time, from: MonitorId, bytes: &[u8]) -> Option<Errand> {
-        let Envelope { lives, address, fitness, body } = unseal(bytes)
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        from: MonitorId,
+        bytes: &[u8],
+    ) -> Option<AdminMessage> {
+        let Envelope { lives, address, fitness, body } = decode_record(bytes)
             .inspect_err(
                 |error| tracing::warn!(%from, %error, "cannot read another monitor's message"),
             )
@@ -270,7 +275,7 @@ impl Consensus {
                 self.handle_report(from, nonce, report)
             }
             Body::Report { .. } | Body::Hello => {}
-            Body::Errand(errand) => return Some(errand),
+            Body::AdminMessage(admin_message) => return Some(admin_message),
             Body::Piece(piece) => {
                 let whole = self.pieces.handle(now, from, piece)?;
                 return self.handle_message(now, from, &whole);
@@ -427,7 +432,7 @@ impl Consensus {
             self.pieces.send(to, transfer, message);
         }
         let (to, piece) = self.pieces.poll_transmit()?;
-        Some((to, self.seal(Body::Piece(piece))))
+        Some((to, self.envelop(Body::Piece(piece))))
     }
 
     fn send_raft(&mut self, message: Message, is_promise: bool) {
@@ -437,20 +442,20 @@ impl Consensus {
     }
 
     fn send(&mut self, to: MonitorId, body: Body) {
-        self.outbox.push_back((to, self.seal(body)));
+        self.outbox.push_back((to, self.envelop(body)));
     }
 
     fn send_when_saved(&mut self, to: MonitorId, body: Body) {
-        let message = (to, self.seal(body));
+        let message = (to, self.envelop(body));
         match self.disk.waiting(self.raft.store().is_saved()) {
             Some(waiting) => waiting.hold(message),
             None => self.outbox.push_back(message),
         }
     }
 
-    fn seal(&self, body: Body) -> Bytes {
+    fn envelop(&self, body: Body) -> Bytes {
         let (lives, address) = (self.lives().clone(), self.address_of(self.id));
-        seal(&Envelope { lives, address, fitness: self.handover.fitness, body })
+        encode_record(&Envelope { lives, address, fitness: self.handover.fitness, body })
     }
 
     fn last_entry(&self) -> (u64, u64) {

@@ -14,9 +14,9 @@ use crate::state::Node;
 const LIMIT: Duration = Duration::from_secs(2);
 const MEMORY: Duration = Duration::from_secs(60);
 /// Each lag counts for at least this long, since tenants feel its beginning.
-const SHORTEST_LAG: Duration = Duration::from_millis(200);
+const MIN_LAG: Duration = Duration::from_millis(200);
 /// A node that is down for less was only slow to answer.
-const SHORTEST_ABSENCE: Duration = Duration::from_millis(500);
+const MIN_ABSENCE: Duration = Duration::from_millis(500);
 /// A busy node's lagging counts for so many times less. Lagging sheds load, so load cannot account
 /// for it without end.
 const BUSY_DISCOUNT: u32 = 16;
@@ -94,7 +94,7 @@ impl Conduct {
             Circumstance::Busy => lag.length += elapsed / BUSY_DISCOUNT,
             Circumstance::Plain | Circumstance::Absent => lag.length += elapsed,
         }
-        if lag.absence >= SHORTEST_ABSENCE {
+        if lag.absence >= MIN_ABSENCE {
             *lag = Lag { absence: lag.absence, ..Lag::EXCUSED };
             lag.has_been_absent = circumstance != Circumstance::Absent;
         }
@@ -116,8 +116,7 @@ impl Conduct {
     }
 
     pub fn total(&self) -> Duration {
-        let counted =
-            |lag: Lag| if lag.was_excused { lag.length } else { lag.length.max(SHORTEST_LAG) };
+        let counted = |lag: Lag| if lag.was_excused { lag.length } else { lag.length.max(MIN_LAG) };
         self.past + self.present.map(counted).unwrap_or_default()
     }
 

@@ -4,8 +4,8 @@
 //! when the complaints have stopped for a while, which doubles each time that it comes back.
 //!
 //! Moving primaries would add to the load of an overloaded machine, so a cut must outlast the
-//! [strain](super::strain) at both its ends. A cold start has had no false alarms to go by yet, but shows as quarrels between
-//! many unrelated pairs at once. In such an *uproar* every cut must last longer.
+//! [strain](super::strain) at both its ends. A cold start has had no false alarms to go by yet, but shows as suspicions between
+//! many unrelated pairs at once. In such a *storm* every cut must last longer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,36 +19,36 @@ use crate::state::{Command, State};
 
 /// A complaint that is not repeated within this long is over.
 const REPEAT: Duration = Duration::from_millis(400);
-/// This many quarrels with no party in common make an uproar, which lasts this long after them. It
-/// takes one more for each `NODES_TO_A_QUARREL`, since in a large fleet there are always some.
-const UPROAR: (usize, Duration) = (3, Duration::from_secs(2));
-const NODES_TO_A_QUARREL: usize = 50;
-const LONGEST_PROOF: Duration = Duration::from_secs(12);
+/// This many suspicions with no party in common make a storm, which lasts this long after them. It
+/// takes one more for each `NODES_PER_SUSPICION`, since in a large fleet there are always some.
+const STORM: (usize, Duration) = (3, Duration::from_secs(2));
+const NODES_PER_SUSPICION: usize = 50;
+const MAX_PROOF: Duration = Duration::from_secs(12);
 /// A cut is looked for on every link, so it must outlast the unluckiest: this many times the strain.
 const UNLUCKIEST: u32 = 4;
 /// How long a [hotspot](Cuts::hotspots) is given to show whether its silences end by themselves.
 const PROOF_IN_HOTSPOT: Duration = Duration::from_millis(1500);
 /// More accusers of one node would add work, and no knowledge. They are heard as places fall free.
-const MOST_ACCUSERS: usize = 8;
+const MAX_ACCUSERS: usize = 8;
 /// Cuts are made and healed in batches, which are this much further apart for each one that stands.
 const REST_FOR_EACH_CUT: Duration = Duration::from_millis(5);
 const FIRST_HOLD: Duration = Duration::from_secs(3);
-const MOST_DOUBLINGS: u32 = 6;
+const MAX_DOUBLINGS: u32 = 6;
 /// How long a pair's past cuts count against it.
 const MEMORY: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Cuts {
     /// By accused, then accuser.
-    quarrels: BTreeMap<NodeId, BTreeMap<Peer, Quarrel>>,
+    suspicions: BTreeMap<NodeId, BTreeMap<Peer, Suspicion>>,
     past: BTreeMap<(Peer, NodeId), Past>,
-    uproar_until: Time,
-    /// The most nodes that have been accused at once in this uproar.
-    uproar_size: u32,
+    storm_until: Time,
+    /// The most nodes that have been accused at once in this storm.
+    storm_size: u32,
     last_batch: Time,
 }
 
-struct Quarrel {
+struct Suspicion {
     last_complaint: Time,
     /// When the accused first answered the monitor.
     answered: Option<Time>,
@@ -70,54 +70,58 @@ impl Cuts {
             self.past.entry((from, to)).or_default().last_complaint = now;
             return true;
         }
-        let fresh = Quarrel { last_complaint: now, answered: None, lasted: Duration::ZERO };
-        let quarrels = self.quarrels.entry(to).or_default();
-        if quarrels.len() < MOST_ACCUSERS || quarrels.contains_key(&from) {
-            quarrels.entry(from).or_insert(fresh).last_complaint = now;
+        let fresh = Suspicion { last_complaint: now, answered: None, lasted: Duration::ZERO };
+        let suspicions = self.suspicions.entry(to).or_default();
+        if suspicions.len() < MAX_ACCUSERS || suspicions.contains_key(&from) {
+            suspicions.entry(from).or_insert(fresh).last_complaint = now;
         }
         false
     }
 
     /// Says whether the complaint had yet to be taken for a cut.
     pub fn hear_retraction(&mut self, world: &World, from: Peer, to: NodeId) -> bool {
-        self.quarrels.get_mut(&to).map(|quarrels| quarrels.remove(&from));
+        self.suspicions.get_mut(&to).map(|suspicions| suspicions.remove(&from));
         !world.state.cuts.contains(&(from, to))
     }
 
     /// An accused node has answered an inquiry.
     pub fn hear_answer(&mut self, now: Time, node: NodeId) {
-        for quarrel in self.quarrels.get_mut(&node).into_iter().flat_map(BTreeMap::values_mut) {
-            let answered = *quarrel.answered.get_or_insert(now);
-            quarrel.lasted = quarrel.last_complaint - answered;
+        for suspicion in self.suspicions.get_mut(&node).into_iter().flat_map(BTreeMap::values_mut) {
+            let answered = *suspicion.answered.get_or_insert(now);
+            suspicion.lasted = suspicion.last_complaint - answered;
         }
     }
 
-    /// How many nodes the present uproar involves, if there is one.
-    pub fn uproar(&self, now: Time) -> Option<u32> {
-        (now < self.uproar_until).then_some(self.uproar_size)
+    /// How many nodes the present storm involves, if there is one.
+    pub fn storm(&self, now: Time) -> Option<u32> {
+        (now < self.storm_until).then_some(self.storm_size)
     }
 
     /// Only those whose accused has shown itself alive count: many nodes may really die at once.
-    fn has_unrelated_quarrels(&self, count: usize, counts: impl Fn(Peer) -> bool) -> bool {
+    fn has_unrelated_suspicions(&self, count: usize, counts: impl Fn(Peer) -> bool) -> bool {
         let mut parties = BTreeSet::new();
-        self.quarrels.iter().filter(|(to, _)| counts(Peer::Node(**to))).any(|(&to, quarrels)| {
-            let mut accusers =
-                quarrels.iter().filter(|(from, it)| it.answered.is_some() && counts(**from));
-            if !parties.contains(&Peer::Node(to))
-                && let Some((&from, _)) = accusers.find(|(from, _)| !parties.contains(*from))
-            {
-                parties.extend([from, Peer::Node(to)]);
-            }
-            parties.len() >= 2 * count
-        })
+        self.suspicions.iter().filter(|(to, _)| counts(Peer::Node(**to))).any(
+            |(&to, suspicions)| {
+                let mut accusers =
+                    suspicions.iter().filter(|(from, it)| it.answered.is_some() && counts(**from));
+                if !parties.contains(&Peer::Node(to))
+                    && let Some((&from, _)) = accusers.find(|(from, _)| !parties.contains(*from))
+                {
+                    parties.extend([from, Peer::Node(to)]);
+                }
+                parties.len() >= 2 * count
+            },
+        )
     }
 
     /// The domains in which several nodes are at odds with several other places. That is how
     /// overload begins, before any complaint has been withdrawn.
     fn hotspots(&self, state: &State) -> BTreeSet<Place> {
         let mut at_odds = BTreeMap::<Place, (BTreeSet<NodeId>, BTreeSet<Place>)>::new();
-        for (&to, quarrels) in &self.quarrels {
-            for (&from, _) in quarrels.iter().filter(|(_, quarrel)| quarrel.answered.is_some()) {
+        for (&to, suspicions) in &self.suspicions {
+            for (&from, _) in
+                suspicions.iter().filter(|(_, suspicion)| suspicion.answered.is_some())
+            {
                 for (end, other) in [(from, Peer::Node(to)), (Peer::Node(to), from)] {
                     let Peer::Node(node) = end else { continue };
                     let (nodes, others) = at_odds.entry(Place::of(state, end)).or_default();
@@ -139,7 +143,7 @@ impl Cuts {
         commands: &mut Vec<Command>,
     ) {
         let (now, before) = (world.now, commands.len());
-        self.watch_for_uproar(world, liveness.strain());
+        self.watch_for_storm(world, liveness.strain());
         let rest = (REST_FOR_EACH_CUT * world.state.cuts.len() as u32).min(FIRST_HOLD);
         if !is_behind && now - self.last_batch >= rest {
             self.heal(world, commands);
@@ -148,20 +152,20 @@ impl Cuts {
         if commands.len() > before {
             self.last_batch = now;
         }
-        self.quarrels.retain(|_, quarrels| {
-            quarrels.retain(|_, quarrel| now - quarrel.last_complaint < REPEAT);
-            !quarrels.is_empty()
+        self.suspicions.retain(|_, suspicions| {
+            suspicions.retain(|_, suspicion| now - suspicion.last_complaint < REPEAT);
+            !suspicions.is_empty()
         });
     }
 
-    fn watch_for_uproar(&mut self, world: &World, strain: &Strain) {
-        let count = UPROAR.0 + world.state.nodes.len() / NODES_TO_A_QUARREL;
-        // A few strained machines explain their own quarrels.
+    fn watch_for_storm(&mut self, world: &World, strain: &Strain) {
+        let count = STORM.0 + world.state.nodes.len() / NODES_PER_SUSPICION;
+        // A few strained machines explain their own suspicions.
         let counts =
             |peer| strain.is_widespread() || strain.at(Place::of(world.state, peer)).is_zero();
-        if self.has_unrelated_quarrels(count, counts) {
-            self.uproar_size = self.uproar(world.now).unwrap_or(0).max(self.quarrels.len() as u32);
-            self.uproar_until = world.now + UPROAR.1;
+        if self.has_unrelated_suspicions(count, counts) {
+            self.storm_size = self.storm(world.now).unwrap_or(0).max(self.suspicions.len() as u32);
+            self.storm_until = world.now + STORM.1;
         }
     }
 
@@ -169,7 +173,7 @@ impl Cuts {
         for &(from, to) in &world.state.cuts {
             let past = self.past.entry((from, to)).or_default();
             if world.now - past.last_complaint >= FIRST_HOLD * (1 << past.times_healed) {
-                past.times_healed = (past.times_healed + 1).min(MOST_DOUBLINGS);
+                past.times_healed = (past.times_healed + 1).min(MAX_DOUBLINGS);
                 commands.push(Command::Cut { from, to, healed: true });
             }
         }
@@ -177,21 +181,22 @@ impl Cuts {
     }
 
     fn prove(&mut self, world: &World, liveness: &Liveness, commands: &mut Vec<Command>) {
-        let proof = self.uproar(world.now).map_or(liveness.patience() * 2 / 3, |_| LONGEST_PROOF);
-        if self.quarrels.values().flat_map(BTreeMap::values).all(|it| it.lasted < proof) {
+        let proof = self.storm(world.now).map_or(liveness.patience() * 2 / 3, |_| MAX_PROOF);
+        if self.suspicions.values().flat_map(BTreeMap::values).all(|it| it.lasted < proof) {
             return;
         }
         let hotspots = self.hotspots(world.state);
         let excused = |peer| {
             let place = Place::of(world.state, peer);
             let least = PROOF_IN_HOTSPOT * hotspots.contains(&place).into();
-            (liveness.strain().at(place) * UNLUCKIEST).clamp(least, LONGEST_PROOF)
+            (liveness.strain().at(place) * UNLUCKIEST).clamp(least, MAX_PROOF)
         };
-        for (&to, quarrels) in &mut self.quarrels {
-            let is_proven = |&from: &Peer, quarrel: &mut Quarrel| {
-                quarrel.lasted >= proof && quarrel.lasted >= excused(from).max(excused(to.into()))
+        for (&to, suspicions) in &mut self.suspicions {
+            let is_proven = |&from: &Peer, suspicion: &mut Suspicion| {
+                suspicion.lasted >= proof
+                    && suspicion.lasted >= excused(from).max(excused(to.into()))
             };
-            for (from, _) in quarrels.extract_if(.., is_proven) {
+            for (from, _) in suspicions.extract_if(.., is_proven) {
                 self.past.entry((from, to)).or_default().last_complaint = world.now;
                 commands.push(Command::Cut { from, to, healed: false });
             }

@@ -35,7 +35,7 @@ pub struct Gateways {
     /// Each with its nonce, its name and the incarnation that it would end.
     boots: BTreeMap<GatewayId, (u64, String, Option<Incarnation>)>,
     /// By token.
-    waiting: BTreeMap<(Life, u64), (Time, Wish)>,
+    waiting: BTreeMap<(Life, u64), (Time, AttachOrDetach)>,
     /// How many of those each gateway has, by its number.
     waiting_counts: BTreeMap<u32, usize>,
     heeded: BTreeMap<(Life, VolumeId), u64>,
@@ -46,7 +46,7 @@ pub struct Gateways {
     announced: BTreeSet<(VolumeId, u64)>,
 }
 
-enum Wish {
+enum AttachOrDetach {
     Attach(String),
     Detach(VolumeId),
 }
@@ -118,12 +118,12 @@ impl Gateways {
     }
 
     fn queue(&mut self, now: Time, gateway: GatewayId, request: FromGateway) {
-        let (incarnation, token, wish) = match request {
+        let (incarnation, token, request) = match request {
             FromGateway::Attach { incarnation, token, name } => {
-                (incarnation, token, Wish::Attach(name))
+                (incarnation, token, AttachOrDetach::Attach(name))
             }
             FromGateway::Detach { incarnation, token, volume } => {
-                (incarnation, token, Wish::Detach(volume))
+                (incarnation, token, AttachOrDetach::Detach(volume))
             }
             FromGateway::Boot { nonce, name, replaces } if name.len() <= MAX_NAME => {
                 self.boots.insert(gateway, (nonce, name, replaces));
@@ -139,7 +139,7 @@ impl Gateways {
         if let Entry::Vacant(place) = self.waiting.entry(((gateway, incarnation), token))
             && *count < MAX_WAITING
         {
-            place.insert((now, wish));
+            place.insert((now, request));
             *count += 1;
         }
     }
@@ -179,15 +179,19 @@ impl Gateways {
             }
         }
         let mut waiting = std::mem::take(&mut self.waiting);
-        waiting.retain(|&(life, token), (since, wish)| {
+        waiting.retain(|&(life, token), (since, request)| {
             let (gateway, incarnation) = life;
-            let reply = match wish {
+            let reply = match request {
                 _ if self.is_over(state, life) => Some(ToGateway::Ended { incarnation }),
-                Wish::Attach(name) => self.attach(world, life, token, name, *since, commands),
-                Wish::Detach(volume) if state.is_detached(gateway, incarnation, *volume, token) => {
+                AttachOrDetach::Attach(name) => {
+                    self.attach(world, life, token, name, *since, commands)
+                }
+                AttachOrDetach::Detach(volume)
+                    if state.is_detached(gateway, incarnation, *volume, token) =>
+                {
                     Some(ToGateway::Done { incarnation, token })
                 }
-                Wish::Detach(volume) => {
+                AttachOrDetach::Detach(volume) => {
                     let detach = GatewayCommand::Detach { volume: *volume, token };
                     commands.push(Command::Gateway(gateway, incarnation, detach));
                     None

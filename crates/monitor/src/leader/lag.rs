@@ -16,7 +16,7 @@ const PING_EVERY: Duration = Duration::from_millis(50);
 /// So much is no lag: it allows for a few pings to a node that will not answer.
 const SLACK: Duration = Duration::from_millis(200);
 /// A leader that gets no answer at all must still come to its verdicts in the end.
-const LONGEST: Duration = Duration::from_secs(10);
+const MAX_LAG: Duration = Duration::from_secs(10);
 /// What a full queue dropped is sent again only after it has drained.
 const MEMORY: Duration = Duration::from_secs(2);
 
@@ -60,7 +60,7 @@ impl Lag {
 
     pub fn get(&self, now: Time) -> Duration {
         let waiting = now - self.unanswered.unwrap_or(now);
-        waiting.max(self.remembered(now)).saturating_sub(SLACK).min(LONGEST)
+        waiting.max(self.remembered(now)).saturating_sub(SLACK).min(MAX_LAG)
     }
 
     fn remembered(&self, now: Time) -> Duration {

@@ -24,9 +24,9 @@ const fn ms(millis: u64) -> Duration {
 
 /// How long an accused node has to answer, while the innocent answer promptly, and at most.
 const PATIENCE: (Duration, Duration) = (ms(170), ms(1500));
-/// The same in an [uproar](super::cuts), for each node that is accused, and at most. It applies only
+/// The same in an [storm](super::cuts), for each node that is accused, and at most. It applies only
 /// if heartbeats are late too: while the living are heard on time, one that is not stands out.
-const UPROAR: (Duration, Duration) = (ms(200), ms(10_000));
+const STORM: (Duration, Duration) = (ms(200), ms(10_000));
 /// How long a node that is not on the map is remembered.
 const MEMORY: Duration = ms(10_000);
 /// A longer gap between heartbeats is a break.
@@ -213,7 +213,7 @@ impl Liveness {
     pub fn decide(
         &mut self,
         world: &mut World,
-        uproar: Option<u32>,
+        storm: Option<u32>,
         lag: Duration,
         commands: &mut Vec<Command>,
     ) {
@@ -224,7 +224,7 @@ impl Liveness {
                 nodes.contains_key(node) || now - watch.heard.unwrap_or_default() < MEMORY
             });
         }
-        let climate = self.climate(world, uproar, lag);
+        let climate = self.climate(world, storm, lag);
         if now - self.deaf_checked > UNACCUSED.2 {
             self.deaf_checked = now;
             let is_quiet = now - self.last_arrival > UNACCUSED.2;
@@ -286,19 +286,18 @@ impl Liveness {
         Verdicts::new()
     }
 
-    fn climate(&self, world: &World, uproar: Option<u32>, lag: Duration) -> Climate {
+    fn climate(&self, world: &World, storm: Option<u32>, lag: Duration) -> Climate {
         let alive = || self.watches.iter().filter(|(node, _)| world.state.map.is_alive(**node));
         let is_silent = |watch: &Watch| watch.heard.is_none_or(|at| world.now - at > UNACCUSED.0);
         let (up, silent) = (alive().count(), alive().filter(|(_, it)| is_silent(it)).count());
-        let uproar = uproar.filter(|_| {
+        let storm = storm.filter(|_| {
             let unsteady = alive().filter(|(_, watch)| !watch.is_steady(world.now));
             self.strain.are_many(unsteady.map(|(node, _)| Place::of(world.state, (*node).into())))
         });
-        let patience =
-            self.patience().max((UPROAR.0 * uproar.unwrap_or(0)).min(UPROAR.1)) + lag * 2;
+        let patience = self.patience().max((STORM.0 * storm.unwrap_or(0)).min(STORM.1)) + lag * 2;
         Climate {
             patience,
-            is_overloaded: uproar.is_some(),
+            is_overloaded: storm.is_some(),
             in_grace: world.now - self.last_arrival < GRACE.0.max(patience)
                 && world.now - Time(0) < GRACE.1,
             awaits_many: self.awaits_many(world),
@@ -315,7 +314,7 @@ fn acting_nodes(state: &State) -> FxHashSet<NodeId> {
 /// How things stand with the fleet as a whole.
 struct Climate {
     patience: Duration,
-    /// There is an uproar, and heartbeats are late all over. Links then close though nobody has died.
+    /// There is a storm, and heartbeats are late all over. Links then close though nobody has died.
     is_overloaded: bool,
     in_grace: bool,
     awaits_many: bool,
@@ -365,7 +364,7 @@ impl Watch {
             Some((_, true)) if self.link_closed.is_some() => (None, PATIENCE.0),
             Some((since, _)) => (Some(since), PATIENCE.1),
             // Nobody is waiting for it.
-            None => (self.heard, UPROAR.1),
+            None => (self.heard, STORM.1),
         };
         missed_since.max(self.vouched).is_some_and(|at| now - at < strain.min(longest))
     }

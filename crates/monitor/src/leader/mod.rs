@@ -36,14 +36,14 @@ use ballast_wire::{Complaints, Delay, MapMessage, Message, Outbox};
 
 use crate::admin::{Key, Request};
 use crate::consensus::{Consensus, TICK};
-use crate::desk::Errand;
+use crate::forward::AdminMessage;
 use crate::health::Health;
 use crate::history::History;
 use crate::state::{Command, NodeCommand, State};
 pub use gateways::LIST_PAGE;
 
 /// The most that the leader's clock moves between two looks at it.
-const LONGEST_STEP: Duration = TICK.saturating_mul(2);
+const MAX_STEP: Duration = TICK.saturating_mul(2);
 /// A change of one node has every unsettled group planned again, and sent to the fleet. So the more
 /// there are, the longer the leader rests between changes, and the more it gathers into each.
 const REST_FOR_EACH_UNSETTLED: Duration = Duration::from_micros(10);
@@ -59,7 +59,7 @@ pub struct World<'a> {
     pub history: &'a History,
     pub consensus: &'a Consensus,
     pub outbox: &'a mut Outbox,
-    pub errands: Vec<(MonitorId, Errand)>,
+    pub admin_messages: Vec<(MonitorId, AdminMessage)>,
 }
 
 impl World<'_> {
@@ -150,7 +150,7 @@ impl Leader {
     /// See [`World::now`].
     pub fn clock(&mut self, real_now: Time) -> Time {
         let (last_look, now) = self.clock;
-        self.clock = (real_now, now + (real_now - last_look).min(LONGEST_STEP));
+        self.clock = (real_now, now + (real_now - last_look).min(MAX_STEP));
         self.clock.1
     }
 
@@ -240,7 +240,7 @@ impl Leader {
     }
 
     fn hear_complaints(&mut self, world: &mut World, from: Peer, complaints: Vec<Complaint>) {
-        let digest = complaints.into_iter().take(Complaints::MOST_IN_DIGEST);
+        let digest = complaints.into_iter().take(Complaints::MAX_IN_DIGEST);
         for Complaint { node, incarnation, trouble } in digest {
             if matches!(from, Peer::Gateway(_)) {
                 self.publisher.handle_waiting(world, from, node);
@@ -383,7 +383,7 @@ impl Leader {
     fn judge(&mut self, world: &mut World, has_ticked: bool, commands: &mut Vec<Command>) {
         let lag = self.lag.get(world.now);
         if has_ticked || self.liveness.is_calling_roll(world.now) {
-            self.liveness.decide(world, self.cuts.uproar(world.now), lag, commands);
+            self.liveness.decide(world, self.cuts.storm(world.now), lag, commands);
             self.boots.decide(world, &self.liveness, &self.progress, commands);
             self.progress.decide(world, !commands.is_empty(), commands);
         }

@@ -9,7 +9,7 @@ use postcard::experimental::serialized_size;
 use super::layers::{MAX_SNAPSHOT_WAIT, UNSPREAD};
 use super::{Leader, World, outdated};
 use crate::admin::{Answer, Error, Key, MonitorState, Order, Query, Reply, Request};
-use crate::desk::Errand;
+use crate::forward::AdminMessage;
 use crate::state::{ANSWERS_KEPT, Command};
 
 /// A new leader waits this long for the primaries' reports, rather than call their groups stalled.
@@ -29,7 +29,7 @@ pub struct Operator {
 impl Operator {
     pub fn accept(&mut self, world: &mut World, from: MonitorId, key: Key, request: Request) {
         if self.waiting.contains_key(&(key, from)) {
-            world.errands.push((from, Errand::Working(key)));
+            world.admin_messages.push((from, AdminMessage::Working(key)));
         } else if self.waiting.len() < ANSWERS_KEPT / 2 {
             self.waiting.insert((key, from), (world.now, request));
         }
@@ -58,12 +58,12 @@ impl Leader {
         });
     }
 
-    /// An outdated state is good only as a backup to restore from. But the witness may be lying, so
+    /// An outdated state is good only as a backup to restore from. But the dissenter may be lying, so
     /// a credential can still be revoked. The leader then starts afresh, and honest nodes stop it again.
     pub(super) fn turn_operator_away(
         &mut self,
         world: &mut World,
-        witness: NodeId,
+        dissenter: NodeId,
     ) -> Vec<Command> {
         let (mut commands, mut has_revoked) = (Vec::new(), false);
         if self.evidence.is_lone() && world.now - Time(0) < EVIDENCE_WAIT {
@@ -76,7 +76,7 @@ impl Leader {
             Request::Order(order @ (Order::Revoke { .. } | Order::RevokeHolder { .. })) => leader
                 .pursue(world, key, order, since, &mut commands)
                 .inspect(|_| has_revoked = true),
-            _ => Some(Err(outdated::complaint(&world.state.name_of(witness.into())))),
+            _ => Some(Err(outdated::complaint(&world.state.name_of(dissenter.into())))),
         });
         if has_revoked {
             self.start_afresh(world);
@@ -94,7 +94,9 @@ impl Leader {
         let mut waiting = std::mem::take(&mut self.operator.waiting);
         waiting.retain(|&(key, from), (since, request)| {
             let answer = answer(self, world, key, *since, request);
-            answer.map(|answer| world.errands.push((from, Errand::Answer(key, answer)))).is_none()
+            answer
+                .map(|answer| world.admin_messages.push((from, AdminMessage::Answer(key, answer))))
+                .is_none()
         });
         self.operator.waiting = waiting;
     }

@@ -6,7 +6,7 @@
 //! the first sign the leader does nothing more, which also keeps it from overtaking the evidence.
 //!
 //! But one node may be lying, or have another cluster's disk, and must not be able to stop the rest.
-//! Every acknowledged write is on two nodes, so a lost history that matters has two witnesses. A lone
+//! Every acknowledged write is on two nodes, so a lost history that matters has two dissenters. A lone
 //! one is ignored once the other nodes have had their say; see [`Evidence::corroborates`].
 //!
 //! A leader that has been deposed without knowing it sees the same signs, and loses nothing by them.
@@ -40,29 +40,29 @@ pub fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
 #[derive(Default)]
 pub struct Evidence {
     /// Nodes that have claimed to be ahead of it.
-    witnesses: BTreeSet<NodeId>,
+    dissenters: BTreeSet<NodeId>,
     /// The others that have said how far they have been.
     agreeing: BTreeSet<NodeId>,
-    /// A lone witness is ignored. Once true, it stays so: the state has been shown to be current.
+    /// A lone dissenter is ignored. Once true, it stays so: the state has been shown to be current.
     is_corroborated: bool,
 }
 
 impl Evidence {
     /// A node for whose word the leader has stopped.
     pub fn outdated_by(&self) -> Option<NodeId> {
-        self.witnesses.first().copied().filter(|_| !(self.is_lone() && self.is_corroborated))
+        self.dissenters.first().copied().filter(|_| !(self.is_lone() && self.is_corroborated))
     }
 
     /// Whether exactly one node claims to be ahead.
     pub fn is_lone(&self) -> bool {
-        self.witnesses.len() == 1
+        self.dissenters.len() == 1
     }
 
     /// Two nodes must agree with the state. If the monitors' disks are not proved, so must every
-    /// other node that is thought to be alive, since a silent one might be the second witness.
+    /// other node that is thought to be alive, since a silent one might be the second dissenter.
     fn corroborates(&self, world: &World) -> bool {
         let map = &world.state.map;
-        let has_spoken = |node| self.agreeing.contains(node) || self.witnesses.contains(node);
+        let has_spoken = |node| self.agreeing.contains(node) || self.dissenters.contains(node);
         let all_have_spoken = || map.nodes.keys().all(|it| has_spoken(it) || !map.is_alive(*it));
         self.agreeing.len() >= 2 && (!world.consensus.leads_unproved() || all_have_spoken())
     }
@@ -90,23 +90,23 @@ impl Leader {
             (evidence.outdated_by().is_some(), is_ahead(state, node, message));
         let is_new = if is_ahead {
             evidence.agreeing.remove(&node);
-            evidence.witnesses.insert(node)
+            evidence.dissenters.insert(node)
         } else {
-            let counts = agrees(state, message) && !evidence.witnesses.contains(&node);
+            let counts = agrees(state, message) && !evidence.dissenters.contains(&node);
             counts && evidence.agreeing.insert(node)
         };
         if !is_new {
             return !is_ahead;
         }
         evidence.is_corroborated = evidence.is_corroborated || evidence.corroborates(world);
-        match (evidence.outdated_by(), evidence.witnesses.first()) {
+        match (evidence.outdated_by(), evidence.dissenters.first()) {
             (Some(_), _) if is_ahead => {
                 tracing::error!("{}", complaint(&state.name_of(node.into())))
             }
-            (None, Some(&witness)) if is_ahead || was_stopped => tracing::error!(
+            (None, Some(&dissenter)) if is_ahead || was_stopped => tracing::error!(
                 "{} claims to have seen a later state than the monitors', and is ignored because \
                  no other node has. Check its disk, or revoke its credential",
-                state.name_of(witness.into())
+                state.name_of(dissenter.into())
             ),
             _ => {}
         }
@@ -126,10 +126,10 @@ impl Leader {
     }
 }
 
-pub fn complaint(witness: &str) -> Error {
+pub fn complaint(dissenter: &str) -> Error {
     Error::Refused(format!(
-        "the monitors' state is older than what {witness} has seen, so they act on nothing. Start \
+        "the monitors' state is older than what {dissenter} has seen, so they act on nothing. Start \
          them on their latest state, or if that is lost, rebuild it with `ballast monitor restore`. \
-         If it is the node that is wrong, `ballast credential revoke {witness}`"
+         If it is the node that is wrong, `ballast credential revoke {dissenter}`"
     ))
 }

@@ -12,7 +12,7 @@ use ballast_map::{Change, Delta, Epoch, NodeId, Peer, Time};
 use ballast_wire::{LARGE_NEWS, MapMessage, Message};
 
 use super::World;
-use super::editions::{Editions, Print, Title, size_of_whole};
+use super::editions::{EditionId, Editions, Fingerprint, size_of_whole};
 use crate::consensus::TICK;
 use crate::history::{is_worth_printing, weight};
 
@@ -54,7 +54,7 @@ struct Subscriber {
     is_concerned: bool,
     is_queued: bool,
     /// An edition that is on its way. Nothing that follows it is sent until it has come.
-    awaits: Option<Title>,
+    awaits: Option<EditionId>,
     /// A gateway is owed the roles in these nodes' groups, which summaries leave out.
     owed_roles: BTreeSet<NodeId>,
     /// It did not get the last from another node, so the next is the leader's to send.
@@ -218,7 +218,7 @@ fn next_edition<'a>(
     world: &World,
     sent: Epoch,
     editions: &'a mut Editions,
-) -> Option<&'a mut Print> {
+) -> Option<&'a mut Fingerprint> {
     let map = &world.state.map;
     match world.history.after(sent) {
         Some(mut deltas) => {
@@ -234,7 +234,7 @@ impl Subscriber {
         &mut self,
         world: &mut World,
         peer: Peer,
-        print: &mut Print,
+        print: &mut Fingerprint,
         has_room: bool,
     ) -> Option<usize> {
         let referral = if self.was_let_down { None } else { print.refer(world) };

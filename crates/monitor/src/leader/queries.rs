@@ -9,7 +9,7 @@ use crate::admin::{
     Answer, Error, Flattening, Location, Query, Reply, Settings, SnapshotSummary, StopAdvice,
     VolumeDetail, VolumeSummary,
 };
-use crate::durable::seal;
+use crate::durable::encode_record;
 use crate::state::{State, Volume};
 
 impl Leader {
@@ -48,7 +48,7 @@ impl Leader {
             ),
             Query::Certificates => Reply::Certificates(state.certificates()),
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
-            Query::Backup => Reply::Backup(seal(state)),
+            Query::Backup => Reply::Backup(encode_record(state)),
         })
     }
 

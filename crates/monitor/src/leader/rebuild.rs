@@ -16,7 +16,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// How many times `rebuild-after` a node gets when it has gone with many others.
 const OUTAGE_PATIENCE: u32 = 6;
 /// A rack with fewer nodes than this is not much of an outage.
-const SMALLEST_RACK: usize = 4;
+const MIN_RACK: usize = 4;
 
 #[derive(Default)]
 pub struct Rebuild {
@@ -46,14 +46,14 @@ impl Rebuild {
         }
         let overdue = self.overdue(now, state);
         let mut room = None;
-        for node in overdue.into_iter().take(most_at_once(state)) {
+        for node in overdue.into_iter().take(max_at_once(state)) {
             if let Err(why) = state.check_room(Some(node)) {
                 self.warning =
                     Some(format!("{} cannot be rebuilt: {why}", state.nodes[&node].name));
                 continue;
             }
             let room =
-                room.get_or_insert_with(|| most_at_once(state).saturating_sub(under_way(state)));
+                room.get_or_insert_with(|| max_at_once(state).saturating_sub(under_way(state)));
             if let Some(left) = room.checked_sub(1) {
                 *room = left;
                 commands.push(world.about(node, NodeCommand::Rebuild));
@@ -89,11 +89,11 @@ fn silent_racks(state: &State) -> BTreeSet<&str> {
         *down += usize::from(!node.state().is_alive());
     }
     let silent =
-        racks.into_iter().filter(|&(_, (all, down))| down >= SMALLEST_RACK && down * 5 >= all * 4);
+        racks.into_iter().filter(|&(_, (all, down))| down >= MIN_RACK && down * 5 >= all * 4);
     silent.map(|(rack, _)| rack).collect()
 }
 
-fn most_at_once(state: &State) -> usize {
+fn max_at_once(state: &State) -> usize {
     (state.nodes.len() / 100).max(3)
 }
 

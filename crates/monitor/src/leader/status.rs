@@ -13,7 +13,7 @@ use crate::admin::{
 };
 use crate::state::{Node, Presence, State};
 
-const MOST_LOST_BLOCKS: usize = 256;
+const MAX_LOST_BLOCKS: usize = 256;
 
 #[derive(Clone, Copy, Default)]
 struct Holdings {
@@ -158,7 +158,7 @@ impl Leader {
             let volume = state.catalogue.get(key.volume)?.name.clone();
             Some(LostBlock { volume, offset: key.offset_of(*block) })
         });
-        blocks.collect::<BTreeSet<_>>().into_iter().take(MOST_LOST_BLOCKS).collect()
+        blocks.collect::<BTreeSet<_>>().into_iter().take(MAX_LOST_BLOCKS).collect()
     }
 }
 

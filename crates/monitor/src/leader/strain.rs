@@ -18,7 +18,7 @@ const MEMORY: Duration = Duration::from_secs(10);
 /// A silence may last this many times as long as the false alarms did.
 const MARGIN: u32 = 3;
 /// No place's record has more entries of a kind.
-const MOST_KEPT: usize = 64;
+const MAX_KEPT: usize = 64;
 
 /// What may be overloaded as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,14 +65,14 @@ struct Record {
 impl Record {
     /// Returns how many places it is now at odds with.
     fn oppose(&mut self, now: Time, other: Place) -> usize {
-        if self.opponents.len() < MOST_KEPT || self.opponents.contains_key(&other) {
+        if self.opponents.len() < MAX_KEPT || self.opponents.contains_key(&other) {
             self.opponents.insert(other, now);
         }
         self.opponents.len()
     }
 
     fn blame(&mut self, now: Time, node: NodeId, lasted: Duration) {
-        let has_room = self.alarms.len() < MOST_KEPT;
+        let has_room = self.alarms.len() < MAX_KEPT;
         if self.alarms.get(&node).map_or(has_room, |(_, longest)| lasted >= *longest) {
             self.alarms.insert(node, (now, lasted));
         }

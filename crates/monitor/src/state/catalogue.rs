@@ -11,7 +11,7 @@ use super::Holder;
 use crate::admin::{Error, NewVolume, check_name};
 
 const SECTOR: u64 = 512;
-const LARGEST: u64 = 1 << 50;
+const MAX_VOLUME_BYTES: u64 = 1 << 50;
 /// More volumes than can have been made between a backup and its use.
 const LOST_IDS: u32 = 1 << 24;
 
@@ -149,7 +149,7 @@ fn out_of_numbers() -> Error {
 }
 
 pub(super) fn check_size(size: u64) -> Result<(), Error> {
-    if size.is_multiple_of(SECTOR) && (SECTOR..=LARGEST).contains(&size) {
+    if size.is_multiple_of(SECTOR) && (SECTOR..=MAX_VOLUME_BYTES).contains(&size) {
         return Ok(());
     }
     Err(Error::Invalid(format!(

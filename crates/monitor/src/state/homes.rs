@@ -63,7 +63,7 @@ impl State {
 
     pub fn groups_wanted(&self) -> usize {
         let takers = self.nodes.values().filter(|node| node.takes_data()).count();
-        placement::groups_for(takers, self.policy.most_copies_per_node)
+        placement::groups_for(takers, self.policy.max_copies_per_node)
     }
 
     pub(super) fn found(&mut self) {

@@ -89,13 +89,13 @@ pub struct Policy {
     pub trust_disks: bool,
     pub failure_domain: FailureDomain,
     pub expected_nodes: u32,
-    pub most_copies_per_node: u32,
+    pub max_copies_per_node: u32,
     pub max_broadcast: u32,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        let crate::Founding { expected_nodes, failure_domain, most_copies_per_node, max_broadcast } =
+        let crate::Founding { expected_nodes, failure_domain, max_copies_per_node, max_broadcast } =
             Default::default();
         let rebuild_after = Duration::from_secs(300);
         Self {
@@ -103,7 +103,7 @@ impl Default for Policy {
             trust_disks: false,
             failure_domain,
             expected_nodes,
-            most_copies_per_node,
+            max_copies_per_node,
             max_broadcast,
         }
     }
@@ -130,12 +130,12 @@ struct Step {
 
 impl State {
     pub fn genesis(config: &Config) -> Self {
-        let crate::Founding { expected_nodes, failure_domain, most_copies_per_node, max_broadcast } =
+        let crate::Founding { expected_nodes, failure_domain, max_copies_per_node, max_broadcast } =
             config.founding;
         let policy = Policy {
             expected_nodes,
             failure_domain,
-            most_copies_per_node,
+            max_copies_per_node,
             max_broadcast,
             ..Policy::default()
         };

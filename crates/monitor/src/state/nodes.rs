@@ -143,7 +143,7 @@ impl Node {
         // incarnation; and it does that only after marking its copies incomplete.
         self.progress.mark = if is_stale { Mark { incarnation, records: 0 } } else { boot.mark };
         let is_vouched_for = self.lineage.replace(boot.lineage) == Some(boot.lineage);
-        let is_as_it_was_left = boot.sealed && boot.mark.incarnation == last;
+        let is_as_it_was_left = boot.was_clean && boot.mark.incarnation == last;
         if (is_vouched_for || is_as_it_was_left) && !is_stale {
             return Continuity::Proved;
         }

@@ -19,7 +19,7 @@ use crate::{Config, StoredError};
 
 /// A restored cluster skips this far ahead, past any number that the lost monitors gave out.
 const LEAP: u64 = 1 << 32;
-const MOST_GROUP_BITS: u8 = 20;
+const MAX_GROUP_BITS: u8 = 20;
 
 /// What a stopped node's disk holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,7 +113,7 @@ impl State {
 
     fn find_groups(&mut self, inventories: &[Inventory]) -> Result<(), RestoreError> {
         let bits = inventories.iter().map(|it| it.group_bits).max().unwrap_or(0);
-        if self.map.groups.is_empty() || inventories.len() < 2 || bits > MOST_GROUP_BITS {
+        if self.map.groups.is_empty() || inventories.len() < 2 || bits > MAX_GROUP_BITS {
             return Err(RestoreError::Unfit);
         }
         while self.map.group_bits() < bits {

@@ -69,7 +69,7 @@ impl Script {
             mark,
             lineage: Lineage(if self.has_markers { 0 } else { nonce }),
             behind_marker: false,
-            sealed: false,
+            was_clean: false,
             latest_interval: Epoch(0),
             damaged: false,
         };

@@ -13,7 +13,7 @@ use super::Replica;
 use crate::context::Context;
 
 /// A question beyond these is dropped, and asked again.
-const MOST_RELAYED: usize = 64;
+const MAX_RELAYED: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Confirmations {
@@ -57,7 +57,7 @@ impl Confirmations {
             replica.send(cx, from, Body::Confirmed { round });
         } else {
             let ours = self.next_round();
-            if self.relayed.len() < MOST_RELAYED {
+            if self.relayed.len() < MAX_RELAYED {
                 self.relayed.push_back(Relayed { from, theirs: round, ours });
             }
         }

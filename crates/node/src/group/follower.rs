@@ -164,10 +164,10 @@ impl Follower {
         self.commit(cx, replica, commit.sequence);
     }
 
-    /// Cuts only what follows `keep`: the rest may be the last copy of a write that three members
+    /// Truncates only what follows `keep`: the rest may be the last copy of a write that three members
     /// acknowledged. Returns the ticket by which all that is kept is on the disk.
     fn resume(&mut self, cx: &mut Context, replica: &mut Replica, keep: u64) -> Ticket {
-        assert!(keep >= replica.log(cx).commit.sequence, "an applied entry is never cut");
+        assert!(keep >= replica.log(cx).commit.sequence, "an applied entry is never truncated");
         let ticket = cx.store.truncate(replica.id, keep);
         if replica.is_complete(cx) {
             assert!(!replica.is_member(cx), "a stale member does not resume as complete");

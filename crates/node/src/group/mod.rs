@@ -26,7 +26,7 @@ pub(crate) use self::replica::Replica;
 pub(crate) use self::table::Groups;
 use crate::context::{Context, Receipt};
 use crate::layers;
-use crate::repair::{self, Errand};
+use crate::repair::{self, SourceRead};
 
 pub(crate) struct Group {
     pub replica: Replica,
@@ -60,7 +60,7 @@ pub(crate) enum Reader {
     /// One of our own repairs.
     Repair { token: u64 },
     /// Another node's repair.
-    Peer(Errand),
+    Peer(SourceRead),
 }
 
 impl Reader {
@@ -78,7 +78,7 @@ impl Reader {
     pub fn abandon(self, cx: &mut Context) {
         match self {
             Self::Gateway { receipt, .. } => cx.refuse_as_stale(receipt),
-            Self::Peer(_) => cx.repairs.errands.finished(),
+            Self::Peer(_) => cx.repairs.source_reads.finished(),
             Self::Layer { token, .. } => layers::abandon(cx, token),
             Self::Merge { .. }
             | Self::Reclaim { .. }
@@ -193,7 +193,7 @@ impl Group {
                 primary.counts.handle_read(token, index, &blocks)
             }
             (Reader::Repair { token }, _) => repair::handle_read(cx, replica, token, blocks),
-            (Reader::Peer(errand), _) => errand.finish(cx, replica, blocks),
+            (Reader::Peer(source_read), _) => source_read.finish(cx, replica, blocks),
             (reader, _) => reader.abandon(cx),
         }
     }

@@ -18,7 +18,7 @@ use ballast_store::Want;
 use ballast_wire::client::{Outcome, Read, Refusal};
 use ballast_wire::layers::Stack;
 use ballast_wire::replica::Follow;
-use ballast_wire::{Blocks, Entry, MOST_BLOCKS, Position};
+use ballast_wire::{Blocks, Entry, MAX_BLOCKS, Position};
 
 use super::confirm::Confirmations;
 use super::{Reader, Replica};
@@ -27,7 +27,7 @@ use crate::layers::{self, LayeredRead};
 
 /// By then the gateway has asked again, here or elsewhere. Kept longer, reads would pile up for as
 /// long as two backups are cut off from each other, or the group is stalled.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
+const MAX_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Reads {
@@ -56,7 +56,7 @@ impl Reads {
         (key, stack): (ChunkKey, Option<Arc<Stack>>),
         read: Read,
     ) {
-        if !read.span.is_valid() || (read.span.count > MOST_BLOCKS && !read.sums_only) {
+        if !read.span.is_valid() || (read.span.count > MAX_BLOCKS && !read.sums_only) {
             return cx.refuse(receipt, Refusal::Denied);
         }
         if !cx.begin_waiting(size_of::<Waiting>(), self.waiting.is_empty()) {
@@ -131,7 +131,7 @@ impl Reads {
 
     /// Asks again for whatever is still awaited, and returns whether there is anything.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
-        while let Some(read) = self.waiting.pop_front_if(|it| cx.now - it.arrived >= LONGEST_WAIT) {
+        while let Some(read) = self.waiting.pop_front_if(|it| cx.now - it.arrived >= MAX_WAIT) {
             cx.end_waiting(size_of::<Waiting>());
             cx.refuse(read.receipt, Refusal::Busy);
         }

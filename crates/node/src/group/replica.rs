@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
 use ballast_store::{Log, NoSpace, Ticket};
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Outline, Report};
-use ballast_wire::{CopyState, Entry, MOST_BLOCKS, Message, Op, Position, Requests};
+use ballast_wire::{CopyState, Entry, MAX_BLOCKS, Message, Op, Position, Requests};
 
 use crate::context::Context;
 use crate::repair::Work;
@@ -114,7 +114,7 @@ impl Replica {
     pub fn is_within_reserve(&self, cx: &Context, bytes: usize) -> bool {
         let blocks = |bytes: usize| bytes.div_ceil(BLOCK_SIZE) + 1;
         let tail = &self.log(cx).tail;
-        let most = usize::from(MOST_BLOCKS);
+        let most = usize::from(MAX_BLOCKS);
         tail.is_empty()
             || (tail.len() < most
                 && tail.iter().map(|entry| blocks(entry.data_len())).sum::<usize>() + blocks(bytes)
@@ -193,7 +193,7 @@ impl Replica {
         Some(entry.position.sequence) == last.sequence.checked_add(1)
             && (last.interval..=self.interval).contains(&entry.position.interval)
             && match &entry.op {
-                Op::Write(blocks) => in_group() && blocks.is_sealed(entry.key),
+                Op::Write(blocks) => in_group() && blocks.is_writable(entry.key),
                 Op::Zero(span) | Op::Mask(span) => in_group() && span.is_valid(),
                 Op::Noop => true,
             }

@@ -13,7 +13,7 @@ use ballast_map::{
 };
 use ballast_store::{Segment, Want};
 use ballast_wire::replica::Question;
-use ballast_wire::{Blocks, Checksum, Entry, MOST_BLOCKS, Position};
+use ballast_wire::{Blocks, Checksum, Entry, MAX_BLOCKS, Position};
 
 use super::block_set::BlockSet;
 use super::opinion::{self, Opinion, Verdict};
@@ -21,7 +21,7 @@ use super::patience::Patience;
 use super::scrub::Tally;
 use crate::context::Context;
 
-const MOST_LOST: usize = 4096;
+const MAX_LOST: usize = 4096;
 /// A member that could not read a block may be able to later.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 
@@ -320,7 +320,7 @@ impl ChunkRepair {
         if self.purpose == Purpose::CatchUp && !self.relabel(cx, Position::UNSYNCED) {
             return;
         }
-        for run in wanted.runs(MOST_BLOCKS) {
+        for run in wanted.runs(MAX_BLOCKS) {
             let patch = blocks(run);
             let (bytes, has_room) = (patch.data.len(), self.has_room_for(cx, &patch));
             if has_room && let Ok(ticket) = cx.store.patch(self.key, patch) {
@@ -340,7 +340,7 @@ impl ChunkRepair {
 
     fn give_up(&self, cx: &mut Context, blocks: BlockSet) {
         for block in blocks.runs(1).map(|run| run.first) {
-            if cx.repairs.lost.len() < MOST_LOST && cx.repairs.lost.insert((self.key, block)) {
+            if cx.repairs.lost.len() < MAX_LOST && cx.repairs.lost.insert((self.key, block)) {
                 let (volume, offset) = (self.key.volume, self.key.offset_of(block));
                 tracing::error!(%volume, offset, bytes = BLOCK_SIZE, "no good copy is left");
             }

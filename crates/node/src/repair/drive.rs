@@ -14,8 +14,8 @@ use crate::context::Context;
 use crate::group::{Reader, Replica};
 
 /// Pages are fetched ahead, up to this many chunks, so that the work left can be estimated.
-const MOST_TODO: usize = 4096;
-const MOST_MENDS: usize = 16;
+const MAX_TODO: usize = 4096;
+const MAX_MENDS: usize = 16;
 
 impl Replica {
     /// Replaces any of `blocks` that are damaged with another member's.
@@ -24,7 +24,7 @@ impl Replica {
             return;
         }
         let mends = || self.work.chunks.iter().filter(|chunk| chunk.purpose == Purpose::Mend);
-        if mends().count() < MOST_MENDS && !mends().any(|chunk| chunk.key == key) {
+        if mends().count() < MAX_MENDS && !mends().any(|chunk| chunk.key == key) {
             let mut chunk = ChunkRepair::new(key, Purpose::Mend, self.log(cx).commit);
             chunk.need_damaged(blocks);
             self.work.chunks.push(chunk);
@@ -114,7 +114,7 @@ impl Replica {
     fn ask_for_page(&mut self, cx: &mut Context, load: &Load, urgency: Urgency) -> bool {
         let Some(survey) = &self.work.survey else { return false };
         let Page::After(after) = survey.page else { return false };
-        if survey.asked.is_some() || survey.todo.len() >= MOST_TODO {
+        if survey.asked.is_some() || survey.todo.len() >= MAX_TODO {
             return false;
         }
         // The primary is the one member that is sure to be able to answer a learner.

@@ -25,8 +25,8 @@ use self::patience::Patience;
 use self::schedule::Queue;
 pub(crate) use self::schedule::schedule;
 use self::scrub::Scrub;
-use self::source::Errands;
-pub(crate) use self::source::{Errand, handle_ask};
+use self::source::SourceReads;
+pub(crate) use self::source::{SourceRead, handle_ask};
 use self::unwritten::Unwritten;
 pub(crate) use self::work::{Work, is_due_for_scrubs};
 use crate::group::Groups;
@@ -38,7 +38,7 @@ pub(crate) struct Repairs {
     pub due: Time,
     /// Nothing if it has to be drawn up again.
     queue: Option<Queue>,
-    pub errands: Errands,
+    pub source_reads: SourceReads,
     pub scrub: Scrub,
     /// Blocks that no member could supply.
     pub lost: BTreeSet<(ChunkKey, u16)>,

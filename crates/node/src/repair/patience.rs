@@ -5,15 +5,15 @@
 
 use std::time::Duration;
 
-const LEAST: Duration = Duration::from_millis(500);
-const MOST: Duration = Duration::from_secs(30);
+const MIN_WAIT: Duration = Duration::from_millis(500);
+const MAX_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 pub(super) struct Patience(Duration);
 
 impl Default for Patience {
     fn default() -> Self {
-        Self(LEAST * 4)
+        Self(MIN_WAIT * 4)
     }
 }
 
@@ -23,10 +23,10 @@ impl Patience {
     }
 
     pub fn answered(&mut self, took: Duration) {
-        self.0 = (self.0 * 15 / 16).max(took * 4).clamp(LEAST, MOST);
+        self.0 = (self.0 * 15 / 16).max(took * 4).clamp(MIN_WAIT, MAX_WAIT);
     }
 
     pub fn expired(&mut self) {
-        self.0 = (self.0 * 9 / 8).min(MOST);
+        self.0 = (self.0 * 9 / 8).min(MAX_WAIT);
     }
 }

@@ -5,23 +5,23 @@ use std::collections::BTreeMap;
 use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Span, Time};
 use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
-use ballast_wire::{Blocks, Checksum, MOST_BLOCKS, Position};
+use ballast_wire::{Blocks, Checksum, MAX_BLOCKS, Position};
 
 use crate::context::Context;
 use crate::group::{Groups, Reader, Replica};
 
 const CHUNKS_IN_PAGE: usize = 1024;
-const MOST_QUEUED: usize = 4096;
-const MOST_READING: usize = 6;
+const MAX_QUEUED: usize = 4096;
+const MAX_READING: usize = 6;
 
 /// Reads that other nodes have asked for, most urgent first and then in order of arrival.
 #[derive(Default)]
-pub(crate) struct Errands {
-    queued: BTreeMap<(Urgency, u64), Errand>,
+pub(crate) struct SourceReads {
+    queued: BTreeMap<(Urgency, u64), SourceRead>,
     reading: usize,
 }
 
-pub(crate) struct Errand {
+pub(crate) struct SourceRead {
     group: GroupId,
     interval: Epoch,
     from: NodeId,
@@ -48,16 +48,17 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
             return answer(cx, replica, from, ask.token, Finding::Chunks { versions, more });
         }
         Question::Sums { key } => (key, Span::WHOLE, Want::Sums),
-        Question::Data { key, span } if span.is_valid() && span.count <= MOST_BLOCKS => {
+        Question::Data { key, span } if span.is_valid() && span.count <= MAX_BLOCKS => {
             (key, span, Want::Data)
         }
         Question::Data { .. } => return,
     };
-    if cx.map().group_of(key) == replica.id && cx.repairs.errands.queued.len() < MOST_QUEUED {
+    if cx.map().group_of(key) == replica.id && cx.repairs.source_reads.queued.len() < MAX_QUEUED {
         let (group, interval, token) = (replica.id, replica.interval, ask.token);
         let place = (ask.urgency, cx.token());
-        let errand = Errand { group, interval, from, token, key, span, want, urgency: ask.urgency };
-        cx.repairs.errands.queued.insert(place, errand);
+        let source_read =
+            SourceRead { group, interval, from, token, key, span, want, urgency: ask.urgency };
+        cx.repairs.source_reads.queued.insert(place, source_read);
         cx.repairs.wake();
     }
 }
@@ -76,35 +77,37 @@ fn decline(cx: &mut Context, replica: &Replica, to: NodeId, ask: Ask) {
 
 /// Starts the next read if it is time to. If not, says when it may be.
 pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
-    let errands = &mut cx.repairs.errands;
-    let has_room = errands.reading < MOST_READING;
-    let next = errands.queued.first_entry().filter(|next| has_room || next.key().0 == Urgency::Now);
+    let source_reads = &mut cx.repairs.source_reads;
+    let has_room = source_reads.reading < MAX_READING;
+    let next =
+        source_reads.queued.first_entry().filter(|next| has_room || next.key().0 == Urgency::Now);
     let next = next.ok_or(Time::NEVER)?;
     let due = cx.scheduler.next_piece(cx.now, next.key().0);
     if due > cx.now {
         return Err(due);
     }
-    let ((urgency, _), errand) = next.remove_entry();
-    let current =
-        groups.get(errand.group).is_some_and(|group| group.replica.interval == errand.interval);
+    let ((urgency, _), source_read) = next.remove_entry();
+    let current = groups
+        .get(source_read.group)
+        .is_some_and(|group| group.replica.interval == source_read.interval);
     if current {
-        let Errand { group, key, span, want, .. } = errand;
-        errands.reading += 1;
+        let SourceRead { group, key, span, want, .. } = source_read;
+        source_reads.reading += 1;
         cx.scheduler.charge_piece(cx.now, if want == Want::Data { span.count } else { 1 }, urgency);
-        cx.read(group, Reader::Peer(errand), key, span, want);
+        cx.read(group, Reader::Peer(source_read), key, span, want);
     }
     Ok(())
 }
 
-impl Errands {
+impl SourceReads {
     pub fn finished(&mut self) {
         self.reading -= 1;
     }
 }
 
-impl Errand {
+impl SourceRead {
     pub fn finish(self, cx: &mut Context, replica: &mut Replica, mut blocks: Blocks) {
-        cx.repairs.errands.finished();
+        cx.repairs.source_reads.finished();
         cx.repairs.wake();
         if replica.interval != self.interval || !can_answer(cx, replica) {
             return;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use ballast_store::{Store, Ticket};
 
-const MOST_PIECES: usize = 4;
+const MAX_PIECES: usize = 4;
 /// One part in this many.
 const SHARE: usize = 5;
 
@@ -34,6 +34,6 @@ impl Unwritten {
     }
 
     pub fn has_room(&self, store: &Store, piece: usize) -> bool {
-        self.bytes < (MOST_PIECES * piece).max(store.backlog() / SHARE)
+        self.bytes < (MAX_PIECES * piece).max(store.backlog() / SHARE)
     }
 }

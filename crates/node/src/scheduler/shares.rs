@@ -64,7 +64,7 @@ pub(super) struct Shares {
     /// When a volume last came that heavy ones should give way to.
     last_entitled: Option<Time>,
     /// The least that such a volume asks of the whole cluster, for its weight.
-    least_asked: f64,
+    min_asked: f64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -111,7 +111,7 @@ struct Heavy {
     /// The most that one of them has used or announced.
     busiest: f64,
     /// The most that one of them asks of the whole cluster, for its weight.
-    most_asked: f64,
+    max_asked: f64,
     weight: f64,
 }
 
@@ -149,7 +149,7 @@ impl Heavy {
             used: self.used + account.used,
             announced: self.announced + account.announced,
             busiest: self.busiest.max(account.used + account.announced),
-            most_asked: self.most_asked.max(account.asked()),
+            max_asked: self.max_asked.max(account.asked()),
             weight: self.weight + account.weight,
         }
     }
@@ -175,7 +175,7 @@ impl Shares {
         }
         let is_heavy = account.is_heavy;
         if is_heavy {
-            self.heavy.most_asked = self.heavy.most_asked.max(account.asked());
+            self.heavy.max_asked = self.heavy.max_asked.max(account.asked());
         }
         self.last_request = Some(now);
         if account.backlog >= DEEP_BACKLOG {
@@ -185,7 +185,7 @@ impl Shares {
             self.last_shallow = Some(now);
             if !is_heavy {
                 (account.last_entitled, self.last_entitled) = (Some(now), Some(now));
-                self.least_asked = self.least_asked.min(account.asked());
+                self.min_asked = self.min_asked.min(account.asked());
             }
         } else if is_heavy {
             // Every flood begins with one lone request.
@@ -281,7 +281,7 @@ impl Shares {
     pub fn is_contested(&self, now: Time) -> bool {
         self.is_dominated(MIN_OVER_CALM)
             && is_present(now, self.last_entitled)
-            && self.heavy.most_asked > DOMINANCE * self.least_asked
+            && self.heavy.max_asked > DOMINANCE * self.min_asked
     }
 
     /// Whether any queue here is mostly of the heavy volumes' making.
@@ -314,7 +314,7 @@ impl Shares {
         });
         self.last_entitled = self.accounts.values().filter_map(|it| it.last_entitled).max();
         let entitled = self.accounts.values().filter(|it| is_present(now, it.last_entitled));
-        self.least_asked = entitled.map(Account::asked).fold(f64::MAX, f64::min);
+        self.min_asked = entitled.map(Account::asked).fold(f64::MAX, f64::min);
         self.greatest = self.accounts.values().fold(Greatest::default(), Greatest::with);
         (self.total, self.heavy) = Default::default();
         for account in self.accounts.values_mut() {

@@ -19,7 +19,7 @@ use super::file::Medium;
 /// The most operations in flight, on any medium.
 pub const DEPTH: usize = 256;
 /// Fewer than a disk's queue holds.
-const MOST_STARTED_HERE: usize = 64;
+const MAX_STARTED_HERE: usize = 64;
 /// Enough to keep a disk busy, and few enough that several nodes can share one's queue.
 const WINDOW: usize = 24;
 /// A disk that has sat on an operation for this long may be filling its queue with others' too.
@@ -112,7 +112,7 @@ impl Admission {
             // It declines rather than wait.
             Medium::BlockDevice => Thread::Ours,
             // These wait only for room in the disk's queue.
-            Medium::Extents if load.is_prompt() && load.total < MOST_STARTED_HERE => Thread::Ours,
+            Medium::Extents if load.is_prompt() && load.total < MAX_STARTED_HERE => Thread::Ours,
             _ => Thread::Worker,
         }
     }
@@ -179,7 +179,7 @@ mod tests {
     #[test]
     fn our_thread_never_fills_a_disks_queue() {
         let mut rig = Rig::new(Medium::Extents, &[(IoClass::Journal, 100)]);
-        assert_eq!(rig.kick(Time(0)), [MOST_STARTED_HERE, 100 - MOST_STARTED_HERE]);
+        assert_eq!(rig.kick(Time(0)), [MAX_STARTED_HERE, 100 - MAX_STARTED_HERE]);
     }
 
     #[test]

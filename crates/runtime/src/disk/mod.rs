@@ -7,12 +7,12 @@ mod admission;
 mod device;
 mod file;
 mod interrupts;
+mod journal_poll;
 mod memory;
 mod operation;
 mod pool;
 mod queue;
 mod ring;
-mod vigil;
 
 pub use file::{Disk, DiskError};
 pub use queue::DiskQueue;

@@ -11,7 +11,7 @@ use rustix::io::{ReadWriteFlags, pread, pwritev2, retry_on_intr};
 
 use super::device;
 
-const MOST_PARTS: usize = libc::UIO_MAXIOV as usize;
+const MAX_PARTS: usize = libc::UIO_MAXIOV as usize;
 
 pub enum Operation {
     Read { offset: u64, len: usize, buffer: ReadBuffer },
@@ -48,7 +48,7 @@ impl Operation {
         match op {
             IoOp::Read { offset, len } => Self::Read { offset, len, buffer: ReadBuffer::new(len) },
             IoOp::Write { offset, mut parts, durable } => {
-                if parts.len() > MOST_PARTS || !parts.iter().all(|p| is_aligned(p, alignment)) {
+                if parts.len() > MAX_PARTS || !parts.iter().all(|p| is_aligned(p, alignment)) {
                     parts = vec![gather(&parts)];
                 }
                 let flags = if durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };

@@ -11,7 +11,7 @@ use super::Engine;
 use super::operation::Operation;
 use crate::{Mailbox, Reactor, Sender};
 
-const MOST_THREADS: usize = 64;
+const MAX_THREADS: usize = 64;
 const STACK_BYTES: usize = 128 << 10;
 
 /// Starts a thread whenever all are busy, so an idle node has few.
@@ -64,7 +64,7 @@ impl Engine for Pool {
     }
 
     fn kick(&mut self, _: Time) {
-        while self.threads < self.in_flight.min(MOST_THREADS) {
+        while self.threads < self.in_flight.min(MAX_THREADS) {
             let shared = self.shared.clone();
             let builder = thread::Builder::new().name("disk".into()).stack_size(STACK_BYTES);
             if builder.spawn(move || shared.work()).is_err() {

@@ -17,8 +17,8 @@ use slab::Slab;
 
 use super::admission::{Admission, DEPTH, Load, Thread};
 use super::file::{Disk, Medium};
+use super::journal_poll::JournalPoll;
 use super::operation::Operation;
-use super::vigil::Vigil;
 use super::{AMPLE_PROCESSORS, Engine};
 use crate::Reactor;
 
@@ -33,7 +33,7 @@ pub struct Ring {
     in_flight: Slab<InFlight>,
     admission: Admission,
     next_kick: Time,
-    vigil: Option<Vigil>,
+    journal_poll: Option<JournalPoll>,
     is_unsubmitted: bool,
 }
 
@@ -71,7 +71,7 @@ impl Ring {
             alignment: disk.alignment(),
             in_flight: Slab::new(),
             admission: Admission::new(medium),
-            vigil: may_poll.then(Vigil::default),
+            journal_poll: may_poll.then(JournalPoll::default),
             next_kick: Time::NEVER,
             is_unsubmitted: false,
         })
@@ -87,8 +87,8 @@ impl Ring {
     }
 
     fn start(&mut self, now: Time, Io { id, class, op }: Io, flags: Flags) {
-        if let (Some(vigil), IoClass::Journal) = (&mut self.vigil, class) {
-            vigil.handle_start(now);
+        if let (Some(journal_poll), IoClass::Journal) = (&mut self.journal_poll, class) {
+            journal_poll.handle_start(now);
         }
         let operation = Operation::new(op, self.alignment);
         let flight =
@@ -163,8 +163,8 @@ impl Engine for Ring {
             return self.poll_completion();
         }
         let InFlight { id, class, started, operation, .. } = self.in_flight.remove(key);
-        if let (Some(vigil), IoClass::Journal) = (&mut self.vigil, class) {
-            vigil.handle_end(crate::now(), started);
+        if let (Some(journal_poll), IoClass::Journal) = (&mut self.journal_poll, class) {
+            journal_poll.handle_end(crate::now(), started);
         }
         if !self.admission.is_empty() {
             self.next_kick = Time(0);
@@ -182,7 +182,7 @@ impl Engine for Ring {
     }
 
     fn awake_until(&self) -> Option<Time> {
-        self.vigil.as_ref()?.awake_until()
+        self.journal_poll.as_ref()?.awake_until()
     }
 }
 

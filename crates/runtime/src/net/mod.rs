@@ -1,15 +1,15 @@
 //! The sockets beneath the transport: one for datagrams, and links of TCP and mutual TLS.
 //!
-//! A `greeter` thread dials, accepts and shakes hands, which is slow, and passes each finished
+//! A `connector` thread dials, accepts and shakes hands, which is slow, and passes each finished
 //! `link` to the reactor's thread. There `links` decides which of them reaches each peer.
 
-mod greeter;
+mod connector;
 mod handshake;
 mod link;
 mod links;
 pub mod socket;
 mod udp;
 
-pub use greeter::Greeter;
+pub use connector::Connector;
 pub use links::{LinkInput, Links};
 pub use udp::{Input, Udp};

@@ -10,7 +10,7 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// TCP doubles its wait with each try. It stops here, so that service resumes within a second of the
 /// end of a cut, however long that lasted.
-const LONGEST_RETRANSMISSION: Duration = Duration::from_secs(1);
+const MAX_RETRANSMISSION: Duration = Duration::from_secs(1);
 /// A link whose bytes go unacknowledged for this long is closed, and dialled afresh. On an overloaded
 /// path that adds a handshake and a copy of everything in flight, so it is not done lightly.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(20);
@@ -18,7 +18,7 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(20);
 const LIMIT_IF_DOUBLING: Duration = Duration::from_millis(1700);
 /// Only to free the idle links of machines that have vanished.
 const KEEPALIVE: Duration = Duration::from_secs(300);
-const LEAST_RETRANSMISSION: Duration = Duration::from_millis(40);
+const MIN_RETRANSMISSION: Duration = Duration::from_millis(40);
 pub const BACKLOG: i32 = 4096;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -67,9 +67,9 @@ fn hasten_retransmission(stream: &Socket) -> bool {
         // SAFETY: the descriptor is open, and `value` points to `len` bytes that outlive the call.
         unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, value, len) == 0 }
     };
-    set(TCP_DELACK_MAX_US, LEAST_RETRANSMISSION.as_micros() / 2);
-    set(TCP_RTO_MIN_US, LEAST_RETRANSMISSION.as_micros());
-    set(TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION.as_millis())
+    set(TCP_DELACK_MAX_US, MIN_RETRANSMISSION.as_micros() / 2);
+    set(TCP_RTO_MIN_US, MIN_RETRANSMISSION.as_micros());
+    set(TCP_RTO_MAX_MS, MAX_RETRANSMISSION.as_millis())
 }
 
 /// Whether the oldest packet has been lost so often that its next try may be long in coming.

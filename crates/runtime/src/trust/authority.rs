@@ -15,7 +15,7 @@ use super::{ANY_MONITOR, Credential, Identity, Role, TrustError};
 
 /// A certificate is valid from this long ago, for the sake of machines whose clocks are behind.
 const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
-const LONGEST_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+const MAX_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
 
 pub struct Authority {
@@ -146,7 +146,7 @@ impl KeyRequest {
 
 fn authority_params(cluster: ClusterId) -> Result<CertificateParams, TrustError> {
     let name = format!("Ballast cluster {:016x}", cluster.0);
-    let mut params = params(&name, cluster_uri(cluster), LONGEST_LIFETIME)?;
+    let mut params = params(&name, cluster_uri(cluster), MAX_LIFETIME)?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     Ok(params)
@@ -175,7 +175,7 @@ fn params(name: &str, uri: String, lifetime: Duration) -> Result<CertificatePara
     let now = rcgen::date_time_ymd(1970, 1, 1) + since_1970;
     let mut params = CertificateParams::default();
     params.not_before = now - CLOCK_SLACK;
-    params.not_after = now + lifetime.min(LONGEST_LIFETIME);
+    params.not_after = now + lifetime.min(MAX_LIFETIME);
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];

@@ -151,7 +151,7 @@ fn a_link_that_is_lost_as_it_arrives_is_dialled_again() {
     let (mut a, mut b) = (Host::node(&authority, 1), Host::node(&authority, 2));
     a.send(&b, PING);
     a.reactor.transmit(&mut a.notes);
-    // The greeters shake hands meanwhile.
+    // The connectors shake hands meanwhile.
     std::thread::sleep(std::time::Duration::from_millis(300));
     a.keyring.revoke(&[b.keyring.identity().serial].into());
     assert_refused(&mut a, &mut b);

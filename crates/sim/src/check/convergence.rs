@@ -7,7 +7,7 @@ use ballast_map::{ChunkKey, GroupId, NodeId, Span};
 use ballast_store::{Segment, Store, Want};
 use ballast_wire::Position;
 
-use super::disks::Autopsy;
+use super::disks::RecoveredStore;
 use super::maps::Shown;
 use crate::world::{Cluster, terse};
 
@@ -111,7 +111,7 @@ impl Cluster {
 
     /// Of each chunk that the node should hold, verified against the bytes on its disk.
     fn checksums(&mut self, node: NodeId) -> Vec<(ChunkKey, ballast_wire::Blocks)> {
-        let mut autopsy = Autopsy::of(self, node);
+        let mut autopsy = RecoveredStore::of(self, node);
         let map = self.map();
         let own = map.all_groups().filter(|(_, group)| group.acting.contains(&node));
         let mut keys = Vec::new();

@@ -18,14 +18,14 @@ use crate::world::{Cluster, Image};
 const MAX_LAYER: u32 = 1000;
 
 /// A store, recovered from a copy of a node's disk.
-pub(super) struct Autopsy {
+pub(super) struct RecoveredStore {
     pub store: Store,
     disk: SimDisk,
     /// Whether the last read began at a block of the disk that a fault has touched.
     met_harm: bool,
 }
 
-impl Autopsy {
+impl RecoveredStore {
     pub fn of(cluster: &mut Cluster, node: NodeId) -> Self {
         Self::try_of(cluster, node)
             .unwrap_or_else(|error| panic!("node {node} cannot recover: {error}"))
@@ -97,7 +97,7 @@ impl Cluster {
         if self.ledger.is_excused(node) {
             return self.audit_damaged(node);
         }
-        let mut autopsy = Autopsy::of(self, node);
+        let mut autopsy = RecoveredStore::of(self, node);
         assert!(!autopsy.store.was_damaged(), "a power cut damaged node {node}");
         copies::check_store(self, node, &autopsy.store);
         for ((volume, block), requests) in self.history.by_block(Intent::Write) {
@@ -136,7 +136,7 @@ impl Cluster {
     /// A disk that was tampered with may be behind, and may have lost the blocks that the faults
     /// touched. But a copy that it calls complete has lost no others.
     fn audit_damaged(&mut self, node: NodeId) {
-        let Ok(mut autopsy) = Autopsy::try_of(self, node) else { return };
+        let Ok(mut autopsy) = RecoveredStore::try_of(self, node) else { return };
         for ((volume, block), _) in self.history.by_block(Intent::Write) {
             let Some(id) = self.ledger.volume(volume) else { continue };
             let key = ChunkKey::at(id, block * BLOCK_SIZE as u64);

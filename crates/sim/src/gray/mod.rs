@@ -31,7 +31,7 @@ pub enum Hardware {
 }
 
 /// A cluster under load, with a node picked to suffer.
-pub struct Ward {
+pub struct Rig {
     pub cluster: Cluster,
     pub hardware: Hardware,
     pub load: Load,
@@ -97,7 +97,7 @@ impl Hardware {
     }
 }
 
-impl Ward {
+impl Rig {
     pub fn new(hardware: Hardware, seed: u64, nodes: u32, profile: Profile) -> Self {
         let mut cluster = Cluster::new(hardware.spec(seed, nodes), Trace::default());
         if hardware == Hardware::Mixed {
@@ -162,12 +162,12 @@ impl Ward {
         let (onset, mut detected) = (self.cluster.now(), None::<Time>);
         let (mut kept_sick, mut two_copies) = (Duration::ZERO, Duration::ZERO);
         let counters = self.cluster.gateway(crate::world::gateway(0)).expect("it is up").counters();
-        let mut incident = self.run(length, |ward, age| {
-            (shape.inject)(ward, age);
-            kept_sick += STEP * u32::from(ward.keeps_sick_member());
-            two_copies += STEP.mul_f64(ward.share_on_two_copies());
-            if !ward.sick.is_empty() && ward.sick.iter().all(|node| ward.is_sidelined(*node)) {
-                detected.get_or_insert(ward.cluster.now());
+        let mut incident = self.run(length, |rig, age| {
+            (shape.inject)(rig, age);
+            kept_sick += STEP * u32::from(rig.keeps_sick_member());
+            two_copies += STEP.mul_f64(rig.share_on_two_copies());
+            if !rig.sick.is_empty() && rig.sick.iter().all(|node| rig.is_sidelined(*node)) {
+                detected.get_or_insert(rig.cluster.now());
             }
         });
         self.cluster.afflict(self.patient, None);

@@ -6,11 +6,11 @@
 
 use ballast_map::{BLOCK_SIZE, Epoch, NodeId, Peer};
 use ballast_monitor::admin::{NodeOrder, Order, Request};
-use ballast_store::testing::{Mishap, areas};
+use ballast_store::testing::{WriteFault, areas};
 
 use super::nemesis::busy_members;
 use super::outage::Remedy;
-use crate::world::{Ailment, Cluster, Dice, Image, name_of};
+use crate::world::{Cluster, Dice, DiskFault, Image, name_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Damage {
@@ -153,15 +153,15 @@ impl Saboteur {
                     cluster.tamper(node).spoil_sector(offset);
                 }
             }
-            Damage::LostWrite => mishandle(cluster, node, Mishap::Lost),
+            Damage::LostWrite => mishandle(cluster, node, WriteFault::Lost),
             Damage::MisdirectedWrite => {
                 let offset = self.written_block(cluster, node)?;
-                mishandle(cluster, node, Mishap::Misdirected(offset));
+                mishandle(cluster, node, WriteFault::Misdirected(offset));
             }
             Damage::ReadErrors => {
                 cluster.tamper(node);
                 let reads = self.dice.pick(&[0.1, 1.0]);
-                cluster.afflict(node, Some(Ailment::Errors { reads, writes: 0.0 }));
+                cluster.afflict(node, Some(DiskFault::Errors { reads, writes: 0.0 }));
                 return Some(Remedy::Cure(node));
             }
         }
@@ -233,7 +233,7 @@ impl Saboteur {
     }
 }
 
-fn mishandle(cluster: &mut Cluster, node: NodeId, mishap: Mishap) {
-    cluster.note(format_args!("the next write of node {node} is {mishap:?}"));
-    cluster.tamper(node).mishandle_next_write(mishap);
+fn mishandle(cluster: &mut Cluster, node: NodeId, write_fault: WriteFault) {
+    cluster.note(format_args!("the next write of node {node} is {write_fault:?}"));
+    cluster.tamper(node).mishandle_next_write(write_fault);
 }

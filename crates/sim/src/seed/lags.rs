@@ -9,7 +9,7 @@ use ballast_map::{NodeId, Time};
 
 use super::nemesis::busy_members;
 use super::workload::Workload;
-use crate::world::{Agenda, Ailment, Cluster, Dice, micros, millis};
+use crate::world::{Agenda, Cluster, Dice, DiskFault, micros, millis};
 
 /// How a seed's lags come.
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +92,7 @@ impl Lags {
                 cluster.pause(node);
                 self.plans.add(end(dice), Plan::Resume(node));
             } else {
-                cluster.afflict(node, Some(Ailment::Hang));
+                cluster.afflict(node, Some(DiskFault::Hang));
                 self.plans.add(end(dice), Plan::Cure(node));
             }
         }

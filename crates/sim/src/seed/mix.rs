@@ -42,7 +42,7 @@ pub struct Mix {
     pub(super) faults: Vec<(Fault, u64)>,
     pub fault_gap: Duration,
     pub longest_fault: Duration,
-    pub most_at_once: usize,
+    pub max_at_once: usize,
     /// The share of faults that wait for some message, and strike as it leaves.
     pub ambushes: f64,
     /// Nothing if only the real detector orders them.
@@ -82,7 +82,7 @@ impl Mix {
             faults: draw_faults(dice, tight),
             fault_gap: round / dice.pick(&[6, 12, 25, 50]),
             longest_fault: dice.pick(&[millis(300), seconds(2), seconds(8), seconds(16)]),
-            most_at_once: dice.pick(&[1, 2, 2, 3, 3, 5, 8]),
+            max_at_once: dice.pick(&[1, 2, 2, 3, 3, 5, 8]),
             ambushes: dice.pick(&[0.0, 0.3, 0.7]),
             volumes: dice.pick(&[1, 1, 2, 3]),
             shared: dice.pick(&[0.0, 0.0, 0.5, 1.0]),
@@ -130,7 +130,7 @@ fn draw_spec(dice: &mut Dice, segments: u32) -> Spec {
         nodes,
         gateways: dice.pick(&[1, 2, 2, 3]),
         racks: if nodes > 3 { dice.pick(&[0, 0, 0, 3, 4]) } else { 0 },
-        most_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
+        max_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
         max_broadcast: dice.pick(&[0, u32::MAX, u32::MAX]),
         disk_bytes: store.disk_bytes_for(segments),
         sector_size: dice.pick(&[512, 4096]),

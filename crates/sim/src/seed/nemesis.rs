@@ -189,7 +189,7 @@ impl Nemesis {
 
     fn strike(&mut self, cluster: &mut Cluster, workload: &mut Workload, one: Peer, other: Peer) {
         let Some(fault) = self.dice.weighted(&self.mix.faults) else { return };
-        if self.in_force >= self.mix.most_at_once {
+        if self.in_force >= self.mix.max_at_once {
             return;
         }
         *self.struck.entry(fault).or_default() += 1;

@@ -8,8 +8,8 @@ use super::Mix;
 use super::workload::Workload;
 use crate::world::{Cluster, Dice, name_of};
 
-const MOST_NODES: usize = 10;
-const MOST_MONITORS: usize = 7;
+const MAX_NODES: usize = 10;
+const MAX_MONITORS: usize = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Chore {
@@ -94,7 +94,7 @@ impl Operator {
             }
             Chore::ReplaceVolume => workload.replace_volume(cluster),
             Chore::AddNode => {
-                if cluster.nodes().count() < MOST_NODES {
+                if cluster.nodes().count() < MAX_NODES {
                     cluster.add_node();
                 }
                 Vec::new()
@@ -118,6 +118,6 @@ impl Operator {
             // Only a cluster that began with one monitor is spared damage to it.
             return Some(Order::RemoveMonitor { name, leave_one: cluster.spec.monitors == 1 });
         }
-        (cluster.monitors().count() < MOST_MONITORS).then(|| cluster.add_monitor())
+        (cluster.monitors().count() < MAX_MONITORS).then(|| cluster.add_monitor())
     }
 }

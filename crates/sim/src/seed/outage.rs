@@ -3,11 +3,11 @@
 use ballast_map::{MonitorId, NodeId, Peer};
 
 use super::nemesis::{DELICATE, busy_members};
-use crate::world::{Ailment, Cluster, Cpu, Cut, Dice, Latency, Port, Route, Weather};
+use crate::world::{Cluster, Conditions, Cpu, Cut, Dice, DiskFault, Latency, Port, Route};
 use crate::world::{Image, gateway, micros, millis, seconds};
 
 /// How far a clock may run fast or slow, in parts in a million. Real ones are within 500.
-const MOST_DRIFT: u64 = 100_000;
+const MAX_DRIFT: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Outage {
@@ -119,7 +119,7 @@ impl Outage {
             Self::Reboot => {
                 let nodes = cluster.nodes().filter(|it| Some(*it) == node || dice.chance(0.4));
                 let nodes: Vec<_> = nodes.collect();
-                nodes.iter().for_each(|node| cluster.seal(*node));
+                nodes.iter().for_each(|node| cluster.stop_cleanly(*node));
                 Some(Remedy::Reboot(nodes))
             }
             Self::Isolate => cut(cluster, dice, vec![Route::out_of(one), Route::towards(one)]),
@@ -158,12 +158,13 @@ impl Outage {
                 None
             }
             Self::Storm => {
-                cluster.network.weather = storm(dice);
+                cluster.network.conditions = storm(dice);
                 Some(Remedy::Calm)
             }
             Self::Swamp => {
                 cluster.network.port(one).delay = dice.any_scale(millis(500), seconds(32));
-                cluster.network.weather = Weather { longest_delay: seconds(64), ..storm(dice) };
+                cluster.network.conditions =
+                    Conditions { longest_delay: seconds(64), ..storm(dice) };
                 Some(Remedy::Drain(one))
             }
             Self::BadPort => {
@@ -171,7 +172,7 @@ impl Outage {
                 Some(Remedy::Port(one))
             }
             Self::Drift => {
-                cluster.drift(one, dice.among(0..=2 * MOST_DRIFT) as i32 - MOST_DRIFT as i32);
+                cluster.drift(one, dice.among(0..=2 * MAX_DRIFT) as i32 - MAX_DRIFT as i32);
                 None
             }
             Self::StarvedCpu => {
@@ -191,7 +192,7 @@ impl Outage {
             }
             Self::WriteErrors => {
                 let writes = dice.pick(&[0.02, 0.3, 1.0]);
-                cluster.afflict(node?, Some(Ailment::Errors { reads: 0.0, writes }));
+                cluster.afflict(node?, Some(DiskFault::Errors { reads: 0.0, writes }));
                 Some(Remedy::Cure(node?))
             }
         }
@@ -217,7 +218,7 @@ impl Remedy {
             }
             Self::Resume(peer) => cluster.resume(peer),
             Self::Mend(routes) => routes.into_iter().for_each(|route| cluster.mend(route)),
-            Self::Calm => cluster.network.weather = Weather::default(),
+            Self::Calm => cluster.network.conditions = Conditions::default(),
             Self::Port(peer) => *cluster.network.port(peer) = Port::default(),
             Self::Drain(peer) => {
                 Self::Calm.apply(cluster);
@@ -256,9 +257,9 @@ fn cut(cluster: &mut Cluster, dice: &mut Dice, routes: Vec<Route>) -> Option<Rem
     Some(Remedy::Mend(routes))
 }
 
-fn storm(dice: &mut Dice) -> Weather {
+fn storm(dice: &mut Dice) -> Conditions {
     let shares = [0.0, 0.01, 0.1, 0.3];
-    Weather {
+    Conditions {
         lost: dice.pick(&shares),
         duplicated: dice.pick(&shares),
         straggling: dice.pick(&shares),
@@ -275,15 +276,15 @@ fn bad_port(dice: &mut Dice) -> Port {
     }
 }
 
-fn slowness(dice: &mut Dice) -> Ailment {
+fn slowness(dice: &mut Dice) -> DiskFault {
     let delay = dice.any_scale(millis(4), millis(512));
     dice.pick(&[
-        Ailment::Hang,
-        Ailment::Slow(delay),
-        Ailment::SlowReads(delay),
-        Ailment::SlowWrites(delay),
-        Ailment::Sometimes { share: 0.2, delay },
-        Ailment::StopAndGo { stop: delay, go: millis(50) },
-        Ailment::Throttled { bytes_per_second: 2 << 20 },
+        DiskFault::Hang,
+        DiskFault::Slow(delay),
+        DiskFault::SlowReads(delay),
+        DiskFault::SlowWrites(delay),
+        DiskFault::Sometimes { share: 0.2, delay },
+        DiskFault::StopAndGo { stop: delay, go: millis(50) },
+        DiskFault::Throttled { bytes_per_second: 2 << 20 },
     ])
 }

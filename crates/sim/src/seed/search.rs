@@ -25,17 +25,17 @@ pub struct Summary {
     pub reached: BTreeMap<String, u64>,
 }
 
-/// Stops early once `most_failures` seeds have failed.
+/// Stops early once `max_failures` seeds have failed.
 pub fn search(
     seeds: impl Iterator<Item = u64> + Send,
     threads: usize,
-    most_failures: usize,
+    max_failures: usize,
 ) -> Summary {
     let shared = Mutex::new((seeds, Summary::default()));
     let next = |done: Option<Result<Report, Failure>>| {
         let (seeds, summary) = &mut *shared.lock().expect("seeds run outside the lock");
         done.into_iter().for_each(|outcome| summary.add(outcome));
-        seeds.next().filter(|_| summary.failures.len() < most_failures)
+        seeds.next().filter(|_| summary.failures.len() < max_failures)
     };
     std::thread::scope(|scope| {
         for _ in 0..threads {

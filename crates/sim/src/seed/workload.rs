@@ -17,11 +17,11 @@ use crate::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent, RequestNumber};
 use crate::world::{Agenda, Cluster, Connection, ConnectionState, Dice, gateway};
 
 /// To one volume, counting those to gateways that have lost it without knowing.
-const MOST_CONNECTIONS: usize = 4;
+const MAX_CONNECTIONS: usize = 4;
 /// On one connection. More would only make the history harder to decide.
-const MOST_OUTSTANDING: usize = 24;
+const MAX_OUTSTANDING: usize = 24;
 /// To one chunk. Trims all look alike, so each whose answer never comes doubles the checker's work.
-const MOST_UNANSWERED_TRIMS: usize = 4;
+const MAX_UNANSWERED_TRIMS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Shape {
@@ -266,7 +266,7 @@ impl Workload {
         let id = gateway(self.dice.below(self.mix.spec.gateways as usize) as u32);
         let there = guests.iter().filter(|it| cluster.gateway_of(it.connection) == id).count();
         if self.dice.chance(eagerness)
-            && guests.len() < MOST_CONNECTIONS
+            && guests.len() < MAX_CONNECTIONS
             && there < 2
             && cluster.is_running(id)
             && !self.archive.is_rolling_back(name)
@@ -280,12 +280,12 @@ impl Workload {
         let Volume { guests, trims, .. } = &mut self.volumes[volume];
         trims.retain(|(_, number)| cluster.history.request(*number).answer.is_none());
         let unanswered = trims.iter().filter(|(other, _)| *other == chunk).count();
-        if intent == Intent::Zero && unanswered >= MOST_UNANSWERED_TRIMS {
+        if intent == Intent::Zero && unanswered >= MAX_UNANSWERED_TRIMS {
             return;
         }
         let guests = guests.iter_mut();
-        let ready = guests
-            .filter(|it| it.outstanding < MOST_OUTSTANDING && cluster.has_room(it.connection));
+        let ready =
+            guests.filter(|it| it.outstanding < MAX_OUTSTANDING && cluster.has_room(it.connection));
         if let Some(guest) = self.dice.pick_from(ready) {
             guest.outstanding += 1;
             let number = cluster.submit(guest.connection, intent, sectors);

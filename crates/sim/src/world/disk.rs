@@ -39,7 +39,7 @@ impl Default for DiskModel {
 
 /// The shapes that the fail-slow studies found.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Ailment {
+pub enum DiskFault {
     /// Every operation takes this much longer.
     Slow(Duration),
     SlowReads(Duration),
@@ -80,7 +80,7 @@ pub struct Disk {
     pub contents: SimDisk,
     pub model: DiskModel,
     /// With its onset.
-    ailment: Option<(Ailment, Time)>,
+    disk_fault: Option<(DiskFault, Time)>,
     hung: Vec<IoId>,
     bytes: Pipe,
     operations: Pipe,
@@ -97,16 +97,16 @@ pub(super) struct Fate {
 impl Disk {
     pub(super) fn new(contents: SimDisk, model: DiskModel) -> Self {
         let (bytes, operations) = Default::default();
-        Self { contents, model, ailment: None, hung: Vec::new(), bytes, operations, brought: 0 }
+        Self { contents, model, disk_fault: None, hung: Vec::new(), bytes, operations, brought: 0 }
     }
 
     pub fn is_ill(&self) -> bool {
-        self.ailment.is_some()
+        self.disk_fault.is_some()
     }
 
     /// Returns the operations that were hung, and now complete.
-    pub(super) fn set_ailment(&mut self, now: Time, ailment: Option<Ailment>) -> Vec<IoId> {
-        self.ailment = ailment.map(|ailment| (ailment, now));
+    pub(super) fn set_ailment(&mut self, now: Time, disk_fault: Option<DiskFault>) -> Vec<IoId> {
+        self.disk_fault = disk_fault.map(|disk_fault| (disk_fault, now));
         self.forget()
     }
 
@@ -124,13 +124,13 @@ impl Disk {
         }
         self.contents.submit(io);
         let (mut bytes_per_second, mut fails) = (self.model.bytes_per_second, false);
-        match self.ailment.map(|(ailment, _)| ailment) {
-            Some(Ailment::Hang) => {
+        match self.disk_fault.map(|(disk_fault, _)| disk_fault) {
+            Some(DiskFault::Hang) => {
                 self.hung.push(id);
                 return None;
             }
-            Some(Ailment::Throttled { bytes_per_second: rate }) => bytes_per_second = Some(rate),
-            Some(Ailment::Errors { reads, writes }) => {
+            Some(DiskFault::Throttled { bytes_per_second: rate }) => bytes_per_second = Some(rate),
+            Some(DiskFault::Errors { reads, writes }) => {
                 fails = dice.chance(if is_read { reads } else { writes });
             }
             _ => {}
@@ -138,9 +138,9 @@ impl Disk {
         let admitted = self.operations.pass(now, 1, self.model.operations_per_second);
         let start = admitted.max(self.bytes.pass(now, len, bytes_per_second));
         let service = if is_read { self.model.read } else { self.model.write }.draw(dice);
-        let extra = self
-            .ailment
-            .map_or(Duration::ZERO, |(ailment, onset)| ailment.delay(start - onset, is_read, dice));
+        let extra = self.disk_fault.map_or(Duration::ZERO, |(disk_fault, onset)| {
+            disk_fault.delay(start - onset, is_read, dice)
+        });
         Some(Fate { at: start + service + extra, fails })
     }
 
@@ -153,7 +153,7 @@ impl Disk {
     }
 }
 
-impl Ailment {
+impl DiskFault {
     pub(super) fn delay(self, age: Duration, is_read: bool, dice: &mut Dice) -> Duration {
         let phase =
             |period: Duration| Duration::from_nanos((age.as_nanos() % period.as_nanos()) as u64);

@@ -9,7 +9,7 @@ use ballast_store::{Contents, Label, OpenError, Store};
 
 use super::clock::Clock;
 use super::process::{Input, Role};
-use super::{Ailment, Cluster, Cpu, Due, Spec, seconds};
+use super::{Cluster, Cpu, DiskFault, Due, Spec, seconds};
 use crate::check;
 
 /// A copy of everything that a node or monitor stores.
@@ -108,10 +108,10 @@ impl Cluster {
         self.give(node, Input::Leave);
     }
 
-    /// Has a node seal its disk, as it does after SIGTERM if nobody has relieved it.
-    pub fn seal(&mut self, node: NodeId) {
-        self.trace.note(self.now, format_args!("seal node {node}"));
-        self.give(node, Input::Seal);
+    /// Has a node record a clean stop, as it does after SIGTERM if nobody has relieved it.
+    pub fn stop_cleanly(&mut self, node: NodeId) {
+        self.trace.note(self.now, format_args!("stop node cleanly {node}"));
+        self.give(node, Input::StopCleanly);
     }
 
     /// Its clock, links and disk go on.
@@ -142,16 +142,18 @@ impl Cluster {
     }
 
     /// Replaces whatever ails the disk.
-    pub fn afflict(&mut self, node: NodeId, ailment: Option<Ailment>) {
+    pub fn afflict(&mut self, node: NodeId, disk_fault: Option<DiskFault>) {
         let (now, life) = (self.now, self.process(node).life);
-        match ailment {
-            Some(ailment) => self.note(format_args!("the disk of node {node} is ill: {ailment:?}")),
+        match disk_fault {
+            Some(disk_fault) => {
+                self.note(format_args!("the disk of node {node} is ill: {disk_fault:?}"))
+            }
             None if self.disk(node).is_ill() => {
                 self.note(format_args!("the disk of node {node} is cured"))
             }
             None => return,
         }
-        for id in self.disk_mut(node).set_ailment(now, ailment) {
+        for id in self.disk_mut(node).set_ailment(now, disk_fault) {
             self.agenda.add(now, Due::Io { node, life, id, fails: false });
         }
     }

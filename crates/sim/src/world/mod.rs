@@ -32,11 +32,11 @@ use ballast_store::device::IoId;
 
 pub(crate) use agenda::Agenda;
 pub use dice::{Dice, Latency, micros, millis, seconds};
-pub use disk::{Ailment, Disk, DiskModel};
+pub use disk::{Disk, DiskFault, DiskModel};
 pub use faults::Image;
 pub use guests::{Connection, ConnectionState};
 pub use kind::kind_of;
-pub use network::{Cut, Network, Port, Route, Weather};
+pub use network::{Conditions, Cut, Network, Port, Route};
 pub use spec::{Cpu, Spec, gateway, name_of};
 pub(crate) use trace::terse;
 pub use trace::{Line, Trace};

@@ -1,6 +1,6 @@
 //! What happens to a message between two processes.
 //!
-//! In fair [`Weather`] a link behaves as TCP does: in order, once, and late rather than lost.
+//! In fair [`Conditions`] a link behaves as TCP does: in order, once, and late rather than lost.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,7 +19,7 @@ const RETRANSMISSION: Duration = millis(200);
 
 /// The shares of all messages that are mistreated in each way.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Weather {
+pub struct Conditions {
     pub lost: f64,
     /// The copy straggles.
     pub duplicated: f64,
@@ -94,7 +94,7 @@ struct Socket {
 pub struct Network {
     /// One way.
     pub latency: Latency,
-    pub weather: Weather,
+    pub conditions: Conditions,
     pub(super) cuts: BTreeMap<Route, Cut>,
     sockets: FxHashMap<Peer, Socket>,
     /// By [`pair`].
@@ -103,8 +103,8 @@ pub struct Network {
 
 impl Network {
     pub(super) fn new(latency: Latency) -> Self {
-        let (weather, cuts, sockets, paths) = Default::default();
-        Self { latency, weather, cuts, sockets, paths }
+        let (conditions, cuts, sockets, paths) = Default::default();
+        Self { latency, conditions, cuts, sockets, paths }
     }
 
     pub fn port(&mut self, peer: impl Into<Peer>) -> &mut Port {
@@ -158,7 +158,7 @@ impl Network {
         let last = sender.links.entry(to).or_default();
         *last = due.max(*last);
         let due = *last;
-        self.weather.mistreat(due, dice)
+        self.conditions.mistreat(due, dice)
     }
 
     /// The same for a datagram, which is gone if a port loses it.
@@ -181,7 +181,7 @@ impl Network {
         let last = sender.last_datagrams.entry(to).or_default();
         *last = (sent.max(received) + delay).max(*last);
         let due = *last;
-        self.weather.mistreat(due, dice)
+        self.conditions.mistreat(due, dice)
     }
 
     fn socket(&mut self, peer: Peer) -> &mut Socket {
@@ -200,7 +200,7 @@ impl Port {
     }
 }
 
-impl Weather {
+impl Conditions {
     fn mistreat(&self, due: Time, dice: &mut Dice) -> ArrayVec<Time, 2> {
         let late = |dice: &mut Dice| due + dice.any_scale(micros(20), self.longest_delay);
         let mut arrivals = ArrayVec::new();

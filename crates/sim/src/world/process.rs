@@ -11,11 +11,11 @@ use ballast_wire::{Machine, Marker, Message};
 
 use super::clock::Clock;
 use super::datagrams::{Packet, Transport};
-use super::{Ailment, Cluster, Cpu, Disk, Due, Spec};
+use super::{Cluster, Cpu, Disk, DiskFault, Due, Spec};
 use crate::check;
 
 /// A machine that asks for this many turns in a row without waiting would burn a real core.
-const MOST_IDLE_TURNS: u32 = 20_000;
+const MAX_IDLE_TURNS: u32 = 20_000;
 
 pub(super) struct Process {
     pub role: Role,
@@ -58,7 +58,7 @@ pub(super) enum Role {
 #[derive(Default)]
 pub(super) struct SaveHealth {
     /// With its onset.
-    ailment: Option<(Ailment, Time)>,
+    disk_fault: Option<(DiskFault, Time)>,
     /// The life whose save is waiting for a cure.
     hung: Option<u64>,
 }
@@ -72,7 +72,7 @@ pub(super) enum Input {
     Admin(Key, Request),
     Lag(NodeId, bool),
     Leave,
-    Seal,
+    StopCleanly,
 }
 
 impl Process {
@@ -147,7 +147,7 @@ impl Role {
                 machine.as_mut()?.handle_io(now, id, result);
             }
             (Self::Node { machine, .. }, Input::Leave) => machine.as_mut()?.leave(now),
-            (Self::Node { machine, .. }, Input::Seal) => machine.as_mut()?.seal(),
+            (Self::Node { machine, .. }, Input::StopCleanly) => machine.as_mut()?.stop_cleanly(),
             (Self::Monitor { machine, .. }, Input::Saved) => machine.as_mut()?.handle_saved(now),
             (Self::Monitor { machine, .. }, Input::Admin(key, request)) => {
                 machine.as_mut()?.handle_admin(now, key, request);
@@ -230,7 +230,7 @@ impl Cluster {
             process.transport.as_ref().map_or(timeout, |it| timeout.min(it.poll_timeout()));
         let is_idle = inputs == 0 && timeout <= local;
         process.idle_turns = if is_idle { process.idle_turns + 1 } else { 0 };
-        assert!(process.idle_turns < MOST_IDLE_TURNS, "{peer} spins");
+        assert!(process.idle_turns < MAX_IDLE_TURNS, "{peer} spins");
         let (due, leaving) = (process.clock.when(timeout), process.leaving);
         self.wake(peer, due);
         if let Peer::Node(id) = peer
@@ -264,11 +264,11 @@ impl Cluster {
     }
 
     /// Replaces whatever ails a monitor's disk. Only delays and hangs have an effect.
-    pub fn afflict_monitor(&mut self, monitor: MonitorId, ailment: Option<Ailment>) {
+    pub fn afflict_monitor(&mut self, monitor: MonitorId, disk_fault: Option<DiskFault>) {
         let now = self.now;
-        self.note(format_args!("the disk of monitor {monitor} has the ailment {ailment:?}"));
+        self.note(format_args!("the disk of monitor {monitor} has the fault {disk_fault:?}"));
         let Role::Monitor { health, .. } = &mut self.process(monitor).role else { return };
-        health.ailment = ailment.map(|ailment| (ailment, now));
+        health.disk_fault = disk_fault.map(|disk_fault| (disk_fault, now));
         if let Some(life) = health.hung.take() {
             self.agenda.add(now, Due::Saved { monitor, life });
         }
@@ -282,10 +282,10 @@ impl Cluster {
             assert!(saving.replace(save).is_none(), "one save at a time");
             let done = self.now + self.spec.save.draw(&mut self.dice);
             let saved = Due::Saved { monitor, life: *life };
-            match health.ailment {
-                Some((Ailment::Hang, _)) => health.hung = Some(*life),
-                Some((ailment, onset)) => {
-                    let delay = ailment.delay(self.now - onset, false, &mut self.dice);
+            match health.disk_fault {
+                Some((DiskFault::Hang, _)) => health.hung = Some(*life),
+                Some((disk_fault, onset)) => {
+                    let delay = disk_fault.delay(self.now - onset, false, &mut self.dice);
                     self.agenda.add(done + delay, saved);
                 }
                 None => self.agenda.add(done, saved),

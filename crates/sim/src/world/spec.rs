@@ -20,7 +20,7 @@ pub struct Spec {
     /// Nodes are dealt round this many racks. With none, each is its own failure domain.
     pub racks: u32,
     /// This sets the number of groups.
-    pub most_copies_per_node: u32,
+    pub max_copies_per_node: u32,
     /// With more nodes and gateways than this, the map travels in summaries.
     pub max_broadcast: u32,
     pub disk_bytes: u64,
@@ -57,7 +57,7 @@ impl Default for Spec {
             nodes: 6,
             gateways: 1,
             racks: 0,
-            most_copies_per_node: 32,
+            max_copies_per_node: 32,
             max_broadcast: Founding::default().max_broadcast,
             disk_bytes,
             sector_size: 4096,
@@ -119,7 +119,7 @@ impl Spec {
             founding: Founding {
                 expected_nodes: self.nodes,
                 failure_domain,
-                most_copies_per_node: self.most_copies_per_node,
+                max_copies_per_node: self.max_copies_per_node,
                 max_broadcast: self.max_broadcast,
             },
         }

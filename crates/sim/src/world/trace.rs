@@ -103,7 +103,7 @@ impl fmt::Display for Line<'_> {
 
 /// `Debug`, without the names of the newtypes round numbers, and cut to a readable length.
 pub(crate) fn terse(value: &impl fmt::Debug) -> String {
-    const LONGEST: usize = 900;
+    const MAX_LINE: usize = 900;
     let mut text = String::new();
     for piece in format!("{value:?}").split_inclusive(')') {
         let newtype = piece.strip_suffix(')').and_then(|rest| rest.rsplit_once('('));
@@ -115,5 +115,5 @@ pub(crate) fn terse(value: &impl fmt::Debug) -> String {
         }
     }
     let text = text.replace("Position { interval: ", "{").replace(", sequence: ", ":");
-    text.chars().take(LONGEST).collect()
+    text.chars().take(MAX_LINE).collect()
 }

@@ -223,7 +223,7 @@ fn damage_to_the_index_is_mended_within_an_hour_unasked() {
     // With a tiny journal, probes alone would soon bring about a new index.
     let disk_bytes = 4 << 30;
     let store = ballast_store::Config::for_disk(disk_bytes);
-    let spec = Spec { nodes: 3, most_copies_per_node: 1, disk_bytes, store, ..Spec::default() };
+    let spec = Spec { nodes: 3, max_copies_per_node: 1, disk_bytes, store, ..Spec::default() };
     let (mut s, a) = (Cluster::serving(spec), NodeId(0));
     s.run_for(seconds(2));
     let disk = s.tamper(a);
@@ -239,7 +239,7 @@ fn damage_to_the_index_is_mended_within_an_hour_unasked() {
 }
 
 fn is_metadata(block: &[u8]) -> bool {
-    ballast_store::testing::reseal(&mut block.to_vec(), |_| {})
+    ballast_store::testing::rechecksum(&mut block.to_vec(), |_| {})
 }
 
 #[test]

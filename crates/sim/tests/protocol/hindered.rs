@@ -5,7 +5,7 @@ use std::ops::Range;
 use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId};
 use ballast_monitor::admin::{Order, Setting};
 use ballast_sim::check::{Intent, fill};
-use ballast_sim::world::{Ailment, Cluster, Connection, Cut, Route, Spec, gateway, seconds};
+use ballast_sim::world::{Cluster, Connection, Cut, DiskFault, Route, Spec, gateway, seconds};
 
 use crate::script::block;
 
@@ -44,7 +44,7 @@ fn a_group_that_waits_for_its_dead_holds_up_no_other() {
 fn chunks_that_lack_a_slot_hold_up_none_that_has_one() {
     let store = ballast_store::Config::tiny();
     let disk_bytes = store.disk_bytes_for(1024);
-    let spec = Spec { nodes: 4, most_copies_per_node: 96, disk_bytes, store, ..Spec::default() };
+    let spec = Spec { nodes: 4, max_copies_per_node: 96, disk_bytes, store, ..Spec::default() };
     let mut cluster = Cluster::serving(spec);
     cluster.create_volume("disk", 2048 * CHUNK_SIZE, false);
     let guest = cluster.open(gateway(0), "disk");
@@ -68,7 +68,7 @@ fn chunks_that_lack_a_slot_hold_up_none_that_has_one() {
 
 #[test]
 fn a_source_that_never_answers_holds_up_no_other() {
-    let spec = Spec { nodes: 6, most_copies_per_node: 128, ..Spec::default() };
+    let spec = Spec { nodes: 6, max_copies_per_node: 128, ..Spec::default() };
     let mut cluster = Cluster::serving(spec);
     cluster.create_volume("disk", 256 * CHUNK_SIZE, false);
     let guest = cluster.open(gateway(0), "disk");
@@ -77,7 +77,7 @@ fn a_source_that_never_answers_holds_up_no_other() {
 
     let mute = NodeId(2);
     cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
-    cluster.afflict(mute, Some(Ailment::SlowReads(seconds(3600))));
+    cluster.afflict(mute, Some(DiskFault::SlowReads(seconds(3600))));
     [0, 1].into_iter().for_each(|node| cluster.kill(NodeId(node)));
     cluster.run_for(seconds(30));
     let of_others = cluster.map().groups.iter().filter(|group| !group.involves(mute));

@@ -247,10 +247,10 @@ fn markers_show_that_every_copy_has_gone_back() {
     assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
 }
 
-/// Every node seals its disk, and then every host loses its power.
+/// Every node records a clean stop, and then every host loses its power.
 fn shut_down(s: &mut Script) {
     s.quietly(|cluster| {
-        cluster.nodes().collect::<Vec<_>>().into_iter().for_each(|it| cluster.seal(it))
+        cluster.nodes().collect::<Vec<_>>().into_iter().for_each(|it| cluster.stop_cleanly(it))
     });
     s.run_for(millis(5));
     stop_all(s, Cluster::power_off);
@@ -268,7 +268,7 @@ fn after_an_orderly_reboot_one_member_can_go_on_without_the_others() {
 }
 
 #[test]
-fn the_seal_of_an_earlier_incarnation_proves_nothing() {
+fn the_clean_stop_of_an_earlier_incarnation_proves_nothing() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
     s.write(block(0, 0));
@@ -291,7 +291,7 @@ fn the_seal_of_an_earlier_incarnation_proves_nothing() {
 #[test]
 fn a_node_that_misses_the_roll_call_has_the_roll_called_for_it_too() {
     for first in (0..8).map(NodeId) {
-        let spec = Spec { nodes: 8, most_copies_per_node: 3, ..Spec::default() };
+        let spec = Spec { nodes: 8, max_copies_per_node: 3, ..Spec::default() };
         let mut cluster = Cluster::serving(spec);
         let nodes: Vec<_> = cluster.nodes().collect();
         let others = nodes.iter().filter(|node| **node != first);

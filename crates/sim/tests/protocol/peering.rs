@@ -2,7 +2,7 @@
 
 use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Ailment, Route, gateway, millis, name_of, seconds};
+use ballast_sim::world::{DiskFault, Route, gateway, millis, name_of, seconds};
 
 use crate::script::{Script, VOLUME, block, the_end};
 
@@ -12,7 +12,7 @@ fn a_restarted_primary_pulls_the_tail_that_it_lost() {
     let [a, b, c, ..] = s.cast;
     s.write(block(0, 0));
     let before = s.image(a);
-    s.afflict(a, Some(Ailment::Hang));
+    s.afflict(a, Some(DiskFault::Hang));
     let write = s.begin_write(block(0, 0));
     s.power_off(a);
     s.roll_back(a, before);

@@ -88,7 +88,7 @@ fn time_on_one_copy(prepare: fn(&mut Cluster)) -> Duration {
 /// Seeds have too few chunks in a group to need a second page of them.
 #[test]
 fn a_catch_up_walks_several_pages_of_chunks_under_load() {
-    let spec = Spec { nodes: 3, most_copies_per_node: 1, disk_bytes: 16 << 30, ..Spec::default() };
+    let spec = Spec { nodes: 3, max_copies_per_node: 1, disk_bytes: 16 << 30, ..Spec::default() };
     let mut cluster = Cluster::serving(Spec { max_retained_bytes: 1 << 20, ..spec });
     let shape =
         Profile { volumes: 1, chunks_per_volume: 3500, blocks_per_chunk: 1, ..Profile::default() };

@@ -3,7 +3,7 @@
 use ballast_map::NodeId;
 use ballast_monitor::admin::Order;
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Ailment, Route, millis, seconds};
+use ballast_sim::world::{DiskFault, Route, millis, seconds};
 
 use crate::script::{Script, block, the_end};
 
@@ -135,7 +135,7 @@ fn a_laggard_that_has_missed_more_than_was_retained_catches_up() {
 fn a_laggard_is_promoted_only_on_what_its_disk_has_flushed() {
     let mut s = Script::retaining(AMPLE);
     let [a, b, c, ..] = s.cast;
-    s.afflict(c, Some(Ailment::Hang));
+    s.afflict(c, Some(DiskFault::Hang));
     s.lag(c);
     s.write(block(0, 0));
     s.pause(a);

@@ -74,7 +74,7 @@ impl Script {
         let mut cluster = Cluster::serving(Spec {
             nodes: 5,
             gateways: 2,
-            most_copies_per_node: 1,
+            max_copies_per_node: 1,
             store: ballast_store::Config::tiny(),
             disk: DiskModel { read: fixed(100), write: fixed(100), ..DiskModel::default() },
             save: fixed(500),

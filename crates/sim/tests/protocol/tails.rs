@@ -4,7 +4,7 @@
 use ballast_map::NodeId;
 use ballast_monitor::admin::{Order, Setting};
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Ailment, Cluster, Dice, Spec, millis, seconds};
+use ballast_sim::world::{Cluster, Dice, DiskFault, Spec, millis, seconds};
 
 #[test]
 fn groups_whose_tails_fill_the_disks_do_not_wait_for_each_other() {
@@ -13,7 +13,7 @@ fn groups_whose_tails_fill_the_disks_do_not_wait_for_each_other() {
 
 fn stall_over_and_over(seed: u64) {
     let mut dice = Dice::new(seed);
-    let spec = Spec { seed, most_copies_per_node: 128, gateways: 2, ..Spec::default() };
+    let spec = Spec { seed, max_copies_per_node: 128, gateways: 2, ..Spec::default() };
     let mut cluster = Cluster::serving(spec);
     cluster.order(Order::Set(Setting::RebuildAfter(seconds(3))));
     let profile = Profile {
@@ -30,7 +30,7 @@ fn stall_over_and_over(seed: u64) {
         let [one, other] = [(); 2].map(|()| NodeId(dice.below(6) as u32));
         match dice.below(3) {
             0 => cluster.pause(one),
-            1 => cluster.afflict(one, Some(Ailment::Hang)),
+            1 => cluster.afflict(one, Some(DiskFault::Hang)),
             _ => cluster.kill(one),
         }
         load.run(&mut cluster, dice.up_to(millis(600)));

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 /// 200 MiB and 20,000 operations a second, in nanoseconds.
 const NANOS_PER_MIB: u64 = 5_000_000;
-const LEAST_NANOS: u64 = 50_000;
+const MIN_NANOS: u64 = 50_000;
 
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
@@ -90,7 +90,7 @@ impl Disk {
     }
 
     fn count_time(&mut self, len: usize) -> u64 {
-        let nanos = LEAST_NANOS.max((len as u64 * NANOS_PER_MIB) >> 20);
+        let nanos = MIN_NANOS.max((len as u64 * NANOS_PER_MIB) >> 20);
         self.traffic.busy_nanos += nanos;
         nanos
     }

@@ -206,7 +206,7 @@ impl<'a> Load<'a> {
         self.issued += 1;
         let (chunk, span) = locate(block, count);
         let data = self.issued.to_le_bytes().repeat(count * BLOCK_SIZE / 4);
-        let blocks = Blocks::seal(key(chunk), span.first, data.into());
+        let blocks = Blocks::checksummed(key(chunk), span.first, data.into());
         self.call(|driver| driver.append(chunk, Op::Write(blocks)));
         self.writes.push_back(Request { arrival: self.now, block, count, tag: self.issued });
     }

@@ -13,7 +13,7 @@ use crate::Core;
 use crate::device::IoClass;
 use crate::layout::{Extent, Page, SUMS_BYTES};
 use crate::ops::Purpose;
-use crate::sums::Seal;
+use crate::sums::Digest;
 
 #[derive(Debug, Default)]
 pub struct Fold {
@@ -39,7 +39,7 @@ impl Fold {
         self.leaving += weight_of(page, core);
         let is_known = |extent| {
             !core.sums.needs_page(extent)
-                || core.cache.get(extent, core.sums.seal(extent)).is_some()
+                || core.cache.get(extent, core.sums.digest(extent)).is_some()
         };
         if core.layout.extents_of(page).all(is_known) {
             self.write(page, &[], core);
@@ -70,11 +70,11 @@ impl Fold {
         let (bytes, side) = (self.leave(page, core), side_of(page, core) ^ 1);
         for (extent, sums) in core.layout.extents_of(page).zip(bytes.chunks(SUMS_BYTES)) {
             if core.sums.loose(extent).is_empty() {
-                core.sums.set(extent, core.sums.seal(extent).on_side(side));
+                core.sums.set(extent, core.sums.digest(extent).on_side(side));
             } else {
-                let seal = Seal::of(sums, side);
-                core.sums.set(extent, seal);
-                core.cache.insert(extent, seal, sums);
+                let digest = Digest::of(sums, side);
+                core.sums.set(extent, digest);
+                core.cache.insert(extent, digest, sums);
             }
         }
     }
@@ -103,14 +103,14 @@ impl Fold {
         let mut new = [0; BLOCK_SIZE];
         let new = &mut new[..core.layout.shape.sector_size];
         for (extent, sums) in core.layout.extents_of(page).zip(new.chunks_mut(SUMS_BYTES)) {
-            let (seal, loose) = (core.sums.seal(extent), core.sums.loose(extent));
-            // What has no loose checksums keeps its seal, which will show any damage as well later.
+            let (digest, loose) = (core.sums.digest(extent), core.sums.loose(extent));
+            // What has no loose checksums keeps its digest, which will show any damage as well later.
             let is_usable =
-                |old: &&[u8]| !old.is_empty() && (loose.is_empty() || seal.matches(old));
+                |old: &&[u8]| !old.is_empty() && (loose.is_empty() || digest.matches(old));
             let read = Some(core.layout.sums_in(old, extent));
             match (
-                seal.background(),
-                core.cache.get(extent, seal).or_else(|| read.filter(is_usable)),
+                digest.background(),
+                core.cache.get(extent, digest).or_else(|| read.filter(is_usable)),
             ) {
                 (None, Some(old)) => sums.copy_from_slice(old),
                 (background, _) => {
@@ -137,7 +137,7 @@ impl Fold {
 
 /// Every extent of a page has it on the same side.
 fn side_of(Page(first): Page, core: &Core) -> usize {
-    core.sums.seal(first).side()
+    core.sums.digest(first).side()
 }
 
 fn weight_of(page: Page, core: &Core) -> usize {

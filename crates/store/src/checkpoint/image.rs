@@ -1,4 +1,4 @@
-//! A checkpoint's third step: add to the image, which holds the index and the seals.
+//! A checkpoint's third step: add to the image, which holds the index and the digests.
 //!
 //! The image is a ring of frames. Each checkpoint appends what has changed, and then moves a
 //! [`Sweep`] on, which appends what has not. Once the sweep has made a whole lap since a frame was
@@ -38,7 +38,7 @@ pub enum ImageItem {
     /// Of consecutive extents. Each loose checksum follows a byte each for its extent and block.
     SweptSums {
         first: Extent,
-        seals: Bytes,
+        digests: Bytes,
         loose: Bytes,
     },
 }
@@ -112,7 +112,7 @@ enum Stage {
     Changes,
     /// Until the sweep has written this many more bytes, or has made a lap.
     Sweeping(usize),
-    /// The sweep sees the index as it is now, and so misses the chunks removed since the cut.
+    /// The sweep sees the index as it is now, and so misses the chunks removed since the boundary.
     Removed,
 }
 
@@ -124,7 +124,7 @@ pub struct ImageWriter {
     end: u64,
     sweep: Sweep,
     lap_end: u64,
-    /// The chunks that this stage has yet to write, each as it was at the cut.
+    /// The chunks that this stage has yet to write, each as it was at the boundary.
     keys: Vec<ChunkKey>,
     changed_bytes: usize,
     added: Vec<Header>,
@@ -201,9 +201,10 @@ impl ImageWriter {
                 self.stage = Stage::Sweeping(left.saturating_sub(frame.len() - before));
             }
             Stage::Sweeping(_) => {
-                (self.keys, self.stage) = (core.state.dirty.removed_since_cut(), Stage::Removed);
+                (self.keys, self.stage) =
+                    (core.state.dirty.removed_since_boundary(), Stage::Removed);
             }
-            Stage::Removed => match self.chunks(|key| core.state.dirty.at_cut(key)) {
+            Stage::Removed => match self.chunks(|key| core.state.dirty.at_boundary(key)) {
                 Some(mut item) => frame.push(&mut item),
                 None => return false,
             },

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ballast_map::GroupId;
 use serde::{Deserialize, Serialize};
 
-use super::{Cut, Step};
+use super::{Boundary, Step};
 use crate::claims::Claims;
 use crate::frame::{Builder, Header, Stamp};
 use crate::layout::BLOCK;
@@ -42,15 +42,16 @@ impl LogsRoot {
 pub struct LogWriter {
     pub root: LogsRoot,
     logs: Vec<(GroupId, Arc<Log>)>,
-    /// As they were at the cut, less the extents that have been written down.
+    /// As they were at the boundary, less the extents that have been written down.
     claims: Claims,
     /// How many records of the last log are written.
     records: usize,
 }
 
 impl LogWriter {
-    pub(super) fn new(cut: &mut Cut) -> Self {
-        let (logs, claims) = (cut.logs.drain().collect(), std::mem::take(&mut cut.claims));
+    pub(super) fn new(boundary: &mut Boundary) -> Self {
+        let (logs, claims) =
+            (boundary.logs.drain().collect(), std::mem::take(&mut boundary.claims));
         Self { root: LogsRoot::default(), logs, claims, records: 0 }
     }
 

@@ -48,7 +48,7 @@ pub enum Step {
 
 /// What a checkpoint needs to know of the moment when its generation was closed.
 #[derive(Debug)]
-struct Cut {
+struct Boundary {
     point: Point,
     logs: Logs,
     claims: Claims,
@@ -85,7 +85,7 @@ pub struct Checkpoints {
     /// Those of its image.
     frames: VecDeque<Header>,
     /// One for each closed generation.
-    cuts: VecDeque<Cut>,
+    boundaries: VecDeque<Boundary>,
     /// The clock when the open generation began.
     opened: u64,
     /// Generations with lower numbers are not to wait for traffic.
@@ -107,7 +107,7 @@ impl Checkpoints {
         Self {
             root,
             frames,
-            cuts: VecDeque::new(),
+            boundaries: VecDeque::new(),
             opened,
             asked: 0,
             scope: Scope::Changes,
@@ -129,19 +129,19 @@ impl Checkpoints {
     }
 
     pub fn closed(&self) -> usize {
-        self.cuts.len()
+        self.boundaries.len()
     }
 
     /// How many generations the journal has advanced by, beyond what checkpoints have made up for.
     pub fn arrears(&self, core: &Core) -> f64 {
-        let Some(oldest) = self.cuts.front() else { return 0.0 };
+        let Some(oldest) = self.boundaries.front() else { return 0.0 };
         let elapsed = (core.journal.end() - oldest.point.journal) as f64
             / core.layout.shape.generation_bytes() as f64;
         let Progress { total, done, .. } = self.progress;
         let has_begun = !matches!(self.phase, Phase::Idle | Phase::Waiting(_));
         let made_up = if has_begun { done.min(total) as f64 / total.max(1) as f64 } else { 0.0 };
         // Trims close generations without filling the journal, and each of those holds memory.
-        let surplus = self.cuts.len().saturating_sub(3) as f64 / 2.0;
+        let surplus = self.boundaries.len().saturating_sub(3) as f64 / 2.0;
         (elapsed - made_up).max(surplus)
     }
 
@@ -156,8 +156,8 @@ impl Checkpoints {
 
     /// Likewise, but only of the records up to `ticket`.
     pub fn ask_through(&mut self, ticket: Ticket, core: &Core) {
-        let points =
-            std::iter::once(&self.root.point).chain(self.cuts.iter().map(|cut| &cut.point));
+        let points = std::iter::once(&self.root.point)
+            .chain(self.boundaries.iter().map(|boundary| &boundary.point));
         let needed = points.take_while(|point| point.ticket < ticket).count() as u64;
         self.asked = self.asked.max(core.state.dirty.oldest_number() + needed);
     }
@@ -174,15 +174,15 @@ impl Checkpoints {
 
     /// Called before each record. However far the disk lags, a generation then fits the journal,
     /// so there is always one whose checkpoint can make room.
-    pub fn cut_if_due(&mut self, core: &mut Core) {
-        let last = self.cuts.back().map_or(&self.root.point, |cut| &cut.point);
+    pub fn close_if_due(&mut self, core: &mut Core) {
+        let last = self.boundaries.back().map_or(&self.root.point, |boundary| &boundary.point);
         let size = core.layout.shape.generation_bytes() / BLOCK;
         // Changes that take no room in the journal can share a checkpoint when those fall behind.
-        let most_work = if self.cuts.is_empty() { size } else { 8 * size };
+        let max_work = if self.boundaries.is_empty() { size } else { 8 * size };
         if (core.journal.end() - last.journal) / BLOCK >= size
-            || core.clock() - self.opened >= most_work
+            || core.clock() - self.opened >= max_work
         {
-            self.cut(core);
+            self.close_generation(core);
         }
     }
 
@@ -192,10 +192,10 @@ impl Checkpoints {
         reads: &Reads,
         direct: &Direct,
     ) -> Result<(), Overflow> {
-        if self.cuts.is_empty() && self.is_asked(core) {
-            self.cut(core);
+        if self.boundaries.is_empty() && self.is_asked(core) {
+            self.close_generation(core);
         }
-        while !self.cuts.is_empty() {
+        while !self.boundaries.is_empty() {
             let is_idle = self.in_flight == 0;
             let (phase, is_waiting) = match std::mem::take(&mut self.phase) {
                 Phase::Idle => (Phase::Waiting(reads.fence()), false),
@@ -234,8 +234,8 @@ impl Checkpoints {
         }
     }
 
-    fn cut(&mut self, core: &mut Core) {
-        core.journal.seal();
+    fn close_generation(&mut self, core: &mut Core) {
+        core.journal.close_batch();
         self.opened = core.clock();
         let Core { state, journal, .. } = core;
         let point = Point {
@@ -247,13 +247,13 @@ impl Checkpoints {
             group_bits: state.index.group_bits(),
         };
         let (logs, claims) = (state.logs.clone(), state.claims.clone());
-        self.cuts.push_back(Cut { point, logs, claims, clock: self.opened });
+        self.boundaries.push_back(Boundary { point, logs, claims, clock: self.opened });
         state.dirty.close();
     }
 
     fn is_safe(&self, core: &mut Core, direct: &Direct) -> bool {
         let generation = core.state.dirty.oldest_number();
-        core.journal.vouch_for(self.cuts[0].point.ticket, &mut core.ops)
+        core.journal.vouch_for(self.boundaries[0].point.ticket, &mut core.ops)
             && direct.oldest().is_none_or(|patch| patch.generation > generation)
     }
 
@@ -277,7 +277,7 @@ impl Checkpoints {
         } else {
             Urgency::Paced
         };
-        let elapsed = core.clock() - self.cuts[0].clock;
+        let elapsed = core.clock() - self.boundaries[0].clock;
         pacing::depth(Progress { elapsed, ..self.progress }, urgency)
     }
 
@@ -318,7 +318,9 @@ impl Checkpoints {
     fn write_image(&mut self, mut image: ImageWriter, core: &mut Core) -> Result<Phase, Overflow> {
         match image.step(self.root.salt, core) {
             Step::Wrote(cost) => self.count_frame(cost),
-            Step::Done => return Ok(Phase::Logging(image, LogWriter::new(&mut self.cuts[0]))),
+            Step::Done => {
+                return Ok(Phase::Logging(image, LogWriter::new(&mut self.boundaries[0])));
+            }
             Step::Overflow => return Err(Overflow),
         }
         Ok(Phase::Imaging(image))
@@ -330,7 +332,7 @@ impl Checkpoints {
         mut logs: LogWriter,
         core: &mut Core,
     ) -> Result<Phase, Overflow> {
-        let (number, point) = (self.root.number + 1, self.cuts[0].point);
+        let (number, point) = (self.root.number + 1, self.boundaries[0].point);
         match logs.step(number, self.root.salt, core) {
             Step::Wrote(cost) => self.count_frame(cost),
             Step::Done => {
@@ -361,12 +363,12 @@ impl Checkpoints {
         self.root = root;
         self.frames.extend(frames);
         while self.frames.pop_front_if(|it| it.stamp().position < root.image.start).is_some() {}
-        self.cuts.pop_front();
+        self.boundaries.pop_front();
         core.journal.release(root.point.journal);
         core.state.extents.cool(core.state.dirty.retire());
         core.ops.stats.checkpoints += 1;
-        if self.cuts.is_empty() && self.is_asked(core) {
-            self.cut(core);
+        if self.boundaries.is_empty() && self.is_asked(core) {
+            self.close_generation(core);
         }
         Phase::Idle
     }

@@ -1,4 +1,4 @@
-//! The round that copies the whole index, and then every seal, into the image a little at a time.
+//! The round that copies the whole index, and then every digest, into the image a little at a time.
 
 use ballast_map::ChunkKey;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use crate::layout::Extent;
 /// come first, and then the extents.
 pub const LAP: u64 = 1 << 33;
 const FIRST_EXTENT: u64 = 1 << 32;
-/// An item takes the seals of up to this many extents, and ends sooner if it has many loose checksums.
+/// An item takes the digests of up to this many extents, and ends sooner if it has many loose checksums.
 const ITEM_EXTENTS: u32 = 128;
 const ITEM_LOOSE_BYTES: usize = 400;
 
@@ -41,7 +41,7 @@ impl Sweep {
         let (lap, at) = (self.mark / LAP * LAP, self.mark % LAP);
         match u32::try_from(at) {
             Ok(reversed) => self.step_index(lap, reversed, core),
-            Err(_) => self.step_seals(lap, Extent((at - FIRST_EXTENT) as u32), core),
+            Err(_) => self.step_digests(lap, Extent((at - FIRST_EXTENT) as u32), core),
         }
     }
 
@@ -60,7 +60,7 @@ impl Sweep {
                 (self.mark, self.within) = (lap + u64::from(shard.start), Some((shard, key)));
                 break;
             }
-            let body = core.state.dirty.at_cut(key).unwrap_or(body);
+            let body = core.state.dirty.at_boundary(key).unwrap_or(body);
             if body != packed::REMOVED {
                 run.push(key, body);
             }
@@ -68,7 +68,7 @@ impl Sweep {
         run.finish().map(ImageItem::SweptChunks)
     }
 
-    fn step_seals(&mut self, lap: u64, first: Extent, core: &Core) -> Option<ImageItem> {
+    fn step_digests(&mut self, lap: u64, first: Extent, core: &Core) -> Option<ImageItem> {
         let mut end = Extent(first.0.saturating_add(ITEM_EXTENTS).min(core.sums_end().0));
         if first >= end {
             self.mark = lap + LAP;
@@ -86,11 +86,11 @@ impl Sweep {
             }
         }
         self.mark = lap + FIRST_EXTENT + u64::from(end.0);
-        let seals: Vec<_> =
-            core.sums.seals_of(first..end).iter().map(|it| it.to_le_bytes()).collect();
+        let digests: Vec<_> =
+            core.sums.digests_of(first..end).iter().map(|it| it.to_le_bytes()).collect();
         Some(ImageItem::SweptSums {
             first,
-            seals: seals.into_flattened().into(),
+            digests: digests.into_flattened().into(),
             loose: loose.into(),
         })
     }

@@ -117,15 +117,15 @@ impl Loader {
                 records.rest.is_empty().then_some(())?;
             }
             ImageItem::SweptChunks(bytes) => self.take_chunks(&bytes)?,
-            ImageItem::ChangedSums(Change { extent, seal, loose }) => {
+            ImageItem::ChangedSums(Change { extent, digest, loose }) => {
                 (extent.0 < self.extents).then_some(())?;
-                seal.into_iter().for_each(|seal| self.sums.load_seal(extent, seal));
+                digest.into_iter().for_each(|digest| self.sums.load_digest(extent, digest));
                 loose.into_iter().try_for_each(|(at, sum)| self.take_sum(extent, at, sum))?;
             }
-            ImageItem::SweptSums { first, seals, loose } => {
-                let seals = seals.as_chunks().0;
-                (first.0 as usize + seals.len() <= self.extents as usize).then_some(())?;
-                self.sums.load_seals(first, seals);
+            ImageItem::SweptSums { first, digests, loose } => {
+                let digests = digests.as_chunks().0;
+                (first.0 as usize + digests.len() <= self.extents as usize).then_some(())?;
+                self.sums.load_digests(first, digests);
                 for &[extent, at, ref sum @ ..] in loose.as_chunks::<10>().0 {
                     let sum = Checksum(u64::from_le_bytes(*sum));
                     self.take_sum(Extent(first.0 + u32::from(extent)), at, sum)?;

@@ -38,7 +38,7 @@ pub struct State {
     pub incarnation: Incarnation,
     pub damaged: bool,
     /// No checkpoint keeps this. To forget it is safe.
-    pub is_sealed: bool,
+    pub was_stopped_cleanly: bool,
     pub tail_bytes: usize,
     /// Counts changes to blocks and chunks that cost memory but next to nothing in the journal.
     pub unjournalled: u64,
@@ -48,7 +48,7 @@ impl State {
     /// With no logs.
     pub fn new(index: Index, extents: Extents) -> Self {
         let (logs, claims, dirty, thinned, incarnation) = Default::default();
-        let (damaged, is_sealed, tail_bytes, unjournalled) = Default::default();
+        let (damaged, was_stopped_cleanly, tail_bytes, unjournalled) = Default::default();
         Self {
             logs,
             index,
@@ -58,7 +58,7 @@ impl State {
             thinned,
             incarnation,
             damaged,
-            is_sealed,
+            was_stopped_cleanly,
             tail_bytes,
             unjournalled,
         }
@@ -123,11 +123,12 @@ impl State {
                 self.change(key, |same| same, |state, chunk| state.write(chunk, blocks, &grants));
             }
             Record::SetIncarnation(incarnation) => {
-                (self.incarnation, self.damaged, self.is_sealed) = (incarnation, false, false);
+                (self.incarnation, self.damaged, self.was_stopped_cleanly) =
+                    (incarnation, false, false);
             }
             Record::Damaged => self.damaged = true,
             Record::Sync => {}
-            Record::Seal => self.is_sealed = true,
+            Record::CleanStop => self.was_stopped_cleanly = true,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ballast_map::{ChunkKey, GatewayId, GroupId, Incarnation, Span, VolumeSet};
-use ballast_wire::{Blocks, CopyState, Entry, MOST_BLOCKS, Op, Position, Requests};
+use ballast_wire::{Blocks, CopyState, Entry, MAX_BLOCKS, Op, Position, Requests};
 
 use crate::claims::{Grants, fills_a_segment, name_of};
 use crate::direct::Order;
@@ -22,8 +22,8 @@ impl Store {
     }
 
     /// Says that this incarnation will acknowledge nothing more.
-    pub fn seal(&mut self) -> Ticket {
-        self.record(Record::Seal)
+    pub fn record_clean_stop(&mut self) -> Ticket {
+        self.record(Record::CleanStop)
     }
 
     /// Raises `group_bits`, atomically. Each child gets its parent's log, with entries for its
@@ -121,8 +121,8 @@ impl Store {
     pub fn patch(&mut self, key: ChunkKey, blocks: Blocks) -> Result<Ticket, NoSpace> {
         assert!(blocks.span().is_valid());
         // Piece by piece, since blocks that leave a whole segment uniform may not do so in parts.
-        let pieces = blocks.span().blocks().step_by(MOST_BLOCKS.into()).map(|first| {
-            blocks.slice(Span { first, count: MOST_BLOCKS.min(blocks.span().blocks().end - first) })
+        let pieces = blocks.span().blocks().step_by(MAX_BLOCKS.into()).map(|first| {
+            blocks.slice(Span { first, count: MAX_BLOCKS.min(blocks.span().blocks().end - first) })
         });
         let needed = pieces.clone().map(|piece| self.segments_needed_to_patch(key, &piece).count());
         if needed.sum::<usize>() > self.core.state.extents.available() as usize {
@@ -163,7 +163,7 @@ impl Store {
 
     pub(crate) fn record(&mut self, mut record: Record) -> Ticket {
         assert!(self.core.state.accepts(&record), "the caller has checked {record:?}");
-        self.checkpoints.cut_if_due(&mut self.core);
+        self.checkpoints.close_if_due(&mut self.core);
         let ticket = self.core.journal.push(&mut record);
         if !matches!(record, Record::Sync) {
             self.changed = ticket;

@@ -104,7 +104,7 @@ impl Store {
             scrub.pump(core, checkpoints);
             outcome = checkpoints.pump(core, reads, direct);
         }
-        // The checkpoint may have made room, or sealed a batch.
+        // The checkpoint may have made room, or closed a batch.
         core.journal.pump(outside, &mut core.ops);
         if outcome.is_err() || core.journal.is_jammed() {
             self.fail(&OpenError::Overflow);

@@ -90,8 +90,8 @@ impl Store {
     }
 
     /// Whether the disk is known to hold all that its incarnation ever acknowledged.
-    pub fn is_sealed(&self) -> bool {
-        self.core.state.is_sealed
+    pub fn was_stopped_cleanly(&self) -> bool {
+        self.core.state.was_stopped_cleanly
     }
 
     /// A write or flush has failed. No later ticket will become durable.

@@ -2,7 +2,7 @@
 
 use ballast_map::{ChunkKey, GatewayId, Incarnation, Span};
 use ballast_store::device::{Device, IoClass, IoOp};
-use ballast_store::testing::{Mishap, SimDisk};
+use ballast_store::testing::{SimDisk, WriteFault};
 use ballast_store::{Config, OpenError, ReadId, Scrubbed, Store, Want};
 use ballast_wire::{Checksum, CopyState, Entry, Op, Position, RequestId};
 use rand::Rng;
@@ -28,7 +28,7 @@ fn watch(rig: &mut Rig, class: IoClass, lost: usize) -> Vec<u64> {
             && io.class == class
         {
             if offsets.len() < lost {
-                rig.disk.mishandle_next_write(Mishap::Lost);
+                rig.disk.mishandle_next_write(WriteFault::Lost);
             }
             offsets.push(offset);
         }
@@ -131,7 +131,7 @@ fn a_damaged_batch_is_told_from_a_torn_end() {
 /// Loses the next batch, and cuts the power after each operation that follows. `ONE` must then be
 /// sound, unless the store says that it was damaged.
 fn lose_a_batch(mut rig: Rig) {
-    rig.disk.mishandle_next_write(Mishap::Lost);
+    rig.disk.mishandle_next_write(WriteFault::Lost);
     loop {
         rig.submit();
         let Some(id) = rig.disk.in_flight().next() else { return };
@@ -379,8 +379,8 @@ fn harm(run: &mut Workload) {
         4 => disk.spoil_sector(somewhere + run.rng.random_range(0..4096)),
         0 => disk.flip_bit(somewhere, run.rng.random_range(0..8 * 100)),
         1 => disk.flip_bit(somewhere, run.rng.random_range(0..8 * 4096)),
-        2 => disk.mishandle_next_write(Mishap::Lost),
-        _ => disk.mishandle_next_write(Mishap::Misdirected(somewhere)),
+        2 => disk.mishandle_next_write(WriteFault::Lost),
+        _ => disk.mishandle_next_write(WriteFault::Misdirected(somewhere)),
     }
 }
 

@@ -51,15 +51,15 @@ fn an_unknown_version_is_told_from_a_damaged_label() {
     }
     assert!(matches!(open(&mut disk), OpenError::RootDamaged));
 
-    let seal = checksum(CrcAlgorithm::Crc64Nvme, &sector[..504]);
-    sector[504..].copy_from_slice(&seal.to_le_bytes());
+    let stored_crc = checksum(CrcAlgorithm::Crc64Nvme, &sector[..504]);
+    sector[504..].copy_from_slice(&stored_crc.to_le_bytes());
     disk.write(0, &sector.repeat(8)).unwrap();
     assert!(matches!(open(&mut disk), OpenError::UnknownVersion(9)));
     assert!(matches!(Store::inspect(&mut disk), Err(OpenError::UnknownVersion(9))));
 
     sector[8] = 2;
-    let seal = checksum(CrcAlgorithm::Crc64Nvme, &sector[..504]);
-    sector[504..].copy_from_slice(&seal.to_le_bytes());
+    let stored_crc = checksum(CrcAlgorithm::Crc64Nvme, &sector[..504]);
+    sector[504..].copy_from_slice(&stored_crc.to_le_bytes());
     disk.write(0, &sector.repeat(8)).unwrap();
     assert!(open(&mut disk).to_string().contains("format 2, which an older Ballast made"));
 }

@@ -31,8 +31,8 @@ fn mutate(bytes: &mut [u8], rng: &mut StdRng) {
 
 fn forge_root(block: &mut [u8], rng: &mut StdRng) {
     mutate(&mut block[12..60], rng);
-    let seal = crc(&block[..504]);
-    block[504..512].copy_from_slice(&seal);
+    let stored_crc = crc(&block[..504]);
+    block[504..512].copy_from_slice(&stored_crc);
     (1..8).for_each(|sector| block.copy_within(..512, sector * 512));
 }
 
@@ -41,10 +41,10 @@ fn forge_frame(block: &mut [u8], rng: &mut StdRng) {
     let items = HEADER_LEN..(HEADER_LEN + len).min(block.len());
     let target = if rng.random_bool(0.1) { 8..40 } else { items.clone() };
     mutate(&mut block[target], rng);
-    let seal = crc(&block[items]);
-    block[40..48].copy_from_slice(&seal);
-    let seal = crc(&block[..48]);
-    block[48..56].copy_from_slice(&seal);
+    let stored_crc = crc(&block[items]);
+    block[40..48].copy_from_slice(&stored_crc);
+    let stored_crc = crc(&block[..48]);
+    block[48..56].copy_from_slice(&stored_crc);
 }
 
 #[test]

@@ -17,7 +17,7 @@ pub const KEY: ChunkKey = ChunkKey { volume: VolumeId(1), index: 0, layer: 0 };
 pub fn blocks(key: ChunkKey, span: Span, tag: u64) -> Blocks {
     let words = span.blocks().map(|block| (tag << 16 | u64::from(block)).to_le_bytes());
     let data: Vec<_> = words.map(|word| word.repeat(BLOCK_SIZE / word.len())).collect();
-    Blocks::seal(key, span.first, data.concat().into())
+    Blocks::checksummed(key, span.first, data.concat().into())
 }
 
 pub struct Rig {

@@ -5,7 +5,7 @@ use ballast_transport::{MAX_DATAGRAM, budget};
 use ballast_wire::Message;
 use rand::Rng;
 
-use crate::rig::{MONITOR, Rig, Weather, lane, millis, node, pong};
+use crate::rig::{Conditions, MONITOR, Rig, lane, millis, node, pong};
 
 const LANE: Peer = lane(1, 0);
 const A: Peer = node(1);
@@ -83,8 +83,8 @@ fn a_storm_loses_and_reorders_nothing_and_leaves_nobody_deaf() {
         for fill in 0..120 {
             if fill % 20 == 0 {
                 let mut share = || [0.0, 0.02, 0.3, 0.9][rig.random.random_range(0..4)];
-                rig.weather =
-                    Weather { lost: share(), duplicated: share(), late: share(), longest: None };
+                rig.conditions =
+                    Conditions { lost: share(), duplicated: share(), late: share(), longest: None };
             }
             let side = rig.random.random_range(0..2);
             let message = bulk(fill, [9, 4200, 70_000][rig.random.random_range(0..3)]);
@@ -93,7 +93,7 @@ fn a_storm_loses_and_reorders_nothing_and_leaves_nobody_deaf() {
             let pause = millis([0, 0, 1, 8][rig.random.random_range(0..4)]) / 3;
             rig.run_for(pause);
         }
-        rig.weather = Weather::default();
+        rig.conditions = Conditions::default();
         rig.run_for(millis(500));
         assert!([rig.received(B), rig.received(A)] == sent, "seed {seed}");
         assert_eq!(rig.host(A).notes.disconnected, []);
@@ -118,7 +118,7 @@ fn no_mix_of_cuts_pauses_and_restarts_leaves_anybody_deaf() {
                 3 => rig.host(MONITOR).is_paused ^= true,
                 4 | 5 => {
                     let mut share = || [0.0, 0.3, 0.9, 1.0][rig.random.random_range(0..4)];
-                    rig.weather = Weather {
+                    rig.conditions = Conditions {
                         lost: share(),
                         duplicated: share() / 4.0,
                         late: share(),
@@ -131,7 +131,7 @@ fn no_mix_of_cuts_pauses_and_restarts_leaves_anybody_deaf() {
             let pause = millis([0, 1, 30, 1500, 25_000][rig.random.random_range(0..5)]);
             rig.run_for(pause);
         }
-        rig.weather = Weather::default();
+        rig.conditions = Conditions::default();
         peers.iter().for_each(|peer| rig.host(*peer).is_paused = false);
         rig.run_for(millis(30));
         for (from, to) in [(A, B), (B, A), (LANE, A), (LANE, B)] {
@@ -167,7 +167,7 @@ fn a_restart_that_nobody_saw_loses_no_message_and_raises_no_alarm() {
 #[test]
 fn a_peer_that_stays_silent_is_given_up_and_its_queue_is_freed() {
     let mut rig = acquainted();
-    rig.weather.lost = 1.0;
+    rig.conditions.lost = 1.0;
     (0..100).for_each(|_| rig.send(LANE, A, bulk(1, 1_000_000)));
     rig.run_for(millis(19_000));
     assert!(rig.host(LANE).endpoint.held() < budget::max_queued(LANE) * 6 / 10);
@@ -180,7 +180,7 @@ fn a_peer_that_stays_silent_is_given_up_and_its_queue_is_freed() {
 #[test]
 fn a_path_that_silently_drops_long_packets_is_used_with_short_ones() {
     let mut rig = acquainted();
-    (rig.mtu, rig.weather.longest) = (8972, Some(1472));
+    (rig.mtu, rig.conditions.longest) = (8972, Some(1472));
     rig.send(LANE, A, bulk(1, 200_000));
     rig.run_for(millis(20));
     assert_eq!(rig.received(A).len(), 1);
@@ -208,7 +208,7 @@ fn a_large_transfer_goes_on_through_heavy_loss() {
         [(1472, 0.0, 5), (1472, 0.01, 100), (1472, 0.2, 1500), (MAX_DATAGRAM, 0.2, 200)]
     {
         let mut rig = acquainted();
-        (rig.mtu, rig.weather.lost) = (mtu, lost);
+        (rig.mtu, rig.conditions.lost) = (mtu, lost);
         (0..32).for_each(|fill| rig.send(LANE, A, bulk(fill, 256 << 10)));
         let began = rig.now;
         while rig.host(A).notes.received.len() < 32 {

@@ -94,7 +94,7 @@ enum Input {
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct Weather {
+pub struct Conditions {
     pub lost: f64,
     pub duplicated: f64,
     pub late: f64,
@@ -121,7 +121,7 @@ impl Sink for Sent {
 pub struct Rig {
     pub now: Time,
     pub hosts: BTreeMap<Peer, Host>,
-    pub weather: Weather,
+    pub conditions: Conditions,
     pub mtu: usize,
     /// The datagrams to lose, counted from the start of `log`.
     pub doomed: BTreeSet<usize>,
@@ -138,12 +138,12 @@ pub struct Rig {
 impl Rig {
     /// A monitor, and these peers, which have all heard from it.
     pub fn new(seed: u64, peers: &[Peer]) -> Self {
-        let (hosts, weather, doomed, log, known, under_way) = Default::default();
+        let (hosts, conditions, doomed, log, known, under_way) = Default::default();
         let (now, random) = (Time(0) + millis(1000), StdRng::seed_from_u64(seed));
         let mut rig = Self {
             now,
             hosts,
-            weather,
+            conditions,
             mtu: 1472,
             doomed,
             log,
@@ -279,7 +279,7 @@ impl Rig {
 
     fn carry(&mut self, from: Peer, to: Peer, bytes: Vec<u8>) {
         assert!(bytes.len() <= self.mtu);
-        let Weather { lost, duplicated, late, longest } = self.weather;
+        let Conditions { lost, duplicated, late, longest } = self.conditions;
         let is_lost = self.random.random_bool(lost)
             || self.doomed.contains(&self.log.len())
             || longest.is_some_and(|longest| bytes.len() > longest);

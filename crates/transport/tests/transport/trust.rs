@@ -13,7 +13,7 @@ const A: Peer = node(1);
 /// A rig in which the lane's one datagram to the node was intercepted.
 fn intercepted() -> (Rig, Vec<u8>) {
     let mut rig = Rig::new(1, &[LANE, A]);
-    rig.weather.lost = 1.0;
+    rig.conditions.lost = 1.0;
     rig.send(LANE, A, bulk(0x55, 64));
     rig.run_for(millis(1));
     rig.host(LANE).is_paused = true;
@@ -90,7 +90,7 @@ fn a_secret_that_a_revoked_monitor_knew_is_replaced() {
     rig.inject(LANE, A, datagram);
     rig.run_for(millis(1));
     assert_eq!(rig.received(A), []);
-    (rig.weather.lost, rig.host(LANE).is_paused) = (0.0, false);
+    (rig.conditions.lost, rig.host(LANE).is_paused) = (0.0, false);
     rig.ping(LANE, A);
 }
 

@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::footprint::Request;
-use super::{Answer, Desk, Event, Moment, Session, Shared, Subject, lock};
+use super::{Answer, Control, Event, Moment, Session, Shared, Subject, lock};
 use crate::nbd::{self, Command, Connection, Reply};
 use crate::pattern::{Content, Pattern, SECTOR};
 
@@ -25,7 +25,7 @@ const NAP: Duration = Duration::from_millis(10);
 
 pub struct Client {
     shared: Arc<Shared>,
-    desk: Arc<Mutex<Desk>>,
+    control: Arc<Mutex<Control>>,
     subject: usize,
     volume: Subject,
     rate: f64,
@@ -48,7 +48,7 @@ struct Line {
 impl Client {
     pub fn new(
         shared: Arc<Shared>,
-        desk: Arc<Mutex<Desk>>,
+        control: Arc<Mutex<Control>>,
         subject: usize,
         rate: f64,
         seed: u64,
@@ -56,14 +56,22 @@ impl Client {
     ) -> Self {
         let volume = lock(&shared.history).subjects[subject].clone();
         let filling = if fills { volume.footprint.filling() } else { Vec::new() };
-        Self { shared, desk, subject, volume, rate, random: SmallRng::seed_from_u64(seed), filling }
+        Self {
+            shared,
+            control,
+            subject,
+            volume,
+            rate,
+            random: SmallRng::seed_from_u64(seed),
+            filling,
+        }
     }
 
     pub fn run(mut self) {
-        while !self.shared.over.load(SeqCst) && !lock(&self.desk).retired {
-            let gateway = lock(&self.desk).gateway.clone();
+        while !self.shared.over.load(SeqCst) && !lock(&self.control).retired {
+            let gateway = lock(&self.control).gateway.clone();
             let opened = Connection::open(&nbd::export_uri(&gateway, &self.volume.name));
-            lock(&self.desk).refusal = opened.as_ref().err().map(ToString::to_string);
+            lock(&self.control).refusal = opened.as_ref().err().map(ToString::to_string);
             match opened {
                 Ok(connection) => self.hold_session(gateway, connection),
                 Err(_) => thread::sleep(RETRY),
@@ -78,7 +86,7 @@ impl Client {
             sessions.push(Session { subject, gateway, opened, closed: None, broke: None });
             sessions.len() - 1
         };
-        lock(&self.desk).audit_wanted = opened;
+        lock(&self.control).audit_wanted = opened;
         let in_flight = Vec::new();
         let result =
             self.work(Line { session, connection, in_flight, audit: None, next_volley: 0 });
@@ -91,7 +99,7 @@ impl Client {
         while !self.shared.over.load(SeqCst) {
             let wait = self.send_more(&mut line);
             line.connection.send()?;
-            if std::mem::take(&mut lock(&self.desk).hang_up) {
+            if std::mem::take(&mut lock(&self.control).hang_up) {
                 break;
             }
             line.connection.wait(wait)?;
@@ -109,8 +117,8 @@ impl Client {
         if self.do_chores(line, now) {
             return NAP;
         }
-        lock(&self.desk).settled = line.in_flight.first().map_or(now, |(.., sent)| *sent);
-        if lock(&self.desk).held {
+        lock(&self.control).settled = line.in_flight.first().map_or(now, |(.., sent)| *sent);
+        if lock(&self.control).held {
             return NAP;
         }
         if now >= line.next_volley {
@@ -130,13 +138,13 @@ impl Client {
     /// Fills and audits. Says whether that is still going on, which holds up the other requests.
     fn do_chores(&mut self, line: &mut Line, now: Moment) -> bool {
         {
-            let mut desk = lock(&self.desk);
+            let mut control = lock(&self.control);
             if line.in_flight.is_empty()
                 && let Some((began, _)) = line.audit.take_if(|(_, reads)| reads.is_empty())
             {
-                desk.audited = began;
+                control.audited = began;
             }
-            if line.audit.is_none() && desk.audited < desk.audit_wanted {
+            if line.audit.is_none() && control.audited < control.audit_wanted {
                 line.audit = Some((now, self.volume.footprint.audit()));
             }
         }

@@ -56,7 +56,7 @@ struct Shared {
 
 /// Between one client and whoever conducts the faults.
 #[derive(Default)]
-struct Desk {
+struct Control {
     gateway: String,
     /// The client finishes what it has sent, and connects nowhere.
     retired: bool,
@@ -74,7 +74,7 @@ struct Desk {
 
 struct Seat {
     subject: usize,
-    desk: Arc<Mutex<Desk>>,
+    control: Arc<Mutex<Control>>,
     thread: JoinHandle<()>,
 }
 
@@ -97,10 +97,11 @@ impl Load {
     pub fn add_client(&self, subject: usize, gateway: &str, rate: f64) -> usize {
         let mut seats = lock(&self.seats);
         let fills = seats.iter().all(|seat| seat.subject != subject);
-        let desk = Arc::new(Mutex::new(Desk { gateway: gateway.into(), ..Desk::default() }));
+        let control =
+            Arc::new(Mutex::new(Control { gateway: gateway.into(), ..Control::default() }));
         let seed = self.seed.rotate_left(32) ^ seats.len() as u64;
-        let client = Client::new(self.shared.clone(), desk.clone(), subject, rate, seed, fills);
-        seats.push(Seat { subject, desk, thread: thread::spawn(|| client.run()) });
+        let client = Client::new(self.shared.clone(), control.clone(), subject, rate, seed, fills);
+        seats.push(Seat { subject, control, thread: thread::spawn(|| client.run()) });
         seats.len() - 1
     }
 
@@ -110,51 +111,55 @@ impl Load {
 
     /// The client closes its connection with requests in flight, and opens another at once.
     pub fn hang_up(&self, client: usize) {
-        lock(&lock(&self.seats)[client].desk).hang_up = true;
+        lock(&lock(&self.seats)[client].control).hang_up = true;
     }
 
     pub fn hold(&self, client: usize, held: bool) {
-        lock(&lock(&self.seats)[client].desk).held = held;
+        lock(&lock(&self.seats)[client].control).held = held;
     }
 
     /// The client keeps its connection for as long as that lasts, but is no longer waited for.
     pub fn retire(&self, client: usize) {
-        lock(&lock(&self.seats)[client].desk).retired = true;
+        lock(&lock(&self.seats)[client].control).retired = true;
     }
 
     /// Waits until every client has had a second's worth of new requests all answered.
     pub fn serves(&self, limit: Duration) -> Result<(), Stuck> {
         let target = self.now() + SAMPLE.as_nanos() as Moment;
-        self.wait_for(limit, |_, desk| desk.settled > target)
+        self.wait_for(limit, |_, control| control.settled > target)
     }
 
     /// As [`Load::serves`], for one client, which may have yet to open its volume.
     pub fn serves_client(&self, client: usize, limit: Duration) -> Result<(), Stuck> {
-        self.wait_for(limit, |number, desk| number != client || desk.settled > 0)?;
+        self.wait_for(limit, |number, control| number != client || control.settled > 0)?;
         let target = self.now() + SAMPLE.as_nanos() as Moment;
-        self.wait_for(limit, |number, desk| number != client || desk.settled > target)
+        self.wait_for(limit, |number, control| number != client || control.settled > target)
     }
 
     /// Waits until every client has read its whole footprint back.
     pub fn audit(&self, limit: Duration) -> Result<(), Stuck> {
         let now = self.now();
-        lock(&self.seats).iter().for_each(|seat| lock(&seat.desk).audit_wanted = now);
-        self.wait_for(limit, |_, desk| desk.audited >= now)
+        lock(&self.seats).iter().for_each(|seat| lock(&seat.control).audit_wanted = now);
+        self.wait_for(limit, |_, control| control.audited >= now)
     }
 
-    fn wait_for(&self, limit: Duration, done: impl Fn(usize, &Desk) -> bool) -> Result<(), Stuck> {
+    fn wait_for(
+        &self,
+        limit: Duration,
+        done: impl Fn(usize, &Control) -> bool,
+    ) -> Result<(), Stuck> {
         let deadline = Instant::now() + limit;
         loop {
             let seats = lock(&self.seats);
-            let waits = |number, desk: &Desk| !desk.retired && !done(number, desk);
-            let Some(client) = (0..seats.len()).find(|at| waits(*at, &lock(&seats[*at].desk)))
+            let waits = |number, control: &Control| !control.retired && !done(number, control);
+            let Some(client) = (0..seats.len()).find(|at| waits(*at, &lock(&seats[*at].control)))
             else {
                 return Ok(());
             };
             if Instant::now() > deadline {
                 let volume =
                     lock(&self.shared.history).subjects[seats[client].subject].name.clone();
-                let why = lock(&seats[client].desk).refusal.as_ref().map(|it| format!(": {it}"));
+                let why = lock(&seats[client].control).refusal.as_ref().map(|it| format!(": {it}"));
                 return Err(Stuck { client, volume, why: why.unwrap_or_default() });
             }
             drop(seats);

@@ -14,7 +14,7 @@ pub const HEALING_LIMIT: Duration = Duration::from_secs(180);
 /// Long enough to show that a wait for a missing member does not simply run out.
 pub const LONG_ABSENCE: Duration = Duration::from_secs(50);
 /// How long a group that must refuse writes is watched.
-const VIGIL: Duration = Duration::from_secs(6);
+const OBSERVATION: Duration = Duration::from_secs(6);
 
 /// The volumes, by index. The probe is one chunk, so that a scenario can aim at its group.
 pub const PROBE: usize = 0;
@@ -207,7 +207,7 @@ impl Trial {
         fault()?;
         let since = load.now();
         load.hold(prober, false);
-        thread::sleep(VIGIL);
+        thread::sleep(OBSERVATION);
         let (sent, acknowledged) = load.writes_since(PROBE, since);
         require(acknowledged == 0, format!("{acknowledged} writes were acknowledged {when}"))?;
         require(sent > 0, format!("no write was tried {when}"))

@@ -34,7 +34,7 @@ enum Start {
     Proved,
     /// On an old disk that passes for proved. All that has happened was in a life that the proof
     /// knows nothing of, and that this many of the others have noted.
-    Misled { witnesses: usize },
+    Misled { informed: usize },
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,7 +45,7 @@ struct Monitor {
     log: u8,
     is_old: bool,
     /// It can tell a [misled](Start::Misled) monitor 0 of the life that it has forgotten.
-    is_witness: bool,
+    is_informed: bool,
     /// Its term, log and age when it reported to monitor 0, and so learned of that one's new life.
     report: Option<(u8, u8, bool)>,
 }
@@ -208,7 +208,7 @@ impl Model {
         };
         let reports =
             ids().zip(world.monitors).filter_map(|(id, it)| Some((id, report(it.report?))));
-        let is_told = world.monitors.iter().any(|it| it.is_witness && it.report.is_some());
+        let is_told = world.monitors.iter().any(|it| it.is_informed && it.report.is_some());
         let Monitor { term, log, .. } = world.monitors[0];
         let is_sound = self.start != Start::Unproved && !is_told;
         let own = Report { is_sound, ..report((term, log, false)) };
@@ -236,17 +236,17 @@ impl Model {
             .collect()
     }
 
-    /// One for each choice of witnesses.
+    /// One for each choice of the monitors that are informed.
     fn first_worlds(&self) -> Vec<World> {
-        let witnesses = if let Start::Misled { witnesses } = self.start { witnesses } else { 0 };
+        let informed = if let Start::Misled { informed } = self.start { informed } else { 0 };
         let choices = (0..1_usize << (self.size - 1)).map(|others| others << 1);
         let worlds = choices.map(|chosen| {
-            let is_witness = |at: usize| chosen >> at & 1 == 1;
-            let monitor = |at| Monitor { is_witness: is_witness(at), ..Monitor::default() };
+            let is_informed = |at: usize| chosen >> at & 1 == 1;
+            let monitor = |at| Monitor { is_informed: is_informed(at), ..Monitor::default() };
             World { monitors: std::array::from_fn(monitor), ..World::default() }
         });
-        let count = |world: &World| world.monitors.iter().filter(|it| it.is_witness).count();
-        worlds.filter(|world| count(world) == witnesses).collect()
+        let count = |world: &World| world.monitors.iter().filter(|it| it.is_informed).count();
+        worlds.filter(|world| count(world) == informed).collect()
     }
 
     /// What can go wrong, in order.
@@ -327,12 +327,12 @@ fn a_proved_disk_needs_only_a_majority_that_it_is_part_of() {
 #[test]
 fn a_marker_that_was_left_behind_on_another_host_misleads_nobody() {
     for size in 3..=5 {
-        assert!(after(size, Start::Misled { witnesses: size.div_ceil(2) }).is_empty());
+        assert!(after(size, Start::Misled { informed: size.div_ceil(2) }).is_empty());
     }
 }
 
-/// A seal would go back with its disk, and the life after it would have begun as proved.
+/// The record of a clean stop would go back with its disk, and the life after it would have begun as proved.
 #[test]
-fn a_seal_would_not_do_for_a_marker() {
-    assert_eq!(after(3, Start::Misled { witnesses: 1 }), BOTH);
+fn a_clean_stop_would_not_do_for_a_marker() {
+    assert_eq!(after(3, Start::Misled { informed: 1 }), BOTH);
 }

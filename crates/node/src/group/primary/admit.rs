@@ -19,7 +19,7 @@ use super::room::Rooms;
 use crate::context::{Context, Receipt};
 use crate::group::Replica;
 
-const MOST_ENTRIES_IN_FLIGHT: usize = 256;
+const MAX_ENTRIES_IN_FLIGHT: usize = 256;
 /// One group's share of what the disk lets all tails hold, so that stalled ones leave room.
 const TAIL_SHARE: usize = 16;
 
@@ -137,7 +137,7 @@ impl Primary {
     pub(super) fn has_room_in_tail(&self, cx: &Context, replica: &Replica, bytes: usize) -> bool {
         let budget = cx.store.tail_budget();
         (replica.is_within_reserve(cx, bytes) && cx.store.tail_bytes() < cx.store.tail_limit())
-            || (self.in_flight.len() < MOST_ENTRIES_IN_FLIGHT
+            || (self.in_flight.len() < MAX_ENTRIES_IN_FLIGHT
                 && cx.store.tail_bytes() < budget / 2
                 && self.in_flight.iter().map(|entry| entry.bytes).sum::<usize>()
                     < budget / TAIL_SHARE)
@@ -258,7 +258,7 @@ fn is_same(one: RequestId, other: RequestId) -> bool {
 
 fn check(key: ChunkKey, stack: Option<&Stack>, write: &Write) -> Result<(), Refusal> {
     let (makes_sense, intact) = match write {
-        Write::Blocks(blocks) => (blocks.span().is_valid(), blocks.is_sealed(key)),
+        Write::Blocks(blocks) => (blocks.span().is_valid(), blocks.is_writable(key)),
         Write::Partial { block, offset, sum, data } => (
             Span::block(*block).is_valid() && usize::from(*offset) + data.len() <= BLOCK_SIZE,
             *sum == Checksum::of(key, *block, data),
@@ -267,7 +267,7 @@ fn check(key: ChunkKey, stack: Option<&Stack>, write: &Write) -> Result<(), Refu
             stack.is_some()
                 && whole.sums.len() == 1
                 && usize::from(*offset) + usize::from(*len) <= BLOCK_SIZE,
-            whole.is_sealed(key),
+            whole.is_writable(key),
         ),
         Write::Zero(span) => (span.is_valid(), true),
         Write::Fence => (true, true),

@@ -95,7 +95,7 @@ pub(super) fn overwrite(key: ChunkKey, base: &Blocks, offset: usize, part: &[u8]
     let mut bytes = base.data.to_vec();
     bytes.resize(BLOCK_SIZE, 0);
     bytes[offset..offset + part.len()].copy_from_slice(part);
-    Blocks::seal(key, base.first, Buffer::copy(&bytes))
+    Blocks::checksummed(key, base.first, Buffer::copy(&bytes))
 }
 
 fn block_after(entry: &Entry, block: Span) -> Blocks {

@@ -2,7 +2,7 @@
 //!
 //! Every member holds every acknowledged write, unless its disk is old. A witness's disk is not, so
 //! a primary that is one keeps its own log and need wait for nobody. Any other primary gathers
-//! reports until it has a witness's or everyone's, and takes the best log. Each member then cuts its
+//! reports until it has a witness's or everyone's, and takes the best log. Each member then truncates its
 //! tail back to where it agrees and follows. A no-op goes last: when it commits, all hold the same
 //! log, the group is active, and no entry that was discarded can ever win again.
 //!

@@ -216,7 +216,7 @@ impl Primary {
         self.learners.advance_joining(cx, replica);
     }
 
-    /// Only a primary that is sure to hold every acknowledged write may cut another's log. A member
+    /// Only a primary that is sure to hold every acknowledged write may truncate another's log. A member
     /// that has just been dropped keeps its own until the group has shown that it can do without.
     /// One that is wanted cannot wait for that, since it may be what the group is waiting for.
     fn due_to_be_fed(&self, cx: &Context, replica: &Replica) -> Vec<(NodeId, Incarnation)> {

@@ -48,7 +48,7 @@ struct Step {
     entries: Option<VecDeque<(ChunkKey, Op)>>,
 }
 
-enum Chore {
+enum Task {
     Free(ChunkKey),
     Move {
         upper: ChunkKey,
@@ -60,25 +60,25 @@ enum Chore {
 }
 
 /// The next thing to do to a chunk with these `layers`, lowest first, without touching `left` segments.
-fn next_chore(plan: &ReclaimPlan, layers: &[Layer], left: u16) -> Option<Chore> {
+fn next_chore(plan: &ReclaimPlan, layers: &[Layer], left: u16) -> Option<Task> {
     if let Some(dead) = layers.iter().find(|layer| plan.dead.contains(layer.key.layer)) {
-        return Some(Chore::Free(dead.key));
+        return Some(Task::Free(dead.key));
     }
-    let mut chore = None;
+    let mut task = None;
     for run in &plan.runs {
         let mut own = layers.iter().filter(|layer| run.contains(layer.key.layer));
         let (Some(lower), Some(upper)) = (own.next(), own.next()) else { continue };
         let present = (0..).zip(upper.segments).filter(|(_, it)| *it != Segment::Absent);
         let mut present = present.map(|(segment, _): (u8, _)| segment).peekable();
         if present.peek().is_none() {
-            return Some(Chore::Free(upper.key));
+            return Some(Task::Free(upper.key));
         }
         if let Some(segment) = present.find(|segment| left >> segment & 1 == 0) {
-            return Some(Chore::Move { upper: upper.key, lower: lower.key, segment });
+            return Some(Task::Move { upper: upper.key, lower: lower.key, segment });
         }
-        chore = Some(Chore::Later);
+        task = Some(Task::Later);
     }
-    chore
+    task
 }
 
 impl Step {
@@ -130,7 +130,7 @@ impl Reclaimer {
     }
 
     /// Moves the cursor on to the next chunk that has something to do, if one is near.
-    fn scan(&mut self, cx: &Context, replica: &Replica) -> Option<Chore> {
+    fn scan(&mut self, cx: &Context, replica: &Replica) -> Option<Task> {
         for _ in 0..SCAN_STEP {
             let from = self.cursor.0;
             let mut plans = cx.map().reclaim.plans.range(from.volume..);
@@ -153,8 +153,8 @@ impl Reclaimer {
             }
             let layers: Vec<_> = cx.store.layers(key).collect();
             match next_chore(plan, &layers, self.cursor.1) {
-                Some(Chore::Later) => self.has_left_some = true,
-                Some(chore) => return Some(chore),
+                Some(Task::Later) => self.has_left_some = true,
+                Some(task) => return Some(task),
                 None => {}
             }
             self.cursor = (key.following(), 0);
@@ -185,15 +185,15 @@ impl Primary {
             return cx.stir_at(due, replica.id);
         }
         match self.reclaimer.scan(cx, replica) {
-            Some(Chore::Free(key)) => self.free_layer(cx, replica, key),
-            Some(Chore::Move { upper, lower, segment }) => {
+            Some(Task::Free(key)) => self.free_layer(cx, replica, key),
+            Some(Task::Move { upper, lower, segment }) => {
                 self.begin_step(
                     cx,
                     replica,
                     Step { upper, lower, segment, token: 0, entries: None },
                 );
             }
-            Some(Chore::Later) | None => {}
+            Some(Task::Later) | None => {}
         }
         cx.stir_at(cx.now + SCAN_EVERY, replica.id);
     }

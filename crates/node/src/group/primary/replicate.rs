@@ -20,7 +20,7 @@ use crate::group::Replica;
 /// How long an acknowledgement may be overdue before we ask whether the entry arrived. That
 /// doubles a few times, since the usual cause is overload, to which asking adds.
 const PROBE_AFTER: Duration = Duration::from_millis(50);
-const MOST_DOUBLINGS: u8 = 3;
+const MAX_DOUBLINGS: u8 = 3;
 /// Backups are told at once when this much of their tails could be let go.
 const EAGER_COMMIT_BYTES: usize = 64 << 10;
 /// They may be left holding this much for a while: two blocks.
@@ -161,7 +161,7 @@ impl Stream {
         let patience = PROBE_AFTER * (1 << self.doublings);
         if self.owed_since.is_some_and(|since| cx.now - since >= patience) {
             self.owed_since = Some(cx.now);
-            self.doublings = (self.doublings + 1).min(MOST_DOUBLINGS);
+            self.doublings = (self.doublings + 1).min(MAX_DOUBLINGS);
             self.probe(cx, replica);
         }
         self.owed_since.is_some()

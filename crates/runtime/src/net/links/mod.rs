@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use self::ration::Ration;
-use super::greeter::{Dial, Greeter, Outcome};
+use super::connector::{Connector, Dial, Outcome};
 use super::link::{Direction, Link, LinkError, READ_AT_ONCE};
 use super::socket;
 use crate::{Keyring, now};
@@ -34,7 +34,7 @@ const FRESH_INTEREST: Duration = Duration::from_millis(500);
 /// Only after so many sends with no answer is the kernel asked whether a link has stalled.
 const SUSPECT_AFTER: u8 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
-const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
 const BACKOFF_WHEN_REJECTED: Duration = Duration::from_secs(1);
 
 /// How long a link that was made to ask for a key is kept.
@@ -98,7 +98,7 @@ pub struct Links {
     /// The sum of the links' unfinished frames.
     unfinished: usize,
     registry: Registry,
-    greeter: Greeter,
+    connector: Connector,
     keyring: Keyring,
     open: Slab<Open>,
     routes: FxHashMap<Peer, Route>,
@@ -113,13 +113,13 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(me: Peer, keyring: Keyring, greeter: Greeter, registry: Registry) -> Self {
+    pub fn new(me: Peer, keyring: Keyring, connector: Connector, registry: Registry) -> Self {
         Self {
             me,
             queued: 0,
             unfinished: 0,
             registry,
-            greeter,
+            connector,
             keyring,
             open: Slab::new(),
             routes: FxHashMap::default(),
@@ -163,7 +163,7 @@ impl Links {
     }
 
     pub fn receive(&mut self, now: Time, mut handle: impl FnMut(LinkInput)) {
-        while let Some(outcome) = self.greeter.poll_outcome() {
+        while let Some(outcome) = self.connector.poll_outcome() {
             match outcome {
                 Outcome::Linked(link) => self.adopt(now, *link),
                 Outcome::Unreachable(peer) => self.handle_failed_dial(peer, FIRST_BACKOFF),
@@ -256,7 +256,7 @@ impl Links {
         let waiting = self.recount(peer);
         let route = self.routes.entry(peer).or_default();
         if route.is_dialling && now() - mem::replace(&mut route.wanted, now()) >= FRESH_INTEREST {
-            self.greeter.hurry(peer);
+            self.connector.hurry(peer);
         }
         if !budget::admits(self.me, waiting, self.queued) {
             return;
@@ -299,17 +299,17 @@ impl Links {
         match address {
             Some(address) => {
                 (route.is_dialling, route.wanted) = (true, now());
-                self.greeter.dial(Dial { peer, address, after: route.next_dial - now() });
+                self.connector.dial(Dial { peer, address, after: route.next_dial - now() });
             }
             None => self.queued -= self.routes.remove(&peer).map_or(0, |route| route.counted),
         }
     }
 
-    fn handle_failed_dial(&mut self, peer: Peer, least_backoff: Duration) {
+    fn handle_failed_dial(&mut self, peer: Peer, min_backoff: Duration) {
         let route = self.routes.entry(peer).or_default();
         route.is_dialling = false;
         if route.sending.is_none() {
-            route.backoff = (2 * route.backoff).min(LONGEST_BACKOFF).max(least_backoff);
+            route.backoff = (2 * route.backoff).min(MAX_BACKOFF).max(min_backoff);
             route.next_dial = now() + route.backoff;
             route.unsent = Vec::new();
             self.disconnected.push(peer);

@@ -151,7 +151,7 @@ impl Bench<'_> {
     fn draw(&mut self) -> (u32, Op) {
         let chunk = self.rng.random_range(0..self.chunks);
         let block = self.rng.random_range(0..self.options.segments * SEGMENT_BLOCKS);
-        (chunk, Op::Write(Blocks::seal(key(chunk), block, Buffer::copy(&[0; BLOCK_SIZE]))))
+        (chunk, Op::Write(Blocks::checksummed(key(chunk), block, Buffer::copy(&[0; BLOCK_SIZE]))))
     }
 
     fn report(&self, rate: f64, times: &Histogram<u64>, cpu_nanos: u64) {

@@ -24,9 +24,9 @@ const CONNECT_AGAIN: Duration = Duration::from_millis(900);
 /// Counted from the last sign of life. If every handshake of a busy cold start had a fixed time, they
 /// would all run out of it together, and begin again.
 const GIVE_UP: Duration = Duration::from_secs(10);
-const LONGEST_HANDSHAKE: Duration = Duration::from_secs(60);
+const MAX_HANDSHAKE: Duration = Duration::from_secs(60);
 /// Strangers can hold no more descriptors than this.
-const MOST_ATTEMPTS: usize = 4096;
+const MAX_ATTEMPTS: usize = 4096;
 /// After a failure, such as a lack of descriptors. No event says when that is over.
 const ACCEPT_AGAIN: Duration = Duration::from_secs(1);
 const WARN_AT_MOST_EVERY: Duration = Duration::from_secs(1);
@@ -54,13 +54,13 @@ enum Order {
 }
 
 /// The reactor's end.
-pub struct Greeter {
+pub struct Connector {
     orders: Sender<Order>,
     outcomes: Mailbox<Outcome>,
     handle: Option<thread::JoinHandle<()>>,
 }
 
-impl Greeter {
+impl Connector {
     pub fn spawn(
         config: ReactorConfig,
         mut listener: Option<TcpListener>,
@@ -85,13 +85,13 @@ impl Greeter {
             accept_at: None,
             warned: None,
         };
-        let handle = thread::Builder::new().name("greeter".into()).spawn(|| worker.run())?;
+        let handle = thread::Builder::new().name("connector".into()).spawn(|| worker.run())?;
         Ok(Self { orders, outcomes, handle: Some(handle) })
     }
 
     pub fn dial(&self, dial: Dial) {
         let sent = self.orders.send(Order::Dial(dial));
-        assert!(sent.is_ok(), "the greeter outlives its handles");
+        assert!(sent.is_ok(), "the connector outlives its handles");
     }
 
     /// Has a connect to `peer` that is going unanswered start afresh now.
@@ -104,7 +104,7 @@ impl Greeter {
     }
 }
 
-impl Drop for Greeter {
+impl Drop for Connector {
     /// Waits, so that the port is free afterwards.
     fn drop(&mut self) {
         _ = self.orders.send(Order::Stop);
@@ -206,7 +206,7 @@ impl Worker {
     fn accept_all(&mut self, now: Instant) {
         while let Some(listener) = &self.listener {
             let accepted = match listener.accept() {
-                Ok(_) if self.attempts.len() >= MOST_ATTEMPTS => continue,
+                Ok(_) if self.attempts.len() >= MAX_ATTEMPTS => continue,
                 Ok((stream, address)) => self.admit(now, stream, address),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
@@ -282,7 +282,7 @@ impl Worker {
 
     fn handle_event(&mut self, key: usize) -> Result<(), HandshakeError> {
         let attempt = &mut self.attempts[key];
-        attempt.give_up_at = (Instant::now() + GIVE_UP).min(attempt.began + LONGEST_HANDSHAKE);
+        attempt.give_up_at = (Instant::now() + GIVE_UP).min(attempt.began + MAX_HANDSHAKE);
         self.handle_ready(key)
     }
 

@@ -71,7 +71,7 @@ fn a_leader_that_is_behind_convicts_only_the_dead() {
 }
 
 #[test]
-fn an_uproar_hides_no_death_while_the_living_are_heard_on_time() {
+fn a_storm_hides_no_death_while_the_living_are_heard_on_time() {
     let (mut cluster, mut load) = under_load(nodes(36));
     (0..12).for_each(|pair| sever(&mut cluster, NodeId(2 * pair), NodeId(2 * pair + 1)));
     load.run(&mut cluster, millis(300));
@@ -107,7 +107,7 @@ fn restart_all(cluster: &mut Cluster, patience: Duration) -> (u64, u64) {
 }
 
 fn with_a_large_map() -> Cluster {
-    Cluster::serving(Spec { racks: MACHINES, most_copies_per_node: 180, ..nodes(144) })
+    Cluster::serving(Spec { racks: MACHINES, max_copies_per_node: 180, ..nodes(144) })
 }
 
 #[test]

@@ -12,13 +12,13 @@ use ballast_wire::Tempo;
 const HABIT: u32 = 16;
 
 #[derive(Default)]
-pub struct Vigil {
+pub struct JournalPoll {
     in_flight: usize,
     last_started: Time,
     quick: u32,
 }
 
-impl Vigil {
+impl JournalPoll {
     pub fn handle_start(&mut self, now: Time) {
         self.in_flight += 1;
         self.last_started = now;
@@ -27,12 +27,12 @@ impl Vigil {
     /// One slow append does not end a long habit, but a few do.
     pub fn handle_end(&mut self, now: Time, started: Time) {
         self.in_flight -= 1;
-        let is_quick = now - started <= Tempo::LONGEST_POLL;
+        let is_quick = now - started <= Tempo::MAX_POLL;
         self.quick = if is_quick { (self.quick + 1).min(4 * HABIT) } else { self.quick / 2 };
     }
 
     pub fn awake_until(&self) -> Option<Time> {
-        (self.in_flight > 0 && self.quick >= HABIT).then(|| self.last_started + Tempo::LONGEST_POLL)
+        (self.in_flight > 0 && self.quick >= HABIT).then(|| self.last_started + Tempo::MAX_POLL)
     }
 }
 
@@ -41,14 +41,14 @@ mod tests {
     use super::*;
 
     /// For how many of a thousand appends it stays awake, if every `nth` is slow.
-    fn vigils(nth: u64) -> usize {
-        let mut vigil = Vigil::default();
+    fn times_awake(nth: u64) -> usize {
+        let mut journal_poll = JournalPoll::default();
         let stays_awake = |append: &u64| {
             let took = if append.is_multiple_of(nth) { 3_000_000 } else { 300_000 };
-            vigil.handle_start(Time(0));
-            let is_awake = vigil.awake_until().is_some();
-            vigil.handle_end(Time(took), Time(0));
-            assert_eq!(vigil.awake_until(), None, "there is nothing to wait for");
+            journal_poll.handle_start(Time(0));
+            let is_awake = journal_poll.awake_until().is_some();
+            journal_poll.handle_end(Time(took), Time(0));
+            assert_eq!(journal_poll.awake_until(), None, "there is nothing to wait for");
             is_awake
         };
         (1..=1000).filter(stays_awake).count()
@@ -56,7 +56,7 @@ mod tests {
 
     #[test]
     fn only_a_disk_that_is_nearly_always_quick_is_polled_for() {
-        assert!(vigils(50) > 950);
-        assert_eq!([vigils(5), vigils(1)], [0, 0]);
+        assert!(times_awake(50) > 950);
+        assert_eq!([times_awake(5), times_awake(1)], [0, 0]);
     }
 }

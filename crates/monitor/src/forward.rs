@@ -11,11 +11,11 @@ use crate::admin::{Answer, Error, Key, Request};
 /// How long a request waits for word from a leader with a quorum.
 const PATIENCE: Duration = Duration::from_secs(4);
 const RESEND: Duration = Duration::from_millis(500);
-const MOST_WAITING: usize = 4096;
+const MAX_WAITING: usize = 4096;
 
-/// Between a desk and the leader.
+/// Between a forwarder and the leader.
 #[derive(Serialize, Deserialize)]
-pub enum Errand {
+pub enum AdminMessage {
     Request(Key, Request),
     /// The leader has a quorum, but the answer must wait, as for a gateway's lease to run out.
     Working(Key),
@@ -23,7 +23,7 @@ pub enum Errand {
 }
 
 #[derive(Default)]
-pub struct Desk {
+pub struct Forwarder {
     waiting: BTreeMap<Key, Waiting>,
     answers: VecDeque<(Key, Answer)>,
 }
@@ -34,9 +34,9 @@ struct Waiting {
     sent: Option<(MonitorId, Time)>,
 }
 
-impl Desk {
+impl Forwarder {
     pub fn accept(&mut self, now: Time, key: Key, request: Request) {
-        if self.waiting.len() == MOST_WAITING {
+        if self.waiting.len() == MAX_WAITING {
             let busy = Error::Refused("the monitor has too many requests waiting".into());
             return self.answers.push_back((key, Err(busy)));
         }
@@ -57,7 +57,7 @@ impl Desk {
     }
 
     /// Gives up on requests that have waited too long, and returns those to send to `leader` now.
-    pub fn advance(&mut self, now: Time, leader: Option<MonitorId>) -> Vec<Errand> {
+    pub fn advance(&mut self, now: Time, leader: Option<MonitorId>) -> Vec<AdminMessage> {
         let expired = self.waiting.extract_if(.., |_, waiting| waiting.deadline <= now);
         self.answers.extend(expired.map(|(key, _)| (key, Err(Error::NoQuorum))));
         let Some(leader) = leader else { return Vec::new() };
@@ -66,7 +66,7 @@ impl Desk {
         });
         let send = |(key, waiting): (&Key, &mut Waiting)| {
             waiting.sent = Some((leader, now));
-            Errand::Request(*key, waiting.request.clone())
+            AdminMessage::Request(*key, waiting.request.clone())
         };
         due.map(send).collect()
     }

@@ -12,11 +12,11 @@ use crate::command::Kind;
 pub const BLOCK: u64 = BLOCK_SIZE as u64;
 pub static ZEROES: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
-/// The first piece of `rest`. It stays within one chunk, and within `most_blocks` if it has data.
+/// The first piece of `rest`. It stays within one chunk, and within `max_blocks` if it has data.
 /// A write's piece is either whole blocks or part of one.
-pub fn first_piece(kind: &Kind, rest: Range<u64>, most_blocks: u16) -> Range<u64> {
+pub fn first_piece(kind: &Kind, rest: Range<u64>, max_blocks: u16) -> Range<u64> {
     let blocks = match kind {
-        Kind::Read(_) | Kind::Write(_) => most_blocks,
+        Kind::Read(_) | Kind::Write(_) => max_blocks,
         Kind::Status(_) | Kind::Zero => CHUNK_BLOCKS,
     };
     let block_start = rest.start - rest.start % BLOCK;
@@ -41,19 +41,19 @@ pub fn span_of(piece: &Range<u64>) -> Span {
 }
 
 /// Checksums a piece of a write. Without `data` it is zeroed.
-pub fn seal(key: ChunkKey, piece: &Range<u64>, data: Option<Bytes>) -> Write {
+pub fn write_of(key: ChunkKey, piece: &Range<u64>, data: Option<Bytes>) -> Write {
     let (span, len) = (span_of(piece), (piece.end - piece.start) as usize);
     if len < BLOCK_SIZE {
         let data = data.unwrap_or_else(|| Bytes::from_static(&ZEROES[..len]));
         let (block, offset) = (span.first, (piece.start % BLOCK) as u16);
         return Write::Partial { block, offset, sum: Checksum::of(key, block, &data), data };
     }
-    data.map_or(Write::Zero(span), |data| Write::Blocks(Blocks::seal(key, span.first, data)))
+    data.map_or(Write::Zero(span), |data| Write::Blocks(Blocks::checksummed(key, span.first, data)))
 }
 
 #[cfg(test)]
 mod tests {
-    use ballast_wire::MOST_BLOCKS;
+    use ballast_wire::MAX_BLOCKS;
     use proptest::prelude::*;
 
     use super::*;
@@ -67,10 +67,10 @@ mod tests {
             for kind in [Kind::Read(Default::default()), Kind::Write(Bytes::new()), Kind::Zero] {
                 let mut rest = start..start + len;
                 while !rest.is_empty() {
-                    let piece = first_piece(&kind, rest.clone(), MOST_BLOCKS);
+                    let piece = first_piece(&kind, rest.clone(), MAX_BLOCKS);
                     let span = span_of(&piece);
                     prop_assert!(!piece.is_empty() && piece.end <= rest.end && span.is_valid());
-                    prop_assert!(span.count <= MOST_BLOCKS || matches!(kind, Kind::Zero));
+                    prop_assert!(span.count <= MAX_BLOCKS || matches!(kind, Kind::Zero));
                     let is_whole = piece.end - piece.start == u64::from(span.count) * BLOCK;
                     prop_assert!(is_whole || span.count == 1 || !kind.is_write());
                     rest.start = piece.end;
