@@ -7,6 +7,7 @@ mod blkio;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use ballast_cast::Cast;
 use clap::Parser;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
@@ -95,7 +96,7 @@ fn main() -> anyhow::Result<()> {
     let Options { socket, depth, writes, duration } = Options::parse();
     let places = depth.max(PREFILL_DEPTH);
     let mut disk = Disk::open(&socket, 1, places * BLOCK)?;
-    let blocks = disk.driver.get_u64("capacity")? as usize / BLOCK;
+    let blocks = disk.driver.get_u64("capacity")?.exact::<usize>() / BLOCK;
     let mut load = Load {
         queue: &mut disk.queues[0],
         random: SmallRng::from_os_rng(),

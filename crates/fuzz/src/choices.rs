@@ -1,5 +1,7 @@
 //! A fuzzer's input, read as decisions. Once it is used up, every decision is zero.
 
+use ballast_cast::Cast;
+
 pub struct Choices<'a>(pub &'a [u8]);
 
 impl<'a> Choices<'a> {
@@ -28,7 +30,7 @@ impl<'a> Choices<'a> {
     pub fn number(&mut self) -> u64 {
         let power = match self.byte() {
             small @ ..128 => return u64::from(small % 8),
-            128..176 => self.below(65) as u32,
+            128..176 => self.below(65).exact::<u32>(),
             176..240 => [8, 10, 16, 32, 64][self.below(5)],
             240.. => return self.byte().into(),
         };
@@ -60,9 +62,9 @@ impl<'a> Choices<'a> {
 fn varint(mut number: u64) -> Vec<u8> {
     let mut bytes = Vec::new();
     while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
+        bytes.push(number.wrapped::<u8>() | 0x80);
         number >>= 7;
     }
-    bytes.push(number as u8);
+    bytes.push(number.wrapped::<u8>());
     bytes
 }

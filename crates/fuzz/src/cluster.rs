@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::panic;
 use std::sync::Once;
 
+use ballast_cast::Cast;
 use ballast_map::Peer;
 use ballast_sim::seed::run_forged;
 use ballast_sim::world::kind_of;
@@ -86,7 +87,7 @@ fn spoil(message: &Message, choices: &mut Choices) -> Option<Message> {
     head.drain(..frame::PREFIX_LEN);
     choices.spoil(&mut head);
     if choices.rarely() {
-        payload.truncate(choices.number() as usize);
+        payload.truncate(choices.number().exact::<usize>());
     }
     frame::decode(&head, payload).ok()
 }

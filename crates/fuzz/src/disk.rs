@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use ballast_cast::Cast;
 use ballast_map::{
     BLOCK_SIZE, ChunkKey, ClusterId, DiskId, Epoch, GroupId, NodeId, Span, VolumeId,
 };
@@ -25,10 +26,10 @@ static USED_DISK: LazyLock<SimDisk> = LazyLock::new(|| {
     let mut store = Store::open(&mut disk, &config).unwrap();
     store.reset(GROUP, CopyState::Complete, Position::ZERO, Requests::default());
     for sequence in 1..=24 {
-        let key = ChunkKey::new(VolumeId(1), sequence as u32 % 3);
+        let key = ChunkKey::new(VolumeId(1), sequence.wrapped::<u32>() % 3);
         let mut data = aligned_zeroes(4 * BLOCK_SIZE);
         data.fill(FILLER);
-        let blocks = Blocks::checksummed(key, sequence as u16 * 40, data.freeze());
+        let blocks = Blocks::checksummed(key, sequence.wrapped::<u16>() * 40, data.freeze());
         let op = if sequence % 5 == 0 {
             Op::Zero(Span { first: 41, count: 90 })
         } else {
@@ -76,7 +77,7 @@ pub fn run(input: &[u8]) {
         store.read(
             ReadId(0),
             key,
-            Span { first: 40 * choices.below(24) as u16, count: 64 },
+            Span { first: 40 * choices.below(24).exact::<u16>(), count: 64 },
             Want::Data,
         );
         settle(&mut store, &mut disk);

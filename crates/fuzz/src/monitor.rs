@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{GatewayId, MonitorId, NodeId, Peer, Time};
 use ballast_monitor::admin::{
     Enrolment, Join, Key, MonitorInfo, NewVolume, NodeOrder, Order, Query, Request, Role,
@@ -39,7 +40,8 @@ pub fn run(input: &[u8]) {
             1 => rig.ask(request(choices)),
             2 => rig.boot_node(choices),
             _ => {
-                let from = GatewayId { number: choices.below(2) as u32, lane: choices.byte() };
+                let from =
+                    GatewayId { number: choices.below(2).exact::<u32>(), lane: choices.byte() };
                 let boot = FromGateway::Boot { nonce: 1, name: text(choices), replaces: None };
                 rig.deliver(from.into(), Message::FromGateway(boot));
             }
@@ -125,7 +127,7 @@ impl Rig {
     }
 
     fn boot_node(&mut self, choices: &mut Choices) {
-        let from = Peer::Node(NodeId(choices.below(2) as u32));
+        let from = Peer::Node(NodeId(choices.below(2).exact::<u32>()));
         let boot = Boot {
             nonce: self.now.0,
             inquiry: 0,

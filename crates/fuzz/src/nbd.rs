@@ -1,5 +1,6 @@
 //! An NBD client, from its greeting to its last request.
 
+use ballast_cast::Cast;
 use ballast_nbd::{
     Command, Extent, Handshake, MAX_BYTES, Piece, Refusal, Replies, Request, Session, Step, Tls,
 };
@@ -34,20 +35,20 @@ pub fn run(input: &[u8]) {
 
 fn client_stream(choices: &mut Choices) -> Vec<u8> {
     let mut stream = Vec::new();
-    stream.put_u32(choices.near(3) as u32);
+    stream.put_u32(choices.near(3).wrapped::<u32>());
     for _ in 0..choices.below(6) {
-        put_option(choices.below(12) as u32, choices, &mut stream);
+        put_option(choices.below(12).exact::<u32>(), choices, &mut stream);
     }
     put_option(7, choices, &mut stream);
     while choices.remain() {
         stream.put_u32(if choices.rarely() {
-            choices.near(0x2560_9513) as u32
+            choices.near(0x2560_9513).wrapped::<u32>()
         } else {
             0x2560_9513
         });
         stream.put_u16(if choices.rarely() { choices.byte().into() } else { 0 });
         let (kind, offset, len) =
-            (choices.below(9) as u16, choices.number(), choices.number() as u32);
+            (choices.below(9).exact::<u16>(), choices.number(), choices.number().wrapped::<u32>());
         stream.put_u16(kind);
         stream.put_u64(stream.len() as u64);
         stream.put_u64(offset);
@@ -70,7 +71,7 @@ fn put_option(option: u32, choices: &mut Choices, stream: &mut Vec<u8>) {
     }
     stream.put_slice(b"IHAVEOPT");
     stream.put_u32(option);
-    stream.put_u32(choices.near(data.len() as u64) as u32);
+    stream.put_u32(choices.near(data.len() as u64).wrapped::<u32>());
     stream.extend(data);
 }
 

@@ -4,6 +4,7 @@ use std::io::Read;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 
+use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, MAX_BYTES, Segment};
 use ballast_vhost::front_end::{
     AVAILABLE, Descriptor, FREE, FrontEnd, MEMORY_SIZE, RING_SIZE, message, tell,
@@ -30,8 +31,10 @@ pub fn run(input: &[u8]) {
         match choices.below(16) {
             0..8 => rig.offer(choices),
             8..11 => rig.complete(choices),
-            11 => rig.guest.write(choices.below(FREE as usize + 512) as u64, choices.bytes(2)),
-            12 => rig.guest.write(AVAILABLE + 2, &(choices.number() as u16).to_le_bytes()),
+            11 => {
+                rig.guest.write(choices.below(FREE.exact::<usize>() + 512) as u64, choices.bytes(2))
+            }
+            12 => rig.guest.write(AVAILABLE + 2, &choices.number().wrapped::<u16>().to_le_bytes()),
             13 if choices.rarely() => {
                 rig.guest.memory.set_len(DATA * choices.below(2) as u64).unwrap()
             }
@@ -56,25 +59,30 @@ impl Rig {
     }
 
     fn offer(&self, choices: &mut Choices) {
-        let head = choices.below(usize::from(RING_SIZE) - 2) as u16;
+        let head = choices.below(usize::from(RING_SIZE) - 2).exact::<u16>();
         let kind = [0, 1, 4, 8, 11, 13][choices.below(6)];
         let len = if kind > 8 { 16 } else { 512 * choices.below(9) as u64 };
         let range = [choices.number(), choices.number()].map(u64::to_le_bytes);
         self.guest.write(DATA, range.as_flattened());
-        let (kind, data, len) =
-            (choices.near(kind) as u32, choices.near(DATA), choices.near(len) as u32);
+        let (kind, data, len) = (
+            choices.near(kind).wrapped::<u32>(),
+            choices.near(DATA),
+            choices.near(len).wrapped::<u32>(),
+        );
         self.guest.prepare(head, kind, choices.number(), data, len);
         while choices.byte() > 200 {
-            let (address, len) = (choices.number(), choices.number() as u32);
-            let (flags, next) = (choices.below(8) as u16, choices.below(20) as u16);
-            self.guest
-                .describe(head + choices.below(3) as u16, Descriptor { address, len, flags, next });
+            let (address, len) = (choices.number(), choices.number().wrapped::<u32>());
+            let (flags, next) = (choices.below(8).exact::<u16>(), choices.below(20).exact::<u16>());
+            self.guest.describe(
+                head + choices.below(3).exact::<u16>(),
+                Descriptor { address, len, flags, next },
+            );
         }
-        self.guest.offer(choices.near(head.into()) as u16);
+        self.guest.offer(choices.near(head.into()).wrapped::<u16>());
     }
 
     fn say(&self, choices: &mut Choices) {
-        let kind = choices.below(40) as u32;
+        let kind = choices.below(40).exact::<u32>();
         let mut word =
             || if choices.byte() > 128 { choices.number() } else { choices.number() << 32 };
         let body: Vec<_> = (0..6).flat_map(|_| word().to_ne_bytes()).collect();

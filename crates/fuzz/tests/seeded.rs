@@ -4,6 +4,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::fs;
 use std::path::Path;
 
+use ballast_cast::Cast;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -41,7 +42,7 @@ fn try_inputs(name: &str, run: fn(&[u8]), seeds: u64, longest: usize) {
     let random = (0..seeds).map(|seed| {
         let random = &mut StdRng::seed_from_u64(seed);
         // Small bytes make small numbers and known variants, and so go further.
-        let top = [3, 16, 255, 255][seed as usize % 4];
+        let top = [3, 16, 255, 255][seed.exact::<usize>() % 4];
         let byte = |random: &mut StdRng| {
             if random.random_bool(0.8) { random.random_range(0..=top) } else { random.random() }
         };

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use ballast_cast::Cast;
 use ballast_map::{CHUNK_SIZE, Time};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -129,7 +130,7 @@ impl Job {
 
 /// The data of one part of a fill. The pages behind it are never written, and so cost nothing.
 fn zeroes() -> Bytes {
-    static ZEROES: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; FILL_BYTES as usize]);
+    static ZEROES: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; FILL_BYTES.exact::<usize>()]);
     Bytes::from_static(&ZEROES)
 }
 

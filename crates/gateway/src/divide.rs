@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, ChunkKey, Span};
 use ballast_wire::client::Write;
 use ballast_wire::{Blocks, Checksum};
@@ -37,12 +38,12 @@ pub fn first_piece(kind: &Kind, rest: Range<u64>, max_blocks: u16) -> Range<u64>
 /// The blocks that a piece touches.
 pub fn span_of(piece: &Range<u64>) -> Span {
     let count = piece.end.div_ceil(BLOCK) - piece.start / BLOCK;
-    Span { first: (piece.start % CHUNK_SIZE / BLOCK) as u16, count: count as u16 }
+    Span { first: (piece.start % CHUNK_SIZE / BLOCK) as u16, count: count.exact::<u16>() }
 }
 
 /// Checksums a piece of a write. Without `data` it is zeroed.
 pub fn write_of(key: ChunkKey, piece: &Range<u64>, data: Option<Bytes>) -> Write {
-    let (span, len) = (span_of(piece), (piece.end - piece.start) as usize);
+    let (span, len) = (span_of(piece), (piece.end - piece.start).exact::<usize>());
     if len < BLOCK_SIZE {
         let data = data.unwrap_or_else(|| Bytes::from_static(&ZEROES[..len]));
         let (block, offset) = (span.first, (piece.start % BLOCK) as u16);

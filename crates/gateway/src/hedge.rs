@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 
 use crate::piece::{Alarm, Piece};
@@ -46,7 +47,7 @@ impl Hedging {
     fn begin_read(&mut self) -> Duration {
         self.delay = (self.delay * (1.0 - STEP * LATE_SHARE)).max(DELAYS.0);
         self.saved = (self.saved + BUDGET_SHARE).min(MAX_SAVED);
-        Duration::from_nanos((self.delay * 1e9) as u64)
+        Duration::from_nanos((self.delay * 1e9).clamped::<u64>())
     }
 
     /// Returns whether the budget allows a hedge.

@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_map::{Epoch, Members, NodeId, Span, Time};
 use ballast_wire::{Blocks, Checksum};
 
@@ -51,10 +52,10 @@ fn segments(blocks: &Blocks) -> impl Iterator<Item = Segment> {
     let mut taken = 0;
     extents(blocks).map(move |Extent { len, is_hole }| {
         if is_hole {
-            return Segment::Hole(len as u32);
+            return Segment::Hole(len.exact::<u32>());
         }
-        taken += len as usize;
-        Segment::Data(blocks.data.slice(taken - len as usize..taken))
+        taken += len.exact::<usize>();
+        Segment::Data(blocks.data.slice(taken - len.exact::<usize>()..taken))
     })
 }
 
@@ -74,7 +75,7 @@ impl Clipper {
         let start = self.offset;
         self.offset += len;
         let kept = start.max(self.wanted.start)..self.offset.min(self.wanted.end);
-        (kept.start, (kept.start - start) as usize..(kept.end - start) as usize)
+        (kept.start, (kept.start - start).exact::<usize>()..(kept.end - start).exact::<usize>())
     }
 
     fn segment(&mut self, segment: Segment) -> (u64, Segment) {
@@ -82,7 +83,7 @@ impl Clipper {
         match segment {
             _ if kept.len() == segment.len() => (offset, segment),
             Segment::Data(bytes) => (offset, Segment::Data(bytes.slice(kept))),
-            Segment::Hole(_) => (offset, Segment::Hole(kept.len() as u32)),
+            Segment::Hole(_) => (offset, Segment::Hole(kept.len().exact::<u32>())),
         }
     }
 

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, Time};
 use ballast_wire::control::Limits;
 use ballast_wire::share::{self, Demand, Weight};
@@ -54,8 +55,7 @@ impl Backlog {
     /// What a request tells its node.
     pub fn demand(&self, transit_us: u16) -> Demand {
         let backlog = self.pending.max(self.usually_pending / SMOOTHING);
-        #[expect(clippy::cast_possible_truncation, reason = "it saturates")]
-        let used = self.used.0 as u32;
+        let used = self.used.0.clamped::<u32>();
         Demand {
             used,
             weight: self.weight,
@@ -239,7 +239,7 @@ impl Gateway {
             Kind::Status(_) => Work::Read { sums_only: true, salvage: None },
             Kind::Zero => Work::Write(divide::write_of(key, &range, None)),
             Kind::Write(data) => {
-                let within = |offset| (offset - job.range.start) as usize;
+                let within = |offset: u64| (offset - job.range.start).exact::<usize>();
                 let data = data.slice(within(range.start)..within(range.end));
                 Work::Write(divide::write_of(key, &range, Some(data)))
             }

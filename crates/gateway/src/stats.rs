@@ -3,6 +3,7 @@
 use std::mem::take;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_wire::control::FromGateway;
 use ballast_wire::{Histogram, Traffic, VolumeTraffic};
@@ -102,11 +103,11 @@ impl Gateway {
             traffic.latency.add(&latency);
             traffic.volumes.push(VolumeTraffic {
                 volume: grant.volume,
-                reads: (total.reads - before.reads) as u32,
-                writes: (total.writes - before.writes) as u32,
+                reads: (total.reads - before.reads).clamped::<u32>(),
+                writes: (total.writes - before.writes).clamped::<u32>(),
                 bytes: total.bytes - before.bytes,
-                p50_us: latency.quantile(0.5).as_micros() as u32,
-                p99_us: latency.quantile(0.99).as_micros() as u32,
+                p50_us: latency.quantile(0.5).as_micros().clamped::<u32>(),
+                p99_us: latency.quantile(0.99).as_micros().clamped::<u32>(),
             });
         }
         self.tell_monitor(FromGateway::Traffic(traffic));

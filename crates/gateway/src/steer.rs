@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{ChunkKey, Group, Map, NodeId, Time};
 use rustc_hash::FxHashMap;
 
@@ -39,8 +40,9 @@ struct Mark {
 
 impl Mark {
     fn at(self, now: Time) -> Duration {
-        let halvings = (now.0.saturating_sub(self.updated.0)) / HALF_LIFE.as_nanos() as u64;
-        Duration::from_nanos(self.latency.as_nanos() as u64 >> halvings.min(63))
+        let halvings =
+            (now.0.saturating_sub(self.updated.0)) / HALF_LIFE.as_nanos().clamped::<u64>();
+        Duration::from_nanos(self.latency.as_nanos().clamped::<u64>() >> halvings.min(63))
     }
 }
 

@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_wire::Tempo;
 
@@ -53,7 +54,7 @@ impl BatchTimer {
         }
         let elapsed = now - self.window_start;
         if elapsed >= WINDOW {
-            self.in_flight = self.waited.div_duration_f64(elapsed) as u32;
+            self.in_flight = self.waited.div_duration_f64(elapsed).clamped::<u32>();
             (self.window_start, self.waited) = (now, Duration::ZERO);
         }
         if is_write {
@@ -89,7 +90,7 @@ mod tests {
 
     /// The tempo after 0.1 s of writes, one every `gap` µs, each of which takes `latency` µs.
     fn after(gap: u64, latency: u64) -> Tempo {
-        let requests = (0..100_000).step_by(gap as usize);
+        let requests = (0..100_000).step_by(gap.exact::<usize>());
         let mut events: Vec<_> =
             requests.flat_map(|at| [(at, true), (at + latency, false)]).collect();
         events.sort_unstable();

@@ -1,3 +1,4 @@
+use ballast_cast::Cast;
 use proptest::prelude::*;
 
 use super::Outcome::{Done, Failed, Unknown};
@@ -77,7 +78,8 @@ fn any_op(stamp: u64) -> impl Strategy<Value = Op> {
     (0..12u64, 0..8u64, sectors, 0..8, 0..4u64, 0..4u64).prop_map(
         move |(start, took, sectors, shape, a, b)| {
             let end = start + took;
-            let outcome = [Done(end), Done(end), Failed(end), Unknown { fenced: end }][a as usize];
+            let outcome =
+                [Done(end), Done(end), Failed(end), Unknown { fenced: end }][a.exact::<usize>()];
             let op = match shape {
                 0..3 if stamp < 4 => write(start, sectors, stamp, outcome),
                 3 => write(start, sectors, 0, outcome),

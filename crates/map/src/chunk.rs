@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use serde::{Deserialize, Serialize};
 
 use crate::{GroupId, VolumeId};
@@ -63,7 +64,7 @@ impl ChunkKey {
 
     /// The chunk's group among `1 << group_bits`.
     pub fn group(self, group_bits: u8) -> GroupId {
-        GroupId((self.hash() & ((1 << group_bits) - 1)) as u32)
+        GroupId((self.hash() & ((1 << group_bits) - 1)).exact::<u32>())
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
+use ballast_cast::Cast;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -130,7 +131,7 @@ impl Default for Settings {
 
 impl Map {
     pub fn group_bits(&self) -> u8 {
-        self.groups.len().max(1).ilog2() as u8
+        self.groups.len().max(1).ilog2().exact::<u8>()
     }
 
     pub fn group_of(&self, key: ChunkKey) -> GroupId {

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use ballast_cast::Cast;
 use ballast_map::{Change, Delta, Epoch, GroupId, Map};
 use ballast_wire::LARGE_NEWS;
 
@@ -75,7 +76,7 @@ impl History {
     /// Every delta after `have`, unless some have been forgotten.
     pub fn after(&self, have: Epoch) -> Option<impl Iterator<Item = &Arc<Delta>>> {
         let skip = have.next().0.checked_sub(self.deltas.front()?.epoch.0)?;
-        Some(self.deltas.iter().skip(skip as usize))
+        Some(self.deltas.iter().skip(skip.exact::<usize>()))
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use bytes::{Buf, BufMut, TryGetError};
 
 use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, MAX_BYTES, Session};
@@ -179,7 +180,7 @@ impl Handshake {
         match names {
             Ok(names) => {
                 for name in names {
-                    let len = (name.len() as u32).to_be_bytes();
+                    let len = name.len().exact::<u32>().to_be_bytes();
                     self.answer(answer::SERVER, &[&len, name.as_bytes()]);
                 }
                 self.conclude(answer::ACK, "")
@@ -368,7 +369,7 @@ impl Handshake {
         self.output.put_u64(REPLY_MAGIC);
         self.output.put_u32(self.option);
         self.output.put_u32(kind);
-        self.output.put_u32(parts.iter().map(|part| part.len() as u32).sum());
+        self.output.put_u32(parts.iter().map(|part| part.len().exact::<u32>()).sum());
         parts.iter().for_each(|part| self.output.put_slice(part));
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::IoSlice;
 use std::sync::LazyLock;
 
+use ballast_cast::Cast;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, MAX_BYTES, Ticket};
@@ -108,7 +109,7 @@ impl Replies {
                 let message = failure.to_string();
                 self.chunk(ticket, chunk::ERROR, 6 + message.len(), true);
                 self.headers.put_u32(failure.errno());
-                self.headers.put_u16(message.len() as u16);
+                self.headers.put_u16(message.len().exact::<u16>());
                 self.headers.put_slice(message.as_bytes());
             }
         }
@@ -128,7 +129,7 @@ impl Replies {
                 Piece::Hole(len) if fragmented => self.hole_chunk(ticket, at, len),
                 Piece::Hole(len) => self.push(zeroes(len as usize)),
                 Piece::Data(data) if fragmented => {
-                    self.data_chunk(ticket, at, data.len() as u32);
+                    self.data_chunk(ticket, at, data.len().exact::<u32>());
                     self.push(data)
                 }
                 Piece::Data(data) => self.push(data),
@@ -184,7 +185,7 @@ impl Replies {
         self.headers.put_u16(last.into());
         self.headers.put_u16(kind);
         self.headers.put_u64(ticket.cookie);
-        self.headers.put_u32(len as u32);
+        self.headers.put_u32(len.exact::<u32>());
     }
 
     fn data_chunk(&mut self, ticket: Ticket, at: u32, len: u32) {
@@ -210,7 +211,7 @@ impl Replies {
         self.end_headers();
         self.slices_len += len;
         self.slices.push_back(data);
-        len as u32
+        len.exact::<u32>()
     }
 
     fn end_headers(&mut self) {

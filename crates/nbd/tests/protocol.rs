@@ -1,5 +1,6 @@
 //! The corners of the protocol that ordinary clients never reach, byte by byte.
 
+use ballast_cast::Cast;
 use ballast_nbd::{
     Command, Failure, Handshake, HandshakeError, Piece, Replies, Request, Session, Step, Tls,
 };
@@ -17,7 +18,8 @@ fn greeted(tls: Tls) -> Handshake {
 
 fn send(handshake: &mut Handshake, option: u32, data: &[u8]) -> Result<Step, HandshakeError> {
     handshake.take_output();
-    let header = [&b"IHAVEOPT"[..], &option.to_be_bytes(), &(data.len() as u32).to_be_bytes()];
+    let header =
+        [&b"IHAVEOPT"[..], &option.to_be_bytes(), &data.len().exact::<u32>().to_be_bytes()];
     let step = handshake.handle_bytes(&header.concat());
     if data.is_empty() { step } else { handshake.handle_bytes(data) }
 }

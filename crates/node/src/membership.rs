@@ -1,5 +1,6 @@
 //! Keeps the node's groups in step with the map.
 
+use ballast_cast::Cast;
 use ballast_map::{Change, Delta, GroupId, NodeState};
 use ballast_wire::MapNews;
 
@@ -67,7 +68,7 @@ impl Node {
             self.groups.split(cx, parents);
         }
         cx.must_purge = true;
-        for id in (0..cx.map().groups.len() as u32).map(GroupId) {
+        for id in (0..cx.map().groups.len().exact::<u32>()).map(GroupId) {
             self.review_group(id);
         }
     }

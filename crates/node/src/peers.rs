@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{Map, NodeId, Time};
 
 const PING_AFTER: Duration = Duration::from_millis(50);
@@ -83,7 +84,7 @@ impl Peers {
 
     pub fn tick(&mut self, now: Time, map: &Map) -> Vec<(NodeId, Overdue)> {
         self.owing.retain(|node, _| map.is_alive(*node));
-        let repeat = (REPEAT * (self.owing.len() / CROWD).max(1) as u32).min(MAX_REPEAT);
+        let repeat = (REPEAT * (self.owing.len() / CROWD).max(1).clamped::<u32>()).min(MAX_REPEAT);
         let (mut overdue, mut complaints) = (Vec::new(), 0);
         for (&node, debt) in &mut self.owing {
             if now >= debt.next_ping {

@@ -6,6 +6,7 @@
 use std::mem::take;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{Epoch, GroupId, Lineage, Time};
 use ballast_store::Ticket;
 use ballast_wire::client::PassKey;
@@ -256,7 +257,7 @@ fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
     }
     if age != DiskAge::Current {
         tracing::warn!(?age, "this disk's copies must be caught up before they are used");
-        for group in (0..cx.map().groups.len() as u32).map(GroupId) {
+        for group in (0..cx.map().groups.len().exact::<u32>()).map(GroupId) {
             match cx.store.log(group).map(|log| log.state) {
                 Some(CopyState::Complete) => drop(cx.store.set_state(group, CopyState::Incomplete)),
                 None if cx.layout(group).acting.contains(&cx.id) => {

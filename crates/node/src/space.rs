@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{ChunkKey, NodeId, Time};
 use ballast_store::Store;
 use ballast_wire::Entry;
@@ -80,7 +81,7 @@ impl Space {
     }
 
     fn unreserved(&self, store: &Store) -> u32 {
-        store.free_segments().saturating_sub(self.reserved.len() as u32)
+        store.free_segments().saturating_sub(self.reserved.len().clamped::<u32>())
     }
 
     fn for_tenants(&self, store: &Store) -> u32 {

@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
@@ -15,13 +16,13 @@ const NANOS_PER_SECOND: u64 = 1_000_000_000;
 /// Counts time spent suspended, so that a lease cannot outlive its term on a sleeping machine.
 pub fn now() -> Time {
     let time = clock_gettime(ClockId::Boottime);
-    Time(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
+    Time(time.tv_sec.exact::<u64>() * NANOS_PER_SECOND + time.tv_nsec.exact::<u64>())
 }
 
 /// The processor time that the calling thread has used. Unlike [`now`], it takes a system call.
 pub fn cpu_time() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    Duration::new(time.tv_sec.exact::<u64>(), time.tv_nsec.exact::<u32>())
 }
 
 /// Becomes readable no later than the earliest deadline that it was given.
@@ -42,8 +43,8 @@ impl Alarm {
     pub fn ring_by(&mut self, deadline: Time) -> io::Result<()> {
         if deadline < self.set_for {
             let it_value = Timespec {
-                tv_sec: (deadline.0 / NANOS_PER_SECOND) as _,
-                tv_nsec: (deadline.0 % NANOS_PER_SECOND) as _,
+                tv_sec: (deadline.0 / NANOS_PER_SECOND).exact(),
+                tv_nsec: (deadline.0 % NANOS_PER_SECOND).exact(),
             };
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;

@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 use std::{io, thread};
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_wire::Tempo;
 use mio::event::Event;
@@ -159,5 +160,5 @@ impl Poller {
 
 pub fn daemon_token(token: u64) -> Token {
     assert!(token < FIRST_DAEMON_TOKEN as u64);
-    Token(FIRST_DAEMON_TOKEN + token as usize)
+    Token(FIRST_DAEMON_TOKEN + token.exact::<usize>())
 }

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_sim::gray::{Hardware, Outcome, Rig, SHAPES};
 use ballast_sim::load::Profile;
 use clap::Parser;
@@ -61,7 +62,7 @@ fn print_row(shape: &str, hardware: &str, outcomes: &[Outcome]) {
         "{shape:22} {hardware:11} {:3}/{:<3} {:5} {:5} {:7} {:8.0}ms {:7.0}ms {:5.2}x {:5.2}x {:5.2}x {:5.2}% {:7.0}ms {:9.2}%",
         sum(|it| it.caught),
         sum(|it| it.sick),
-        sum(|it| it.false_verdicts.len() as u32),
+        sum(|it| it.false_verdicts.len().exact::<u32>()),
         sum(|it| it.flaps),
         sum(|it| it.detours),
         worst(|it| it.detection.unwrap_or_default().as_secs_f64() * 1e3),

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::BLOCK_SIZE;
 
 use crate::check::Intent;
@@ -129,7 +130,8 @@ impl Trial {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { healthy, during, alone, among_others, evenness, blocks } = self;
-        let mib = among_others * (*blocks as usize * BLOCK_SIZE) as f64 / f64::from(1 << 20);
+        let mib =
+            among_others * ((*blocks).exact::<usize>() * BLOCK_SIZE) as f64 / f64::from(1 << 20);
         write!(f, "quiet p99 {healthy:.2?} at first, {during:.2}x during; ")?;
         write!(f, "floods {among_others:.0}/s = {mib:.0} MiB/s, ")?;
         write!(f, "{:.0}% of {alone:.0}/s alone; ", 100.0 * among_others / alone)?;

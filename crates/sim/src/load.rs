@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{CHUNK_BLOCKS, CHUNK_SIZE, GatewayId, Time};
 use ballast_monitor::admin::{NewVolume, Order};
 use ballast_wire::MAX_BLOCKS;
@@ -277,7 +278,7 @@ impl Samples {
     pub fn quantile(&self, q: f64) -> Duration {
         let mut latencies: Vec<_> = self.0.iter().map(|sample| sample.latency).collect();
         let Some(last) = latencies.len().checked_sub(1) else { return Duration::ZERO };
-        *latencies.select_nth_unstable((last as f64 * q).ceil() as usize).1
+        *latencies.select_nth_unstable((last as f64 * q).ceil().clamped::<usize>()).1
     }
 
     /// The highest quantile of any volume with at least `fewest` samples.

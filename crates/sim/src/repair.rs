@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{NodeId, Time};
 use ballast_monitor::admin::{NodeOrder, Order, Setting};
 
@@ -145,8 +146,8 @@ impl Trial {
 
 /// What is left over at the end joins the last of them.
 fn windows(samples: &Samples, start: Time, took: Duration) -> impl Iterator<Item = Samples> {
-    let last = (took.div_duration_f64(WINDOW) as u32).saturating_sub(1);
-    let number = move |at: Time| ((at - start).div_duration_f64(WINDOW) as u32).min(last);
+    let last = took.div_duration_f64(WINDOW).clamped::<u32>().saturating_sub(1);
+    let number = move |at: Time| (at - start).div_duration_f64(WINDOW).clamped::<u32>().min(last);
     (0..=last).map(move |window| samples.filter(|it| number(it.scheduled) == window))
 }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey};
 use ballast_wire::Checksum;
 use bytes::Bytes;
@@ -116,7 +117,7 @@ impl Dirty {
         let Generation { touched, bodies, .. } = self.open();
         let mut keep = |body: &[u8]| {
             bodies.extend_from_slice(body);
-            (bodies.len() - body.len()) as u32..bodies.len() as u32
+            (bodies.len() - body.len()).exact::<u32>()..bodies.len().exact::<u32>()
         };
         let touched =
             touched.entry(key).or_insert_with(|| Touched { before: keep(before), after: 0..0 });
@@ -154,14 +155,15 @@ impl Dirty {
 
     /// Keeps the generations before `number` from writing `places`.
     pub fn supersede(&mut self, number: u64, places: Range<Place>) {
-        for generation in self.generations.iter_mut().take((number - self.retired) as usize) {
+        for generation in self.generations.iter_mut().take((number - self.retired).exact::<usize>())
+        {
             generation.blocks.range_mut(places.clone()).for_each(|(_, block)| block.bytes = None);
         }
     }
 
     /// Generation `number` need not write `data` at `first`, nor keep it: it is there already.
     pub fn forget_bytes(&mut self, number: u64, first: Place, data: &Bytes) {
-        let blocks = &mut self.generations[(number - self.retired) as usize].blocks;
+        let blocks = &mut self.generations[(number - self.retired).exact::<usize>()].blocks;
         for (at, written) in data.chunks_exact(BLOCK_SIZE).enumerate() {
             if let Some(block) = blocks.get_mut(&first.plus(at)) {
                 // A later change to the block has other memory, and is still to be written.

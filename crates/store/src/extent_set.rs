@@ -1,5 +1,7 @@
 //! A set of extents, at one bit each, whose lowest member is quick to find.
 
+use ballast_cast::Cast;
+
 use crate::layout::Extent;
 
 const WORD: u32 = u64::BITS;
@@ -24,7 +26,7 @@ impl ExtentSet {
 
     pub fn first(&self) -> Option<Extent> {
         let at = self.summary.iter().position(|&bits| bits != 0)?;
-        let word = at as u32 * WORD + self.summary[at].trailing_zeros();
+        let word = at.exact::<u32>() * WORD + self.summary[at].trailing_zeros();
         Some(Extent(word * WORD + self.words[word as usize].trailing_zeros()))
     }
 

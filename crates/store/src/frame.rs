@@ -7,6 +7,7 @@
 use std::io;
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey};
 use ballast_wire::Blocks;
 use bytes::Bytes;
@@ -95,7 +96,7 @@ impl Header {
         if crc(encoded) != self.items_crc.get() {
             return None;
         }
-        let mut at = head_bytes(encoded.len(), unit) as usize;
+        let mut at = head_bytes(encoded.len(), unit).exact::<usize>();
         let mut items = Vec::new();
         while !encoded.is_empty() {
             let (mut item, rest) = postcard::take_from_bytes::<T>(encoded).ok()?;
@@ -124,7 +125,7 @@ pub fn rechecksum(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<(
     edit(&mut contents);
     contents.resize(contents.len().clamp(HEADER_LEN, BLOCK_SIZE), 0);
     let (header, items) = Header::mut_from_prefix(&mut contents).ok()?;
-    (header.items_len, header.items_crc) = ((items.len() as u32).into(), crc(items).into());
+    (header.items_len, header.items_crc) = (items.len().exact::<u32>().into(), crc(items).into());
     header.crc = header.own_crc().into();
     block[..contents.len()].copy_from_slice(&contents);
     Some(())
@@ -149,7 +150,7 @@ impl Builder {
 
     /// Without the header or padding.
     pub fn len(&self) -> usize {
-        self.encoded.len() + self.data_blocks as usize * BLOCK_SIZE
+        self.encoded.len() + self.data_blocks.exact::<usize>() * BLOCK_SIZE
     }
 
     /// With them.
@@ -180,14 +181,14 @@ impl Builder {
             position: stamp.position.into(),
             life: stamp.life.into(),
             mark: stamp.mark.into(),
-            items_len: (self.encoded.len() as u32).into(),
-            data_blocks: (self.data_blocks as u32).into(),
+            items_len: self.encoded.len().exact::<u32>().into(),
+            data_blocks: self.data_blocks.exact::<u32>().into(),
             items_crc: crc(&self.encoded).into(),
             crc: U64::ZERO,
         };
         header.crc = header.own_crc().into();
         let mut parts = self.data;
-        parts.insert(0, scratch.join(&[header.as_bytes(), &self.encoded], unit as usize));
+        parts.insert(0, scratch.join(&[header.as_bytes(), &self.encoded], unit.exact::<usize>()));
         (header, parts)
     }
 }
@@ -245,10 +246,10 @@ impl<'a> Reader<'a> {
         let start = self.area.start + at;
         if start < self.window_start || start + len > self.window_start + self.window.len() as u64 {
             let len = len.max(Self::WINDOW_BYTES).min(self.area.end - start);
-            self.window = salvage::read(self.device, start, len as usize)?;
+            self.window = salvage::read(self.device, start, len.exact::<usize>())?;
             self.window_start = start;
         }
-        let skip = (start - self.window_start) as usize;
-        Ok(self.window.slice(skip..skip + len as usize))
+        let skip = (start - self.window_start).exact::<usize>();
+        Ok(self.window.slice(skip..skip + len.exact::<usize>()))
     }
 }

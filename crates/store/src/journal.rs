@@ -11,6 +11,8 @@
 
 use std::collections::VecDeque;
 
+use ballast_cast::Cast;
+
 use crate::Ticket;
 use crate::device::IoClass;
 use crate::frame::{Builder, Stamp};
@@ -133,7 +135,7 @@ impl Journal {
     }
 
     pub fn backlog(&self) -> usize {
-        (self.end() - self.settled) as usize
+        (self.end() - self.settled).exact::<usize>()
     }
 
     /// A batch waits for a checkpoint to make room.

@@ -14,6 +14,7 @@
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, SEGMENT_BLOCKS, SEGMENT_SIZE};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,7 @@ const MAX_REGIONS: usize = 16;
 /// The checksums of one extent.
 pub const SUMS_BYTES: usize = SEGMENT_BLOCKS as usize * size_of::<u64>();
 /// A region's extents are numbered from a multiple of this, so that no page spans two regions.
+#[expect(clippy::cast_possible_truncation, reason = "a small constant")]
 const MAX_PAGE_EXTENTS: u32 = (BLOCK_SIZE / SUMS_BYTES) as u32;
 
 /// The most that the image spends on an extent and its chunk, and on a loose checksum.
@@ -72,11 +74,11 @@ impl Extent {
 
 impl Place {
     pub fn extent(self) -> Extent {
-        Extent((self.0 / u64::from(SEGMENT_BLOCKS)) as u32)
+        Extent((self.0 / u64::from(SEGMENT_BLOCKS)).exact::<u32>())
     }
 
     pub fn within_extent(self) -> u8 {
-        (self.0 % u64::from(SEGMENT_BLOCKS)) as u8
+        (self.0 % u64::from(SEGMENT_BLOCKS)).exact::<u8>()
     }
 
     /// Counting this block.
@@ -138,7 +140,7 @@ impl Shape {
     /// How many more extents there are than segments: enough for full tails and a few checkpoints'
     /// worth of large overwrites.
     pub fn spare_extents(&self) -> u32 {
-        ((2 * self.journal_bytes + self.tail_bytes()) / SEGMENT_SIZE) as u32
+        ((2 * self.journal_bytes + self.tail_bytes()) / SEGMENT_SIZE).clamped::<u32>()
     }
 
     /// A checkpoint is due after this much of the journal.
@@ -279,7 +281,7 @@ impl Layout {
     }
 
     fn page_extents(&self) -> u32 {
-        (self.shape.sector_size / SUMS_BYTES) as u32
+        (self.shape.sector_size / SUMS_BYTES).exact::<u32>()
     }
 
     fn region_of(&self, extent: Extent) -> &Region {

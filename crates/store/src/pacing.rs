@@ -5,6 +5,8 @@
 //! It takes more of the disk's queue only as it falls behind, which is how a slow disk with many
 //! channels keeps up, while on a first-come-first-served one clients wait behind very little.
 
+use ballast_cast::Cast;
+
 /// The longest writes to extents, in blocks.
 const MAX_DRAIN_BLOCKS: usize = 32;
 pub const MAX_DIRECT_BLOCKS: usize = 16;
@@ -40,7 +42,7 @@ pub fn depth(progress: Progress, urgency: Urgency) -> usize {
     let deadline = generation * 3 / 4;
     let due = total * elapsed / deadline;
     let lag = due.saturating_sub(done).max(elapsed.saturating_sub(deadline));
-    let behind = (lag * 32 / generation).min(MAX_DEPTH as u64) as usize;
+    let behind = (lag * 32 / generation).min(MAX_DEPTH as u64).exact::<usize>();
     match urgency {
         Urgency::Paced if lag == 0 => 0,
         Urgency::Blocking => MAX_DEPTH,

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
 use ballast_wire::{Blocks, Checksum};
 use bytes::{Bytes, BytesMut};
@@ -160,7 +161,7 @@ pub fn recall(blocks: &mut [Option<Block>], first: Place, source: Source, core: 
     let extent = first.extent();
     for generation in core.state.dirty.newest_first() {
         for (place, block) in generation.blocks.range(first..first.plus(blocks.len())) {
-            blocks[(place.0 - first.0) as usize].get_or_insert_with(|| block.clone());
+            blocks[(place.0 - first.0).exact::<usize>()].get_or_insert_with(|| block.clone());
         }
         if let Some(&background) = generation.emptied.get(&extent) {
             return fill(blocks, first, |_| Some(background));
@@ -254,7 +255,9 @@ impl Read {
         let is_sound = want == Want::Sums
             || !sum.has_bytes()
             || bytes.is_some()
-            || self.bytes(at).is_some_and(|b| Checksum::of(key, span.first + at as u16, b) == *sum);
+            || self
+                .bytes(at)
+                .is_some_and(|b| Checksum::of(key, span.first + at.exact::<u16>(), b) == *sum);
         if is_sound { *sum } else { Checksum::DAMAGED }
     }
 

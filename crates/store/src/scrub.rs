@@ -4,6 +4,7 @@
 //! A scrub asks for a checkpoint in any case. That rewrites the logs, and retires the journal with
 //! whatever has rotted in it. Checksum pages are checked with their blocks, by a verified read.
 
+use ballast_cast::Cast;
 use ballast_map::BLOCK_SIZE;
 use bytes::Bytes;
 
@@ -123,7 +124,11 @@ impl Scrub {
             (None, Some(&frame)) => {
                 let (position, len) = (frame.stamp().position, frame.bytes(BLOCK));
                 self.image_left.start = position + len;
-                (Target::Frame(frame), ImageRoot::offset_of(position, &core.layout), len as usize)
+                (
+                    Target::Frame(frame),
+                    ImageRoot::offset_of(position, &core.layout),
+                    len.exact::<usize>(),
+                )
             }
             (None, None) => return false,
         };

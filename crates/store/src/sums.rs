@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_map::SEGMENT_BLOCKS;
 use ballast_wire::Checksum;
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,7 @@ const EXTENT_WEIGHT: usize = 4;
 pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u32);
 
 impl Digest {
+    #[expect(clippy::cast_possible_truncation, reason = "a small constant")]
     const MIN_CRC: u32 = Checksum::ZEROED.0 as u32 + 1;
 
     /// For checksums that lie on this side.
@@ -137,7 +139,7 @@ impl Sums {
 
     /// Gives every block of the extent this checksum, which has no bytes.
     pub fn empty(&mut self, extent: Extent, background: Checksum) {
-        let digest = Digest((background.0 as u32) << 1).on_side(self.digest(extent).side());
+        let digest = Digest(background.0.exact::<u32>() << 1).on_side(self.digest(extent).side());
         if digest != self.digest(extent) || !self.loose(extent).is_empty() {
             self.set(extent, digest);
         }
@@ -180,7 +182,7 @@ impl Sums {
 
     /// The same for consecutive extents, at the cost of one lookup.
     pub fn load_digests(&mut self, first: Extent, digests: &[[u8; 4]]) {
-        let end = Extent(first.0 + digests.len() as u32);
+        let end = Extent(first.0 + digests.len().clamped::<u32>());
         while let Some((&extent, _)) = self.loose.range(first..end).next() {
             self.load_digest(extent, Digest::default());
         }

@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
+use ballast_cast::Cast;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{Timeout, set_socket_keepalive, set_socket_timeout, set_tcp_keepidle};
@@ -135,7 +136,8 @@ impl<T> Connection<T> {
         };
         let mut rest = &self.input[..self.received];
         while let Some((header, body)) = rest.split_at_checked(REPLY_HEADER) {
-            let (error, cookie) = (number(&header[4..8]) as u32, number(&header[8..]) as usize);
+            let (error, cookie) =
+                (number(&header[4..8]).exact::<u32>(), number(&header[8..]).exact::<usize>());
             let known = self.in_flight.get(cookie);
             let known = known.filter(|_| header[..4] == REPLY_MAGIC.to_be_bytes());
             let expected = known.ok_or(Error::Protocol)?.0;
@@ -168,7 +170,7 @@ impl Connection<()> {
         offset: u64,
         data: &mut [u8],
     ) -> Result<Result<(), u32>, Error> {
-        let room = self.submit(command, offset, data.len() as u32, ());
+        let room = self.submit(command, offset, data.len().exact::<u32>(), ());
         room.copy_from_slice(&data[..room.len()]);
         let (deadline, mut answer) = (Instant::now() + PATIENCE, None);
         while answer.is_none() && Instant::now() < deadline {
@@ -227,7 +229,7 @@ fn negotiate(socket: &mut File, export: &str) -> Result<u64, Error> {
     if take(socket, GREETING.len() + 2)?[..GREETING.len()] != *GREETING {
         return Err(Error::Protocol);
     }
-    let length = export.len() as u32;
+    let length = export.len().exact::<u32>();
     let mut request = [&FIXED_NEWSTYLE_NO_ZEROES.to_be_bytes()[..], b"IHAVEOPT"].concat();
     request.extend([OPTION_GO, length + 6, length].iter().flat_map(|word| word.to_be_bytes()));
     request.extend(export.bytes().chain([0, 0]));
@@ -237,7 +239,7 @@ fn negotiate(socket: &mut File, export: &str) -> Result<u64, Error> {
         let header = take(socket, 20)?;
         let length = u16::try_from(number(&header[16..])).map_err(|_| Error::Protocol)?;
         let body = take(socket, length.into())?;
-        match number(&header[12..16]) as u32 {
+        match number(&header[12..16]).exact::<u32>() {
             REPLY_ACK => return size.ok_or(Error::Protocol),
             REPLY_INFO if body.starts_with(&[0, 0]) => size = body.get(2..10).map(number),
             REPLY_ERROR.. => return Err(Error::Refused(String::from_utf8_lossy(&body).into())),

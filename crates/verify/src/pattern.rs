@@ -3,6 +3,7 @@
 //! A sector opens with its write's stamp. The rest is noise drawn from that stamp, the volume and
 //! the sector's address, so it does not compress, and a flipped bit or a misplaced sector shows.
 
+use ballast_cast::Cast;
 use ballast_history::Stamp;
 
 pub const SECTOR: usize = 512;
@@ -72,7 +73,7 @@ impl Pattern {
 fn header_for(offset: u64, stamp: Stamp) -> [u8; HEADER] {
     let mut header = [0; HEADER];
     header[..4].copy_from_slice(&SIGNATURE);
-    header[4..8].copy_from_slice(&((offset / SECTOR as u64) as u32).to_le_bytes());
+    header[4..8].copy_from_slice(&(offset / SECTOR as u64).wrapped::<u32>().to_le_bytes());
     header[8..].copy_from_slice(&stamp.0.to_le_bytes());
     header
 }
@@ -82,7 +83,7 @@ const STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 /// One wide multiplication, folded: a generator's thread makes gigabytes of this a second.
 fn scramble(word: u64) -> u64 {
     let product = u128::from(word ^ STRIDE) * u128::from(word ^ 0xe703_7ed1_a0b4_28db);
-    product as u64 ^ (product >> 64) as u64
+    product.wrapped::<u64>() ^ (product >> 64) as u64
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
+use ballast_cast::Cast;
 use serde::Deserialize;
 
 const WIDTH: f64 = 900.0;
@@ -138,14 +139,17 @@ impl Scale {
         let low = values.clone().reduce(f64::min).unwrap_or(1.0);
         let high = values.reduce(f64::max).unwrap_or(1.0);
         let ticks = if axis.logarithmic {
-            let first = low.log10().floor() as i32;
-            (first..=(high.log10().ceil() as i32).max(first + 1)).map(|n| 10f64.powi(n)).collect()
+            let first = low.log10().floor().clamped::<i32>();
+            (first..=high.log10().ceil().clamped::<i32>().max(first + 1))
+                .map(|n| 10f64.powi(n))
+                .collect()
         } else {
             let (low, high) = (low.min(0.0), if high > 0.0 { high } else { 1.0 });
             let rough = (high - low) / 10.0;
             let round = [1.0, 2.0, 5.0, 10.0].map(|it| it * 10f64.powf(rough.log10().floor()));
             let step = round.into_iter().find(|step| *step >= rough).unwrap_or(rough);
-            let steps = (low / step).floor() as i32..=(high / step).ceil() as i32;
+            let steps =
+                (low / step).floor().clamped::<i32>()..=(high / step).ceil().clamped::<i32>();
             steps.map(|n| f64::from(n) * step).collect()
         };
         Self { logarithmic: axis.logarithmic, ticks, pixels }

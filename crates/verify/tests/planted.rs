@@ -13,6 +13,7 @@ use ballast_verify::check::{
 use ballast_verify::nbd::Command;
 
 const LIMIT: Duration = Duration::from_secs(60);
+#[expect(clippy::cast_possible_truncation, reason = "a small constant")]
 const SIZE: usize = 2 * CHUNK as usize;
 
 #[derive(Clone, Copy, PartialEq)]

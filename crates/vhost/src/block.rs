@@ -1,5 +1,6 @@
 //! The block device's own vocabulary: its features, its configuration and its requests.
 
+use ballast_cast::Cast;
 use ballast_gateway::{Command, MAX_BYTES, Segment};
 use bytes::{Buf, BufMut, BytesMut};
 
@@ -52,13 +53,15 @@ pub fn configuration(size: u64, queues: u16) -> Vec<u8> {
     space.put_u32_le(MAX_SEGMENT_BYTES);
     space.put_u32_le(MAX_SEGMENTS);
     space.put_u32_le(0); // Cylinders, heads and sectors.
-    space.put_u32_le(SECTOR as u32);
-    space.put_slice(&[SECTORS_IN_BLOCK.ilog2() as u8, 0]); // The physical block, and its offset.
+    space.put_u32_le(SECTOR.exact::<u32>());
+    space.put_slice(&[SECTORS_IN_BLOCK.ilog2().exact::<u8>(), 0]); // The physical block, and its offset.
     space.put_u16_le(SECTORS_IN_BLOCK); // The least efficient request.
     space.put_u32_le(0); // The most efficient.
     space.put_u16_le(0); // No write cache.
     space.put_u16_le(queues);
-    for limit in [MAX_DISCARD_SECTORS, 1, SECTORS_IN_BLOCK.into(), MAX_BYTES / SECTOR as u32, 1] {
+    for limit in
+        [MAX_DISCARD_SECTORS, 1, SECTORS_IN_BLOCK.into(), MAX_BYTES / SECTOR.exact::<u32>(), 1]
+    {
         space.put_u32_le(limit); // Sectors, ranges and alignment of a discard; then of zeroing.
     }
     space.put_u8(1); // Zeroing may free space.
@@ -171,13 +174,13 @@ fn offset_of(sector: u64) -> Result<u64, Status> {
 
 fn data_len(len: u64) -> Result<u32, Status> {
     let is_valid = (1..=MAX_BYTES.into()).contains(&len) && len.is_multiple_of(SECTOR);
-    if is_valid { Ok(len as u32) } else { Err(Status::Failed) }
+    if is_valid { Ok(len.clamped::<u32>()) } else { Err(Status::Failed) }
 }
 
 /// As much of the volume's name as fits. A guest shows it in `/dev/disk/by-id`.
 pub fn put_serial(name: &str, writable: &mut Buffers, memory: &Memory) -> Result<(), Status> {
     let mut serial = name.as_bytes().to_vec();
-    serial.resize(SERIAL_LEN.min(writable.len as usize), 0);
+    serial.resize(SERIAL_LEN.min(writable.len.exact::<usize>()), 0);
     Ok(writable.write(memory, &serial)?)
 }
 

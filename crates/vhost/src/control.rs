@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
+use ballast_cast::Cast;
 use bytes::{Buf, BufMut, TryGetError};
 
 use crate::block;
@@ -124,8 +125,12 @@ impl Device {
             }
             kind::ADD_MEM_REG => self.memory.add(read_padded_region(body)?, file()?)?,
             kind::REM_MEM_REG => self.memory.remove(read_padded_region(body)?)?,
-            kind::SET_VRING_KICK => self.start_queue(body.try_get_u64_ne()? as u8, file()?)?,
-            kind::SET_VRING_CALL => self.set_call(body.try_get_u64_ne()? as u8, file().ok())?,
+            kind::SET_VRING_KICK => {
+                self.start_queue(body.try_get_u64_ne()?.wrapped::<u8>(), file()?)?
+            }
+            kind::SET_VRING_CALL => {
+                self.set_call(body.try_get_u64_ne()?.wrapped::<u8>(), file().ok())?
+            }
             kind @ (kind::SET_VRING_NUM
             | kind::SET_VRING_ADDR
             | kind::SET_VRING_BASE
@@ -214,7 +219,7 @@ impl Device {
     fn finish_stopping(&mut self) -> Result<bool, ControlError> {
         if let Some(index) = self.stopping.take_if(|index| self.queues[*index].is_drained()) {
             let base = self.queues[index].stop(&self.memory);
-            let body = [index as u32, base.into()].map(u32::to_ne_bytes);
+            let body = [index.exact::<u32>(), base.into()].map(u32::to_ne_bytes);
             self.reply(kind::GET_VRING_BASE, body.as_flattened(), None)?;
         }
         Ok(self.stopping.is_none())
@@ -237,10 +242,10 @@ fn describe_queue(queue: &mut Queue, kind: u32, body: &mut &[u8]) -> Result<(), 
     let value = body.try_get_u32_ne()?;
     match kind {
         kind::SET_VRING_NUM if value.is_power_of_two() && value <= MAX_RING_SIZE.into() => {
-            queue.layout.size = value as u16;
+            queue.layout.size = value.wrapped::<u16>();
         }
         kind::SET_VRING_NUM => return Err(Invalid("a ring that is not a power of two up to 1024")),
-        kind::SET_VRING_BASE => queue.base = value as u16,
+        kind::SET_VRING_BASE => queue.base = value.wrapped::<u16>(),
         kind::SET_VRING_ENABLE => queue.enabled = value != 0,
         _ => {
             queue.layout.table = body.try_get_u64_ne()?;

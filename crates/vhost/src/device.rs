@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
+use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError};
 use slab::Slab;
 
@@ -109,7 +110,7 @@ impl Device {
 
     pub fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
         let _tolerant = Tolerant::begin();
-        let mut pending = self.pending.remove(tag as usize);
+        let mut pending = self.pending.remove(tag.exact::<usize>());
         self.held -= pending.cost;
         self.queues[pending.queue].outstanding -= 1;
         let result = match result {
@@ -187,7 +188,8 @@ impl Device {
     fn give_back(&mut self, pending: &Pending, result: Result<(), Status>) {
         let status = [result.err().unwrap_or(Status::Done) as u8];
         let has_status = pending.status.is_some_and(|at| self.memory.write(at, &status).is_ok());
-        let written = (pending.room - pending.writable.len) as u32 + u32::from(has_status);
+        let written =
+            (pending.room - pending.writable.len).wrapped::<u32>() + u32::from(has_status);
         let ring =
             self.queues[pending.queue].ring.as_mut().expect("a queue drains before it stops");
         let record = self.in_flight.of(pending.queue);

@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use ballast_cast::Cast;
 use vm_memory::{
     Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryError, GuestMemoryMmap,
     GuestRegionMmap, MmapRegion, VolatileMemory,
@@ -50,7 +51,8 @@ pub fn map(file: OwnedFd, offset: u64, size: u64) -> io::Result<MmapRegion> {
     if found.is_file() && offset.checked_add(size).is_none_or(|end| end > found.len()) {
         return Err(io::Error::other("a region reaches past the end of its file"));
     }
-    MmapRegion::from_file(FileOffset::new(file, offset), size as usize).map_err(io::Error::other)
+    MmapRegion::from_file(FileOffset::new(file, offset), size.exact::<usize>())
+        .map_err(io::Error::other)
 }
 
 impl Memory {

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
+use ballast_cast::Cast;
 use bytes::Buf;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -115,7 +116,7 @@ pub fn send(
     body: &[u8],
     file: Option<BorrowedFd>,
 ) -> io::Result<()> {
-    let header = [kind, flags, body.len() as u32].map(u32::to_ne_bytes);
+    let header = [kind, flags, body.len().exact::<u32>()].map(u32::to_ne_bytes);
     let bytes = [header.as_flattened(), body].concat();
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let mut beside = SendAncillaryBuffer::new(&mut space);

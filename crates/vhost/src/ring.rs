@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{Ordering, fence};
 
+use ballast_cast::Cast;
 use bytes::Buf;
 use smallvec::SmallVec;
 
@@ -61,13 +62,16 @@ impl Ring {
         record: Record,
     ) -> Result<Self, RingError> {
         let size = usize::from(layout.size);
-        memory.check(layout.table, size * DESCRIPTOR_LEN as usize)?;
+        memory.check(layout.table, size * DESCRIPTOR_LEN.exact::<usize>())?;
         memory.check(layout.available, 4 + 2 * size + if by_index { 2 } else { 0 })?;
         memory.check(layout.used, 4 + 8 * size + if by_index { 2 } else { 0 })?;
         let next_used = memory.load(layout.used + 2)?;
         let owed = record.recover(next_used);
-        let next_available =
-            if owed.is_empty() { base } else { next_used.wrapping_add(owed.len() as u16) };
+        let next_available = if owed.is_empty() {
+            base
+        } else {
+            next_used.wrapping_add(owed.len().wrapped::<u16>())
+        };
         Ok(Self { layout, by_index, next_available, next_used, announced: next_used, owed })
     }
 
@@ -119,14 +123,14 @@ impl Ring {
             if u32::from(index) >= table_size {
                 return Err(RingError::Index);
             }
-            let mut bytes = [0; DESCRIPTOR_LEN as usize];
+            let mut bytes = [0; 16];
             memory.read(table + u64::from(index) * DESCRIPTOR_LEN, &mut bytes)?;
             let mut bytes = &bytes[..];
             let (address, len, flags) =
                 (bytes.get_u64_le(), bytes.get_u32_le(), bytes.get_u16_le());
             memory.check(address, len as usize)?;
             if flags & INDIRECT != 0 && !is_indirect {
-                (table, table_size) = (address, len / DESCRIPTOR_LEN as u32);
+                (table, table_size) = (address, len / DESCRIPTOR_LEN.exact::<u32>());
                 (index, is_indirect) = (0, true);
                 continue;
             }
@@ -231,7 +235,7 @@ impl Buffers {
     fn next(&mut self, most: usize) -> Result<(u64, usize), BadAddress> {
         let (address, len) = *self.pieces.get(self.first).ok_or(BadAddress)?;
         let part = most.min(len as usize);
-        self.pieces[self.first] = (address + part as u64, len - part as u32);
+        self.pieces[self.first] = (address + part as u64, len - part.exact::<u32>());
         self.first += usize::from(part == len as usize);
         self.len -= part as u64;
         Ok((address, part))

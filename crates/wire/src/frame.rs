@@ -1,5 +1,6 @@
 //! Messages as bytes: two lengths, a serialized head, and a payload that is carried as it is.
 
+use ballast_cast::Cast;
 use ballast_map::Peer;
 use bytes::Bytes;
 
@@ -59,7 +60,7 @@ pub fn encode(mut message: Message, out: &mut Vec<u8>) -> Bytes {
 /// The lengths of the head and the payload that follow `prefix`.
 pub fn lengths(prefix: [u8; PREFIX_LEN]) -> Result<(usize, usize), FrameError> {
     let both = u64::from_le_bytes(prefix);
-    let (head, payload) = (both as u32 as usize, (both >> 32) as usize);
+    let (head, payload) = (both.wrapped::<u32>() as usize, (both >> 32) as usize);
     if head + payload > MAX_BYTES {
         return Err(FrameError::TooLong(head + payload));
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use serde::{Deserialize, Serialize};
 
 /// Each doubling of latency is cut into `1 << FINE_BITS` buckets, so none is wider than a quarter.
@@ -50,7 +51,7 @@ impl Histogram {
 
     /// The upper bound of the bucket that holds quantile `q`, or zero if nothing was recorded.
     pub fn quantile(&self, q: f64) -> Duration {
-        let mut left = ((self.count() as f64 * q).ceil() as u64).max(1);
+        let mut left = (self.count() as f64 * q).ceil().clamped::<u64>().max(1);
         let reached = self.buckets().find(|(_, count)| {
             left = left.saturating_sub(*count);
             left == 0
@@ -61,7 +62,7 @@ impl Histogram {
 
 fn bucket_of(micros: u64) -> usize {
     let shift = micros.max(1).ilog2().saturating_sub(FINE_BITS);
-    (((shift as usize) << FINE_BITS) + (micros >> shift) as usize).min(BUCKETS - 1)
+    (((shift as usize) << FINE_BITS) + (micros >> shift).exact::<usize>()).min(BUCKETS - 1)
 }
 
 fn upper_bound(bucket: usize) -> Duration {
@@ -76,7 +77,7 @@ mod tests {
     #[test]
     fn a_bucket_is_at_most_a_quarter_above_what_it_holds() {
         for micros in (0..5000).chain([1 << 20, 59_000_000]) {
-            let bound = upper_bound(bucket_of(micros)).as_micros() as u64;
+            let bound = upper_bound(bucket_of(micros)).as_micros().clamped::<u64>();
             assert!(micros < bound && bound <= micros + micros / 4 + 1, "{micros} in {bound}");
         }
     }

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{Change, Delta, Epoch, Group, GroupId, Map, MonitorId, Peer, Roles, Time};
 use serde::{Deserialize, Serialize};
 
@@ -324,7 +325,7 @@ impl MapFeed {
         } else if now >= self.next_whole
             && (!self.map.settings.summaries || matches!(to, Peer::Gateway(_)))
         {
-            self.next_whole = now + REST_FOR_EACH_GROUP * self.map.groups.len() as u32;
+            self.next_whole = now + REST_FOR_EACH_GROUP * self.map.groups.len().clamped::<u32>();
             send(MapMessage::Whole(self.map.clone()));
         }
     }

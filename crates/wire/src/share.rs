@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{CHUNK_BLOCKS, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -34,12 +35,7 @@ pub fn remembered(elapsed: Duration) -> f64 {
 
 /// The most blocks that an operation of this cost can move.
 pub fn blocks_for(cost: f64) -> usize {
-    usize::from(whole(cost - f64::from(OVERHEAD)))
-}
-
-#[expect(clippy::cast_possible_truncation, reason = "it rounds down, and saturates")]
-fn whole(value: f64) -> u16 {
-    value as u16
+    usize::from((cost - f64::from(OVERHEAD)).clamped::<u16>())
 }
 
 /// A volume's claim on a disk that it contends for, against other volumes'. Zero is the default.
@@ -80,7 +76,10 @@ impl Credit {
 
     /// Lets a volume have `cost` outstanding, in pieces of at most `piece_blocks`.
     pub fn new(cost: f64, piece_blocks: usize) -> Self {
-        Self { cost: whole(cost), piece_blocks: piece_blocks.try_into().unwrap_or(u16::MAX) }
+        Self {
+            cost: (cost).clamped::<u16>(),
+            piece_blocks: piece_blocks.try_into().unwrap_or(u16::MAX),
+        }
     }
 
     /// The volume may send another piece while it has less than this outstanding.
@@ -103,7 +102,7 @@ impl Arrears {
 
     /// A journal holds four generations, and is full at a arrears of between two and three.
     pub fn new(generations: f64) -> Self {
-        Self(whole(generations * Self::STEPS).try_into().unwrap_or(u8::MAX))
+        Self((generations * Self::STEPS).clamped())
     }
 
     /// As given to [`Arrears::new`], to within a sixty-fourth.

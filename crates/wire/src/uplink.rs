@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{GroupId, Map, NodeId, Time};
 
 use crate::control::{Complaint, Trouble};
@@ -35,7 +36,7 @@ impl Allowance {
     pub fn spend(&mut self, now: Time, map: &Map) {
         let gap = match map.nodes.len() + map.gateways.len() {
             0 => MAX_GAP,
-            processes => (GAP_FOR_EACH_PROCESS * processes as u32).min(MAX_GAP),
+            processes => (GAP_FOR_EACH_PROCESS * processes.clamped::<u32>()).min(MAX_GAP),
         };
         let spent = (self.full_at - now + gap).min(gap * BURST);
         self.full_at = now + spent;

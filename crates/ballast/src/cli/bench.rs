@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
+use ballast_cast::Cast;
 use ballast_daemon::units::parse_size;
 use ballast_verify::bench::{Experiment, Fleet, Layout, Outcome, Pace, Workload};
 use ballast_verify::cluster::{self, Action, Cluster, Injector};
@@ -177,12 +178,15 @@ impl Bench {
             fleet.fill(|bytes| bar.set_position(bytes))?;
         }
         self.timing.prepare(cluster)?;
-        let bar =
-            progress_bar("running", (plan.onset() + plan.duration).as_millis() as u64, "{msg}");
+        let bar = progress_bar(
+            "running",
+            (plan.onset() + plan.duration).as_millis().clamped::<u64>(),
+            "{msg}",
+        );
         let mut outcome = plan.run(&mut fleet, cluster, |time, recent| {
             let (rate, p99, longest) = (2 * recent.count, recent.p99_ms, recent.max_ms);
             bar.set_message(format!("{rate:>7}/s  p99 {p99:>7.2} ms  longest {longest:>7.2} ms"));
-            bar.set_position(time.as_millis() as u64);
+            bar.set_position(time.as_millis().clamped::<u64>());
         })?;
         drop(bar);
         if self.target.read_back {
@@ -290,7 +294,7 @@ impl Load {
 
     fn layout(&self, span: u64) -> Layout {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let needed = (f64::from(self.rate) / RATE_PER_THREAD) as usize + 2;
+        let needed = (f64::from(self.rate) / RATE_PER_THREAD).clamped::<usize>() + 2;
         let enough = if self.peak.is_some() { cores / 4 } else { needed.min(cores / 2) };
         let threads = self.threads.map_or(enough.max(1), NonZeroUsize::get);
         Layout { connections: self.connections.get(), threads, span }
@@ -330,7 +334,7 @@ fn parse_sizes(text: &str) -> anyhow::Result<Sizes> {
         let (size, weight) = (parse_size(size)?, weight.parse::<std::num::NonZeroU32>()?);
         let fits = size.is_multiple_of(512) && (512..=32 << 20).contains(&size);
         ensure!(fits, "a size is a multiple of 512 bytes, up to 32M");
-        Ok((size as u32, weight.get()))
+        Ok((size.clamped::<u32>(), weight.get()))
     };
     let text = if text == "mixed" { MIXED_SIZES } else { text };
     text.split(',').map(parse).collect::<Result<_, _>>().map(Sizes)

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use ballast_cast::Cast;
 use ballast_monitor::admin::Explanation;
 use ballast_verify::bench::{Experiment, Figures, Fleet, Layout, Outcome, Pace, Workload};
 use ballast_verify::cluster::{self, Action, Cluster, Injector};
@@ -134,7 +135,8 @@ fn start() -> anyhow::Result<(Cluster, Fleet)> {
 }
 
 fn live_line(time: Duration, recent: &Figures) -> String {
-    let length = ((recent.p99_ms * 10.0).log10() * BAR_PER_DECADE).clamp(1.0, 56.0) as usize;
+    let length =
+        ((recent.p99_ms * 10.0).log10() * BAR_PER_DECADE).clamp(1.0, 56.0).clamped::<usize>();
     format!("{:5.1} s {:8.2} ms {}", time.as_secs_f64(), recent.p99_ms, "█".repeat(length))
 }
 

@@ -7,6 +7,7 @@ use std::process::Command;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
+use ballast_cast::Cast;
 use ballast_daemon::config::{self, GatewayConfig, LogConfig, NodeConfig, Ports};
 use ballast_daemon::files::{self, SYSTEM_DIR};
 use ballast_map::{FailureDomain, NodeId};
@@ -75,8 +76,10 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
     let config = match disk.zip(args.disk.as_ref()) {
         Some((mut disk, path)) => {
             let identity = credential.identity();
-            let (node, sizes) =
-                (NodeId(identity.number as u32), ballast_store::Config::for_disk(disk.size()));
+            let (node, sizes) = (
+                NodeId(identity.number.clamped::<u32>()),
+                ballast_store::Config::for_disk(disk.size()),
+            );
             ballast_daemon::claim(&mut disk, identity.cluster, node, &sizes, args.force)?;
             let (target, link) = (path::absolute(path)?, path::absolute(file("disk"))?);
             if target != link {

@@ -6,6 +6,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixListener};
 
 use anyhow::Context;
+use ballast_cast::Cast;
 use ballast_daemon::config::{self, Ports};
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +45,7 @@ impl Layout {
 
     pub fn host(&self, role: Role, index: u32) -> IpAddr {
         let network = 4 * self.subnet + 1 + role as u8;
-        Ipv4Addr::new(127, network, (index / 250) as u8, (index % 250) as u8 + 1).into()
+        Ipv4Addr::new(127, network, (index / 250).clamped::<u8>(), (index % 250) as u8 + 1).into()
     }
 
     pub fn ports(&self, role: Role, index: u32) -> Ports {
@@ -52,7 +53,7 @@ impl Layout {
     }
 
     pub fn nbd(&self, gateway: u32) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.nbd_port + gateway as u16).into()
+        (Ipv4Addr::LOCALHOST, self.nbd_port + gateway.clamped::<u16>()).into()
     }
 }
 

@@ -6,6 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use ballast_cast::Cast;
 use ballast_daemon::api::Client;
 use ballast_daemon::config::{
     self, FailureDomain, GatewayConfig, LogConfig, MonitorConfig, Monitors, NodeConfig, Ports,
@@ -63,7 +64,7 @@ impl Plan {
     pub fn all(&self, role: Role) -> impl Iterator<Item = Member<'_>> {
         let count = match role {
             Role::Monitor => self.monitors,
-            Role::Node => self.disks.len() as u32,
+            Role::Node => self.disks.len().exact::<u32>(),
             Role::Gateway => self.gateways,
         };
         (0..count).map(move |index| Member { plan: self, role, index })
@@ -212,7 +213,7 @@ impl Member<'_> {
             disk: self.disk(),
             sparse: self.plan.sparse,
             never_poll: self.plan.never_poll,
-            checksum_cache_bytes: self.plan.checksum_cache.map(|bytes| bytes as usize),
+            checksum_cache_bytes: self.plan.checksum_cache.map(|bytes| bytes.exact::<usize>()),
             host: format!("host-{}", self.index),
             rack: format!("rack-{}", self.index % self.plan.racks.unwrap_or(1)),
             faults: self.plan.faults.then(|| self.path("", "faults")),

@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use anyhow::{anyhow, ensure};
+use ballast_cast::Cast;
 use ballast_daemon::units::show_size;
 use ballast_daemon::{open_vetted, patiently};
 use ballast_map::{ClusterId, NodeId};
@@ -33,7 +34,7 @@ pub fn check_disks<'a>(
         held.push(open_vetted(
             &node.disk(),
             false,
-            Some((cluster, NodeId(node.number() as u32))),
+            Some((cluster, NodeId(node.number().clamped::<u32>()))),
             force,
         )?);
     }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::Context;
+use ballast_cast::Cast;
 use ballast_daemon::files;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, wait};
 
@@ -52,7 +53,7 @@ pub fn start(member: Member, force: bool) -> anyhow::Result<u32> {
 
 pub fn reap() -> Option<(u32, ExitStatus)> {
     let (pid, status) = wait(WaitOptions::NOHANG).ok()??;
-    Some((pid.as_raw_pid() as u32, ExitStatus::from_raw(status.as_raw())))
+    Some((pid.as_raw_pid().exact::<u32>(), ExitStatus::from_raw(status.as_raw())))
 }
 
 /// Why a member ended, in its own words if it had any.
@@ -81,7 +82,7 @@ pub fn stop_all(plan: &Plan) {
     for signals in [&[Signal::INT, Signal::CONT][..], &[Signal::KILL]] {
         let mut left = running(plan);
         left.sort_by_key(|(name, _)| !name.starts_with("monitor"));
-        for pid in left.iter().filter_map(|(_, pid)| Pid::from_raw(*pid as i32)) {
+        for pid in left.iter().filter_map(|(_, pid)| Pid::from_raw((*pid).clamped::<i32>())) {
             signals.iter().for_each(|signal| _ = kill_process(pid, *signal));
         }
         let deadline = Instant::now() + PATIENCE;
@@ -111,7 +112,7 @@ pub fn publish(plan: &Plan, pids: &Pids) -> anyhow::Result<()> {
 pub fn published(plan: &Plan) -> anyhow::Result<Pids> {
     let json: serde_json::Value = files::read(&plan.dir.join("cluster.json"))?.parse()?;
     let pid = |entry: &serde_json::Value| {
-        Some((entry["name"].as_str()?.to_owned(), entry["pid"].as_u64()? as u32))
+        Some((entry["name"].as_str()?.to_owned(), entry["pid"].as_u64()?.clamped::<u32>()))
     };
     Ok(json["processes"].as_array().into_iter().flatten().filter_map(pid).collect())
 }

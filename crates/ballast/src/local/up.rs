@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, bail, ensure};
+use ballast_cast::Cast;
 use ballast_daemon::api::Client;
 use ballast_daemon::patiently;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
@@ -112,7 +113,7 @@ fn wait_for_groups(client: &Client, nodes: usize, founded: bool) {
     let (mut last, mut changed, mut reported) =
         (Progress::default(), Instant::now(), Instant::now());
     while !last.is_enough(nodes, founded, changed.elapsed()) {
-        thread::sleep(POLL * (1 + nodes as u32 / 100));
+        thread::sleep(POLL * (1 + nodes.clamped::<u32>() / 100));
         let status = client.status();
         let now = status.as_ref().map(Progress::of).unwrap_or_default();
         if now != last {

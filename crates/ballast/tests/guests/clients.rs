@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
+use ballast_cast::Cast;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::Value;
@@ -16,7 +17,7 @@ fn make_image(cluster: &ballast_verify::cluster::Cluster) {
     for (offset, len) in [(0, 1), (4095, 2), (4 * MIB - 513, 40 * MIB), (96 * MIB - 512, 512)] {
         image.write_all_at(&noise(offset, len), offset).unwrap();
     }
-    image.write_all_at(&vec![0; 5 * MIB as usize], 10 * MIB + 100).unwrap();
+    image.write_all_at(&vec![0; 5 * MIB.exact::<usize>()], 10 * MIB + 100).unwrap();
 }
 
 #[test]
@@ -36,8 +37,8 @@ fn qemu_io_sees_unaligned_writes_zeroes_and_discards_as_a_file_does() {
     let uri = cluster.create_volume("disk", 48 * MIB).unwrap();
     let mut random = StdRng::seed_from_u64(1);
     let mut script = "write -P 9 511 32M\n".to_owned();
-    let mut expected = vec![0; 48 * MIB as usize];
-    expected[511..][..32 * MIB as usize].fill(9);
+    let mut expected = vec![0; 48 * MIB.exact::<usize>()];
+    expected[511..][..32 * MIB.exact::<usize>()].fill(9);
     for _ in 0..600 {
         let longest = [512, 4096, 20_000, 600_000][random.random_range(0..4)];
         let len: usize = random.random_range(1..=longest);

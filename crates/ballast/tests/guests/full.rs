@@ -2,6 +2,7 @@
 
 use std::fs::OpenOptions;
 
+use ballast_cast::Cast;
 use ballast_verify::cluster::Options;
 
 use crate::raw::{self, ENOSPC, Raw};
@@ -51,7 +52,7 @@ fn a_full_cluster_refuses_new_chunks_and_goes_on_with_the_rest() {
 
     let mut waiting = refused.iter().cycle();
     for &at in &held[..8] {
-        assert_eq!(client.ask(raw::TRIM, 0, at, CHUNK as u32), 0);
+        assert_eq!(client.ask(raw::TRIM, 0, at, CHUNK.exact::<u32>()), 0);
     }
     eventually("room", || (client.write(*waiting.next().unwrap(), b"room") == 0).then_some(()));
     // Fill it again, so that only the deletion can make room.

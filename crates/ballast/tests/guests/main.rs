@@ -18,13 +18,14 @@ mod space;
 mod tls;
 mod vhost;
 
+use ballast_cast::Cast;
 use ballast_verify::cluster::Cluster;
 use common::*;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
 fn noise(seed: u64, len: u64) -> Vec<u8> {
-    let mut bytes = vec![0; len as usize];
+    let mut bytes = vec![0; len.exact::<usize>()];
     StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes
 }

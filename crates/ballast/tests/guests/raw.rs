@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 
+use ballast_cast::Cast;
 use bytes::{Buf, BufMut};
 
 use crate::LIMIT;
@@ -43,7 +44,7 @@ impl Raw {
         let mut raw = Self::connect(uri)?;
         let name = uri.rsplit('/').next().unwrap();
         raw.receive(18)?;
-        let len = (name.len() as u32).to_be_bytes();
+        let len = name.len().exact::<u32>().to_be_bytes();
         raw.0.write_all(&[b"\0\0\0\x01IHAVEOPT\0\0\0\x01", &len[..], name.as_bytes()].concat())?;
         raw.receive(8 + 2 + 124)?;
         Ok(raw)
@@ -71,13 +72,13 @@ impl Raw {
     }
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> u32 {
-        self.send(&[&header(WRITE, 0, offset, data.len() as u32), data].concat());
+        self.send(&[&header(WRITE, 0, offset, data.len().exact::<u32>()), data].concat());
         self.reply()
     }
 
     #[track_caller]
     pub fn assert_holds(&mut self, offset: u64, expected: &[u8]) {
-        assert_eq!(self.ask(READ, 0, offset, expected.len() as u32), 0);
+        assert_eq!(self.ask(READ, 0, offset, expected.len().exact::<u32>()), 0);
         assert!(self.receive(expected.len()).unwrap() == expected, "wrong data at {offset}");
     }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use ballast_cast::Cast;
 use ballast_verify::cluster::{Cluster, Options};
 use serde_json::{Value, json};
 
@@ -38,7 +39,7 @@ fn run(cluster: &Cluster, line: &str) {
 /// `disk@1` and `disk@2`, which read as the files `1` and `2`.
 fn two_snapshots(cluster: &Cluster) {
     let mut image = noise(1, 12 * MIB);
-    image.resize(32 * MIB as usize, 0);
+    image.resize(32 * MIB.exact::<usize>(), 0);
     fs::write(cluster.scratch("1"), image).unwrap();
     run(cluster, "snapshot import 1 disk@1 --raw");
     sh(cluster, "cp 1 2");

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use ballast_cast::Cast;
 use ballast_verify::cluster::Cluster;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::pem::PemObject;
@@ -78,8 +79,9 @@ fn under_tls_a_dead_clients_write_is_dropped_and_a_live_ones_is_done() {
     let plain = cluster.create_volume("disk", 64 * MIB).unwrap();
     make_certificates(&cluster, "ours");
     require_tls(&cluster, &plain);
-    let write =
-        |offset, data: &[u8]| [&header(raw::WRITE, 0, offset, data.len() as u32), data].concat();
+    let write = |offset, data: &[u8]| {
+        [&header(raw::WRITE, 0, offset, data.len().exact::<u32>()), data].concat()
+    };
     let ask = |stream: &mut StreamOwned<_, _>, request: &[u8]| {
         let mut reply = [0; 16];
         stream.write_all(request).and_then(|()| stream.read_exact(&mut reply)).unwrap();

@@ -4,6 +4,7 @@ use std::os::unix::net::UnixStream;
 use std::thread;
 
 use ::blkio::ReqFlags;
+use ballast_cast::Cast;
 use ballast_verify::cluster::{Cluster, Injector, Options};
 use ballast_vhost::front_end::{FrontEnd, USED, request};
 
@@ -26,11 +27,13 @@ fn succeeds(queue: &mut Queue) -> bool {
 #[test]
 fn libblkio_on_several_queues_agrees_with_nbd() {
     let cluster = start();
-    let mut disk = Disk::open(&export(&cluster, SIZE), 4, 16 * MIB as usize).unwrap();
+    let mut disk = Disk::open(&export(&cluster, SIZE), 4, 16 * MIB.exact::<usize>()).unwrap();
     assert_eq!(disk.driver.get_u64("capacity").unwrap(), SIZE);
     let mut expected = noise(1, SIZE);
     thread::scope(|scope| {
-        let quarters = expected.chunks(16 * MIB as usize).zip((0..).step_by(16 * MIB as usize));
+        let quarters = expected
+            .chunks(16 * MIB.exact::<usize>())
+            .zip((0..).step_by(16 * MIB.exact::<usize>()));
         for (queue, (data, start)) in disk.queues.iter_mut().zip(quarters) {
             scope.spawn(move || {
                 queue.buffer().copy_from_slice(data);
@@ -49,22 +52,22 @@ fn libblkio_on_several_queues_agrees_with_nbd() {
     let queue = &mut disk.queues[3];
     queue.ring.discard(4096, 5 * MIB, 0, ReqFlags::empty());
     assert!(succeeds(queue));
-    expected[4096..][..5 * MIB as usize].fill(0);
+    expected[4096..][..5 * MIB.exact::<usize>()].fill(0);
     for (offset, flags) in
         [(8 * MIB - 512, ReqFlags::empty()), (12 * MIB - 512, ReqFlags::NO_UNMAP)]
     {
         queue.ring.write_zeroes(offset, MIB, 0, flags);
         assert!(succeeds(queue));
-        expected[offset as usize..][..MIB as usize].fill(0);
+        expected[offset.exact::<usize>()..][..MIB.exact::<usize>()].fill(0);
     }
     queue.read(SIZE - 512, 0, 1024);
     assert!(!succeeds(queue));
-    queue.read(0, 0, 16 * MIB as usize);
-    assert!(succeeds(queue) && queue.buffer() == &expected[..16 * MIB as usize]);
+    queue.read(0, 0, 16 * MIB.exact::<usize>());
+    assert!(succeeds(queue) && queue.buffer() == &expected[..16 * MIB.exact::<usize>()]);
 
     let mut nbd = Raw::open(&cluster.uri(0, "disk")).unwrap();
-    nbd.assert_holds(0, &expected[..32 * MIB as usize]);
-    nbd.assert_holds(32 * MIB, &expected[32 * MIB as usize..]);
+    nbd.assert_holds(0, &expected[..32 * MIB.exact::<usize>()]);
+    nbd.assert_holds(32 * MIB, &expected[32 * MIB.exact::<usize>()..]);
 }
 
 #[test]

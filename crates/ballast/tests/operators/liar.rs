@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_daemon::config::{self, GatewayConfig};
 use ballast_gateway::{Command, Event, Gateway};
 use ballast_map::{Peer, Time, VolumeId};
@@ -71,7 +72,7 @@ fn nodes_refuse_a_gateway_that_asks_for_a_volume_it_was_not_granted() {
         Reactor::new(ReactorConfig { keyring, source: None, listen: None, lane: 0 }).unwrap();
     let gateway =
         Gateway::new(ballast_gateway::Config { name: "gateway-1".into(), monitors, nonce: 1 });
-    let mut liar = Liar { gateway, victim: VolumeId(victim as u32), outcomes: Vec::new() };
+    let mut liar = Liar { gateway, victim: VolumeId(victim.exact::<u32>()), outcomes: Vec::new() };
 
     let client = liar.gateway.open(now(), "own");
     let deadline = now() + LIMIT;

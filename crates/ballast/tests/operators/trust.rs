@@ -4,6 +4,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
+use ballast_cast::Cast;
 use ballast_runtime::trust::{Authority, Credential, KeyRequest, Role};
 use ballast_verify::cluster::{Cluster, Options, output_of};
 use serde_json::Value;
@@ -255,7 +256,7 @@ fn a_new_or_trimmed_block_never_shows_old_bytes() {
     // Most of these chunks must land in slots that the first tenant filled.
     let uri = cluster.create_volume("second", mebibytes * MIB).unwrap();
     let mut touch = qemu_io(&uri, "flush");
-    for at in (0..mebibytes * MIB).step_by(4 * MIB as usize) {
+    for at in (0..mebibytes * MIB).step_by(4 * MIB.exact::<usize>()) {
         let (sector, block) = (at + 512, at + MIB);
         for line in [
             format!("write -P 1 {sector} 512"),

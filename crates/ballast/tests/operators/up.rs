@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
+use ballast_cast::Cast;
 use ballast_verify::cluster::{Process, output_of};
 use tempfile::TempDir;
 
@@ -96,7 +97,7 @@ fn stopping_ends_every_member_even_if_paused_or_restarted_by_hand() {
     signal("KILL", processes[4].pid);
     eventually("a death", || (!is_running(processes[4].pid)).then_some(()));
     let mut restarted = Background::start(&mut local.unprivileged(&processes[4].argv));
-    eventually("a start", || is_running(restarted.0.id() as i32).then_some(()));
+    eventually("a start", || is_running(restarted.0.id().exact::<i32>()).then_some(()));
     assert!(up.0.try_wait().unwrap().is_none(), "`up` outlives its children");
 
     assert!(up.stop());
@@ -123,7 +124,7 @@ fn the_same_cluster_comes_back_whatever_became_of_up_or_of_one_disk() {
     output_of(&mut local.ballast("--cluster c status --wait")).unwrap();
     assert!(up.stop());
 
-    fs::write(processes[4].disk.as_ref().unwrap(), vec![0xee; 8 * MIB as usize]).unwrap();
+    fs::write(processes[4].disk.as_ref().unwrap(), vec![0xee; 8 * MIB.exact::<usize>()]).unwrap();
     let (_up, listed) = local.up("");
     assert_eq!(listed.len(), processes.len());
     io(&uri, "read -P 7 0 64M");

@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::http::header::{CONTENT_TYPE, HOST};
 use axum::http::{Method, Request, StatusCode};
+use ballast_cast::Cast;
 use ballast_map::MonitorId;
 use ballast_monitor::admin::Status;
 use ballast_runtime::trust::ANY_MONITOR;
@@ -130,7 +131,7 @@ impl Client {
             }
         };
         for index in 0..self.monitors.len() {
-            attempts.spawn(attempt(index, STAGGER * index as u32));
+            attempts.spawn(attempt(index, STAGGER * index.clamped::<u32>()));
         }
         loop {
             let is_hopeless = troubles.iter().all(|it| matches!(it, Trouble::Failed(_)));

@@ -22,6 +22,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
+use ballast_cast::Cast;
 use ballast_runtime::trust::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -79,5 +80,5 @@ fn cores() -> usize {
 /// A hypervisor's cores belong to its guests. Each lane also needs its own link to every node, and
 /// batches only its own requests, so a few busy lanes cost less than many idle ones.
 fn default_lanes(cores: usize) -> u8 {
-    (cores / 4).clamp(1, 4) as u8
+    (cores / 4).clamp(1, 4).exact::<u8>()
 }

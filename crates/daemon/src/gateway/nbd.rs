@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::fd::AsFd;
 
+use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, Segment};
 use ballast_nbd::{self as nbd, Extent, Failure, Piece, Replies, Request, Session, Ticket};
 use ballast_runtime::{Interest, Reactor, Ready};
@@ -235,7 +236,7 @@ impl Guest for Connection {
     }
 
     fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
-        let Pending { ticket, cost } = self.pending.remove(tag as usize);
+        let Pending { ticket, cost } = self.pending.remove(tag.exact::<usize>());
         self.pending_bytes -= cost;
         match result {
             Ok(Answer::Done) => self.replies.done(ticket, Ok(())),

@@ -10,6 +10,7 @@ use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
+use ballast_cast::Cast;
 use ballast_map::{MonitorId, Time};
 use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
 use ballast_monitor::{Config, Founding, Inventory, Monitor, Save, Stored, StoredError};
@@ -107,7 +108,7 @@ fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<C
         monitors: config.monitors.iter().map(founder).collect(),
         seed: rand::random(),
         marker: None,
-        unix_ms_at_zero: unix.saturating_sub(now() - Time(0)).as_millis() as u64,
+        unix_ms_at_zero: unix.saturating_sub(now() - Time(0)).as_millis().clamped::<u64>(),
         founding: Founding {
             expected_nodes: config.founding_nodes.try_into()?,
             failure_domain: config.failure_domain.into(),

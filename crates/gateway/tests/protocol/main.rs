@@ -2,6 +2,7 @@
 
 mod rig;
 
+use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, Event, Extent, Segment};
 use ballast_map::{Change, Epoch, NodeId, Peer};
 use ballast_wire::client::{Action, Outcome, Refusal, Write};
@@ -16,7 +17,7 @@ fn write(offset: u64) -> Command {
 }
 
 fn read(blocks: u32) -> Command {
-    Command::Read { offset: 0, len: blocks * BLOCK as u32 }
+    Command::Read { offset: 0, len: blocks * BLOCK.exact::<u32>() }
 }
 
 fn is_confirmed(rig: &mut Rig) -> bool {

@@ -10,6 +10,7 @@ mod quota;
 #[cfg(test)]
 mod tests;
 
+use ballast_cast::Cast;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::mix;
@@ -129,11 +130,11 @@ impl<'a> Table<'a> {
 
     fn random(&mut self, below: usize) -> usize {
         self.draws += 1;
-        (mix(self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)) % below as u64) as usize
+        (mix(self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)) % below as u64).exact::<usize>()
     }
 
     fn print_tickets(&mut self) {
-        let owed = |site| std::iter::repeat_n(site, (-self.excess(site)).max(0) as usize);
+        let owed = |site| std::iter::repeat_n(site, (-self.excess(site)).max(0).exact::<usize>());
         self.tickets = (0..self.sites.len()).flat_map(owed).collect();
     }
 
@@ -196,7 +197,7 @@ impl<'a> Table<'a> {
 
     /// Makes each node the primary of about a third of its groups. Says whether any changed.
     fn spread_primaries(&mut self) -> bool {
-        let copies = COPIES as i64;
+        let copies = COPIES.exact::<i64>();
         let mut surplus: Vec<i64> = self.load.iter().map(|load| -load).collect();
         self.rows.iter().for_each(|row| surplus[row[0]] += copies);
         let mut changed = false;

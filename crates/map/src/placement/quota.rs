@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use ballast_cast::Cast;
+
 use super::{Site, TooFewDomains};
 use crate::COPIES;
 
@@ -28,18 +30,18 @@ pub fn shares(groups: usize, sites: &[Site]) -> Result<Vec<u64>, TooFewDomains> 
     }
     let share = |site: &Site| {
         let whole = (u128::from(site.weight) * groups as u128) << 16;
-        (whole * copies / rest).min(whole / weights[&site.domain]) as u64
+        (whole * copies / rest).min(whole / weights[&site.domain]).exact::<u64>()
     };
     Ok(sites.iter().map(share).collect())
 }
 
 /// Whole numbers that add up to `total`. Those that already hold the extra copy are rounded up.
 pub fn round(shares: &[u64], load: &[i64], total: usize) -> Vec<i64> {
-    let mut quota: Vec<i64> = shares.iter().map(|share| (share >> 16) as i64).collect();
-    let spare = total - quota.iter().sum::<i64>() as usize;
+    let mut quota: Vec<i64> = shares.iter().map(|share| (share >> 16).exact::<i64>()).collect();
+    let spare = total - quota.iter().sum::<i64>().exact::<usize>();
     let mut order: Vec<usize> = (0..shares.len()).collect();
     order.sort_by_key(|&site| {
-        let fraction = shares[site] as u16;
+        let fraction = shares[site].wrapped::<u16>();
         Reverse((fraction > 0, load[site] > quota[site], fraction, super::mix(site as u64)))
     });
     order.into_iter().take(spare).for_each(|site| quota[site] += 1);

@@ -1,5 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use ballast_cast::Cast;
+
 use super::*;
 
 fn fleet(nodes: u32, domains: u32) -> Vec<Site> {
@@ -111,7 +113,7 @@ fn a_node_that_returns_gets_most_of_its_own_groups_back() {
     let sites = fleet(9, 9);
     let homes = found(512, &sites);
     let own = (0..512).filter(|&group| homes[group].contains(&NodeId(0)));
-    let claims: Vec<_> = own.map(|group| (GroupId(group as u32), NodeId(0))).collect();
+    let claims: Vec<_> = own.map(|group| (GroupId(group.exact::<u32>()), NodeId(0))).collect();
     let mut after = replace(&homes, &sites[1..]);
     place(&mut after, &sites, &claims).unwrap();
     assert!(arrivals(&homes, &after).count() < claims.len() / 10);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{MonitorId, Time, mix};
 use raft::{INVALID_ID, StateRole};
 
@@ -24,7 +25,7 @@ impl Consensus {
     }
 
     pub(super) fn campaign_soon(&mut self, now: Time) {
-        let rank = self.addresses.range(..self.id).count() as u32;
+        let rank = self.addresses.range(..self.id).count().exact::<u32>();
         self.campaign_at = now + STAGGER * rank + TICK / 2;
     }
 
@@ -57,7 +58,7 @@ impl Consensus {
             Some(_) => {
                 raft.prs().conf().voters().ids().iter().filter(is_ahead).count() * STAGGER_TICKS
             }
-            None => mix(self.seed ^ raft.term) as usize,
+            None => mix(self.seed ^ raft.term).exact::<usize>(),
         };
         raft.set_randomized_election_timeout(ELECTION_TICKS + jitter % ELECTION_TICKS);
         if !may_stand

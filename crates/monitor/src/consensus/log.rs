@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ballast_cast::Cast;
 use ballast_map::{Incarnation, Lineage, MonitorId};
 use ballast_wire::Mark;
 use bytes::Bytes;
@@ -125,7 +126,7 @@ impl Log {
     }
 
     fn offset_of(&self, index: u64) -> usize {
-        (index - self.base() - 1) as usize
+        (index - self.base() - 1).exact::<usize>()
     }
 
     pub fn promise(&mut self, edit: impl FnOnce(&mut Promises)) {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{GatewayId, Time, VolumeId};
 use ballast_wire::{Histogram, Traffic, VolumeTraffic};
 
@@ -45,10 +46,10 @@ impl Tenants {
             self.history.pop_front();
         }
         let counts = self.latest.values().map(|(.., count)| *count);
-        let micros = |quantile| latency.quantile(quantile).as_micros() as u32;
+        let micros = |quantile| latency.quantile(quantile).as_micros().clamped::<u32>();
         self.history.push_back(TenantSample {
             // The middle of what it covers: reports tell of the second before they arrive.
-            unix_ms: world.unix_ms.saturating_sub(SAMPLE_EVERY.as_millis() as u64),
+            unix_ms: world.unix_ms.saturating_sub(SAMPLE_EVERY.as_millis().clamped::<u64>()),
             operations_per_second: counts.fold(0, u64::saturating_add),
             p50_us: micros(0.5),
             p99_us: micros(0.99),

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{NodeId, Peer, Time};
 
 use super::World;
@@ -144,7 +145,7 @@ impl Cuts {
     ) {
         let (now, before) = (world.now, commands.len());
         self.watch_for_storm(world, liveness.strain());
-        let rest = (REST_FOR_EACH_CUT * world.state.cuts.len() as u32).min(FIRST_HOLD);
+        let rest = (REST_FOR_EACH_CUT * world.state.cuts.len().clamped::<u32>()).min(FIRST_HOLD);
         if !is_behind && now - self.last_batch >= rest {
             self.heal(world, commands);
             self.prove(world, liveness, commands);
@@ -164,7 +165,8 @@ impl Cuts {
         let counts =
             |peer| strain.is_widespread() || strain.at(Place::of(world.state, peer)).is_zero();
         if self.has_unrelated_suspicions(count, counts) {
-            self.storm_size = self.storm(world.now).unwrap_or(0).max(self.suspicions.len() as u32);
+            self.storm_size =
+                self.storm(world.now).unwrap_or(0).max(self.suspicions.len().clamped::<u32>());
             self.storm_until = world.now + STORM.1;
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{Epoch, Group, GroupId, Members, NodeId, Time};
 use ballast_wire::control::{GroupStatus, Promotion, ToNode};
 use rustc_hash::FxHashSet;
@@ -152,8 +153,10 @@ impl Groups {
     }
 
     pub fn count(&self, state: &State, alive: &FxHashSet<NodeId>) -> GroupCounts {
-        let mut counts =
-            GroupCounts { total: state.map.groups.len() as u32, ..GroupCounts::default() };
+        let mut counts = GroupCounts {
+            total: state.map.groups.len().clamped::<u32>(),
+            ..GroupCounts::default()
+        };
         for (id, group) in state.map.all_groups() {
             let stale = &state.doubts[id.0 as usize].stale;
             let live = group

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{COPIES, NodeId, SEGMENT_SIZE, Time};
 use ballast_wire::control::Heartbeat;
 use rustc_hash::FxHashSet;
@@ -118,7 +119,7 @@ impl Progress {
         let bytes_left = begun.fold(0, u64::saturating_add).max(average * copies as u64);
         let copied = self.bytes_copied(state);
         let (since, then) = self.samples.front().copied().unwrap_or((world.now, copied));
-        let millis = (world.now - since).max(SAMPLE_EVERY).as_millis() as u64;
+        let millis = (world.now - since).max(SAMPLE_EVERY).as_millis().clamped::<u64>();
         let bytes_per_second = copied.saturating_sub(then).saturating_mul(1000) / millis;
         RepairProgress {
             bytes_done: copied.saturating_sub(self.copied_when_idle.unwrap_or(copied)),

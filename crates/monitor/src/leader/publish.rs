@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{Change, Delta, Epoch, NodeId, Peer, Time};
 use ballast_wire::{LARGE_NEWS, MapMessage, Message};
 
@@ -140,7 +141,7 @@ impl Publisher {
     }
 
     fn begin_round(&mut self, now: Time) {
-        let rest = (REST_FOR_EACH * self.subscribers.len() as u32).saturating_sub(TICK);
+        let rest = (REST_FOR_EACH * self.subscribers.len().clamped::<u32>()).saturating_sub(TICK);
         (self.owes_round, self.next_round) = (false, now + rest);
         for (&peer, subscriber) in &mut self.subscribers {
             if !std::mem::replace(&mut subscriber.is_queued, true) {

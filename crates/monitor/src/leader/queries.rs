@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ballast_cast::Cast;
 use ballast_map::{ChunkKey, NodeId, Peer, VolumeId};
 
 use super::{Leader, World};
@@ -71,7 +72,7 @@ impl Leader {
                 group.acting.iter().filter(stays).count() >= 2 && self.groups.is_active(*id, group);
             !is_safe && group.acting.iter().any(|node| nodes.contains(node))
         });
-        let groups_at_risk = at_risk.count() as u32;
+        let groups_at_risk = at_risk.count().clamped::<u32>();
         Ok(StopAdvice { ok: groups_at_risk == 0, groups_at_risk })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ballast_cast::Cast;
 use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE};
 use ballast_wire::control::DiskAge;
 use ballast_wire::share::DiskUser;
@@ -137,7 +138,7 @@ impl Leader {
             let Some(&life) = state.map.gateways.get(&id) else { continue };
             let open =
                 lane.volumes.iter().filter(|volume| state.holder(id, life, **volume).is_some());
-            process.open_volumes += open.count() as u32;
+            process.open_volumes += open.count().clamped::<u32>();
             process.up |= self.gateways.is_up(world.now, (id, life));
         }
         processes.into_values().collect()

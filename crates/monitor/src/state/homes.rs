@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ballast_cast::Cast;
 use ballast_map::placement::{self, Site};
 use ballast_map::{Change, FailureDomain, Group, GroupId, Members, NodeId, SEGMENT_SIZE};
 
@@ -24,7 +25,7 @@ impl State {
     pub(super) fn domains(&self) -> impl Iterator<Item = (NodeId, &Node, u32)> {
         let mut numbers = BTreeMap::new();
         self.nodes.iter().map(move |(&id, node)| {
-            let next = numbers.len() as u32;
+            let next = numbers.len().exact::<u32>();
             (id, node, *numbers.entry(self.domain_of(node)).or_insert(next))
         })
     }
@@ -87,7 +88,7 @@ impl State {
         if groups != self.map.groups.len() || groups == 0 {
             return;
         }
-        let twin = |group: &GroupId| GroupId(group.0 + groups as u32);
+        let twin = |group: &GroupId| GroupId(group.0 + groups.exact::<u32>());
         self.change(Change::Split);
         self.doubts.extend_from_within(..);
         for node in self.nodes.values_mut() {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{Change, MonitorId};
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +60,7 @@ impl Members {
 impl State {
     fn number_of(&self, role: Role, name: &str) -> Option<u32> {
         let booted = match role {
-            Role::Monitor => self.find_monitor(name).ok().map(|id| id.0 as u32),
+            Role::Monitor => self.find_monitor(name).ok().map(|id| id.0.clamped::<u32>()),
             Role::Node => self.find_node(name).ok().map(|id| id.0),
             Role::Gateway => {
                 self.gateways.iter().find(|(_, it)| it.name == name).map(|(id, _)| id.number)

@@ -12,6 +12,7 @@
 use std::collections::BTreeSet;
 
 use arrayvec::ArrayVec;
+use ballast_cast::Cast;
 use ballast_map::{COPIES, Epoch, Group, GroupId, Learner, Members, NodeId, Peer, mix};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -301,7 +302,7 @@ impl Draft<'_> {
     fn substitute(&self, id: GroupId, beside: &[NodeId]) -> Option<NodeId> {
         let pool = &self.fleet.substitutes;
         let (before, after) =
-            pool.split_at(mix(id.0.into()).checked_rem(pool.len() as u64)? as usize);
+            pool.split_at(mix(id.0.into()).checked_rem(pool.len() as u64)?.exact::<usize>());
         let begun = self.group.learners.iter().map(|learner| &learner.node);
         let begun = begun.filter(|node| pool.binary_search(node).is_ok());
         begun.chain(after).chain(before).copied().find(|&node| {

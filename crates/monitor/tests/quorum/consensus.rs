@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::MonitorId;
 use ballast_monitor::admin::{Error, Key, MonitorState, NewVolume, Order, Query, Reply, Request};
 use ballast_monitor::{Monitor, Stored, StoredError};
@@ -254,7 +255,7 @@ fn no_confirmed_order_is_lost_under_random_faults() {
                 0 => quorum.kill(id),
                 1 => quorum.seat(id).is_cut_off = true,
                 2 => {
-                    let pick = quorum.random() as usize % old_disks.len();
+                    let pick = quorum.random().exact::<usize>() % old_disks.len();
                     quorum.seat(forgetful).disk = old_disks[pick].clone();
                     quorum.start(forgetful);
                 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{MonitorId, Peer, Time, mix};
 use ballast_monitor::admin::{Answer, Key, MonitorInfo, MonitorState, Request};
 use ballast_monitor::{Config, Founding, Monitor, Save, Stored};
@@ -61,7 +62,10 @@ pub struct Quorum {
 }
 
 pub fn info(id: u64) -> MonitorInfo {
-    MonitorInfo { name: format!("m{id}"), address: SocketAddr::from(([127, 0, 0, id as u8], 1)) }
+    MonitorInfo {
+        name: format!("m{id}"),
+        address: SocketAddr::from(([127, 0, 0, id.exact::<u8>()], 1)),
+    }
 }
 
 impl Quorum {
@@ -80,7 +84,7 @@ impl Quorum {
     pub fn config(&mut self, id: u64) -> Config {
         let named = (1..=self.founders).chain(self.seat(id).also_named.clone());
         let monitors = named.map(|id| (MonitorId(id), info(id))).collect();
-        let seed = std::array::from_fn(|_| self.random() as u8);
+        let seed = std::array::from_fn(|_| self.random().wrapped::<u8>());
         Config {
             id: MonitorId(id),
             monitors,

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
 use ballast_monitor::admin::{Answer, Error, Order, Query, Reply, Request, VolumeOrder};
 use ballast_wire::Message;
@@ -75,7 +76,7 @@ impl Gateway {
     }
 
     fn renew_for(self, quorum: &mut Quorum, duration: Duration) {
-        for sent in 0..duration.div_duration_f32(MOMENT) as u64 {
+        for sent in 0..duration.div_duration_f32(MOMENT).clamped::<u64>() {
             self.say(quorum, FromGateway::Renew { incarnation: self.1, sent });
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
 use ballast_store::{Log, NoSpace, Ticket};
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Outline, Report};
@@ -273,7 +274,7 @@ impl Replica {
         let log = self.log(cx);
         let index = position.sequence.checked_sub(log.commit.sequence + 1);
         if index
-            .and_then(|index| log.tail.get(index as usize))
+            .and_then(|index| log.tail.get(index.exact::<usize>()))
             .is_some_and(|entry| entry.position == position)
         {
             self.commit(cx, position.sequence);

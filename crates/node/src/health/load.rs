@@ -3,6 +3,7 @@
 use std::mem::replace;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 
 /// About how long load is remembered.
@@ -37,6 +38,9 @@ impl LoadMeter {
         let kept = MEMORY.div_duration_f64(MEMORY + (now - then));
         self.recent_work = (self.recent_work + work.saturating_sub(work_then) as f64) * kept;
         self.recent_cpu = (self.recent_cpu + self.cpu.saturating_sub(cpu_then)).mul_f64(kept);
-        (self.recent_work as u32, now < self.saturated_until || self.recent_cpu * 2 > MEMORY)
+        (
+            self.recent_work.clamped::<u32>(),
+            now < self.saturated_until || self.recent_cpu * 2 > MEMORY,
+        )
     }
 }

@@ -1,5 +1,6 @@
 //! A set of the blocks of one chunk.
 
+use ballast_cast::Cast;
 use ballast_map::{CHUNK_BLOCKS, Span};
 use ballast_wire::{Blocks, Checksum};
 
@@ -41,12 +42,12 @@ impl BlockSet {
     /// The first run of consecutive blocks, cut off at `most`.
     pub fn first_run(&self, most: u16) -> Option<Span> {
         let (index, word) = self.0.iter().enumerate().find(|(_, word)| **word != 0)?;
-        let first = index as u16 * 64 + word.trailing_zeros() as u16;
+        let first = index.exact::<u16>() * 64 + word.trailing_zeros().exact::<u16>();
         let count = (first..CHUNK_BLOCKS)
             .take(most.into())
             .take_while(|block| self.contains(*block))
             .count();
-        Some(Span { first, count: count as u16 })
+        Some(Span { first, count: count.exact::<u16>() })
     }
 
     pub fn runs(mut self, most: u16) -> impl Iterator<Item = Span> {

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 
 /// The percentile that is watched: a little beyond the one that is promised.
@@ -170,7 +171,6 @@ impl Tail {
 }
 
 fn quantile(samples: &mut [Duration], share: f64) -> Duration {
-    #[expect(clippy::cast_possible_truncation, reason = "it is within the slice")]
-    let index = ((samples.len() - 1) as f64 * share).round() as usize;
+    let index = ((samples.len() - 1) as f64 * share).round().clamped::<usize>();
     *samples.select_nth_unstable(index).1
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use ballast_cast::Cast;
 use ballast_map::BLOCK_SIZE;
 use ballast_store::device::{Device, IoOp, IoResult, MIN_SECTOR_SIZE, aligned_zeroes};
 use bytes::Bytes;
@@ -163,7 +164,8 @@ impl Device for Disk {
         }
         let zeroes = aligned_zeroes(ZEROES_AT_ONCE).freeze();
         (0..len).step_by(ZEROES_AT_ONCE).try_for_each(|done| {
-            let parts = vec![zeroes.slice(..(len - done).min(ZEROES_AT_ONCE as u64) as usize)];
+            let parts =
+                vec![zeroes.slice(..(len - done).min(ZEROES_AT_ONCE as u64).exact::<usize>())];
             self.run(IoOp::Write { offset: offset + done, parts, durable: false }).map(drop)
         })
     }

@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::{io, mem, thread};
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoResult};
 use io_uring::squeue::{Entry, Flags};
@@ -53,8 +54,8 @@ impl Ring {
     /// Fails where io_uring is forbidden or too old.
     pub fn new(disk: &Disk, reactor: &Reactor) -> io::Result<Self> {
         // A thread that is awake will see a completion soon enough without being interrupted for it.
-        let ring = IoUring::builder().setup_coop_taskrun().build(DEPTH as u32);
-        let ring = ring.or_else(|_before_linux_5_19| IoUring::new(DEPTH as u32))?;
+        let ring = IoUring::builder().setup_coop_taskrun().build(DEPTH.exact::<u32>());
+        let ring = ring.or_else(|_before_linux_5_19| IoUring::new(DEPTH.exact::<u32>()))?;
         let mut probe = Probe::new();
         ring.submitter().register_probe(&mut probe)?;
         if !probe.is_supported(opcode::Read::CODE) {
@@ -118,7 +119,7 @@ impl InFlight {
         match &mut self.operation {
             Operation::Read { offset, len, buffer } => {
                 let room = buffer.as_mut_ptr();
-                opcode::Read::new(fd, room, *len as u32).offset(*offset).build()
+                opcode::Read::new(fd, room, (*len).exact::<u32>()).offset(*offset).build()
             }
             Operation::Write { offset, parts, flags } => {
                 self.vectors.clear();
@@ -126,8 +127,9 @@ impl InFlight {
                     iov_base: part.as_ptr().cast_mut().cast(),
                     iov_len: part.len(),
                 }));
-                let write = opcode::Writev::new(fd, self.vectors.as_ptr(), parts.len() as u32);
-                write.offset(*offset).rw_flags(flags.bits() as i32).build()
+                let write =
+                    opcode::Writev::new(fd, self.vectors.as_ptr(), parts.len().exact::<u32>());
+                write.offset(*offset).rw_flags(flags.bits().wrapped::<i32>()).build()
             }
             Operation::Flush => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
             Operation::Discard { .. } => unreachable!("discards have a thread of their own"),
@@ -157,7 +159,7 @@ impl Engine for Ring {
 
     fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
         let completion = self.ring.completion().next()?;
-        let key = completion.user_data() as usize;
+        let key = completion.user_data().exact::<usize>();
         if self.in_flight[key].should_retry(completion.result()) {
             self.submit(key, Flags::ASYNC);
             return self.poll_completion();

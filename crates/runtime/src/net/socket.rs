@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
@@ -62,8 +63,9 @@ fn hasten_retransmission(stream: &Socket) -> bool {
     const TCP_RTO_MIN_US: libc::c_int = 45;
     const TCP_DELACK_MAX_US: libc::c_int = 46;
     let set = |option, amount: u128| {
-        let amount = amount as libc::c_int;
-        let (value, len) = ((&raw const amount).cast(), size_of_val(&amount) as libc::socklen_t);
+        let amount = amount.clamped::<libc::c_int>();
+        let (value, len) =
+            ((&raw const amount).cast(), size_of_val(&amount).exact::<libc::socklen_t>());
         // SAFETY: the descriptor is open, and `value` points to `len` bytes that outlive the call.
         unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, value, len) == 0 }
     };
@@ -81,7 +83,7 @@ pub fn is_backing_off(stream: &TcpStream) -> bool {
 fn info(stream: &impl AsRawFd) -> libc::tcp_info {
     // SAFETY: it consists of integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let (value, mut len) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
+    let (value, mut len) = ((&raw mut info).cast(), size_of_val(&info).exact::<libc::socklen_t>());
     // SAFETY: the descriptor is open, and `value` points to `len` bytes that outlive the call.
     unsafe {
         libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut len)

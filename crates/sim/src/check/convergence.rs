@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
+use ballast_cast::Cast;
 use ballast_map::{ChunkKey, GroupId, NodeId, Span};
 use ballast_store::{Segment, Store, Want};
 use ballast_wire::Position;
@@ -93,7 +94,7 @@ impl Cluster {
                 return Some(format!("keeps a deleted volume in group {id}"));
             }
             let segments = store.chunks(id, None).flat_map(|(key, _)| store.segments(key));
-            used += segments.filter(|segment| *segment == Segment::Stored).count() as u32;
+            used += segments.filter(|segment| *segment == Segment::Stored).count().exact::<u32>();
         }
         let lost = store.used_segments().abs_diff(used);
         (lost > 0).then(|| format!("has lost {lost} segments"))

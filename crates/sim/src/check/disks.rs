@@ -3,6 +3,7 @@
 //! A copy of the disk loses its power and is recovered, and its blocks are compared with what the
 //! guests were told. That trusts nothing that the node keeps in memory, and no position or version.
 
+use ballast_cast::Cast;
 use ballast_history::Stamp;
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, ChunkKey, LayerSet, NodeId, Span, Time};
 use ballast_store::device::IoOp;
@@ -116,7 +117,7 @@ impl Cluster {
             }
             let place = format_args!("block {block} of {volume} on node {node}");
             let Some(stamps) =
-                autopsy.latest(key, &layers, (block % u64::from(CHUNK_BLOCKS)) as u16)
+                autopsy.latest(key, &layers, (block % u64::from(CHUNK_BLOCKS)).exact::<u16>())
             else {
                 let is_excused = self.ledger.may_have_lost_blocks;
                 assert!(is_excused, "an acting member has a damaged block: {place}");
@@ -144,7 +145,7 @@ impl Cluster {
             let is_complete = log.is_some_and(|log| log.state == CopyState::Complete);
             if is_complete && !self.map().deleted.contains(id) {
                 assert!(
-                    !autopsy.hides_damage(key, (block % u64::from(CHUNK_BLOCKS)) as u16),
+                    !autopsy.hides_damage(key, (block % u64::from(CHUNK_BLOCKS)).exact::<u16>()),
                     "a complete copy hides damage: block {block} of {volume} on node {node}"
                 );
             }

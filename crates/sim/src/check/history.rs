@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
+use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, Segment};
 use ballast_history::{Kind, Op, Outcome, Stamp, Violation, check_block};
 use ballast_map::{GatewayId, Time};
@@ -84,7 +85,7 @@ impl Request {
 
 impl History {
     pub fn request(&self, number: RequestNumber) -> &Request {
-        &self.requests[number.0 as usize - 1]
+        &self.requests[number.0.exact::<usize>() - 1]
     }
 
     pub fn requests(&self) -> &[Request] {
@@ -179,7 +180,7 @@ impl History {
         let offset = sectors.start * SECTOR_SIZE as u64;
         let len = (sectors.end - sectors.start) * SECTOR_SIZE as u64;
         let command = match intent {
-            Intent::Read => Command::Read { offset, len: len as u32 },
+            Intent::Read => Command::Read { offset, len: len.exact::<u32>() },
             Intent::Zero => Command::Zero { offset, len },
             Intent::Write => {
                 Command::Write { offset, data: sector::fill(Stamp(number.0), sectors.clone()) }
@@ -196,7 +197,7 @@ impl History {
         number: RequestNumber,
         result: Result<Answer, CommandError>,
     ) {
-        let request = &mut self.requests[number.0 as usize - 1];
+        let request = &mut self.requests[number.0.exact::<usize>() - 1];
         assert!(request.answer.is_none(), "a second answer to {request}");
         if let Ok(Answer::Read(segments)) = &result {
             for segment in segments {
@@ -241,7 +242,10 @@ impl History {
         let within = |sector: u64| sector.saturating_sub(base).min(BLOCK_SECTORS) as usize;
         let seen = |at: usize| {
             let index = (base + at as u64).checked_sub(request.sectors.start);
-            index.and_then(|index| request.seen.get(index as usize)).copied().unwrap_or_default()
+            index
+                .and_then(|index| request.seen.get(index.exact::<usize>()))
+                .copied()
+                .unwrap_or_default()
         };
         Op {
             connected: connected.0,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_history::{SECTORS, Stamp};
 use ballast_map::CHUNK_BLOCKS;
 use bytes::Bytes;
@@ -11,7 +12,7 @@ pub const BLOCK_SECTORS: u64 = SECTORS as u64;
 pub const CHUNK_SECTORS: u64 = BLOCK_SECTORS * CHUNK_BLOCKS as u64;
 
 pub fn fill(stamp: Stamp, sectors: Range<u64>) -> Bytes {
-    let mut data = Vec::with_capacity((sectors.end - sectors.start) as usize * SECTOR_SIZE);
+    let mut data = Vec::with_capacity((sectors.end - sectors.start).exact::<usize>() * SECTOR_SIZE);
     sectors.for_each(|sector| data.extend_from_slice(contents(stamp, sector).as_flattened()));
     data.into()
 }

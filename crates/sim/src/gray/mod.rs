@@ -4,6 +4,7 @@ mod shapes;
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{NodeId, NodeState, Time};
 use ballast_monitor::admin::{Event, EventKind, Query, Reply, Request};
 
@@ -109,7 +110,8 @@ impl Rig {
         let mut load = Load::attach(&mut cluster, profile);
         load.prefill(&mut cluster);
         load.run(&mut cluster, seconds(1));
-        let patient = cluster.nodes().nth((seed % u64::from(nodes)) as usize).expect("it exists");
+        let patient =
+            cluster.nodes().nth((seed % u64::from(nodes)).exact::<usize>()).expect("it exists");
         Self { cluster, hardware, load, patient, sick: Vec::new() }
     }
 
@@ -177,10 +179,10 @@ impl Rig {
             |of: &dyn Fn(&Samples) -> Duration| of(&incident).div_duration_f64(of(&healthy));
         let bar = healthy.quantile(0.99) * 2;
         let mut outcome = Outcome {
-            sick: self.sick.len() as u32,
+            sick: self.sick.len().exact::<u32>(),
             detection: detected.map(|time| time - onset),
             kept_sick,
-            detours: self.events(EventKind::Detour).len() as u32,
+            detours: self.events(EventKind::Detour).len().exact::<u32>(),
             p99_ratio: ratio(&|samples| samples.worst_volume(0.99, 300)),
             p999_ratio: ratio(&|samples| samples.quantile(0.999)),
             fleet_p99_ratio: ratio(&|samples| samples.quantile(0.99)),
@@ -193,7 +195,8 @@ impl Rig {
         };
         let verdicts = self.verdicts();
         for node in &self.sick {
-            let times = verdicts.iter().filter(|it| it.subject == name_of(*node)).count() as u32;
+            let times =
+                verdicts.iter().filter(|it| it.subject == name_of(*node)).count().exact::<u32>();
             outcome.caught += times.min(1);
             outcome.flaps += times.saturating_sub(1);
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::NodeId;
 
 use super::Rig;
@@ -191,7 +192,7 @@ impl Rig {
 
 /// The sickness moves on to another disk every five seconds, but stays with the third.
 fn one_after_another(rig: &mut Rig, age: Duration) {
-    if rig.sick.len() < 3 && age >= seconds(5) * rig.sick.len() as u32 {
+    if rig.sick.len() < 3 && age >= seconds(5) * rig.sick.len().exact::<u32>() {
         rig.cluster.afflict(rig.patient, None);
         rig.patient = rig.next_patient();
         rig.sicken(DiskFault::Slow(SLOW));
@@ -200,7 +201,7 @@ fn one_after_another(rig: &mut Rig, age: Duration) {
 
 /// Every two seconds another disk turns slow, until a quarter of them are.
 fn a_quarter_in_turn(rig: &mut Rig, age: Duration) {
-    let sick = rig.sick.len() as u32;
+    let sick = rig.sick.len().exact::<u32>();
     if sick < rig.cluster.spec.nodes / 4 && age >= seconds(2) * sick {
         rig.patient = rig.next_patient();
         rig.sicken(DiskFault::Slow(SLOW));

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::SEGMENT_BLOCKS;
 
 use super::damage::Damage;
@@ -69,7 +70,7 @@ impl Mix {
         let rooms = [(Room::Ample, 86), (Room::Full, 10), (Room::Tiny, 4)];
         let room = dice.weighted(&rooms).expect("they have weights");
         let (tight, is_tiny) = (room != Room::Ample, room == Room::Tiny);
-        let chunks = if is_tiny { dice.among(3..=8) as u32 } else { CHUNKS };
+        let chunks = if is_tiny { dice.among(3..=8).exact::<u32>() } else { CHUNKS };
         let window = dice.pick(&[1, 1, 2, 2, 4, 4, 12, 80]);
         let round = dice.any_scale(seconds(1), seconds(16));
         let longest_burst = dice.pick(&[2, 4, 8, 24]);
@@ -89,7 +90,7 @@ impl Mix {
             chunks: dice.pick(if tight { &[4, 8, 12] } else { &[1, 2, 5] }),
             window,
             shapes: draw_shapes(dice),
-            burst_gap: round / dice.pick(&[100, 300, 600]) * longest_burst as u32 / 2,
+            burst_gap: round / dice.pick(&[100, 300, 600]) * longest_burst.exact::<u32>() / 2,
             longest_burst,
             churn: dice.pick(&[0.0, 0.02, 0.2]),
             deeds: Vec::new(),
@@ -112,7 +113,7 @@ impl Mix {
 
 /// Guests use a window at the end of each chunk, and the first blocks of the next.
 pub(super) fn segments_per_chunk(window: u64) -> u32 {
-    window.div_ceil(SEGMENT_BLOCKS.into()) as u32 + 1
+    window.div_ceil(SEGMENT_BLOCKS.into()).exact::<u32>() + 1
 }
 
 fn draw_spec(dice: &mut Dice, segments: u32) -> Spec {

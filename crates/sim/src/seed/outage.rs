@@ -1,5 +1,6 @@
 //! Faults that may cost time but never data, and so may come in any number and combination.
 
+use ballast_cast::Cast;
 use ballast_map::{MonitorId, NodeId, Peer};
 
 use super::nemesis::{DELICATE, busy_members};
@@ -136,7 +137,9 @@ impl Outage {
             Self::Strand => {
                 let members = busy_members(cluster, dice).into_iter().map(Peer::from);
                 let mut near: Vec<_> = members.filter(|_| dice.chance(0.6)).collect();
-                near.push(gateway(dice.below(cluster.spec.gateways as usize) as u32).into());
+                near.push(
+                    gateway(dice.below(cluster.spec.gateways as usize).exact::<u32>()).into(),
+                );
                 let far: Vec<_> = cluster.peers().filter(|peer| !near.contains(peer)).collect();
                 sever(cluster, dice, &near, &far)
             }
@@ -172,7 +175,10 @@ impl Outage {
                 Some(Remedy::Port(one))
             }
             Self::Drift => {
-                cluster.drift(one, dice.among(0..=2 * MAX_DRIFT) as i32 - MAX_DRIFT as i32);
+                cluster.drift(
+                    one,
+                    dice.among(0..=2 * MAX_DRIFT).exact::<i32>() - MAX_DRIFT.exact::<i32>(),
+                );
                 None
             }
             Self::StarvedCpu => {

@@ -6,6 +6,7 @@ pub(super) mod snapshots;
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_gateway::CommandError;
 use ballast_map::{CHUNK_SIZE, Time};
 use ballast_monitor::admin::{NewVolume, Order, VolumeOrder};
@@ -263,7 +264,7 @@ impl Workload {
         } else {
             0.3
         };
-        let id = gateway(self.dice.below(self.mix.spec.gateways as usize) as u32);
+        let id = gateway(self.dice.below(self.mix.spec.gateways as usize).exact::<u32>());
         let there = guests.iter().filter(|it| cluster.gateway_of(it.connection) == id).count();
         if self.dice.chance(eagerness)
             && guests.len() < MAX_CONNECTIONS

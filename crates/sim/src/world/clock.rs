@@ -1,5 +1,6 @@
 //! One process's monotonic clock, which starts anywhere and runs fast or slow.
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 
 const MILLION: u128 = 1_000_000;
@@ -25,7 +26,7 @@ impl Clock {
 
     pub fn read(&self, now: Time) -> Time {
         let elapsed = u128::from(now.0 - self.anchor.0.0) * self.rate / MILLION;
-        Time(self.anchor.1.0 + elapsed as u64)
+        Time(self.anchor.1.0 + elapsed.clamped::<u64>())
     }
 
     /// The first true time at which it shows `shown`.

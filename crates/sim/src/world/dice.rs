@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ballast_cast::Cast;
+
 #[derive(Clone, Debug)]
 pub struct Dice(fastrand::Rng);
 
@@ -25,7 +27,7 @@ impl Dice {
     }
 
     pub fn below(&mut self, bound: usize) -> usize {
-        self.0.u64(..bound as u64) as usize
+        self.0.u64(..bound as u64).exact::<usize>()
     }
 
     pub fn chance(&mut self, share: f64) -> bool {
@@ -58,7 +60,7 @@ impl Dice {
     }
 
     pub fn up_to(&mut self, most: Duration) -> Duration {
-        Duration::from_nanos(self.among(0..=most.as_nanos() as u64))
+        Duration::from_nanos(self.among(0..=most.as_nanos().clamped::<u64>()))
     }
 
     /// Each doubling within the range is as likely as any other.
@@ -71,7 +73,7 @@ impl Dice {
     /// Exponential, to within a staircase: each step is half as likely as the one before.
     pub fn exponential(&mut self, mean: Duration) -> Duration {
         let steps = f64::from(self.any().leading_zeros()) + self.fraction();
-        Duration::from_nanos((mean.as_nanos() as f64 * steps / 1.5) as u64)
+        Duration::from_nanos((mean.as_nanos() as f64 * steps / 1.5).clamped::<u64>())
     }
 }
 

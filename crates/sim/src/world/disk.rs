@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoOp};
 use ballast_store::testing::SimDisk;
@@ -155,8 +156,9 @@ impl Disk {
 
 impl DiskFault {
     pub(super) fn delay(self, age: Duration, is_read: bool, dice: &mut Dice) -> Duration {
-        let phase =
-            |period: Duration| Duration::from_nanos((age.as_nanos() % period.as_nanos()) as u64);
+        let phase = |period: Duration| {
+            Duration::from_nanos((age.as_nanos() % period.as_nanos()).clamped::<u64>())
+        };
         match self {
             Self::Slow(delay) => delay,
             Self::SlowReads(delay) if is_read => delay,

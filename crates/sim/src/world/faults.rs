@@ -1,5 +1,6 @@
 //! Starting processes, and everything that can befall one or its disk.
 
+use ballast_cast::Cast;
 use ballast_gateway::Gateway;
 use ballast_map::{ClusterId, DiskId, NodeId, Peer, Time};
 use ballast_monitor::{Monitor, Stored};
@@ -37,10 +38,10 @@ impl Cluster {
         }
         self.trace.note(self.now, format_args!("start {peer}"));
         let store = if let Peer::Node(id) = peer { Some(self.recover(id)) } else { None };
-        let monitors = self.spec.monitors.max(self.monitors().count() as u32);
+        let monitors = self.spec.monitors.max(self.monitors().count().exact::<u32>());
         let (spec, dice) = (&self.spec, &mut self.dice);
         let process = self.processes.get_mut(&peer).expect("it exists");
-        let local = Time(0) + dice.up_to(seconds(1000)) * dice.below(2) as u32;
+        let local = Time(0) + dice.up_to(seconds(1000)) * dice.below(2).exact::<u32>();
         (process.clock, process.powered) = (Clock::new(self.now, local), true);
         let marker = process.marker;
         match (&mut process.role, peer, store) {

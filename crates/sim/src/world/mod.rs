@@ -23,6 +23,7 @@ mod transport;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_gateway::Gateway;
 use ballast_map::{GatewayId, Map, MonitorId, NodeId, Peer, Time};
 use ballast_monitor::Monitor;
@@ -124,7 +125,7 @@ impl Cluster {
     }
 
     pub fn add_node(&mut self) -> NodeId {
-        let id = NodeId(self.nodes().count() as u32);
+        let id = NodeId(self.nodes().count().exact::<u32>());
         self.add(id.into());
         id
     }
@@ -134,7 +135,7 @@ impl Cluster {
         let id = MonitorId(self.monitors().count() as u64 + 1);
         self.add(id.into());
         // The operator brings every monitor's configuration up to date, as a later start finds it.
-        let configured = spec::monitor_addresses(self.monitors().count() as u32);
+        let configured = spec::monitor_addresses(self.monitors().count().exact::<u32>());
         for process in self.processes.values_mut() {
             if let process::Role::Monitor { machine: Some(monitor), .. } = &mut process.role {
                 monitor.handle_configuration(configured.clone());

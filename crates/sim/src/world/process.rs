@@ -1,5 +1,6 @@
 //! One process's turn, as the real reactor takes it: inputs, [`Machine::advance`], outputs.
 
+use ballast_cast::Cast;
 use ballast_gateway::Gateway;
 use ballast_map::{MonitorId, NodeId, Peer, Time};
 use ballast_monitor::admin::{Key, Request};
@@ -198,7 +199,7 @@ impl Cluster {
         }
         self.trace.turn(self.now, peer);
         let local = process.clock.read(self.now);
-        let inputs = process.inbox.len() as u32;
+        let inputs = process.inbox.len().exact::<u32>();
         process.busy_until = self.now + process.cpu.each_input * inputs;
         if let Role::Monitor { machine: Some(monitor), .. } = &mut process.role {
             monitor.handle_cpu_time(process.cpu_time);

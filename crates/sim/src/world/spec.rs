@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{FailureDomain, GatewayId, MonitorId, NodeId, Peer};
 use ballast_monitor::Founding;
 use ballast_monitor::admin::MonitorInfo;
@@ -113,7 +114,7 @@ impl Spec {
                 .into_keys()
                 .map(|id| (id, monitor_info(id)))
                 .collect(),
-            seed: std::array::from_fn(|_| dice.any() as u8),
+            seed: std::array::from_fn(|_| dice.any().wrapped::<u8>()),
             marker: None,
             unix_ms_at_zero: 0,
             founding: Founding {
@@ -158,7 +159,7 @@ pub(super) fn peer_at(address: SocketAddr) -> Peer {
 
 pub(super) fn address_of(peer: Peer) -> SocketAddr {
     let (role, number) = match peer {
-        Peer::Monitor(id) => (1, id.0 as u32),
+        Peer::Monitor(id) => (1, id.0.exact::<u32>()),
         Peer::Node(id) => (2, id.0),
         Peer::Gateway(id) => (3, id.number),
     };

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{ChunkKey, GroupId, NodeId, Time, VolumeId};
 use ballast_monitor::admin::{Order, Setting};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
@@ -62,7 +63,11 @@ fn time_on_one_copy(prepare: fn(&mut Cluster)) -> Duration {
     });
     let mut run_until = |cluster: &mut Cluster, done: &dyn Fn(&Cluster) -> bool| {
         while !done(cluster) {
-            assert!(cluster.now().0 < seconds(120).as_nanos() as u64, "{}", cluster.describe());
+            assert!(
+                cluster.now().0 < seconds(120).as_nanos().clamped::<u64>(),
+                "{}",
+                cluster.describe()
+            );
             load.run(cluster, millis(1));
         }
         cluster.now()

@@ -1,6 +1,7 @@
 //! Many groups stalled at once with large writes, which fills every node's budget for tails. Seeds
 //! have too few groups for that.
 
+use ballast_cast::Cast;
 use ballast_map::NodeId;
 use ballast_monitor::admin::{Order, Setting};
 use ballast_sim::load::{Load, Profile};
@@ -27,7 +28,7 @@ fn stall_over_and_over(seed: u64) {
     let mut load = Load::attach(&mut cluster, profile);
     load.run(&mut cluster, millis(300));
     for _ in 0..8 {
-        let [one, other] = [(); 2].map(|()| NodeId(dice.below(6) as u32));
+        let [one, other] = [(); 2].map(|()| NodeId(dice.below(6).exact::<u32>()));
         match dice.below(3) {
             0 => cluster.pause(one),
             1 => cluster.afflict(one, Some(DiskFault::Hang)),

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, Span};
 use ballast_store::{Config, ReadId, Want};
 use ballast_wire::{Blocks, Op};
@@ -79,7 +80,7 @@ pub struct Shape {
 pub fn run(options: &Options) {
     let size = options.disk_gib << 30;
     let mut disk = Disk::new(&options.dir, size);
-    let chunks = (size as f64 * options.full / CHUNK_SIZE as f64) as u32;
+    let chunks = (size as f64 * options.full / CHUNK_SIZE as f64).clamped::<u32>();
     let mut driver = Driver::format(&mut disk, options.memory.config(size));
     let mut load = Load::new(&mut driver, &mut disk, chunks, options.shape);
     load.fill();
@@ -178,7 +179,7 @@ impl<'a> Load<'a> {
                 None => self.wait_for_depth(self.shape.depth),
             }
             let place = self.rng.random::<f64>().powi(self.shape.skew);
-            let block = (place * (self.blocks() / count) as f64) as usize * count;
+            let block = (place * (self.blocks() / count) as f64).clamped::<usize>() * count;
             match self.rng.random_bool(self.shape.writes) {
                 true => self.write(block, count),
                 false => self.read(block, count),
@@ -187,7 +188,7 @@ impl<'a> Load<'a> {
     }
 
     fn wait_for_arrival(&mut self, rate: f64) {
-        let arrival = self.now + (-self.rng.random::<f64>().ln() * 1e9 / rate) as u64;
+        let arrival = self.now + (-self.rng.random::<f64>().ln() * 1e9 / rate).clamped::<u64>();
         while self.submit().is_some_and(|done| done <= arrival) {
             self.complete();
         }
@@ -255,7 +256,7 @@ impl<'a> Load<'a> {
     fn call<T>(&mut self, call: impl FnOnce(&mut Driver) -> T) -> T {
         let start = Instant::now();
         let result = call(self.driver);
-        self.call_times += start.elapsed().as_nanos() as u64;
+        self.call_times += start.elapsed().as_nanos().clamped::<u64>();
         result
     }
 
@@ -286,5 +287,8 @@ impl<'a> Load<'a> {
 
 fn locate(block: usize, count: usize) -> (u32, Span) {
     let size = usize::from(CHUNK_BLOCKS);
-    ((block / size) as u32, Span { first: (block % size) as u16, count: count as u16 })
+    (
+        (block / size).exact::<u32>(),
+        Span { first: (block % size).exact::<u16>(), count: count.exact::<u16>() },
+    )
 }

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
+
 use crate::Core;
 use crate::layout::Place;
 use crate::ops::Purpose;
@@ -62,7 +64,7 @@ impl Drain {
     pub fn handle_written(&mut self, first: Place, core: &mut Core) {
         let at = self.in_flight.iter().position(|places| places.start == first);
         let places = self.in_flight.swap_remove(at.expect("it is in flight"));
-        self.load -= pacing::cost((places.end.0 - first.0) as usize);
+        self.load -= pacing::cost((places.end.0 - first.0).exact::<usize>());
         Self::settle(places, core);
     }
 

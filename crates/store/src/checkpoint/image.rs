@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use ballast_cast::Cast;
 use ballast_map::ChunkKey;
 use ballast_wire::Blocks;
 use bytes::Bytes;
@@ -214,7 +215,9 @@ impl ImageWriter {
 
     fn sweep_bytes(&self) -> usize {
         match self.scope {
-            Scope::Changes => SWEEP_RATIO * self.changed_bytes.next_multiple_of(BLOCK as usize),
+            Scope::Changes => {
+                SWEEP_RATIO * self.changed_bytes.next_multiple_of(BLOCK.exact::<usize>())
+            }
             Scope::Whole => usize::MAX,
         }
     }

@@ -1,5 +1,6 @@
 //! The round that copies the whole index, and then every digest, into the image a little at a time.
 
+use ballast_cast::Cast;
 use ballast_map::ChunkKey;
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +42,7 @@ impl Sweep {
         let (lap, at) = (self.mark / LAP * LAP, self.mark % LAP);
         match u32::try_from(at) {
             Ok(reversed) => self.step_index(lap, reversed, core),
-            Err(_) => self.step_digests(lap, Extent((at - FIRST_EXTENT) as u32), core),
+            Err(_) => self.step_digests(lap, Extent((at - FIRST_EXTENT).clamped::<u32>()), core),
         }
     }
 
@@ -81,7 +82,7 @@ impl Sweep {
                 break;
             }
             for (at, sum) in sums {
-                loose.extend_from_slice(&[(extent.0 - first.0) as u8, *at]);
+                loose.extend_from_slice(&[(extent.0 - first.0).exact::<u8>(), *at]);
                 loose.extend_from_slice(&sum.0.to_le_bytes());
             }
         }

@@ -5,6 +5,7 @@
 //! it, then the length of its body, and the body: the version, and where the segments are.
 
 use arrayvec::ArrayVec;
+use ballast_cast::Cast;
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, VolumeId};
 use ballast_wire::Position;
 
@@ -18,6 +19,7 @@ const NEW_LAYER: u64 = 1;
 const WHOLE_KEY: u64 = 2;
 
 /// A body with one stored segment and no other gives its number. Any other gives this, and masks.
+#[expect(clippy::cast_possible_truncation, reason = "a small constant")]
 const MASKS: u8 = CHUNK_SEGMENTS as u8;
 
 /// No body that [`pack`] makes is this long.
@@ -99,7 +101,7 @@ pub fn pack(chunk: &Chunk) -> Body {
         }
     }
     if stored.is_power_of_two() && zeroed == 0 {
-        body.push(stored.trailing_zeros() as u8);
+        body.push(stored.trailing_zeros().exact::<u8>());
     } else {
         body.push(MASKS);
         body.extend([stored, zeroed].into_iter().flat_map(u16::to_le_bytes));

@@ -11,6 +11,7 @@ pub mod salvage;
 use std::collections::VecDeque;
 use std::slice::from_ref;
 
+use ballast_cast::Cast;
 use ballast_map::BLOCK_SIZE;
 use ballast_wire::Mark;
 use bytes::Bytes;
@@ -63,7 +64,7 @@ impl Store {
             return Ok(Contents::Store(root.label));
         }
         for offset in [0, device.size() / BLOCK * BLOCK - HEAD_BYTES] {
-            let bytes = salvage::read(device, offset, HEAD_BYTES as usize)?;
+            let bytes = salvage::read(device, offset, HEAD_BYTES.exact::<usize>())?;
             if bytes.chunks(BLOCK_SIZE).any(|block| block != [0; BLOCK_SIZE]) {
                 return Ok(Contents::Foreign);
             }

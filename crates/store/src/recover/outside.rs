@@ -4,6 +4,7 @@
 use std::io;
 use std::sync::Arc;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE, Span};
 use ballast_wire::{Blocks, Checksum, CopyState, Position};
 use bytes::Bytes;
@@ -97,5 +98,5 @@ fn missing_blocks(
 }
 
 fn read_extent(device: &mut dyn Device, layout: &Layout, extent: Extent) -> io::Result<Bytes> {
-    salvage::read(device, layout.offset_of(extent.place(0)), SEGMENT_SIZE as usize)
+    salvage::read(device, layout.offset_of(extent.place(0)), SEGMENT_SIZE.exact::<usize>())
 }

@@ -2,6 +2,7 @@
 //!
 //! A segment takes an extent only while its blocks differ from each other, or have bytes.
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, CHUNK_SEGMENTS, ChunkKey, SEGMENT_BLOCKS, Span};
 use ballast_wire::{Blocks, Checksum, Position};
 use bytes::Bytes;
@@ -84,7 +85,8 @@ impl State {
         if open.chunk.exists() {
             edit(self, &mut open);
         } else if before.exists() {
-            (0..CHUNK_SEGMENTS as u8).for_each(|at| self.remap(&mut open, at, Mapping::Absent));
+            (0..CHUNK_SEGMENTS.exact::<u8>())
+                .for_each(|at| self.remap(&mut open, at, Mapping::Absent));
             self.dirty.note_removal(key);
             self.unjournalled += 1;
         } else {

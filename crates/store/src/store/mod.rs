@@ -6,6 +6,7 @@ mod drive;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use ballast_cast::Cast;
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, GroupId, Incarnation, VolumeId};
 use ballast_wire::{Blocks, Mark, Op, Position};
 
@@ -169,7 +170,7 @@ impl Store {
     pub fn backlog(&self) -> usize {
         // Trims fill generations without filling the journal, which otherwise holds them to four.
         let surplus = self.checkpoints.closed().saturating_sub(4);
-        let generation = self.core.layout.shape.generation_bytes() as usize;
+        let generation = self.core.layout.shape.generation_bytes().exact::<usize>();
         self.core.journal.backlog()
             + self.placing.backlog()
             + self.direct.backlog()
@@ -183,13 +184,13 @@ impl Store {
 
     /// How many bytes of data all tails together should hold.
     pub fn tail_budget(&self) -> usize {
-        self.core.layout.shape.tail_bytes() as usize
+        self.core.layout.shape.tail_bytes().exact::<usize>()
     }
 
     /// How many they may hold: enough for every group to have one entry beyond the budget. The
     /// caller keeps within it, or checkpoints do not fit and the store becomes faulty.
     pub fn tail_limit(&self) -> usize {
-        self.core.layout.shape.max_tail_bytes() as usize
+        self.core.layout.shape.max_tail_bytes().exact::<usize>()
     }
 
     /// How many bytes of data all tails together do hold, with a little added for each entry.

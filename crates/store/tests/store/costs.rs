@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ballast_cast::Cast;
 use ballast_map::{CHUNK_SIZE, ChunkKey, GroupId, Span};
 use ballast_store::device::{IoClass, IoOp};
 use ballast_store::testing::SimDisk;
@@ -57,7 +58,7 @@ fn a_rebuilt_chunk_is_written_once() {
     rig.store.set_version(KEY, Position::UNSYNCED).unwrap();
     let whole = blocks(KEY, Span::WHOLE, 1);
     rig.store.patch(KEY, whole.clone()).unwrap();
-    assert!(rig.store.backlog() >= CHUNK_SIZE as usize && rig.store.is_patching(GROUP));
+    assert!(rig.store.backlog() >= CHUNK_SIZE.exact::<usize>() && rig.store.is_patching(GROUP));
     rig.store.set_version(KEY, Position { sequence: 1, ..Position::ZERO }).unwrap();
     rig.store.set_state(GROUP, CopyState::Complete);
     rig.checkpoint();

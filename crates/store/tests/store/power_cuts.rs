@@ -4,6 +4,7 @@
 
 use std::io;
 
+use ballast_cast::Cast;
 use ballast_store::Store;
 use ballast_store::device::Device;
 use ballast_store::testing::SimDisk;
@@ -98,7 +99,7 @@ fn in_the_end_only_segments_that_need_space_have_any() {
         }
         run.rig.settle();
         run.rig.reclaim();
-        let (store, needed) = (&run.rig.store, run.model.mixed_segments().len() as u32);
+        let (store, needed) = (&run.rig.store, run.model.mixed_segments().len().exact::<u32>());
         assert_eq!(store.used_segments(), needed.min(store.capacity_segments()), "seed {seed}");
     });
 }

@@ -1,5 +1,6 @@
 //! What takes space, and how it is given back.
 
+use ballast_cast::Cast;
 use ballast_map::{ChunkKey, SEGMENT_SIZE, Span};
 use ballast_store::testing::areas;
 use ballast_store::{Config, Segment, Want};
@@ -81,7 +82,8 @@ fn each_call_discards_a_little_and_a_refusal_is_no_fault() {
 fn a_full_disk_takes_overwrites_and_trims_and_a_write_behind_a_trim_keeps_its_room() {
     let mut rig = Rig::tiny();
     let capacity = rig.store.capacity_segments();
-    (0..capacity).for_each(|at| drop(rig.write(key(at / 2), Span::block(at as u16 % 2 * 64), 1)));
+    (0..capacity)
+        .for_each(|at| drop(rig.write(key(at / 2), Span::block(at.exact::<u16>() % 2 * 64), 1)));
     let write = |key, span| Op::Write(blocks(key, span, 2));
     let is_refused = |rig: &mut Rig| {
         let entry = rig.next_entry(GROUP, key(999), write(key(999), Span::block(0)));

@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::SystemTime;
 
+use ballast_cast::Cast;
 use ballast_history::Stamp;
 use rustc_hash::FxHashMap;
 
@@ -34,13 +35,13 @@ impl Run {
     /// No two in one process are the same, and none is zero.
     pub fn begin() -> Self {
         static LAST: AtomicU64 = AtomicU64::new(0);
-        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64);
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis().clamped::<u64>());
         LAST.fetch_max(now, Relaxed);
-        Self((LAST.fetch_add(1, Relaxed) as u32).max(1))
+        Self(LAST.fetch_add(1, Relaxed).wrapped::<u32>().max(1))
     }
 
     fn millis_after(self, other: Self) -> i32 {
-        self.0.wrapping_sub(other.0) as i32
+        self.0.wrapping_sub(other.0).wrapped::<i32>()
     }
 }
 
@@ -106,7 +107,7 @@ impl Ledger {
             start: range.start,
             run,
             last: 0,
-            floors: vec![0; (range.end - range.start) as usize / SECTOR],
+            floors: vec![0; (range.end - range.start).exact::<usize>() / SECTOR],
             spells: FxHashMap::default(),
         }
     }
@@ -162,17 +163,21 @@ impl Ledger {
     fn recognise(&self, content: Content) -> Found {
         match content {
             Content::Intact(Stamp::ZEROES) => Found::Zeroes,
-            Content::Intact(Stamp(stamp)) => match (Run((stamp >> 32) as u32), stamp as u32) {
-                (run, number) if run == self.run => Found::Own(number),
-                (run, number) => Found::Other { number, millis_later: run.millis_after(self.run) },
-            },
+            Content::Intact(Stamp(stamp)) => {
+                match (Run((stamp >> 32) as u32), stamp.wrapped::<u32>()) {
+                    (run, number) if run == self.run => Found::Own(number),
+                    (run, number) => {
+                        Found::Other { number, millis_later: run.millis_after(self.run) }
+                    }
+                }
+            }
             Content::Foreign => Found::Foreign,
             Content::Damaged => Found::Damaged,
         }
     }
 
     fn sectors(&self, offset: u64, length: usize) -> Range<usize> {
-        let first = (offset - self.start) as usize / SECTOR;
+        let first = (offset - self.start).exact::<usize>() / SECTOR;
         first..first + length / SECTOR
     }
 }
@@ -192,7 +197,7 @@ mod tests {
     }
 
     fn allows(ledger: &Ledger, data: &[u8]) -> bool {
-        ledger.judge(0, &ledger.floors(0, BLOCK as u32), data) == Verdict::Right
+        ledger.judge(0, &ledger.floors(0, BLOCK.exact::<u32>()), data) == Verdict::Right
     }
 
     #[test]

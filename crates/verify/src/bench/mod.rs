@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use ballast_cast::Cast;
 pub use experiment::{Experiment, Outcome, Stage};
 pub(crate) use neighbours::Census;
 pub use neighbours::Neighbours;
@@ -149,7 +150,8 @@ impl Fleet {
     fn sweep(&mut self, write_share: f64, mut progress: impl FnMut(u64)) -> Result<Record, Error> {
         // About 64 MiB in flight, or as near as one request on each connection allows.
         let pace = Pace::Depth((64 / self.streams.len().max(1)).clamp(1, 8));
-        let request = (FILL_REQUEST / self.streams.len().div_ceil(64).max(1) as u32).max(1 << 16);
+        let request =
+            (FILL_REQUEST / self.streams.len().div_ceil(64).max(1).exact::<u32>()).max(1 << 16);
         let sizes = vec![(1 << request.ilog2(), 1)];
         let workload =
             Workload { pace, write_share, sizes, sequential: true, ..Default::default() };
@@ -253,7 +255,7 @@ impl Control<'_> {
 
     /// Ends arrivals now, rather than when the conductor returns.
     pub fn stop(&self) {
-        self.end_nanos.fetch_min(self.elapsed().as_nanos() as u64, Relaxed);
+        self.end_nanos.fetch_min(self.elapsed().as_nanos().clamped::<u64>(), Relaxed);
     }
 
     /// Over the requests answered since the last call.

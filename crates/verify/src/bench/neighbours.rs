@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::time::Instant;
 
+use ballast_cast::Cast;
 use rustix::param::clock_ticks_per_second;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::Serialize;
@@ -53,7 +54,9 @@ fn our_seconds(cluster: &Cluster) -> f64 {
     let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     let usages = pids.filter_map(|pid| Some((pid, Usage::of(pid)?)));
     usages
-        .filter(|(pid, it)| *pid as u32 == std::process::id() || groups.contains(&it.process_group))
+        .filter(|(pid, it)| {
+            (*pid).exact::<u32>() == std::process::id() || groups.contains(&it.process_group)
+        })
         .map(|(_, usage)| usage.cpu_seconds + usage.childrens_seconds)
         .sum()
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use serde::Serialize;
 
 /// A request that takes longer than this is late.
@@ -33,7 +34,8 @@ const DUE_TICK: Duration = Duration::from_micros(10);
 const LATENCY_TICK: Duration = Duration::from_nanos(100);
 
 fn ticks(time: Duration, tick: Duration) -> u32 {
-    u32::try_from(time.as_nanos() as u64 / tick.as_nanos() as u64).unwrap_or(u32::MAX)
+    u32::try_from(time.as_nanos().clamped::<u64>() / tick.as_nanos().clamped::<u64>())
+        .unwrap_or(u32::MAX)
 }
 
 impl Sample {

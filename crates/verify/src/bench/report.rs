@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use serde::Serialize;
 
 use super::record::{Figures, Kind, REQUESTS, Record, Tally};
@@ -96,8 +97,12 @@ impl Report {
     ) -> Self {
         let measured = onset.unwrap_or(warm_up)..record.duration;
         let step = Duration::from_millis(250)
-            * record.duration.div_duration_f64(Duration::from_millis(250) * POINTS).ceil().max(1.0)
-                as u32;
+            * record
+                .duration
+                .div_duration_f64(Duration::from_millis(250) * POINTS)
+                .ceil()
+                .max(1.0)
+                .clamped::<u32>();
         let moment = |window: Range<Duration>| Moment {
             start_s: window.start.as_secs_f64(),
             all: record.figures(REQUESTS, &window),

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
+use ballast_cast::Cast;
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
@@ -161,7 +162,7 @@ impl Books {
             }
             Err(number) => {
                 self.trace.tally.errors += 1;
-                let error = std::io::Error::from_raw_os_error(number as i32);
+                let error = std::io::Error::from_raw_os_error(number.clamped::<i32>());
                 self.trace.complain(|| format!("{command:?} at offset {offset}: {error}"));
             }
         }

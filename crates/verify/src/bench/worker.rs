@@ -7,6 +7,7 @@ use std::num::NonZeroU64;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 
@@ -83,7 +84,7 @@ impl<'a> Worker<'a> {
             rustix::io::retry_on_intr(|| {
                 epoll::wait(&self.epoll, spare_capacity(&mut events), Some(&sleep))
             })?;
-            events.drain(..).for_each(|event| self.receive(event.data.u64() as usize));
+            events.drain(..).for_each(|event| self.receive(event.data.u64().exact::<usize>()));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -51,7 +52,7 @@ impl Default for Workload {
         Self {
             pace: Pace::Rate(4000.0),
             write_share: 0.7,
-            sizes: vec![(BLOCK as u32, 1)],
+            sizes: vec![(BLOCK.exact::<u32>(), 1)],
             volume_skew: 1.0,
             offset_skew: 0.7,
             burst_factor: 1.0,
@@ -140,15 +141,16 @@ impl<'a> Source<'a> {
         if self.workload.sequential {
             let offset = if self.has_swept() { self.range.start } else { self.cursor };
             self.cursor = self.range.end.min(offset + length);
-            return (offset, (self.cursor - offset) as u32);
+            return (offset, (self.cursor - offset).exact::<u32>());
         }
         let extents = span.div_ceil(EXTENT);
         let draw = self.random.random::<f64>().powf(1.0 / (1.0 - self.workload.offset_skew));
-        let extent = ((draw * extents as f64) as u128 * SCATTER % u128::from(extents)) as u64;
+        let extent = ((draw * extents as f64).clamped::<u128>() * SCATTER % u128::from(extents))
+            .exact::<u64>();
         let offset = (extent * EXTENT + self.random.random_range(0..EXTENT)) % span;
         let offset = offset.min(span - length);
         let alignment = if length < BLOCK as u64 { SECTOR } else { BLOCK } as u64;
-        (self.range.start + offset / alignment * alignment, length as u32)
+        (self.range.start + offset / alignment * alignment, length.exact::<u32>())
     }
 
     /// Whether sequential requests have reached the end of the range.

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_history::Stamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -124,7 +125,7 @@ impl Client {
         if now >= line.next_volley {
             let count = self.random.random_range(1..=VOLLEY);
             let gap = self.random.random_range(0.0..2e9) * f64::from(count) / self.rate;
-            line.next_volley = now + gap as Moment;
+            line.next_volley = now + gap.clamped::<Moment>();
             for _ in 0..count {
                 let request = self.volume.footprint.draw(&mut self.random);
                 if line.has_room_for(&request) {
@@ -163,7 +164,7 @@ impl Client {
             Command::Trim | Command::WriteZeroes => Some(Stamp::ZEROES.0),
             Command::Read => None,
         };
-        let stamps = stamp.iter().map(|stamp| (*stamp, length / SECTOR as u32)).collect();
+        let stamps = stamp.iter().map(|stamp| (*stamp, length / SECTOR.exact::<u32>())).collect();
         let (session, sent, answer) = (line.session, self.shared.now(), Answer::None);
         let index = {
             let events = &mut lock(&self.shared.history).events;

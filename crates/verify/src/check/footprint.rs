@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use rand::Rng;
 
 use crate::nbd::Command;
@@ -33,7 +34,7 @@ pub struct Request {
 
 impl Request {
     fn new(command: Command, range: Range<u64>) -> Self {
-        Self { command, offset: range.start, length: (range.end - range.start) as u32 }
+        Self { command, offset: range.start, length: (range.end - range.start).exact::<u32>() }
     }
 
     pub fn shares_block(&self, other: &Self) -> bool {
@@ -62,7 +63,7 @@ impl Footprint {
     fn cover(self, command: Command, windows: impl Iterator<Item = u64>) -> Vec<Request> {
         let pieces = windows.flat_map(|window| {
             let (start, end) = (self.centre(window) - self.reach, self.centre(window) + self.reach);
-            (start..end).step_by(PIECE as usize).map(move |at| at..end.min(at + PIECE))
+            (start..end).step_by(PIECE.exact::<usize>()).map(move |at| at..end.min(at + PIECE))
         });
         pieces.map(|piece| Request::new(command, piece)).collect()
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_history::{Kind, Op, Outcome, SECTORS, Stamp, check_block};
 use serde::Serialize;
 
@@ -154,14 +155,15 @@ impl History {
 
 /// The sectors of a block that a request covers, and their stamps.
 fn within(event: &Event, block: u64) -> (Range<usize>, [Stamp; SECTORS]) {
-    let first = (event.offset / SECTOR as u64) as i64 - (block * SECTORS as u64) as i64;
-    let clip = |sector: i64| sector.clamp(0, SECTORS as i64) as usize;
+    let first =
+        (event.offset / SECTOR as u64).exact::<i64>() - (block * SECTORS as u64).exact::<i64>();
+    let clip = |sector: i64| sector.clamp(0, SECTORS.exact::<i64>()).exact::<usize>();
     let (mut stamps, mut at) = ([Stamp::ZEROES; SECTORS], first);
     for (stamp, sectors) in &event.stamps {
         stamps[clip(at)..clip(at + i64::from(*sectors))].fill(Stamp(*stamp));
         at += i64::from(*sectors);
     }
-    (clip(first)..clip(first + i64::from(event.length) / SECTOR as i64), stamps)
+    (clip(first)..clip(first + i64::from(event.length) / SECTOR.exact::<i64>()), stamps)
 }
 
 impl std::fmt::Display for Summary {

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use ballast_cast::Cast;
 use client::Client;
 pub use event::{Answer, Event, Moment, Session};
 pub use footprint::{CHUNK, Footprint};
@@ -125,14 +126,14 @@ impl Load {
 
     /// Waits until every client has had a second's worth of new requests all answered.
     pub fn serves(&self, limit: Duration) -> Result<(), Stuck> {
-        let target = self.now() + SAMPLE.as_nanos() as Moment;
+        let target = self.now() + SAMPLE.as_nanos().clamped::<Moment>();
         self.wait_for(limit, |_, control| control.settled > target)
     }
 
     /// As [`Load::serves`], for one client, which may have yet to open its volume.
     pub fn serves_client(&self, client: usize, limit: Duration) -> Result<(), Stuck> {
         self.wait_for(limit, |number, control| number != client || control.settled > 0)?;
-        let target = self.now() + SAMPLE.as_nanos() as Moment;
+        let target = self.now() + SAMPLE.as_nanos().clamped::<Moment>();
         self.wait_for(limit, |number, control| number != client || control.settled > target)
     }
 
@@ -214,7 +215,7 @@ impl Drop for Load {
 
 impl Shared {
     fn now(&self) -> Moment {
-        self.origin.elapsed().as_nanos() as Moment
+        self.origin.elapsed().as_nanos().clamped::<Moment>()
     }
 }
 

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::param::{clock_ticks_per_second, page_size};
@@ -58,8 +59,9 @@ impl Handle {
     pub fn spawn(command: &mut Command, log: &Path, family: Option<&Family>) -> io::Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = command.process_group(family.map_or(0, |it| it.janitor.id() as i32)).spawn()?;
-        let pid = child.id() as i32;
+        let child =
+            command.process_group(family.map_or(0, |it| it.janitor.id().exact::<i32>())).spawn()?;
+        let pid = child.id().exact::<i32>();
         Ok(Self { child: Some(child), ..Self::of(pid)? })
     }
 

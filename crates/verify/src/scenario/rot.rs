@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
+use ballast_cast::Cast;
 use ballast_history::Stamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -60,7 +61,10 @@ impl<'a> Cold<'a> {
             let Some(offset) = Pattern::claimed_offset(sector) else { return Ok(()) };
             let is_cold =
                 Pattern::of(COLD).identify(offset, sector).eq([Content::Intact(Stamp(1))]);
-            if is_cold && offset.is_multiple_of(BLOCK as u64) && chosen(offset as usize / BLOCK) {
+            if is_cold
+                && offset.is_multiple_of(BLOCK as u64)
+                && chosen(offset.exact::<usize>() / BLOCK)
+            {
                 found += 1;
                 disk.flip(position + 100)?;
             }

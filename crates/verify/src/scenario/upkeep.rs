@@ -1,5 +1,7 @@
 //! What operators do to a cluster, and what it does for itself.
 
+use ballast_cast::Cast;
+
 use super::trial::{Trial, sleep};
 use super::{Needs, Result, Scenario, Tolerance, require, scenario};
 use crate::check::CHUNK;
@@ -103,7 +105,7 @@ fn full(trial: &Trial) -> Result {
     require(refused.is_some(), "8 GiB fitted in 2 GiB")?;
     trial.cluster.kill("node-0")?;
     trial.serves("in a full cluster, with a node dead")?;
-    for chunk in (0..CHUNKS).filter(|chunk| answers[*chunk as usize].is_ok()) {
+    for chunk in (0..CHUNKS).filter(|chunk| answers[(*chunk).exact::<usize>()].is_ok()) {
         require(write(chunk)?.is_ok(), "a full cluster refused an overwrite")?;
     }
     trial.cluster.restart("node-0")?;

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 
+use ballast_cast::Cast;
 use ballast_map::MonitorId;
 use rustc_hash::FxHashSet;
 
@@ -214,8 +215,8 @@ impl Model {
         let own = Report { is_sound, ..report((term, log, false)) };
         let floor = floor(MonitorId(0), &own, &reports.collect(), &voters)?;
         world.monitors[0] =
-            Monitor { term: floor.term as u8, has_voted: true, log, ..Monitor::default() };
-        (world.is_rejoining, world.floor) = (false, floor.last.0 as u8);
+            Monitor { term: floor.term.exact::<u8>(), has_voted: true, log, ..Monitor::default() };
+        (world.is_rejoining, world.floor) = (false, floor.last.0.exact::<u8>());
         Some(world)
     }
 

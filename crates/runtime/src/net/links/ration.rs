@@ -75,13 +75,15 @@ impl Ration {
 
 #[cfg(test)]
 mod tests {
+    use ballast_cast::Cast;
+
     use ballast_map::{MonitorId, NodeId};
 
     use super::*;
 
     #[test]
     fn the_lanes_of_a_gateway_take_turns_at_one_ration_and_nobody_else_waits() {
-        let lane = |key: Key| Peer::Gateway(GatewayId { number: 1, lane: key as u8 });
+        let lane = |key: Key| Peer::Gateway(GatewayId { number: 1, lane: key.exact::<u8>() });
         let (mut ration, mut unread) = (Ration::new(1000), VecDeque::from_iter(0..4));
         let (mut now, mut reads) = (Time(0), [0; 4]);
         while now - Time(0) < Duration::from_secs(20) {

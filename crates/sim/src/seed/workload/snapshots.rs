@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_monitor::admin::{
     Answer, Error, Key, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
@@ -142,7 +143,7 @@ impl Workload {
         let is_live = |state: &_| matches!(state, ConnectionState::Opening | ConnectionState::Open);
         let readers = &mut self.archive.readers;
         readers.retain(|reader| is_live(cluster.state_of(*reader)));
-        let id = gateway(self.dice.below(self.mix.spec.gateways as usize) as u32);
+        let id = gateway(self.dice.below(self.mix.spec.gateways as usize).exact::<u32>());
         let is_there =
             |it: &Connection| (cluster.gateway_of(*it), cluster.volume_of(*it)) == (id, snapshot);
         if let Some(reader) = readers.iter().copied().find(is_there) {

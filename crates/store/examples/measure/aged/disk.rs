@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use ballast_cast::Cast;
 use ballast_store::Config;
 use ballast_store::device::{Device, Io, IoId, IoOp, aligned_zeroes};
 use ballast_store::testing::{Areas, areas};
@@ -63,7 +64,7 @@ impl Disk {
         file.set_len(areas.pages).expect("a sparse file of that size");
         let mut differences = vec![END; MAX_DIFFERENCES];
         differences.truncate(2);
-        let pages = vec![1; (areas.data - areas.pages) as usize / sector_size];
+        let pages = vec![1; (areas.data - areas.pages).exact::<usize>() / sector_size];
         let (image_writes, image_bytes, in_flight, pipe_free_at, traffic) = Default::default();
         Self {
             size,
@@ -119,7 +120,7 @@ impl Disk {
     }
 
     fn page(&mut self, offset: u64) -> &mut u32 {
-        &mut self.pages[(offset - self.areas.pages) as usize / self.sector_size]
+        &mut self.pages[(offset - self.areas.pages).exact::<usize>() / self.sector_size]
     }
 
     fn write_page(&mut self, offset: u64, page: &[u8]) {
@@ -131,7 +132,7 @@ impl Disk {
         }
         self.differences.push(END);
         assert!(self.differences.len() < MAX_DIFFERENCES, "the run is too long for this disk");
-        *self.page(offset) = start as u32;
+        *self.page(offset) = start.exact::<u32>();
     }
 
     fn forget_old_image(&mut self, offset: u64, len: u64) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod disk;
 use std::collections::VecDeque;
 use std::path::PathBuf;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, SEGMENT_BLOCKS, Span};
 use ballast_store::Config;
 use ballast_wire::buffer::{Buffer, set_pool_limit};
@@ -57,7 +58,7 @@ pub fn run(options: &Options) {
     let config = Config::for_disk(size);
     let mut disk = Disk::new(&options.dir, size, options.sector_size, &config);
     // Payloads come from a pool, as in a node.
-    set_pool_limit(config.journal_bytes as usize);
+    set_pool_limit(config.journal_bytes.exact::<usize>());
     let own_memory = peak_mib();
     let driver = Driver::format(&mut disk, Config { loose_checksums: 0, ..config.clone() });
     let chunks = driver.store.capacity_segments() / 5 * 4 / u32::from(options.segments);
@@ -130,7 +131,7 @@ impl Bench<'_> {
             while next_arrival <= self.now && has_room(left, &arrivals) {
                 arrivals.push_back(next_arrival);
                 writes.push(self.draw());
-                next_arrival += (-self.rng.random::<f64>().ln() * 1e9 / rate) as u64;
+                next_arrival += (-self.rng.random::<f64>().ln() * 1e9 / rate).clamped::<u64>();
                 left -= 1;
             }
 
@@ -174,7 +175,7 @@ impl Bench<'_> {
 
 fn cpu_nanos() -> u64 {
     let time = clock_gettime(ClockId::ThreadCPUTime);
-    (time.tv_sec * 1_000_000_000 + time.tv_nsec) as u64
+    (time.tv_sec * 1_000_000_000 + time.tv_nsec).exact::<u64>()
 }
 
 fn peak_mib() -> u64 {
