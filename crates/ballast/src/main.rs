@@ -1,3 +1,5 @@
+//! The `ballast` program.
+
 use std::process::ExitCode;
 
 use ballast::cli::Cli;

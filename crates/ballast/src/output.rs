@@ -9,7 +9,9 @@ use std::io::{self, ErrorKind, Write};
 /// Whether anybody still reads the standard output. A command that only prints stops once nobody does.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reader {
+    /// The text was written.
     Present,
+    /// The pipe is closed.
     Gone,
 }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 /// Where monitors and nodes listen unless told otherwise.
 pub const PORT: u16 = 7400;
+/// How long a new certificate is valid for.
 pub const CREDENTIAL_LIFETIME: Duration = Duration::from_secs(5 * 365 * 24 * 3600);
 
 /// A daemon's address, and what is served on the ports after it. Only the admin API must be there:
@@ -24,18 +25,22 @@ pub const CREDENTIAL_LIFETIME: Duration = Duration::from_secs(5 * 365 * 24 * 360
 pub struct Ports(pub SocketAddr);
 
 impl Ports {
+    /// Where the other daemons reach it.
     pub fn cluster(self) -> SocketAddr {
         self.0
     }
 
+    /// Where it serves the admin API.
     pub fn admin(self) -> SocketAddr {
         self.plus(1)
     }
 
+    /// Where it serves its metrics.
     pub fn metrics(self) -> SocketAddr {
         self.plus(2)
     }
 
+    /// Where it serves the dashboard.
     pub fn dashboard(self) -> SocketAddr {
         self.plus(3)
     }
@@ -45,14 +50,28 @@ impl Ports {
     }
 }
 
+/// Why a configuration could not be loaded.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
+    /// The file could not be read.
     #[error("cannot read {path}: {cause}")]
-    Unreadable { path: PathBuf, cause: io::Error },
+    Unreadable {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The file is not a valid configuration.
     #[error("{path}: {cause}")]
-    Mistake { path: PathBuf, cause: Box<toml::de::Error> },
+    Mistake {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong, and on which line.
+        cause: Box<toml::de::Error>,
+    },
 }
 
+/// Reads and parses a configuration file.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let text = fs::read_to_string(path)
         .map_err(|cause| ConfigError::Unreadable { path: path.to_owned(), cause })?;
@@ -60,9 +79,11 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
         .map_err(|cause| ConfigError::Mistake { path: path.to_owned(), cause: Box::new(cause) })
 }
 
+/// A node's configuration file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 pub struct NodeConfig {
+    /// The PEM file with the node's key and certificate.
     pub credential: PathBuf,
     /// The node listens here, and connects from the same IP address.
     pub listen: SocketAddr,
@@ -76,20 +97,27 @@ pub struct NodeConfig {
     pub never_poll: bool,
     /// Memory for checksums. By default they all fit, up to 128 MiB, which covers 64 GiB of data.
     pub checksum_cache_bytes: Option<usize>,
+    /// The machine that the disk is in. By default, no two copies of a group share one.
     pub host: String,
+    /// The rack that the machine is in, which matters if the failure domain is `rack`.
     pub rack: String,
     /// Turns on the fault injector beneath the store, which takes its orders from this path.
     pub faults: Option<PathBuf>,
+    /// Where Prometheus metrics are served.
     pub metrics: Option<SocketAddr>,
+    /// The monitors to ask at start. After that, the map names them.
     #[serde(deserialize_with = "at_least_one")]
     pub monitors: Monitors,
+    /// Where the log goes, and how much it says.
     #[serde(default)]
     pub log: LogConfig,
 }
 
+/// A monitor's configuration file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 pub struct MonitorConfig {
+    /// The PEM file with the monitor's key and certificate.
     pub credential: PathBuf,
     /// The monitor listens here, serves the admin API on the next port, and connects from the
     /// same IP address.
@@ -106,18 +134,22 @@ pub struct MonitorConfig {
     /// The first groups are made once this many nodes have joined; by default, once nodes stop joining.
     #[serde(default)]
     pub founding_nodes: usize,
+    /// Where Prometheus metrics are served.
     pub metrics: Option<SocketAddr>,
     /// The founders, if this monitor is among them; otherwise the monitors that it joins.
     /// Changes are noticed without a restart.
     #[serde(deserialize_with = "at_least_one")]
     pub monitors: Monitors,
+    /// Where the log goes, and how much it says.
     #[serde(default)]
     pub log: LogConfig,
 }
 
+/// A gateway's configuration file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 pub struct GatewayConfig {
+    /// The PEM file with the gateway's key and certificate.
     pub credential: PathBuf,
     /// The address that the gateway connects from.
     pub address: Option<IpAddr>,
@@ -137,9 +169,12 @@ pub struct GatewayConfig {
     /// Gives up some latency at light load, so that waiting never keeps a core busy.
     #[serde(default)]
     pub never_poll: bool,
+    /// Where Prometheus metrics are served.
     pub metrics: Option<SocketAddr>,
+    /// The monitors to ask at start. After that, the map names them.
     #[serde(deserialize_with = "at_least_one")]
     pub monitors: Monitors,
+    /// Where the log goes, and how much it says.
     #[serde(default)]
     pub log: LogConfig,
 }
@@ -148,17 +183,22 @@ pub struct GatewayConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 pub struct NbdTls {
+    /// The certificate that the gateway shows to NBD clients.
     pub certificate: PathBuf,
+    /// That certificate's private key.
     pub key: PathBuf,
     /// A client's certificate must be signed by one of these.
     pub client_authority: PathBuf,
 }
 
+/// What no two copies of a group may share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum FailureDomain {
+    /// Each copy is on a different machine.
     #[default]
     Host,
+    /// Each copy is in a different rack.
     Rack,
 }
 
@@ -179,36 +219,48 @@ fn at_least_one<'de, D: Deserializer<'de>>(table: D) -> Result<Monitors, D::Erro
     monitors.ok_or_else(|| D::Error::custom("name at least one monitor"))
 }
 
+/// The name of one of the monitors that found a cluster.
 pub fn founder_name(id: MonitorId) -> String {
     format!("monitor-{}", id.0.saturating_sub(1))
 }
 
+/// The `[log]` table of any daemon's configuration.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct LogConfig {
     /// Appended to. Without it, the log goes to standard error.
     pub file: Option<PathBuf>,
+    /// The least severe events that are logged.
     pub level: LogLevel,
+    /// How each event is written.
     pub format: LogFormat,
 }
 
+/// How much a daemon logs. Each level includes those above it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum LogLevel {
+    /// Failures that need an operator.
     Error,
+    /// Trouble that the cluster works around.
     Warn,
+    /// Changes of state, such as starts and verdicts.
     #[default]
     Info,
+    /// Detail for developers.
     Debug,
+    /// Everything.
     Trace,
 }
 
+/// How a log's events are written.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum LogFormat {
     /// A message, then `key=value` pairs.
     #[default]
     Text,
+    /// One JSON object on each line.
     Json,
 }
 

@@ -10,10 +10,12 @@ use anyhow::Context;
 /// Where the package's systemd units look for configuration. New files there get the daemons' group.
 pub const SYSTEM_DIR: &str = "/etc/ballast";
 
+/// Reads a text file. An error names it.
 pub fn read(path: &Path) -> anyhow::Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Gives a file new contents, durably and all at once.
 pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
     replace_with_mode(path, contents.as_ref(), 0o644)
 }

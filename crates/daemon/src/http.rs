@@ -39,12 +39,16 @@ pub const RENEWAL_POLL: Duration = Duration::from_secs(2);
 /// The other end of a connection. Each request carries it as an extension.
 #[derive(Clone)]
 pub enum Caller {
+    /// It came over TLS, with the certificates that it showed, if any.
     Tls(Option<Vec<CertificateDer<'static>>>),
+    /// It came to a plain port, and so is anonymous.
     Plain,
 }
 
+/// The thread that serves a daemon's HTTP.
 pub struct Server {
     runtime: Handle,
+    /// The daemon's credential, which this thread reloads when its file changes.
     pub keyring: Keyring,
 }
 
@@ -59,10 +63,12 @@ impl Server {
         Ok(server)
     }
 
+    /// Serves `router` at `address`, without TLS.
     pub fn serve_plain(&self, address: SocketAddr, router: Router) -> anyhow::Result<()> {
         self.serve(address, router, None)
     }
 
+    /// Serves `router` at `address`, over TLS with the daemon's credential.
     pub fn serve_tls(&self, address: SocketAddr, router: Router) -> anyhow::Result<()> {
         self.serve(address, router, Some(self.keyring.clone()))
     }

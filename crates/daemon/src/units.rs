@@ -2,6 +2,7 @@
 
 const SUFFIXES: [char; 5] = ['K', 'M', 'G', 'T', 'P'];
 
+/// The text is not a size.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("`{0}` is not a size: write a whole number of bytes, or of K, M, G or T")]
 pub struct SizeError(String);
@@ -18,6 +19,7 @@ pub fn parse_size(text: &str) -> Result<u64, SizeError> {
     size.ok_or_else(|| SizeError(text.to_owned()))
 }
 
+/// Writes a size in the largest binary unit that suits it.
 pub fn show_size(bytes: u64) -> String {
     let power = (bytes.max(1).ilog2() as usize / 10).min(SUFFIXES.len());
     let unit = 1u64 << (10 * power);
@@ -28,6 +30,7 @@ pub fn show_size(bytes: u64) -> String {
     }
 }
 
+/// Writes a length of time in the largest unit that suits it.
 pub fn show_seconds(seconds: u64) -> String {
     match seconds {
         0..120 => format!("{seconds} s"),
@@ -36,6 +39,7 @@ pub fn show_seconds(seconds: u64) -> String {
     }
 }
 
+/// Writes a latency. Zero means that none was measured, and is a dash.
 pub fn show_micros(micros: impl Into<u64>) -> String {
     let micros = micros.into();
     match micros {
@@ -46,6 +50,7 @@ pub fn show_micros(micros: impl Into<u64>) -> String {
     }
 }
 
+/// Writes a number and its noun, as in `1 node` and `2 nodes`.
 pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }

@@ -30,6 +30,7 @@ struct Liar {
     others: Vec<Peer>,
 }
 
+/// Forges messages in a running cluster, as `input` dictates. Panics if a daemon does.
 pub fn run(input: &[u8]) {
     static HOOK: Once = Once::new();
     HOOK.call_once(overlook_checkers);

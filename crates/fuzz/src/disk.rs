@@ -58,6 +58,7 @@ static METADATA: LazyLock<Vec<u64>> = LazyLock::new(|| {
     USED_DISK.written().into_iter().filter(|offset| !data.contains(offset)).collect()
 });
 
+/// Edits a disk as `input` dictates, and opens it. Panics if the store does.
 pub fn run(input: &[u8]) {
     let (choices, mut disk) = (&mut Choices(input), USED_DISK.clone());
     let mut is_forged = false;

@@ -10,6 +10,7 @@ use crate::choices::Choices;
 
 const SIZE: u64 = 1 << 32;
 
+/// Plays the client that `input` describes. Panics if the server does.
 pub fn run(input: &[u8]) {
     let choices = &mut Choices(input);
     let tls = if choices.rarely() { Tls::Required } else { Tls::Unavailable };

@@ -24,6 +24,7 @@ struct Rig {
     outstanding: Vec<(u64, Command)>,
 }
 
+/// Plays the guest and front end that `input` describes. Panics if the device does.
 pub fn run(input: &[u8]) {
     let choices = &mut Choices(input);
     let mut rig = Rig::connect(FrontEnd::default());

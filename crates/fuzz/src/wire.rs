@@ -5,6 +5,7 @@ use ballast_wire::client::{Action, Outcome, Write};
 use ballast_wire::{MapMessage, Message, frame};
 use bytes::Bytes;
 
+/// Decodes `input` as a frame. Panics if the decoder does.
 pub fn run(input: &[u8]) {
     if let Some(Ok((head, payload))) = input.first_chunk().copied().map(frame::lengths) {
         assert!(head + payload <= frame::MAX_BYTES);

@@ -20,30 +20,41 @@ pub struct Ticket(pub u64);
 /// Offsets and lengths are in bytes, and need no alignment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
+    /// Reads a range.
     Read {
+        /// Where it begins.
         offset: u64,
+        /// How long it is.
         len: u32,
     },
     /// `data` must not change once it is submitted.
     Write {
+        /// Where it goes.
         offset: u64,
+        /// What to write.
         data: Bytes,
     },
     /// Serves for trim too: the range reads as zeroes afterwards, and whole blocks become holes.
     Zero {
+        /// Where the range begins.
         offset: u64,
+        /// How long it is.
         len: u64,
     },
     /// Writes zeroes that keep their space. It may be of any length, and holds no memory.
     Fill {
+        /// Where the range begins.
         offset: u64,
+        /// How long it is.
         len: u64,
     },
     /// Done at once, since every write is durable before it is answered.
     Flush,
     /// Tells holes from data. The answer may cover less than was asked, but at least a byte.
     Status {
+        /// Where the range begins.
         offset: u64,
+        /// How long it is.
         len: u64,
     },
 }
@@ -53,81 +64,117 @@ pub enum Command {
 pub enum Segment {
     /// Verified, and still in the buffer that it arrived in.
     Data(Bytes),
+    /// So many bytes that read as zeroes.
     Hole(u32),
 }
 
+/// A run of a volume's bytes that is all hole or all data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
+    /// Its length in bytes.
     pub len: u64,
+    /// Whether it takes no space, and reads as zeroes.
     pub is_hole: bool,
 }
 
+/// What a command that succeeded returns.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
+    /// It has taken effect, and is durable.
     Done,
+    /// What a read found.
     Read(SmallVec<[Segment; 1]>),
+    /// Which parts of the range are holes, in order from its start.
     Status(Vec<Extent>),
 }
 
 /// A write that fails may have changed part of its range, but nothing of it can land afterwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommandError {
+    /// The range is not within the volume.
     #[error("the request reaches past the end of the volume")]
     OutOfRange,
+    /// The length is not one that a command may have.
     #[error("the request is empty, or longer than 32 MiB")]
     BadLength,
+    /// The write needs space that some copy's disk does not have.
     #[error("the cluster is full")]
     NoSpace,
+    /// Every copy of a block in the range is damaged.
     #[error("no good copy of a block is left")]
     Unreadable,
+    /// The volume has been deleted, or is no longer granted to this gateway.
     #[error("the volume is no longer open to this gateway")]
     Denied,
+    /// The command would change a snapshot.
     #[error("a snapshot cannot be written")]
     ReadOnly,
 }
 
+/// What a client learns when it opens a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Opened {
+    /// The volume's size in bytes.
     pub size: u64,
 }
 
+/// What a gateway has to tell the transport that a guest speaks.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
     /// After an error the client is forgotten.
     Opened {
+        /// The client that asked to open a volume.
         client: ClientId,
+        /// The volume, or why it cannot be had.
         result: Result<Opened, AttachError>,
     },
+    /// A command has ended.
     Completed {
+        /// The client that submitted it.
         client: ClientId,
+        /// The tag that it was submitted with.
         tag: u64,
+        /// What it returns, or why it failed.
         result: Result<Answer, CommandError>,
     },
+    /// An open volume has grown.
     Resized {
+        /// A client that has it open.
         client: ClientId,
+        /// Its new size in bytes.
         size: u64,
     },
     /// The cluster has ended this gateway's incarnation. The client is forgotten, and its connection
     /// must be cut with no answer to what is outstanding, which may or may not have taken effect.
     Dropped {
+        /// The client that is dropped.
         client: ClientId,
     },
+    /// Answers [`Gateway::list`](crate::Gateway::list).
     Listed {
+        /// What that call returned.
         ticket: Ticket,
+        /// The volumes that this gateway may open.
         result: Result<Vec<Listing>, AttachError>,
     },
+    /// Answers a question about one volume's size.
     Described {
+        /// Names the question.
         ticket: Ticket,
+        /// The volume, or why it cannot be had.
         result: Result<Listing, AttachError>,
     },
     /// The byte ranges in which two snapshots may differ, in order.
     Diffed {
+        /// Names the question.
         ticket: Ticket,
+        /// The ranges, or why they cannot be had.
         result: Result<Vec<Range<u64>>, AttachError>,
     },
 }
 
 impl Segment {
+    /// How many of the volume's bytes it stands for.
     #[expect(clippy::len_without_is_empty, reason = "segments are never empty")]
     pub fn len(&self) -> usize {
         match self {
@@ -138,6 +185,7 @@ impl Segment {
 }
 
 impl Event {
+    /// The client that it is for, unless it answers a question about the catalogue.
     pub fn client(&self) -> Option<ClientId> {
         match *self {
             Self::Opened { client, .. }

@@ -62,9 +62,12 @@ use tempo::BatchTimer;
 /// A sweep that is this late means that the lane itself was not running.
 const OWN_PAUSE: Duration = Duration::from_millis(30);
 
+/// What a lane needs to know at its start.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The gateway's name, by which volumes are granted to it.
     pub name: String,
+    /// The monitors to ask until it has a map.
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
     /// Drawn at random at each start.
     pub nonce: u64,
@@ -121,6 +124,7 @@ enum Timer {
 }
 
 impl Gateway {
+    /// Makes a lane with no map and no volumes, which begins by booting.
     pub fn new(config: Config) -> Self {
         Self {
             feed: MapFeed::new(config.monitors),
@@ -171,10 +175,12 @@ impl Gateway {
         self.names.contains_key(name) || self.debts.contains(name)
     }
 
+    /// How many volumes are attached, or on their way to or from that.
     pub fn volume_count(&self) -> usize {
         self.volumes.len()
     }
 
+    /// Asks which volumes this gateway may open. [`Event::Listed`] answers.
     pub fn list(&mut self, now: Time) -> Ticket {
         let ticket = Ticket(self.next_number());
         self.catalogue.ask(now, ticket, Topic::List(Vec::new()));
@@ -201,23 +207,28 @@ impl Gateway {
         ticket
     }
 
+    /// Takes the next event, if there is one.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
 
+    /// Each attached volume's name, and what it has done.
     pub fn volumes(&self) -> impl Iterator<Item = (&str, &VolumeStats)> {
         let attached = self.volumes.iter().filter(|(_, volume)| volume.grant().is_some());
         attached.map(|(_, volume)| (volume.name.as_str(), &volume.meter.total))
     }
 
+    /// The latencies of all the lane's commands.
     pub fn latencies(&self) -> &Latencies {
         &self.meter.latencies
     }
 
+    /// What the lane has asked of nodes, and how that went.
     pub fn counters(&self) -> Counters {
         self.counters
     }
 
+    /// The latest map that the lane has.
     pub fn map(&self) -> &Map {
         self.feed.map()
     }

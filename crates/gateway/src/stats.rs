@@ -17,12 +17,15 @@ const LATE: Duration = Duration::from_millis(2);
 /// Since the volume was attached.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VolumeStats {
+    /// How many reads have ended.
     pub reads: u64,
     /// Zeroing counts as a write of no bytes.
     pub writes: u64,
+    /// How many bytes they and the writes carried.
     pub bytes: u64,
     /// Commands that took over 2 ms.
     pub late: u64,
+    /// How many commands failed.
     pub errors: u64,
 }
 
@@ -36,13 +39,17 @@ pub(crate) struct VolumeMeter {
 /// Since the gateway started. Counted in pieces, which are what nodes are asked for.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
+    /// Reads that were sent to a node.
     pub reads: u64,
+    /// Writes that were sent to a primary.
     pub writes: u64,
     /// Reads that were sent to a second member because the first was late.
     pub hedges: u64,
     /// Reads that were made without a lease.
     pub confirmed_reads: u64,
+    /// Pieces that were sent again.
     pub retries: u64,
+    /// No-ops that were committed to shut out a volume's former holder.
     pub fences: u64,
     /// Reads of a clone's ancestors that no node was asked for.
     pub cached_reads: u64,
@@ -53,7 +60,9 @@ pub struct Counters {
 /// Of commands since the gateway started, from submission to completion.
 #[derive(Clone, Debug, Default)]
 pub struct Latencies {
+    /// Those of reads.
     pub reads: Histogram,
+    /// Those of writes.
     pub writes: Histogram,
 }
 

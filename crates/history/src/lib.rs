@@ -12,6 +12,7 @@ use std::ops::Range;
 
 pub use search::check_block;
 
+/// How many sectors a block has. Each is written whole or not at all.
 pub const SECTORS: usize = 8;
 
 /// Names the write that a sector came from.
@@ -28,19 +29,26 @@ impl Stamp {
 pub struct Op {
     /// When the client's connection was opened. See [`Outcome::Unknown`].
     pub connected: u64,
+    /// When the request was sent.
     pub start: u64,
+    /// The sectors of the block that it touches.
     pub sectors: Range<usize>,
+    /// Whether it reads or writes, and what.
     pub kind: Kind,
+    /// When it ended, and how.
     pub outcome: Outcome,
 }
 
+/// What an operation does to its sectors.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Kind {
+    /// It gives them this stamp.
     Write(Stamp),
     /// What was seen, indexed by sector. Only [`Op::sectors`] count.
     Read([Stamp; SECTORS]),
 }
 
+/// What a client learnt of its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// It took effect by this time.
@@ -49,12 +57,16 @@ pub enum Outcome {
     Failed(u64),
     /// No answer came. It may take effect at any time or never, but not after a client that
     /// connected later than `fenced` has used any of its sectors. `u64::MAX` if nothing fences it.
-    Unknown { fenced: u64 },
+    Unknown {
+        /// When its connection ceased to have the volume.
+        fenced: u64,
+    },
 }
 
 /// Each names an operation by its index in the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
+    /// No order of the operations lets this one see what it saw.
     #[error("no order of the operations explains operation {0}")]
     NotLinearizable(usize),
     /// The problem is NP-complete, so the search is bounded. This is never counted as a pass.

@@ -9,6 +9,7 @@ use crate::{GroupId, VolumeId};
 
 /// The unit of atomicity and of checksums.
 pub const BLOCK_SIZE: usize = 4096;
+/// How many blocks a chunk has.
 pub const CHUNK_BLOCKS: u16 = 1024;
 /// The unit of placement.
 pub const CHUNK_SIZE: u64 = CHUNK_BLOCKS as u64 * BLOCK_SIZE as u64;
@@ -19,17 +20,21 @@ pub const SEGMENT_SIZE: u64 = SEGMENT_BLOCKS as u64 * BLOCK_SIZE as u64;
 /// How many segments a chunk has.
 pub const CHUNK_SEGMENTS: usize = (CHUNK_BLOCKS / SEGMENT_BLOCKS) as usize;
 
+/// Names one layer of one chunk of a volume.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct ChunkKey {
+    /// The volume that it belongs to.
     pub volume: VolumeId,
+    /// Its place in the volume, counted in chunks.
     pub index: u32,
     /// Zero until the volume has a snapshot. It is not hashed, so a chunk's layers share a group.
     pub layer: u32,
 }
 
 impl ChunkKey {
+    /// The key of a chunk's bottom layer.
     pub fn new(volume: VolumeId, index: u32) -> Self {
         Self { volume, index, layer: 0 }
     }
@@ -78,13 +83,17 @@ pub fn mix(mut x: u64) -> u64 {
 /// Consecutive blocks of one chunk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Span {
+    /// The first block's place in the chunk.
     pub first: u16,
+    /// How many blocks there are.
     pub count: u16,
 }
 
 impl Span {
+    /// Every block of a chunk.
     pub const WHOLE: Self = Self { first: 0, count: CHUNK_BLOCKS };
 
+    /// The span of one block.
     pub fn block(first: u16) -> Self {
         Self { first, count: 1 }
     }
@@ -109,10 +118,12 @@ impl Span {
         self.count > 0 && self.first < CHUNK_BLOCKS && self.count <= CHUNK_BLOCKS - self.first
     }
 
+    /// The blocks' places in the chunk.
     pub fn blocks(self) -> Range<u16> {
         self.first..self.first + self.count
     }
 
+    /// Whether the two have a block in common.
     pub fn overlaps(self, other: Self) -> bool {
         self.first < other.first + other.count && other.first < self.first + self.count
     }

@@ -12,24 +12,33 @@ use crate::{
 /// Groups stop splitting here: a million would serve 24,000 nodes.
 const MAX_GROUPS: usize = 1 << 20;
 
+/// All that changes from one epoch to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
     /// The epoch that this delta leads to.
     pub epoch: Epoch,
+    /// The changes, in the order in which they apply.
     pub changes: Vec<Change>,
 }
 
+/// One change to the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
+    /// A monitor has this address, or has been removed.
     Monitor(MonitorId, Option<SocketAddr>),
+    /// A node has a new entry, or has been removed.
     Node(NodeId, Option<NodeInfo>),
+    /// A gateway's lane has this incarnation, or has ended.
     Gateway(GatewayId, Option<Incarnation>),
     /// The first groups of a new cluster.
     Found(Vec<Group>),
+    /// A group has a new entry.
     Group(GroupId, Group),
     /// Every group becomes two with the same members, and both begin an interval.
     Split,
+    /// The volume is deleted, and its chunks may be freed.
     DeleteVolume(VolumeId),
+    /// The cluster has new settings.
     Settings(Settings),
     /// The node has begun to lag, or keeps up again.
     Lagging(NodeId, bool),
@@ -40,10 +49,18 @@ pub enum Change {
     Layers(VolumeId),
 }
 
+/// Why a delta cannot be applied.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeltaError {
+    /// It does not lead on from the map's epoch.
     #[error("a delta to epoch {to} does not follow epoch {from}")]
-    OutOfOrder { from: Epoch, to: Epoch },
+    OutOfOrder {
+        /// The map's epoch.
+        from: Epoch,
+        /// The delta's epoch.
+        to: Epoch,
+    },
+    /// It would leave groups that the monitors could not have made.
     #[error("the delta to epoch {0} describes impossible groups")]
     Malformed(Epoch),
 }

@@ -57,6 +57,7 @@ id! {
 }
 
 impl Epoch {
+    /// The epoch that follows this one.
     pub fn next(self) -> Self {
         Self(self.0 + 1)
     }
@@ -69,14 +70,18 @@ impl Epoch {
 pub struct GatewayId {
     /// The number in the process's certificate.
     pub number: u32,
+    /// Which of the process's lanes it is.
     pub lane: u8,
 }
 
 /// The authenticated other end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Peer {
+    /// A monitor.
     Monitor(MonitorId),
+    /// A storage node.
     Node(NodeId),
+    /// One lane of a gateway.
     Gateway(GatewayId),
 }
 

@@ -11,14 +11,20 @@ use crate::{
     ChunkKey, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Reclaim, VolumeSet,
 };
 
+/// How many copies of each group the cluster keeps.
 pub const COPIES: usize = 3;
 
+/// Some of a group's nodes, in order.
 pub type Members = ArrayVec<NodeId, COPIES>;
 
+/// The cluster at one epoch, as the monitors publish it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Map {
+    /// Rises by one with each delta.
     pub epoch: Epoch,
+    /// Where each monitor listens.
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
+    /// Every node that has joined and not been removed.
     pub nodes: BTreeMap<NodeId, NodeInfo>,
     /// The nodes that are behind the others just now. Each is out of its acting sets wherever two
     /// other members remain, until it keeps up again. A sidelined node can lag too.
@@ -31,27 +37,36 @@ pub struct Map {
     pub deleted: VolumeSet,
     /// The layers that primaries are to merge or free.
     pub reclaim: Reclaim,
+    /// What the operator has set that nodes and gateways must know.
     pub settings: Settings,
 }
 
+/// What the map says of one node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
+    /// Where it listens.
     pub address: SocketAddr,
+    /// The one life of it that may take part.
     pub incarnation: Incarnation,
+    /// Whether it is up, and whether it is waited for.
     pub state: NodeState,
 }
 
+/// The monitors' verdict on a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeState {
+    /// It is alive, and may act.
     Up,
     /// Alive, but kept out of acting sets as slow or faulty.
     Sidelined,
+    /// It has been found dead, or has stopped.
     Down,
     /// Down, and an operator has told its groups to stop waiting for it.
     Lost,
 }
 
 impl NodeState {
+    /// Whether the node is thought to answer.
     pub fn is_alive(self) -> bool {
         matches!(self, Self::Up | Self::Sidelined)
     }
@@ -94,6 +109,7 @@ impl From<PackedGroup> for Group {
 /// A node that follows a group's log without holding up acknowledgements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Learner {
+    /// The node that follows.
     pub node: NodeId,
     /// Whether the primary should ask to promote it once it has caught up. Not while it lags or
     /// is on probation, unless a member is worse.
@@ -103,7 +119,9 @@ pub struct Learner {
 /// Which of a group's nodes act, and since when. This is all that a lag or a return changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
+    /// The group.
     pub group: GroupId,
+    /// The epoch at which its interval began.
     pub interval: Epoch,
     /// The primary first.
     pub acting: Members,
@@ -130,18 +148,22 @@ impl Default for Settings {
 }
 
 impl Map {
+    /// How many low bits of a chunk's hash name its group.
     pub fn group_bits(&self) -> u8 {
         self.groups.len().max(1).ilog2().exact::<u8>()
     }
 
+    /// The group that holds a chunk.
     pub fn group_of(&self, key: ChunkKey) -> GroupId {
         key.group(self.group_bits())
     }
 
+    /// One group's entry, if there is such a group.
     pub fn group(&self, id: GroupId) -> Option<&Group> {
         self.groups.get(id.0 as usize)
     }
 
+    /// Every group, with its number.
     pub fn all_groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
         (0..).map(GroupId).zip(&self.groups)
     }
@@ -151,6 +173,7 @@ impl Map {
         self.nodes.get(&node).map_or(NodeState::Lost, |info| info.state)
     }
 
+    /// Whether the node is in the map, and thought to answer.
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.state_of(node).is_alive()
     }
@@ -197,10 +220,12 @@ impl Map {
 }
 
 impl Group {
+    /// The member that orders the group's writes.
     pub fn primary(&self) -> NodeId {
         self.acting[0]
     }
 
+    /// The node's entry among the learners, if it is one.
     pub fn learner(&self, node: NodeId) -> Option<Learner> {
         self.learners.iter().copied().find(|learner| learner.node == node)
     }
@@ -224,6 +249,7 @@ impl Group {
             && other.nodes().all(|node| self.involves(node))
     }
 
+    /// Whether the node is a member or a learner.
     pub fn involves(&self, node: NodeId) -> bool {
         self.acting.contains(&node) || self.learner(node).is_some()
     }

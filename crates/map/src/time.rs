@@ -8,6 +8,7 @@ use std::time::Duration;
 pub struct Time(pub u64);
 
 impl Time {
+    /// Later than any moment, for a deadline that is not set.
     pub const NEVER: Self = Self(u64::MAX);
 }
 

@@ -11,10 +11,12 @@ use crate::VolumeId;
 pub struct VolumeSet(BTreeMap<u32, u32>);
 
 impl VolumeSet {
+    /// Whether the volume is in the set.
     pub fn contains(&self, volume: VolumeId) -> bool {
         self.0.range(..=volume.0).next_back().is_some_and(|(_, &last)| volume.0 <= last)
     }
 
+    /// Adds a volume, and joins the runs on either side of it.
     pub fn insert(&mut self, volume: VolumeId) {
         if self.contains(volume) {
             return;
@@ -27,6 +29,7 @@ impl VolumeSet {
         }
     }
 
+    /// Whether the set has no volume.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

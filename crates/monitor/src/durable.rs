@@ -17,6 +17,7 @@ const HEADER: usize = 9;
 pub struct Stored {
     /// The term, the vote and the other monitors' lives.
     pub promises: Bytes,
+    /// The state as of some entry, which stands for the log up to there.
     pub snapshot: Bytes,
     /// The entries after the snapshot, by index.
     pub log: BTreeMap<u64, Bytes>,
@@ -25,6 +26,7 @@ pub struct Stored {
 /// One write. It must reach the disk whole or not at all.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Save {
+    /// Replaces [`Stored::promises`].
     pub promises: Bytes,
     /// Replaces the snapshot, and empties the log.
     pub snapshot: Option<Bytes>,
@@ -32,10 +34,13 @@ pub struct Save {
     pub entries: Vec<(u64, Bytes)>,
 }
 
+/// Why a monitor's disk cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum StoredError {
+    /// A record fails its checksum, or makes no sense.
     #[error("the monitor's state is damaged")]
     Damaged,
+    /// It was written in this format, by another version.
     #[error("the monitor's state has format {0}, which this version does not know")]
     Version(u8),
 }

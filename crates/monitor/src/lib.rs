@@ -24,8 +24,10 @@ pub use durable::{Save, Stored, StoredError};
 pub use monitor::Monitor;
 pub use state::{Inventory, RestoreError};
 
+/// What a monitor needs to know at its start.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The number in its certificate.
     pub id: MonitorId,
     /// The monitors to ask at start, this one included. Once it has a map, that names them.
     /// Only monitors that are numbered from one, without a gap, found a cluster.
@@ -40,10 +42,12 @@ pub struct Config {
     pub founding: Founding,
 }
 
+/// How a new cluster is to be made.
 #[derive(Clone, Copy, Debug)]
 pub struct Founding {
     /// The groups are made once this many nodes have joined, or if zero, once nodes stop joining.
     pub expected_nodes: u32,
+    /// What no two copies of a group may share.
     pub failure_domain: FailureDomain,
     /// Groups split whenever that leaves the average node with no more copies than this.
     pub max_copies_per_node: u32,

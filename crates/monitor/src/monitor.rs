@@ -17,6 +17,8 @@ use crate::share::Shares;
 use crate::state::{Proposal, State};
 use crate::{Config, Save, Stored, StoredError};
 
+/// One monitor: its part in the consensus, the state that is agreed, and while it leads, the
+/// decisions.
 pub struct Monitor {
     id: MonitorId,
     unix_ms_at_zero: u64,
@@ -117,6 +119,7 @@ impl Monitor {
         self.has_news = true;
     }
 
+    /// Takes the next answer to an admin request, with the key that it was asked under.
     pub fn poll_admin(&mut self) -> Option<(Key, Answer)> {
         self.forwarder.poll_answer()
     }

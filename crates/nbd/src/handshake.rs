@@ -65,11 +65,14 @@ mod export {
     pub const PREFERRED_BLOCK_SIZE: u32 = 4096;
 }
 
+/// Where a connection stands with TLS.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tls {
+    /// The server does not offer it.
     Unavailable,
     /// The client learns nothing, not even which volumes exist, until it has started TLS.
     Required,
+    /// The connection is already encrypted.
     Started,
 }
 
@@ -86,27 +89,37 @@ pub enum Step {
     Open(String),
     /// Run the TLS handshake, then call [`Handshake::handle_tls_started`].
     StartTls,
+    /// The handshake is over: serve requests in this session.
     Transmit(Session),
+    /// Close the connection.
     Close,
 }
 
 /// Why a volume cannot be had, in words for the client's user.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Refusal {
+    /// There is no such volume.
     Unknown(String),
+    /// The volume exists, but cannot be opened here and now.
     Denied(String),
 }
 
+/// How a client broke the protocol. Its connection is closed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HandshakeError {
+    /// Its flags are not those of fixed newstyle negotiation.
     #[error("the client does not speak fixed newstyle NBD (its flags are {0:#x})")]
     Flags(u32),
+    /// An option does not begin as every option must.
     #[error("an option has the wrong magic number")]
     Magic,
+    /// An option claims to have this many bytes.
     #[error("an option of {0} bytes is over the limit")]
     TooLong(usize),
+    /// It used the one option that cannot be refused with a reply, before starting TLS.
     #[error("the client asked for a volume without starting TLS")]
     TlsRequired,
+    /// An export's name is not UTF-8.
     #[error("a volume's name is not text")]
     Name,
 }
@@ -127,6 +140,7 @@ enum Expecting {
     Data,
 }
 
+/// The server's side of one connection's negotiation.
 #[derive(Debug)]
 pub struct Handshake {
     expecting: Expecting,
@@ -146,6 +160,7 @@ pub struct Handshake {
 }
 
 impl Handshake {
+    /// Begins a negotiation. The greeting is then in the output.
     pub fn start(tls: Tls) -> (Self, Step) {
         let flags = FIXED_NEWSTYLE | NO_ZEROES;
         let handshake = Self {
@@ -164,10 +179,12 @@ impl Handshake {
         (handshake, Step::Read(4))
     }
 
+    /// Takes the bytes that are to be sent to the client.
     pub fn take_output(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.output)
     }
 
+    /// Takes the bytes that [`Step::Read`] asked for.
     pub fn handle_bytes(&mut self, mut bytes: &[u8]) -> Result<Step, HandshakeError> {
         match self.expecting {
             Expecting::Flags => self.read_flags(bytes.get_u32()),
@@ -176,6 +193,7 @@ impl Handshake {
         }
     }
 
+    /// Answers [`Step::List`].
     pub fn handle_list(&mut self, names: Result<Vec<String>, Refusal>) -> Step {
         match names {
             Ok(names) => {
@@ -204,6 +222,7 @@ impl Handshake {
         self.changes = Some(changes);
     }
 
+    /// Answers [`Step::Describe`] or [`Step::Open`].
     pub fn handle_volume(&mut self, size: Result<u64, Refusal>) -> Step {
         match (self.option, size) {
             // The oldest way to choose a volume has no error reply.
@@ -223,6 +242,7 @@ impl Handshake {
         }
     }
 
+    /// Goes on after [`Step::StartTls`].
     pub fn handle_tls_started(&mut self) -> Step {
         self.tls = Tls::Started;
         self.next_option()

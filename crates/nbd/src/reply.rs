@@ -38,28 +38,40 @@ pub(crate) fn magic(structured: bool) -> [u8; 4] {
 /// Why a request failed. A client with structured replies gets the words as well as the number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
+    /// The server has no such command.
     #[error("unknown command")]
     UnknownCommand,
+    /// The request has a flag that its command does not take.
     #[error("a flag does not apply to this command")]
     UnknownFlag,
+    /// Block status was asked for, but no context for it was chosen.
     #[error("base:allocation was not negotiated for this volume")]
     NoContext,
+    /// The command needs a range, and its length is zero.
     #[error("the range is empty")]
     Empty,
+    /// The request carries, or asks for, more than the server's limit.
     #[error("a read or write is at most 32 MiB")]
     TooLong,
+    /// The range is not within the volume.
     #[error("the range goes past the end of the volume")]
     OutOfRange,
+    /// The same for a write, to which the protocol gives another number.
     #[error("the write goes past the end of the volume")]
     WriteOutOfRange,
+    /// A fast zeroing was asked for, and cannot be promised.
     #[error("zeroing without leaving a hole is no faster than writing")]
     NotFast,
+    /// The write needs space that the cluster does not have.
     #[error("the cluster is full")]
     NoSpace,
+    /// Every copy of a block in the range is damaged.
     #[error("no good copy of a block is left")]
     Unreadable,
+    /// The volume has been deleted, or is no longer granted to this gateway.
     #[error("the volume may no longer be used through this gateway")]
     Denied,
+    /// The request would change a snapshot.
     #[error("a snapshot cannot be written")]
     ReadOnly,
 }
@@ -80,13 +92,18 @@ impl Failure {
 /// Part of what a read found.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Piece {
+    /// These bytes.
     Data(Bytes),
+    /// So many bytes that read as zeroes.
     Hole(u32),
 }
 
+/// A run of bytes in the answer to block status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
+    /// How many bytes it has.
     pub len: u32,
+    /// Whether it takes no space, and reads as zeroes.
     pub hole: bool,
 }
 

@@ -39,16 +39,21 @@ mod flag {
     pub const FAST_ZERO: u16 = 1 << 4;
 }
 
+/// A client's request, which has been checked.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Request {
+    /// Its range, and what its reply needs.
     pub ticket: Ticket,
+    /// What to do.
     pub command: Command,
 }
 
 /// What the reply to a request needs to know of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ticket {
+    /// Where the range begins, in bytes.
     pub offset: u64,
+    /// How many bytes it has.
     pub len: u32,
     pub(crate) cookie: u64,
     pub(crate) structured: bool,
@@ -59,12 +64,15 @@ pub struct Ticket {
 /// What to do with the ticket's range, which is not empty and lies within the volume.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Command {
+    /// Read it.
     Read,
+    /// Write these bytes to it.
     Write(Bytes),
     /// Make it read as zeroes, and free its space.
     Zero,
     /// Make it read as zeroes, and keep space for it so that a later write cannot fail.
     Fill,
+    /// Say which parts of it are holes.
     BlockStatus,
     /// Answer at once: a flush, an empty range, or a request that is refused.
     Answer(Result<(), Failure>),
@@ -72,6 +80,7 @@ pub enum Command {
     Disconnect,
 }
 
+/// A request began with this in place of the magic number, so the stream has lost its framing.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a request has the magic number {0:#x}, so the stream cannot be followed")]
 pub struct StreamError(u32);
@@ -124,6 +133,7 @@ pub struct Session {
 }
 
 impl Session {
+    /// A session on a volume of `size` bytes, with the extensions that were negotiated.
     pub fn new(size: u64, structured: bool, block_status: bool) -> Self {
         Self { size, structured, block_status, changes: None, surplus: 0 }
     }

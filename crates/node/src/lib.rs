@@ -40,12 +40,18 @@ use crate::session::Session;
 /// heartbeat.
 const TICK: Duration = Duration::from_millis(25);
 
+/// What a node needs to know at its start.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// Its name, as operators see it.
     pub name: String,
+    /// The machine that its disk is in.
     pub host: String,
+    /// The rack that the machine is in.
     pub rack: String,
+    /// Where it listens.
     pub address: SocketAddr,
+    /// The monitors to ask until it has a map.
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
     /// Drawn at random at each start.
     pub nonce: u64,
@@ -58,6 +64,7 @@ pub struct Config {
 /// Enough for seconds of small writes. None of it is used while every group is whole.
 pub const MAX_RETAINED_BYTES: usize = 64 << 20;
 
+/// One storage node: a store, and its part in every group that it holds a copy of.
 pub struct Node {
     cx: Context,
     session: Session,
@@ -67,6 +74,7 @@ pub struct Node {
 }
 
 impl Node {
+    /// Makes a node on a store that has been opened. It begins by booting.
     pub fn new(config: Config, store: Store) -> Self {
         let lineage = config.marker.and_then(|marker| marker.vouches_for(store.mark_found()));
         let lineage = lineage.unwrap_or(Lineage(config.nonce));
@@ -79,6 +87,7 @@ impl Node {
         }
     }
 
+    /// Takes the next operation for the disk, if the scheduler lets one start.
     pub fn poll_io(&mut self, now: Time) -> Option<Io> {
         let probe = self.cx.health.poll_probe();
         let Context { store, scheduler, .. } = &mut self.cx;
@@ -87,6 +96,7 @@ impl Node {
         Some(io)
     }
 
+    /// Takes the result of an operation that [`Self::poll_io`] gave out.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) {
         self.cx.now = now;
         let was_probe = self.cx.health.io_finished(now, self.cx.id, id, result.is_ok());
@@ -112,6 +122,7 @@ impl Node {
         self.next_tick = now;
     }
 
+    /// Whether the node is in no acting set, so that stopping it costs no write any time.
     pub fn has_left(&self) -> bool {
         !self.groups.iter().any(|group| group.replica.is_member(&self.cx))
     }
@@ -122,6 +133,7 @@ impl Node {
         self.session.stop_cleanly(&mut self.cx, &mut self.groups);
     }
 
+    /// Whether the record of a clean stop is still on its way to the disk.
     pub fn is_stopping(&self) -> bool {
         self.session.is_stopping(&self.cx)
     }
@@ -136,10 +148,12 @@ impl Node {
         self.cx.health.disk_waits()
     }
 
+    /// The node's store, for metrics and checks.
     pub fn store(&self) -> &Store {
         &self.cx.store
     }
 
+    /// The latest map that the node has.
     pub fn map(&self) -> &Map {
         self.cx.map()
     }

@@ -20,6 +20,8 @@ impl Waker {
         Ok(Self(Arc::new(Bell { eventfd, rung: AtomicBool::new(false) })))
     }
 
+    /// Ends the thread's sleep, or else its next one. Calls that come together cost one system
+    /// call.
     pub fn wake(&self) {
         if !self.0.rung.swap(true, Ordering::AcqRel) {
             self.0.eventfd.wake().expect("an eventfd takes every write");
@@ -58,6 +60,7 @@ impl<T> Clone for Sender<T> {
     }
 }
 
+/// The receiving end, which belongs to the thread that sleeps.
 pub struct Mailbox<T>(mpsc::Receiver<T>);
 
 impl<T> Mailbox<T> {

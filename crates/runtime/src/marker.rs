@@ -42,6 +42,7 @@ struct Mapping {
 }
 
 impl MarkerFile {
+    /// Opens or makes the marker of this daemon and disk. Failing that it logs why, and keeps none.
     pub fn open(owner: &Identity, disk: &Path) -> Self {
         let name = format!("{}-{}", owner.cluster, owner.name);
         let mapping = directory().and_then(|dir| Mapping::new(&dir.join(name), disk));

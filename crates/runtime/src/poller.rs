@@ -28,6 +28,7 @@ const OVERSLEPT: Duration = Duration::from_millis(2);
 /// News of a descriptor that the daemon registered, which is then worth reading and writing.
 #[derive(Clone, Copy, Debug)]
 pub struct Ready {
+    /// What the descriptor was registered with.
     pub token: u64,
     /// An error counts too.
     pub hung_up: bool,

@@ -17,8 +17,10 @@ use crate::net::{Connector, Input, LinkInput, Links, Udp, socket};
 use crate::poller::{DISK, Poller, Ready, daemon_token};
 use crate::{Keyring, Mailbox, Sender, Waker};
 
+/// Who a reactor is, and where it can be reached.
 #[derive(Clone)]
 pub struct ReactorConfig {
+    /// The process's credential.
     pub keyring: Keyring,
     /// The address to send from, so that a firewall can tell processes apart.
     pub source: Option<IpAddr>,
@@ -28,14 +30,23 @@ pub struct ReactorConfig {
     pub lane: u8,
 }
 
+/// Why a reactor cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum ReactorError {
+    /// Its address cannot be bound.
     #[error("cannot listen on {address}: {cause}")]
-    Listen { address: SocketAddr, cause: io::Error },
+    Listen {
+        /// The address.
+        address: SocketAddr,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// Some other resource cannot be had.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
+/// One thread's loop: it waits for messages, timers and descriptors, and feeds them to a machine.
 pub struct Reactor {
     poller: Poller,
     endpoint: Endpoint,
@@ -70,6 +81,7 @@ impl PollPolicy {
 }
 
 impl Reactor {
+    /// Binds the sockets, and starts the thread that makes links.
     pub fn new(config: ReactorConfig) -> Result<Self, ReactorError> {
         raise_descriptor_limit();
         let poller = Poller::new()?;
@@ -123,6 +135,7 @@ impl Reactor {
         self.endpoint.counters()
     }
 
+    /// A way for other threads to end this one's wait.
     pub fn waker(&self) -> Waker {
         self.poller.waker.clone()
     }
@@ -141,6 +154,7 @@ impl Reactor {
         )
     }
 
+    /// Changes what a registered descriptor is watched for.
     pub fn reregister(&self, fd: BorrowedFd, token: u64, interest: Interest) -> io::Result<()> {
         self.poller.registry().reregister(
             &mut SourceFd(&fd.as_raw_fd()),
@@ -149,6 +163,7 @@ impl Reactor {
         )
     }
 
+    /// Stops watching a descriptor.
     pub fn deregister(&self, fd: BorrowedFd) -> io::Result<()> {
         self.poller.registry().deregister(&mut SourceFd(&fd.as_raw_fd()))
     }

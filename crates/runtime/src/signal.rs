@@ -15,6 +15,7 @@ use crate::Waker;
 pub struct StopSignal(Arc<AtomicBool>);
 
 impl StopSignal {
+    /// Catches SIGTERM from now on, and wakes a thread when it comes.
     pub fn install(waker: Waker) -> io::Result<Self> {
         let mut signals = Signals::new([SIGTERM])?;
         let stop = Self(Arc::default());
@@ -28,6 +29,7 @@ impl StopSignal {
         Ok(stop)
     }
 
+    /// Whether the signal has come.
     pub fn is_raised(&self) -> bool {
         self.0.load(Ordering::Acquire)
     }

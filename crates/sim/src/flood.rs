@@ -19,11 +19,13 @@ const WARM_UP: Duration = millis(500);
 pub enum Kind {
     /// Of 4 KiB, anywhere.
     SmallWrites,
+    /// Reads of 4 KiB, anywhere.
     SmallReads,
     /// Of 64 KiB, anywhere.
     MediumWrites,
     /// Of 1 MiB, in order.
     LargeWrites,
+    /// Reads of 1 MiB, in order.
     LargeReads,
     /// Of all but one block of a chunk.
     Trims,
@@ -32,13 +34,17 @@ pub enum Kind {
 /// Nine nodes, sixteen quiet volumes, and some that flood from a gateway of their own.
 #[derive(Clone, Copy, Debug)]
 pub struct Trial {
+    /// What the floods do.
     pub kind: Kind,
+    /// How many volumes flood.
     pub floods: usize,
+    /// What the nodes' disks are like.
     pub hardware: Hardware,
     /// Of the quiet volumes together.
     pub requests_per_second: f64,
     /// How long each part is measured for.
     pub length: Duration,
+    /// Decides every chance in the run.
     pub seed: u64,
 }
 
@@ -50,6 +56,7 @@ pub struct Outcome {
     pub during: f64,
     /// The floods' requests a second, with no quiet tenants and with them.
     pub alone: f64,
+    /// The floods' requests a second beside the quiet tenants.
     pub among_others: f64,
     /// What the least served flood got among others, against the best served.
     pub evenness: f64,

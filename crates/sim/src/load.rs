@@ -31,6 +31,7 @@ use crate::world::{Cluster, Connection, ConnectionState, Dice, Notice, gateway, 
 pub struct Profile {
     /// They are dealt round the gateways.
     pub volumes: usize,
+    /// The size of each volume.
     pub chunks_per_volume: u64,
     /// How much of each chunk is used. The simulator keeps three copies of it in memory.
     pub blocks_per_chunk: u64,
@@ -38,7 +39,9 @@ pub struct Profile {
     pub requests_per_second: f64,
     /// How many requests arrive together.
     pub burst: u32,
+    /// The share of requests that are writes.
     pub write_share: f64,
+    /// The size of each request.
     pub blocks_per_request: u64,
     /// Volume `n` gets `1 / (n + 1)` of the first one's traffic, rather than as much.
     pub skewed: bool,
@@ -62,11 +65,15 @@ impl Default for Profile {
 /// A volume that always keeps so many requests outstanding.
 #[derive(Clone, Copy, Debug)]
 pub struct Flood {
+    /// What its requests do.
     pub intent: Intent,
+    /// The size of each.
     pub blocks: u64,
+    /// How many it keeps outstanding.
     pub depth: usize,
     /// Each request follows the last, rather than falling anywhere.
     pub sequential: bool,
+    /// The size of the volume.
     pub chunks: u64,
     /// How much of each chunk is used.
     pub blocks_per_chunk: u64,
@@ -79,11 +86,16 @@ struct Flooder {
     is_running: bool,
 }
 
+/// One request that has been answered.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
+    /// Its volume's place in the load.
     pub volume: usize,
+    /// What it did.
     pub intent: Intent,
+    /// When it was due.
     pub scheduled: Time,
+    /// How long after that it was answered.
     pub latency: Duration,
 }
 
@@ -91,7 +103,9 @@ pub struct Sample {
 #[derive(Clone, Debug, Default)]
 pub struct Samples(pub Vec<Sample>);
 
+/// Tenants at work on a cluster.
 pub struct Load {
+    /// What they ask for.
     pub profile: Profile,
     dice: Dice,
     connections: Vec<Connection>,
@@ -270,6 +284,7 @@ fn sectors(chunk: u64, first: u64, blocks: u64) -> Range<u64> {
 }
 
 impl Samples {
+    /// The samples that pass a test.
     pub fn filter(&self, keep: impl Fn(&Sample) -> bool) -> Self {
         Self(self.0.iter().copied().filter(keep).collect())
     }

@@ -15,13 +15,18 @@ pub(crate) const DISK_BYTES: u64 = 4 << 30;
 const WINDOW: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(900);
 
+/// What makes data move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Case {
+    /// A node dies, and its copies are made again.
     Rebuild,
+    /// A node is drained.
     Drain,
+    /// A node is added.
     Add,
 }
 
+/// What the nodes' disks are like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Hardware {
     /// 200 MiB and 20,000 operations a second.
@@ -38,25 +43,36 @@ pub enum Hardware {
     Memory,
 }
 
+/// One repair under load.
 #[derive(Clone, Copy, Debug)]
 pub struct Trial {
+    /// What makes data move.
     pub case: Case,
+    /// What the nodes' disks are like.
     pub hardware: Hardware,
+    /// The tenants' rate, over all volumes.
     pub requests_per_second: f64,
+    /// The share of their requests that are writes.
     pub write_share: f64,
     /// Of 4 MiB, in each of 16 volumes.
     pub chunks: u64,
+    /// Decides every chance in the run.
     pub seed: u64,
 }
 
 /// Each ratio is of the p99 to that before the repair.
 pub struct Outcome {
+    /// The p99 before the repair.
     pub healthy: Duration,
+    /// Over the whole repair.
     pub during: f64,
+    /// In its worst window.
     pub worst_window: f64,
     /// Once it is over, with a node more or fewer.
     pub after: f64,
+    /// How much was copied.
     pub mib: u64,
+    /// How long that took.
     pub took: Duration,
 }
 
@@ -85,6 +101,7 @@ impl Hardware {
 }
 
 impl Trial {
+    /// Builds the cluster, measures it healthy, and then through the repair.
     pub fn run(self) -> Outcome {
         let (mut cluster, mut load) = self.prepare();
         load.run(&mut cluster, seconds(2));

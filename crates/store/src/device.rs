@@ -10,6 +10,7 @@ pub const MIN_SECTOR_SIZE: usize = 512;
 
 /// Blocking access, for formatting and recovery only.
 pub trait Device {
+    /// The disk's size in bytes.
     fn size(&self) -> u64;
     /// The least that can be written without putting its neighbours at risk: 512 bytes, or a block.
     fn sector_size(&self) -> usize {
@@ -21,6 +22,7 @@ pub trait Device {
     }
     /// The result is aligned in memory.
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes>;
+    /// Writes `data`, which need not be durable before the next flush.
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Makes every completed write durable.
     fn flush(&mut self) -> io::Result<()>;
@@ -30,14 +32,18 @@ pub trait Device {
     }
 }
 
+/// Names an operation until it has completed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct IoId(pub u64);
 
 /// Operations in flight together may complete, and reach the medium, in any order.
 #[derive(Clone, Debug)]
 pub struct Io {
+    /// What its completion must be reported under.
     pub id: IoId,
+    /// What it is for, by which the scheduler ranks it.
     pub class: IoClass,
+    /// What the disk is to do.
     pub op: IoOp,
 }
 
@@ -54,24 +60,33 @@ pub enum IoClass {
     Background,
 }
 
+/// One operation on a disk. Offsets and lengths are in bytes.
 #[derive(Clone, Debug)]
 pub enum IoOp {
+    /// Reads a range.
     Read {
+        /// Where it begins.
         offset: u64,
+        /// How long it is.
         len: usize,
     },
     /// `parts` are whole sectors, and lie end to end on the disk. Those of large writes and of
     /// rebuilds may be unaligned in memory. A durable write makes only itself durable.
     Write {
+        /// Where the first part goes.
         offset: u64,
+        /// What to write.
         parts: Vec<Bytes>,
+        /// Whether it must be on stable storage when it completes.
         durable: bool,
     },
     /// Makes durable every write that completed before it was issued.
     Flush,
     /// Tells the device that a range is no longer in use. It may then read as anything.
     Discard {
+        /// Where the range begins.
         offset: u64,
+        /// How long it is.
         len: u64,
     },
 }

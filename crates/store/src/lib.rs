@@ -48,15 +48,22 @@ pub use store::Store;
 /// Whose disk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
+    /// The cluster that formatted it.
     pub cluster: ClusterId,
+    /// The node that it was formatted for.
     pub node: NodeId,
+    /// Drawn at each formatting, so that a new disk is not taken for the old one.
     pub disk: DiskId,
 }
 
+/// What a disk is found to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Contents {
+    /// Nothing, so it may be formatted.
     Blank,
+    /// Somebody else's data.
     Foreign,
+    /// A store, with this label.
     Store(Label),
 }
 
@@ -65,6 +72,7 @@ pub enum Contents {
 pub struct Config {
     /// Fixed when the disk is formatted.
     pub journal_bytes: u64,
+    /// The memory for checksums that have been read from their pages.
     pub checksum_cache_bytes: usize,
     /// The most new checksums to keep in memory instead of rewriting their pages. The journal's
     /// size sets a limit too.
@@ -72,6 +80,7 @@ pub struct Config {
 }
 
 impl Config {
+    /// The sizes that suit a real disk of `size` bytes.
     pub fn for_disk(size: u64) -> Self {
         Self {
             journal_bytes: (size / 128).clamp(4 << 20, 256 << 20),
@@ -127,6 +136,7 @@ pub struct Ticket(pub u64);
 /// This disk's copy of one group's log.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Log {
+    /// Whether the chunks hold all that the log says.
     pub state: CopyState,
     /// The last entry applied to the chunks.
     pub commit: Position,
@@ -145,6 +155,7 @@ impl Log {
         Self { state: CopyState::Blank, commit, tail, requests, is_suspect: false }
     }
 
+    /// The position of its last entry, committed or not.
     pub fn last(&self) -> Position {
         self.tail.back().map_or(self.commit, |entry| entry.position)
     }
@@ -154,6 +165,7 @@ impl Log {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadId(pub u64);
 
+/// How much a read must return, and check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Want {
     /// Checksums and verified bytes.
@@ -167,19 +179,29 @@ pub enum Want {
 /// Counted in roots and frames of the image.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Scrubbed {
+    /// How many were verified.
     pub checked: u64,
+    /// How many were found damaged, and written again.
     pub repaired: u64,
 }
 
 /// Totals since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
+    /// Reads of the disk.
     pub reads: u64,
+    /// Writes to it.
     pub writes: u64,
+    /// Flushes of it.
     pub flushes: u64,
+    /// How much the reads asked for.
     pub bytes_read: u64,
+    /// How much the writes carried.
     pub bytes_written: u64,
+    /// How much was given back to the device.
     pub bytes_discarded: u64,
+    /// Reads that the disk failed.
     pub read_errors: u64,
+    /// Checkpoints that were completed.
     pub checkpoints: u64,
 }

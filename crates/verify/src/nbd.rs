@@ -29,25 +29,36 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// The input buffer starts small, as there may be thousands, and grows to this while it fills.
 const AMPLE_INPUT: usize = 256 << 10;
 
+/// Why a connection could not be made, or has ended.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The socket failed.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// The URI is malformed.
     #[error("write nbd://HOST[:PORT]/VOLUME or nbd+unix:///VOLUME?socket=PATH")]
     Uri,
+    /// The server would not open the volume, for this reason.
     #[error("the server refused it: {0}")]
     Refused(String),
+    /// The server hung up.
     #[error("the server closed the connection")]
     Closed,
+    /// The server sent something that NBD does not allow.
     #[error("the server does not speak NBD")]
     Protocol,
 }
 
+/// The commands that this client sends, with their numbers in the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub enum Command {
+    /// Reads a range.
     Read = 0,
+    /// Writes one.
     Write = 1,
+    /// Frees one, which then reads as zeroes.
     Trim = 4,
+    /// Makes one read as zeroes.
     WriteZeroes = 6,
 }
 
@@ -67,6 +78,7 @@ pub struct Connection<T> {
 }
 
 impl<T> Connection<T> {
+    /// Connects, and opens the volume that `uri` names.
     pub fn open(uri: &str) -> Result<Self, Error> {
         let (socket, export) = dial(uri)?;
         set_socket_timeout(&socket, Timeout::Recv, Some(PATIENCE)).map_err(io::Error::from)?;
@@ -76,10 +88,12 @@ impl<T> Connection<T> {
         Ok(Self { socket: socket.into(), size, output, sent: 0, input, received: 0, in_flight })
     }
 
+    /// The volume's size in bytes.
     pub fn size(&self) -> u64 {
         self.size
     }
 
+    /// How many requests are waiting for their answers.
     pub fn in_flight(&self) -> usize {
         self.in_flight.len()
     }

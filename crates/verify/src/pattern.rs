@@ -6,30 +6,38 @@
 use ballast_cast::Cast;
 use ballast_history::Stamp;
 
+/// The size of a sector, each of which carries its own proof.
 pub const SECTOR: usize = 512;
+/// The size of a block, the unit that Ballast keeps linearizable.
 pub const BLOCK: usize = 4096;
 const SIGNATURE: [u8; 4] = *b"\xb1\xa5\x7d\x0c";
 
 const HEADER: usize = 16;
 
+/// What a sector is found to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Content {
+    /// Exactly what the write with this stamp put at this address.
     Intact(Stamp),
     /// It has the signature, but is not what that write put at this address.
     Damaged,
+    /// Another program's data.
     Foreign,
 }
 
+/// The data of one volume, which differs from every other's.
 #[derive(Clone, Copy, Debug)]
 pub struct Pattern {
     volume: u64,
 }
 
 impl Pattern {
+    /// The pattern of the volume with this name.
     pub fn of(volume: &str) -> Self {
         Self { volume: volume.bytes().fold(1, |key, byte| scramble(key ^ u64::from(byte))) }
     }
 
+    /// Fills `data` with what the write with this stamp puts at `offset`.
     pub fn fill(self, offset: u64, stamp: Stamp, data: &mut [u8]) {
         for (sector, offset) in data.chunks_exact_mut(SECTOR).zip((offset..).step_by(SECTOR)) {
             let (header, body) = sector.split_at_mut(HEADER);

@@ -17,17 +17,23 @@ const COLOURS: [&str; 7] =
 /// A line with no more points than this shows each of them.
 const FEW_POINTS: usize = 24;
 
+/// One of a plot's two axes.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
 pub struct Axis {
+    /// What it measures, and in which unit.
     pub label: String,
+    /// Whether equal steps along it are equal ratios.
     pub logarithmic: bool,
 }
 
+/// One line of a plot.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
 pub struct Series {
+    /// Its name in the legend.
     pub label: String,
+    /// Its points, in the order in which they are joined.
     pub points: Vec<(f64, f64)>,
 }
 
@@ -35,19 +41,25 @@ pub struct Series {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
 pub struct Plot {
+    /// What is written above it.
     pub title: String,
+    /// The horizontal axis.
     pub x: Axis,
+    /// The vertical axis.
     pub y: Axis,
+    /// Its lines.
     pub series: Vec<Series>,
     /// Labelled vertical lines.
     pub marks: Vec<(f64, String)>,
 }
 
 impl Axis {
+    /// An axis on which equal steps are equal differences.
     pub fn linear(label: &str) -> Self {
         Self { label: label.into(), logarithmic: false }
     }
 
+    /// An axis on which equal steps are equal ratios.
     pub fn logarithmic(label: &str) -> Self {
         Self { label: label.into(), logarithmic: true }
     }
@@ -58,6 +70,7 @@ impl Axis {
 }
 
 impl Plot {
+    /// An empty plot of milliseconds against seconds.
     pub fn latency_over_time(title: &str) -> Self {
         let (x, y) = (Axis::linear("seconds"), Axis::logarithmic("latency, ms"));
         Self { title: title.into(), x, y, ..Self::default() }

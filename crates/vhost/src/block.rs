@@ -24,12 +24,19 @@ pub const FEATURES: u64 = {
     segment_bytes | segments | block_size | topology | queues | discard | write_zeroes
 };
 
+/// The types of request, as the virtio specification numbers them.
 pub mod kind {
+    /// `VIRTIO_BLK_T_IN`: reads sectors.
     pub const READ: u32 = 0;
+    /// `VIRTIO_BLK_T_OUT`: writes sectors.
     pub const WRITE: u32 = 1;
+    /// `VIRTIO_BLK_T_FLUSH`: makes earlier writes durable.
     pub const FLUSH: u32 = 4;
+    /// `VIRTIO_BLK_T_GET_ID`: reads the disk's serial number.
     pub const GET_SERIAL: u32 = 8;
+    /// `VIRTIO_BLK_T_DISCARD`: frees sectors.
     pub const DISCARD: u32 = 11;
+    /// `VIRTIO_BLK_T_WRITE_ZEROES`: makes sectors read as zeroes.
     pub const WRITE_ZEROES: u32 = 13;
 }
 

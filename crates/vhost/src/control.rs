@@ -38,14 +38,19 @@ const PROTOCOL_FEATURES: u64 = {
 /// The connection must be closed.
 #[derive(Debug, thiserror::Error)]
 pub enum ControlError {
+    /// The socket failed, or memory could not be mapped.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// A message lacks some of its fields.
     #[error("a vhost-user message is cut short")]
     Short(#[from] TryGetError),
+    /// A message is of this unknown type.
     #[error("vhost-user message {0} is not supported")]
     Unsupported(u32),
+    /// A message came without the descriptor that it must carry.
     #[error("a vhost-user message has no descriptor: is the guest's memory shared?")]
     NoFile,
+    /// A message asks for this, which cannot be done.
     #[error("the front end has asked for {0}")]
     Invalid(&'static str),
 }
@@ -83,6 +88,7 @@ impl Device {
         Ok(true)
     }
 
+    /// Whether the front end is waiting for a queue to drain.
     pub fn is_stopping(&self) -> bool {
         self.stopping.is_some()
     }
@@ -92,6 +98,7 @@ impl Device {
         self.stopping.is_some_and(|queue| self.queues[queue].is_drained())
     }
 
+    /// Gives the disk a new size in bytes, and tells the guest.
     pub fn resize(&mut self, size: u64) {
         self.size = size;
         self.announce_size();

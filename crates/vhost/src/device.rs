@@ -16,6 +16,7 @@ use crate::queue::Queue;
 use crate::ring::{Buffers, Chain, RingError};
 use crate::shrink::Tolerant;
 
+/// One virtual machine's disk: its control socket, its memory and its queues.
 pub struct Device {
     pub(crate) name: String,
     pub(crate) size: u64,
@@ -39,10 +40,13 @@ pub struct Device {
 /// read, so the watch must be edge-triggered. It must be removed before the descriptor is dropped,
 /// since the front end's copy would keep it alive.
 pub enum Watch {
+    /// Begin to watch this one.
     Add(Arc<OwnedFd>),
+    /// Stop watching this one.
     Remove(Arc<OwnedFd>),
 }
 
+/// What came of looking for the next request.
 #[derive(Debug)]
 pub enum Taken {
     /// To be answered through [`Device::complete`], with this tag.
@@ -108,6 +112,7 @@ impl Device {
         Taken::Nothing
     }
 
+    /// Answers the request that was taken with this tag.
     pub fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
         let _tolerant = Tolerant::begin();
         let mut pending = self.pending.remove(tag.exact::<usize>());
@@ -127,6 +132,7 @@ impl Device {
         self.queues.iter_mut().for_each(|queue| queue.announce(&self.memory));
     }
 
+    /// Takes the next change to the descriptors that must be watched.
     pub fn poll_watch(&mut self) -> Option<Watch> {
         self.watches.pop_front()
     }
@@ -142,6 +148,7 @@ impl Device {
         self.held
     }
 
+    /// Whether every request that was taken has been answered.
     pub fn is_drained(&self) -> bool {
         self.pending.is_empty()
     }

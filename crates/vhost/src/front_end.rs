@@ -17,23 +17,33 @@ use crate::message::{VERSION, send};
 use crate::ring::DESCRIPTOR_LEN;
 pub use crate::ring::{INDIRECT, NEXT, WRITABLE};
 
+/// How many descriptors the ring has.
 pub const RING_SIZE: u16 = 16;
+/// How much memory the guest has.
 pub const MEMORY_SIZE: u64 = 1 << 20;
 /// The guest's addresses. The table is at zero.
 pub const AVAILABLE: u64 = 0x100;
+/// The address of the used ring.
 pub const USED: u64 = 0x200;
+/// The first address beyond the rings, which is free for buffers.
 pub const FREE: u64 = 0x300;
 
+/// One entry of the table of descriptors.
 #[derive(Clone, Copy, Debug)]
 pub struct Descriptor {
+    /// Where its buffer is in the guest's memory.
     pub address: u64,
+    /// How long the buffer is.
     pub len: u32,
+    /// Any of `NEXT`, `WRITABLE` and `INDIRECT`.
     pub flags: u16,
+    /// The descriptor that follows it in its chain.
     pub next: u16,
 }
 
 /// Its methods panic on failure.
 pub struct FrontEnd {
+    /// The guest's memory.
     pub memory: File,
     in_flight: (OwnedFd, u64),
     kick: OwnedFd,
@@ -48,6 +58,7 @@ impl Default for FrontEnd {
     }
 }
 
+/// Sends one message over the control socket.
 pub fn tell(socket: &UnixStream, kind: u32, body: &[u8], file: Option<BorrowedFd>) {
     send(socket, kind, VERSION, body, file).unwrap();
 }
@@ -74,16 +85,19 @@ impl FrontEnd {
         tell(message::SET_VRING_KICK, &[0], Some(self.kick.as_fd()));
     }
 
+    /// Writes to the guest's memory.
     pub fn write(&self, address: u64, bytes: &[u8]) {
         self.memory.write_all_at(bytes, address).unwrap();
     }
 
+    /// Reads from the guest's memory.
     pub fn read(&self, address: u64, len: usize) -> Vec<u8> {
         let mut bytes = vec![0; len];
         self.memory.read_exact_at(&mut bytes, address).unwrap();
         bytes
     }
 
+    /// Fills in one entry of the table of descriptors.
     pub fn describe(&self, index: u16, Descriptor { address, len, flags, next }: Descriptor) {
         let rest = u64::from(len) | u64::from(flags) << 32 | u64::from(next) << 48;
         self.write(
@@ -104,6 +118,7 @@ impl FrontEnd {
         }
     }
 
+    /// Puts the chain that begins at `head` in the available ring.
     pub fn offer(&self, head: u16) {
         let index = self.index(AVAILABLE);
         self.write(AVAILABLE + 4 + 2 * u64::from(index % RING_SIZE), &head.to_le_bytes());

@@ -19,29 +19,53 @@ pub const VERSION: u32 = 1;
 pub const IS_REPLY: u32 = 1 << 2;
 const NEEDS_REPLY: u32 = 1 << 3;
 
+/// The types of message, as the vhost-user specification numbers them.
 pub mod kind {
+    /// Asks which virtio features the device has.
     pub const GET_FEATURES: u32 = 1;
+    /// Says which of them the guest uses.
     pub const SET_FEATURES: u32 = 2;
+    /// Begins a session.
     pub const SET_OWNER: u32 = 3;
+    /// Shares all of the guest's memory.
     pub const SET_MEM_TABLE: u32 = 5;
+    /// Shares the log of dirty pages, for live migration.
     pub const SET_LOG_BASE: u32 = 6;
+    /// Sets a ring's size.
     pub const SET_VRING_NUM: u32 = 8;
+    /// Says where a ring is.
     pub const SET_VRING_ADDR: u32 = 9;
+    /// Says which of a ring's requests comes next.
     pub const SET_VRING_BASE: u32 = 10;
+    /// Stops a ring, and asks which request comes next.
     pub const GET_VRING_BASE: u32 = 11;
+    /// Passes the descriptor by which the guest announces requests, and starts the ring.
     pub const SET_VRING_KICK: u32 = 12;
+    /// Passes the descriptor by which the device announces answers.
     pub const SET_VRING_CALL: u32 = 13;
+    /// Passes the descriptor by which it could announce errors.
     pub const SET_VRING_ERR: u32 = 14;
+    /// Asks which extensions of vhost-user the device has.
     pub const GET_PROTOCOL_FEATURES: u32 = 15;
+    /// Says which of them the front end uses.
     pub const SET_PROTOCOL_FEATURES: u32 = 16;
+    /// Asks how many queues the device can have.
     pub const GET_QUEUE_NUM: u32 = 17;
+    /// Turns a ring on or off.
     pub const SET_VRING_ENABLE: u32 = 18;
+    /// Passes a socket for the device's own messages.
     pub const SET_BACKEND_REQ_FD: u32 = 21;
+    /// Reads the device's configuration, such as its size.
     pub const GET_CONFIG: u32 = 24;
+    /// Asks for memory in which requests in flight are recorded.
     pub const GET_INFLIGHT_FD: u32 = 31;
+    /// Passes that memory back, as after the device has restarted.
     pub const SET_INFLIGHT_FD: u32 = 32;
+    /// Asks how many regions of memory the device can map.
     pub const GET_MAX_MEM_SLOTS: u32 = 36;
+    /// Shares one more region.
     pub const ADD_MEM_REG: u32 = 37;
+    /// Withdraws one.
     pub const REM_MEM_REG: u32 = 38;
 
     /// The one message that goes the other way, on a socket of its own.

@@ -14,8 +14,11 @@ pub const DESCRIPTOR_LEN: u64 = 16;
 /// Ends a chain that loops.
 const MAX_DESCRIPTORS: usize = 1024;
 
+/// A descriptor's flag: the chain goes on.
 pub const NEXT: u16 = 1;
+/// A descriptor's flag: the device writes to its buffer.
 pub const WRITABLE: u16 = 2;
+/// A descriptor's flag: its buffer is a table of descriptors.
 pub const INDIRECT: u16 = 4;
 const NO_INTERRUPT: u16 = 1;
 

@@ -22,11 +22,13 @@ impl Checksum {
     /// The block reads as zeroes, whatever lies beneath it. It has no bytes.
     pub const ZEROED: Self = Self(2);
 
+    /// The checksum of these bytes at this address, so that a misplaced block fails too.
     pub fn of(key: ChunkKey, block: u16, bytes: &[u8]) -> Self {
         let address = key.hash() ^ u64::from(block).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         Self((crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes) ^ address).max(3))
     }
 
+    /// Whether it is that of real bytes, and not the sign for a hole or a zeroed or damaged block.
     pub fn has_bytes(self) -> bool {
         self.0 > Self::ZEROED.0
     }
@@ -40,7 +42,9 @@ impl Checksum {
 /// Consecutive blocks of a chunk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blocks {
+    /// The first block's place in the chunk.
     pub first: u16,
+    /// Each block's checksum.
     pub sums: SmallVec<[Checksum; 2]>,
     /// The blocks whose checksum [has bytes](Checksum::has_bytes), end to end. Empty if only the
     /// checksums were asked for.
@@ -57,6 +61,7 @@ impl Blocks {
         Self { first, sums, data }
     }
 
+    /// The blocks that it covers.
     pub fn span(&self) -> Span {
         Span { first: self.first, count: u16::try_from(self.sums.len()).unwrap_or(u16::MAX) }
     }
@@ -145,6 +150,7 @@ impl Blocks {
         })
     }
 
+    /// Whether any of them is marked damaged.
     pub fn is_damaged(&self) -> bool {
         self.sums.contains(&Checksum::DAMAGED)
     }

@@ -12,10 +12,12 @@ use crate::layers::Stack;
 use crate::share::{Credit, Demand};
 use crate::{Blocks, Checksum, Position};
 
+/// One piece of a guest's command, for one chunk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
     /// Unique within the gateway's incarnation. A retried write keeps its number.
     pub number: u64,
+    /// The sending lane's life. A node refuses one that the map has ended.
     pub incarnation: Incarnation,
     /// The oldest map that may judge this request: the group's interval as the gateway knows it, or
     /// the epoch of the volume's grant if that is later. A node holds the request until it has that
@@ -25,24 +27,34 @@ pub struct Request {
     pub key: ChunkKey,
     /// Nothing for a volume that has only its bottom layer.
     pub stack: Option<Arc<Stack>>,
+    /// Proves that the lane was given the volume.
     pub pass: Pass,
     /// The last position that the gateway saw this group acknowledge. It saves a backup from
     /// asking for the commit point, and exposes a member whose disk is old.
     pub acknowledged: Position,
+    /// How much the volume asks for, by which the node shares itself out.
     pub demand: Demand,
     /// The guest does nothing until it has this answer, so the node stays awake for it.
     pub lockstep: bool,
+    /// What to do.
     pub action: Action,
 }
 
+/// What a request asks of a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
     /// To any acting member.
     Read(Read),
     /// To the primary. See [`RequestId::settled`](crate::RequestId::settled).
-    Write { settled: u64, write: Write },
+    Write {
+        /// The gateway has the answer to each of its writes to this group with a lower number.
+        settled: u64,
+        /// What to write.
+        write: Write,
+    },
 }
 
+/// A read of part of one chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
     /// At most [`MAX_BLOCKS`](crate::MAX_BLOCKS), unless `sums_only`.
@@ -55,33 +67,45 @@ pub struct Read {
     pub fence: Epoch,
 }
 
+/// A change to part of one chunk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Write {
+    /// Whole blocks.
     Blocks(Blocks),
     /// Part of one block, which the primary makes whole.
     Partial {
+        /// The block's place in the chunk.
         block: u16,
+        /// Where the part begins in the block.
         offset: u16,
         /// [`Checksum::of`] the part alone.
         sum: Checksum,
+        /// The part's bytes.
         #[serde(skip)]
         data: Bytes,
     },
     /// Part of one block of a clone. `whole` is what the block becomes if it is still absent: the
     /// parent's, with the `len` new bytes at `offset`.
     Overlay {
+        /// Where the new bytes begin in the block.
         offset: u16,
+        /// How many there are.
         len: u16,
+        /// The parent's block, with the new bytes in it.
         whole: Blocks,
     },
+    /// Makes whole blocks read as zeroes.
     Zero(Span),
     /// Commits a no-op in the key's group, after which no write of an ended gateway can land there.
     Fence,
 }
 
+/// A node's answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
+    /// The request's number.
     pub number: u64,
+    /// The request's incarnation, so that a later life takes no answer for its own.
     pub incarnation: Incarnation,
     /// The request's `epoch`, which tells the answers to different tries apart.
     pub epoch: Epoch,
@@ -89,9 +113,11 @@ pub struct Reply {
     pub credit: Credit,
     /// How long the request was in the node.
     pub spent_us: u32,
+    /// What came of it.
     pub outcome: Outcome,
 }
 
+/// What came of a request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     /// Durable on every acting member, at or before this position.
@@ -101,12 +127,16 @@ pub enum Outcome {
     /// The same, from a stack. `absent` has a bit for each segment of the chunk in which the
     /// stack has nothing at all, so that a clone's gateway need not ask again.
     Layered {
+        /// Each block, from the highest layer that has it.
         blocks: Blocks,
+        /// A bit for each segment that no layer has.
         absent: u16,
     },
+    /// It was not carried out, or may not have been.
     Refused(Refusal),
 }
 
+/// Why a node did not answer a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// The group has a later interval. Get this map and try again: a write may or may not be in.
@@ -135,6 +165,7 @@ pub struct Pass(#[serde(with = "postcard::fixint::le")] pub u64);
 pub struct PassKey(pub [u8; 16]);
 
 impl PassKey {
+    /// The pass that lets one incarnation of a gateway use one volume.
     pub fn pass(&self, gateway_number: u32, incarnation: Incarnation, volume: VolumeId) -> Pass {
         let mut hasher = SipHasher13::new_with_key(&self.0);
         hasher.write(&gateway_number.to_le_bytes());

@@ -16,44 +16,60 @@ use crate::share::{DiskUser, Weight};
 use crate::vitals::{ProbeAnswer, Vitals};
 use crate::{Delay, Mark};
 
+/// What a node tells the leading monitor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromNode {
     /// Repeated until welcomed.
     Boot(Boot),
+    /// The node is alive, and has these figures.
     Heartbeat(Heartbeat),
     /// Its backups and learners, or its own disk, have kept it waiting.
     Delays(Vec<Delay>),
+    /// Answers [`ToNode::ProbeDisk`].
     DiskProbed(ProbeAnswer),
     /// From a primary: on each change, and in full to a new leader and now and then.
     Groups(Vec<GroupStatus>),
     /// Repeated until the interval changes. Granted or refused, the answer is a new interval.
     Promote(Vec<Promotion>),
+    /// It cannot get answers from these nodes.
     Complaints(Vec<Complaint>),
     /// The node is about to stop, and asks to be taken out of its acting sets first.
     Leaving {
+        /// The life that is ending.
         incarnation: Incarnation,
     },
     /// From a primary, now and then: these groups have done all that this round of
     /// [`Reclaim`](ballast_map::Reclaim) asks.
     Reclaimed {
+        /// The round that they have finished.
         round: Epoch,
+        /// The groups.
         groups: Vec<GroupId>,
     },
+    /// Answers [`ToNode::Census`].
     Census(CensusAnswer),
 }
 
+/// A node that has started asks for an incarnation, and says what its disk holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Boot {
     /// Drawn at each start. A repeated boot gets the same incarnation.
     pub nonce: u64,
     /// Echoes the last [`ToNode::Inquire`], which tells this boot from a dead process's stray one.
     pub inquiry: u64,
+    /// Its name, as operators see it.
     pub name: String,
+    /// The machine that its disk is in.
     pub host: String,
+    /// The rack that the machine is in.
     pub rack: String,
+    /// Where it listens.
     pub address: SocketAddr,
+    /// Tells a new disk from the one that it had.
     pub disk: DiskId,
+    /// How much data the disk has room for.
     pub capacity_segments: u32,
+    /// How far the disk had come when it was opened.
     pub mark: Mark,
     /// The same as at the last boot only if the disk is proved not to have gone back since.
     pub lineage: Lineage,
@@ -67,14 +83,18 @@ pub struct Boot {
     pub damaged: bool,
 }
 
+/// A node's regular sign of life.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
+    /// The life that it is a sign of.
     pub incarnation: Incarnation,
     /// Echoes the last [`ToNode::Inquire`].
     pub inquiry: u64,
+    /// How far the disk has durably come.
     pub mark: Mark,
     /// Of the node's map.
     pub epoch: Epoch,
+    /// How much of the disk holds data.
     pub used_segments: u32,
     /// The highest-numbered that has a chunk on the disk.
     pub latest_volume: VolumeId,
@@ -86,6 +106,7 @@ pub struct Heartbeat {
     pub bytes_copied: u64,
     /// What the catch-ups under way here have yet to fetch, as an estimate.
     pub bytes_to_copy: u64,
+    /// How far it has come with the latest scrub.
     pub scrub: ScrubStatus,
     /// About once a second.
     pub vitals: Option<Box<Vitals>>,
@@ -100,16 +121,24 @@ pub struct Heartbeat {
 /// Counted in copies of blocks, for one round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ScrubStatus {
+    /// The round's number.
     pub round: u64,
+    /// Whether the node has done its part.
     pub finished: bool,
+    /// How many it has verified.
     pub checked: u64,
+    /// How many of those were damaged or stale.
     pub corrupt: u64,
+    /// How many of those it has mended.
     pub repaired: u64,
 }
 
+/// What a primary says of one of its groups.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GroupStatus {
+    /// The group.
     pub group: GroupId,
+    /// The interval that this is true of.
     pub interval: Epoch,
     /// It takes writes. Every member is then complete, and a witness.
     pub active: bool,
@@ -124,12 +153,16 @@ pub struct GroupStatus {
     pub copying: Members,
 }
 
+/// A primary's request to add a copy that has caught up to the acting set.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Promotion {
+    /// The group.
     pub group: GroupId,
+    /// The request lapses when this interval ends.
     pub interval: Epoch,
     /// A learner, or a stale member that has been caught up in place.
     pub learner: NodeId,
+    /// It lapses too if the learner is no longer in this life.
     pub incarnation: Incarnation,
     /// As in the learner's heartbeat, which may come only after the group shows as clean.
     pub bytes_copied: u64,
@@ -138,11 +171,15 @@ pub struct Promotion {
 /// A node or gateway cannot get an answer from a node. Repeated while that lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Complaint {
+    /// The node that does not answer.
     pub node: NodeId,
+    /// Its life, as the complainer's map has it.
     pub incarnation: Incarnation,
+    /// What has gone wrong.
     pub trouble: Trouble,
 }
 
+/// What a [`Complaint`] is of.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Trouble {
     /// The link broke or was refused.
@@ -155,25 +192,34 @@ pub enum Trouble {
     Over(Duration),
 }
 
+/// What the leading monitor tells a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToNode {
     /// The node serves once it holds a map that names `incarnation`.
     Welcome {
+        /// Echoes [`Boot::nonce`].
         nonce: u64,
+        /// The node's new life.
         incarnation: Incarnation,
         /// A map at least this late that does not name the node has removed it.
         epoch: Epoch,
+        /// What the monitors make of its disk.
         disk: DiskAge,
         /// The disk has forgotten nothing that it made durable in this epoch or later.
         unbroken_since: Epoch,
+        /// Verifies gateways' passes.
         key: PassKey,
     },
+    /// The node may not join.
     Rejected {
+        /// Echoes [`Boot::nonce`].
         nonce: u64,
+        /// Why not.
         reason: Rejection,
     },
     /// Asks for a heartbeat now, or for the boot again if the node is yet to be welcomed.
     Inquire {
+        /// To be echoed, which shows that the answer came after the question.
         inquiry: u64,
     },
     /// Asks for the status of every group that the node leads.
@@ -182,11 +228,14 @@ pub enum ToNode {
     Census(Census),
     /// On an operator's word, the primary's stale copy is to be the group's, whatever it lacks.
     Salvage {
+        /// The group.
         group: GroupId,
+        /// The order lapses when this interval ends.
         interval: Epoch,
     },
     /// Asks for one durable write and one read, at the head of the disk's queue. Repeated until answered.
     ProbeDisk {
+        /// To be echoed in the answer.
         number: u64,
     },
 }
@@ -219,11 +268,14 @@ pub enum DiskAge {
     Blank,
 }
 
+/// What a gateway's lane tells the leading monitor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromGateway {
     /// Repeated until welcomed. Ends the lane's previous incarnation.
     Boot {
+        /// Drawn at each start. A repeated boot gets the same incarnation.
         nonce: u64,
+        /// The gateway's name, by which volumes are granted to it.
         name: String,
         /// Echoes the last [`ToGateway::Occupied`], so that a dead process's stray boot ends nobody.
         replaces: Option<Incarnation>,
@@ -231,105 +283,157 @@ pub enum FromGateway {
     /// Renews every lease that the incarnation holds. `sent` is echoed, so that the gateway counts
     /// the lease from before the monitor did.
     Renew {
+        /// The lane's life.
         incarnation: Incarnation,
+        /// When it asked, by its own clock.
         sent: u64,
     },
     /// Repeated until answered. `token` rises with each attach and detach of the incarnation, so
     /// that a stray copy undoes nothing.
     Attach {
+        /// The lane's life.
         incarnation: Incarnation,
+        /// Echoed in [`ToGateway::Attached`].
         token: u64,
+        /// The volume or snapshot to attach.
         name: String,
     },
     /// Every write to the volume has been answered. Repeated until [`ToGateway::Done`].
     Detach {
+        /// The lane's life.
         incarnation: Incarnation,
+        /// Echoed in [`ToGateway::Done`].
         token: u64,
+        /// The volume to detach.
         volume: VolumeId,
     },
     /// The gateway acts on this revision of the volume, and so has given up any lease it withdrew.
     Heeded {
+        /// The lane's life.
         incarnation: Incarnation,
+        /// The volume that changed.
         volume: VolumeId,
+        /// The [`Grant::revision`] that it acts on.
         revision: u64,
     },
     /// The volumes that this gateway may open, in name order, a page at a time.
     List {
+        /// Echoed in [`ToGateway::Listed`].
         token: u64,
+        /// The last name of the page before.
         after: Option<String>,
     },
     /// A volume's size, without attaching it.
     Describe {
+        /// Echoed in [`ToGateway::Described`].
         token: u64,
+        /// The volume or snapshot.
         name: String,
     },
     /// Where the snapshot `VOLUME@NAME` may differ from its sibling `old`, from byte `from` on.
     Diff {
+        /// Echoed in [`ToGateway::Diffed`].
         token: u64,
+        /// The later snapshot.
         name: String,
+        /// The earlier snapshot.
         old: String,
+        /// Where the last page ended, or zero.
         from: u64,
     },
+    /// What its tenants saw in the last second.
     Traffic(crate::Traffic),
     /// These nodes have kept it waiting, even for the answer to a ping.
     Delays(Vec<Delay>),
     /// Answers each [`ToGateway::Flatten`], and is sent unasked at the end.
     Flattening(FlattenProgress),
+    /// It cannot get answers from these nodes.
     Complaints(Vec<Complaint>),
 }
 
+/// What the leading monitor tells a gateway's lane.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToGateway {
+    /// The boot has been accepted.
     Welcome {
+        /// Echoes the boot's.
         nonce: u64,
+        /// The lane's new life.
         incarnation: Incarnation,
     },
     /// The lane has this incarnation, which a boot must name in order to end it.
     Occupied {
+        /// Echoes the boot's.
         nonce: u64,
+        /// The life that stands in the way.
         incarnation: Incarnation,
     },
+    /// Answers [`FromGateway::Renew`].
     Renewed {
+        /// The life whose leases are renewed.
         incarnation: Incarnation,
+        /// Echoes the request's.
         sent: u64,
+        /// How long after that the leases last.
         lease: Duration,
     },
     /// The incarnation is over. The gateway drops its clients and boots again.
     Ended {
+        /// The life that has ended.
         incarnation: Incarnation,
     },
+    /// Answers [`FromGateway::Attach`].
     Attached {
+        /// The life that asked.
         incarnation: Incarnation,
+        /// Echoes the request's.
         token: u64,
+        /// The right to use the volume, or why it cannot be had.
         result: Result<Grant, AttachError>,
     },
+    /// Answers [`FromGateway::Detach`].
     Done {
+        /// The life that asked.
         incarnation: Incarnation,
+        /// Echoes the request's.
         token: u64,
     },
     /// An attached volume has changed. Repeated until heeded.
     Changed {
+        /// The life that has it attached.
         incarnation: Incarnation,
+        /// Replaces the grant that it has.
         grant: Grant,
     },
+    /// Answers [`FromGateway::List`].
     Listed {
+        /// Echoes the request's.
         token: u64,
+        /// One page of them.
         volumes: Vec<Listing>,
+        /// Whether another page follows.
         more: bool,
     },
+    /// Answers [`FromGateway::Describe`].
     Described {
+        /// Echoes the request's.
         token: u64,
+        /// The volume, or why it cannot be had.
         result: Result<Listing, AttachError>,
     },
     /// A page of byte ranges, with the byte from which to ask for the next, if there is one.
     Diffed {
+        /// Echoes the request's.
         token: u64,
+        /// The page, or why it cannot be had.
         result: Result<(Vec<Range<u64>>, Option<u64>), AttachError>,
     },
     /// Asks it to open this export, and to copy what the parent has from byte `done` on. Repeated
     /// until that is finished.
     Flatten {
+        /// The export.
         name: String,
+        /// Everything below this byte is copied already.
         done: u64,
     },
 }
@@ -337,6 +441,7 @@ pub enum ToGateway {
 /// How far a gateway has come with flattening a clone.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FlattenProgress {
+    /// The lane's life.
     pub incarnation: Incarnation,
     /// What it has open for the purpose.
     pub export: VolumeId,
@@ -349,25 +454,33 @@ pub struct FlattenProgress {
 /// What holds a flattening up. It goes on by itself once that is put right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum FlattenObstacle {
+    /// The copies have no room.
     #[error("the cluster is full")]
     NoSpace,
+    /// A block cannot be read from the parent.
     #[error("no good copy is left of one of the parent's blocks")]
     Unreadable,
 }
 
+/// A volume that a gateway may open.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
+    /// Its name.
     pub name: String,
+    /// Its size in bytes.
     pub size: u64,
 }
 
 /// Lets one gateway incarnation use one volume.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
+    /// The number by which nodes know the volume.
     pub volume: VolumeId,
     /// Rises with each change. An older grant is ignored.
     pub revision: u64,
+    /// Its size in bytes.
     pub size: u64,
+    /// Goes with each request to a node.
     pub pass: Pass,
     /// The gateway waits for this map before it acts on the grant.
     pub epoch: Epoch,
@@ -376,6 +489,7 @@ pub struct Grant {
     /// When a gateway last ended with the volume attached, or zero. Its writes may yet land in any
     /// group whose interval is older, so such a group is fenced before its first read.
     pub fence: Epoch,
+    /// What the gateway must hold the volume to.
     pub limits: Limits,
     /// Nothing for a volume that has only its bottom layer. The gateway heeds a new one only once
     /// it has the answer to all that it sent under the old.
@@ -385,22 +499,30 @@ pub struct Grant {
 /// Zero means no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
+    /// The most reads and writes that the volume may make in a second.
     pub operations_per_second: u64,
+    /// The most bytes that it may read and write in a second.
     pub bytes_per_second: u64,
     /// How much unused allowance a volume may save up.
     pub burst: Duration,
+    /// Its share of a disk that it contends for.
     #[serde(default)]
     pub weight: Weight,
 }
 
+/// Why a gateway cannot have a volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum AttachError {
+    /// No volume or snapshot has that name.
     #[error("no such volume")]
     Unknown,
+    /// The gateway with this name has it.
     #[error("the volume is open on {0}, and is not shared")]
     InUse(String),
+    /// An operator has granted it only to others.
     #[error("the volume is not granted to this gateway")]
     Forbidden,
+    /// The monitors could not be reached in time.
     #[error("no monitor with a quorum answered")]
     NoQuorum,
 }

@@ -21,6 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// A cold start has a whole map and then a delta going round at once.
 const MAX_KEPT: usize = 2;
 
+/// The SHA-256 of an [`Edition`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest([u8; 32]);
 
@@ -28,9 +29,12 @@ pub struct Digest([u8; 32]);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Edition(#[serde(skip)] pub(crate) Bytes);
 
+/// Sends a subscriber to a node for an [`Edition`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Referral {
+    /// Names the bytes to ask for.
     pub digest: Digest,
+    /// The node that has them.
     pub holder: NodeId,
     /// The subscriber may have no map yet.
     pub address: SocketAddr,
@@ -39,12 +43,15 @@ pub struct Referral {
 impl Edition {
     /// How many others each holder serves, and for how long after it got the edition.
     pub const COPIES_EACH: usize = 4;
+    /// How long a node holds an edition for others.
     pub const KEPT_FOR: Duration = Duration::from_secs(10);
 
+    /// Encodes a whole map or a delta.
     pub fn of(news: &MapMessage) -> Self {
         Self(postcard::to_extend(news, Vec::new()).expect("messages serialize").into())
     }
 
+    /// The name by which a [`Referral`] vouches for these bytes.
     pub fn digest(&self) -> Digest {
         Digest(Sha256::digest(&self.0).into())
     }

@@ -9,16 +9,21 @@ use crate::Message;
 /// Sent when a link opens. A peer with another version is refused.
 pub const VERSION: u16 = 4;
 
+/// The length of the two lengths that begin a frame.
 pub const PREFIX_LEN: usize = 8;
 /// Room for the whole map, or a monitor's snapshot.
 pub const MAX_BYTES: usize = 64 << 20;
 
+/// Why some bytes are not a frame.
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
+    /// It claims to have so many bytes.
     #[error("a frame of {0} bytes is over the limit")]
     TooLong(usize),
+    /// Its head is not a message.
     #[error("malformed message: {0}")]
     Malformed(#[from] postcard::Error),
+    /// Bytes follow its head, or it has a payload that its message does not take.
     #[error("a message has bytes that belong to no field")]
     Surplus,
 }
@@ -67,6 +72,7 @@ pub fn lengths(prefix: [u8; PREFIX_LEN]) -> Result<(usize, usize), FrameError> {
     Ok((head, payload))
 }
 
+/// Makes a message of a frame's head and payload.
 pub fn decode(head: &[u8], payload: Bytes) -> Result<Message, FrameError> {
     let (mut message, rest) = postcard::take_from_bytes::<Message>(head)?;
     match message.payload_mut() {

@@ -10,6 +10,7 @@ const FINE_BITS: u32 = 2;
 /// Enough to reach a minute.
 const BUCKETS: usize = 100;
 
+/// Counts of latencies, in buckets that widen as they rise.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
     /// Ends at the last bucket that is in use.
@@ -18,6 +19,7 @@ pub struct Histogram {
 }
 
 impl Histogram {
+    /// Counts one latency.
     pub fn record(&mut self, latency: Duration) {
         let micros = u64::try_from(latency.as_micros()).unwrap_or(u64::MAX);
         let bucket = bucket_of(micros);
@@ -28,6 +30,7 @@ impl Histogram {
         self.sum_micros = self.sum_micros.saturating_add(micros);
     }
 
+    /// Adds another's counts to these.
     pub fn add(&mut self, other: &Self) {
         self.counts.resize(self.counts.len().max(other.counts.len().min(BUCKETS)), 0);
         for (own, more) in self.counts.iter_mut().zip(&other.counts) {
@@ -36,10 +39,12 @@ impl Histogram {
         self.sum_micros = self.sum_micros.saturating_add(other.sum_micros);
     }
 
+    /// How many latencies have been counted.
     pub fn count(&self) -> u64 {
         self.counts.iter().fold(0, |sum, count| sum.saturating_add(*count))
     }
 
+    /// What they add up to.
     pub fn sum(&self) -> Duration {
         Duration::from_micros(self.sum_micros)
     }

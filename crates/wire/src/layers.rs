@@ -72,7 +72,14 @@ pub struct Census {
 pub enum CensusTopic {
     /// For each chunk from `first` to `last` that these layers have touched: its index, and a bit
     /// for each [`CHANGE_GRAIN`] of it in which they have written or zeroed anything.
-    Changes { layers: LayerSet, first: u32, last: u32 },
+    Changes {
+        /// The layers to look in.
+        layers: LayerSet,
+        /// The index of the first chunk.
+        first: u32,
+        /// The index of the last.
+        last: u32,
+    },
     /// For each layer that takes space: its number, and how many bytes one copy takes.
     Usage,
 }

@@ -37,6 +37,7 @@ pub use traffic::{Traffic, VolumeTraffic};
 pub use uplink::{Allowance, Complaints};
 pub use waits::{Debt, Delay, Stake, Waits};
 
+/// Anything that one daemon sends another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     /// Gateway to node.
@@ -58,8 +59,13 @@ pub enum Message {
     /// Monitor to monitor, in the monitor crate's own encoding.
     Consensus(#[serde(skip)] Bytes),
     /// Anyone to a node, which answers at once from its I/O thread, without touching its disk.
-    Ping { token: u64 },
+    Ping {
+        /// Echoed in the pong.
+        token: u64,
+    },
+    /// Answers [`Message::Ping`].
     Pong {
+        /// Echoes the ping's.
         token: u64,
         /// How many new segments each group may have in flight to this node, unannounced.
         allowance: u32,

@@ -16,6 +16,7 @@ use crate::layers::Stack;
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Position {
+    /// The interval whose primary numbered the entry.
     pub interval: Epoch,
     /// Never restarts, across intervals or splits.
     pub sequence: u64,
@@ -33,23 +34,29 @@ impl Position {
     }
 }
 
+/// One write in a group's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
+    /// Its place in the log.
     pub position: Position,
+    /// The gateway's request that it carries out, if it is not the group's own.
     pub request: Option<RequestId>,
     /// Meaningless for a no-op.
     pub key: ChunkKey,
     /// The chunk's version before this entry.
     pub previous: Position,
+    /// What it does to the chunk.
     pub op: Op,
 }
 
+/// What an entry does to its chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
     /// Whole blocks, all with bytes.
     Write(Blocks),
     /// Makes holes. [`Span::WHOLE`] frees the chunk; a chunk that is not allocated stays so.
     Zero(Span),
+    /// Changes nothing. It begins an interval, or fences a volume.
     Noop,
     /// Makes blocks [zeroed](crate::Checksum::ZEROED), and allocates the chunk. Whole segments take
     /// no space. A chunk that is given these is given [`Op::Zero`] only for whole segments: holes never
@@ -90,6 +97,7 @@ impl Entry {
         }
     }
 
+    /// Whether it changes any of these blocks.
     pub fn touches(&self, key: ChunkKey, span: Span) -> bool {
         self.key == key && self.span().is_some_and(|own| own.overlaps(span))
     }
@@ -112,6 +120,7 @@ impl Entry {
         }
     }
 
+    /// How many bytes of blocks it carries.
     pub fn data_len(&self) -> usize {
         match &self.op {
             Op::Write(blocks) => blocks.data.len(),
@@ -123,8 +132,11 @@ impl Entry {
 /// Makes a retried write take effect once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestId {
+    /// The lane that made the write.
     pub gateway: GatewayId,
+    /// The lane's life.
     pub incarnation: Incarnation,
+    /// Unique within that life, and the same in each try.
     pub number: u64,
     /// The gateway has the answer to each of its writes to this group with a lower number.
     pub settled: u64,
@@ -142,6 +154,7 @@ struct Window {
 }
 
 impl Requests {
+    /// Notes a request that has been applied, and forgets those that its gateway has settled.
     pub fn record(&mut self, id: RequestId) {
         let window = self.0.entry(id.gateway).or_default();
         if id.incarnation > window.incarnation {
@@ -185,6 +198,8 @@ pub enum CopyState {
 /// monitor has heard is an old copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
+    /// The node's latest life that the disk has recorded.
     pub incarnation: Incarnation,
+    /// How many records the disk has made durable.
     pub records: u64,
 }

@@ -8,6 +8,7 @@ use ballast_map::{Peer, Time};
 
 use crate::Message;
 
+/// Messages that are waiting to be sent, each with its receiver.
 pub type Outbox = VecDeque<(Peer, Message)>;
 
 /// How a machine would like its driver to wait. It is only advice, and changes no outcome.
@@ -16,9 +17,15 @@ pub enum Tempo {
     /// Sleep until there is an input.
     Prompt,
     /// Somebody waits for an input that is imminent, so stay awake for it until then.
-    Poll { until: Time },
+    Poll {
+        /// When to give up and sleep.
+        until: Time,
+    },
     /// Nothing is gained by haste, so take turns no more often than this.
-    Batch { period: Duration },
+    Batch {
+        /// The least time from one turn to the next.
+        period: Duration,
+    },
 }
 
 impl Tempo {
@@ -31,6 +38,7 @@ impl Tempo {
 /// The driver hands over every input that is ready, calls [`Machine::advance`] once, and then
 /// drains the outputs. Whatever arrived together is therefore journalled and sent together.
 pub trait Machine {
+    /// Takes one message. Its sender has been authenticated, but what it says is not to be trusted.
     fn handle_message(&mut self, now: Time, from: Peer, message: Message);
 
     /// The link to `peer` was closed, reset or refused, and messages on it may be lost. A silent
@@ -43,10 +51,12 @@ pub trait Machine {
     /// When to call [`Machine::advance`] if no input comes first.
     fn poll_timeout(&self) -> Time;
 
+    /// How the driver should wait for the next input.
     fn tempo(&self) -> Tempo {
         Tempo::Prompt
     }
 
+    /// Takes the next message to be sent, with its receiver.
     fn poll_transmit(&mut self) -> Option<(Peer, Message)>;
 
     /// Where to dial `peer`. Without an address, messages reach it only over a link that it opened.

@@ -32,19 +32,25 @@ const REST_FOR_EACH_GROUP: Duration = Duration::from_micros(10);
 /// A subscriber checks in at once after this many changes, so that the leader can send the next.
 pub const LARGE_NEWS: usize = 1000;
 
+/// How the map is asked for, and how it travels.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MapMessage {
     /// The leader answers with what follows `have`, then [`MapMessage::Leading`], and from then on
     /// sends each new delta unasked. Another monitor redirects. A node sends what it has.
     Subscribe {
+        /// The epoch of the subscriber's map.
         have: Epoch,
         /// The leader has said that it sent more than that. Only then does it send anything twice:
         /// a subscriber that is merely slow would drown in copies.
         lost: bool,
     },
+    /// The step to the next epoch.
     Delta(Arc<Delta>),
+    /// The whole map, for a subscriber that is too far behind for deltas.
     Whole(Arc<Map>),
+    /// The sender leads the monitors.
     Leading {
+        /// Its Raft term, which tells it from a leader that has been deposed.
         term: u64,
         /// As far as the leader has sent the map to this subscriber.
         epoch: Epoch,
@@ -58,10 +64,13 @@ pub enum MapMessage {
     Edition(Edition),
     /// From the leader, which sends nothing more until the edition has come, or is said to be lost.
     Referral(Referral),
+    /// Asks a node for the edition that a referral named.
     Fetch(Digest),
     /// From the leader, in place of every delta since `after`.
     Summary {
+        /// The epoch that it leads on from.
         after: Epoch,
+        /// The changes since then, as one.
         delta: Arc<Delta>,
     },
     /// What summaries may have left out: from the leader, or from a node of each of these groups.
@@ -73,6 +82,7 @@ pub enum MapMessage {
 pub enum MapNews {
     /// Anything may have: a whole map came, or the groups were founded or split.
     Everything,
+    /// Only what this delta names.
     Delta(Arc<Delta>),
 }
 
@@ -87,6 +97,7 @@ impl MapNews {
     }
 }
 
+/// A node's or a lane's copy of the map, and its subscription to the leading monitor.
 pub struct MapFeed {
     /// Shared until written, so that a simulated fleet can start from one copy.
     map: Arc<Map>,
@@ -118,6 +129,7 @@ pub struct MapFeed {
 }
 
 impl MapFeed {
+    /// Starts with an empty map, and the monitors to ask for one.
     pub fn new(seeds: BTreeMap<MonitorId, SocketAddr>) -> Self {
         let monitor = *seeds.keys().next().expect("at least one monitor is configured");
         let (map, history, wanted, sent) = Default::default();
@@ -141,6 +153,7 @@ impl MapFeed {
         }
     }
 
+    /// The latest map.
     pub fn map(&self) -> &Map {
         &self.map
     }
@@ -156,6 +169,7 @@ impl MapFeed {
         self.term
     }
 
+    /// Where a monitor or a node listens, as far as is known.
     pub fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
         match peer {
             Peer::Monitor(id) => self.map.monitors.get(&id).or(self.seeds.get(&id)).copied(),
@@ -187,6 +201,7 @@ impl MapFeed {
         self.want(now, epoch, holder);
     }
 
+    /// Takes a message about the map, and says what it changed.
     pub fn handle(
         &mut self,
         now: Time,
@@ -242,6 +257,7 @@ impl MapFeed {
         None
     }
 
+    /// Notes that the link to a peer has broken, so that another is asked.
     pub fn handle_disconnect(&mut self, peer: Peer) {
         self.shelf.end_fetch(peer);
         self.leader.take_if(|leader| peer == (*leader).into());
@@ -250,6 +266,7 @@ impl MapFeed {
         }
     }
 
+    /// Sends whatever questions are due.
     pub fn advance(&mut self, now: Time, out: &mut Outbox) {
         if now >= self.inquiry_due() {
             self.last_inquiry = now;
@@ -288,6 +305,7 @@ impl MapFeed {
         self.last_poll = Some(now);
     }
 
+    /// When [`Self::advance`] next has something to do.
     pub fn poll_timeout(&self) -> Time {
         self.poll_due().min(self.inquiry_due())
     }

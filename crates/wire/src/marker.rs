@@ -13,9 +13,12 @@ use ballast_map::Lineage;
 
 use crate::Mark;
 
+/// What a daemon keeps in its host's memory, to judge its disk by when it next starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Marker {
+    /// The run of lives through which the disk is known not to have gone back.
     pub lineage: Lineage,
+    /// How far the disk had come before anything was last acknowledged.
     pub mark: Mark,
 }
 

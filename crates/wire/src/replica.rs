@@ -10,11 +10,15 @@ use crate::{Blocks, CopyState, Entry, Op, Position, Requests};
 /// Held by a node that has yet to see `interval`, and dropped by one that has seen a later one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {
+    /// The group that it is about.
     pub group: GroupId,
+    /// The interval that the sender is in.
     pub interval: Epoch,
+    /// What it says.
     pub body: Body,
 }
 
+/// What one of a group's nodes tells another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body {
     /// From the primary.
@@ -23,46 +27,62 @@ pub enum Body {
     Follow(Follow),
     /// Asks whether the interval still stands, for the reads numbered up to `round`.
     Confirm {
+        /// Rises with each batch of reads.
         round: u64,
     },
+    /// Answers [`Body::Confirm`]: the interval stood after those reads began.
     Confirmed {
+        /// Echoes the question's.
         round: u64,
     },
     /// To any member, from a copy that is being caught up, scrubbed or mended.
     Ask(Ask),
+    /// Answers [`Body::Ask`].
     Answer(Answer),
 }
 
+/// What a primary tells a backup or a learner.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Lead {
     /// To the winner of a peering: send your tail after this sequence.
     Pull {
+        /// The last sequence that the primary has no need of.
         after: u64,
     },
     /// To a member: your log agrees with mine up to `keep`. Discard the rest, and follow.
     Adopt {
+        /// The last sequence that the two logs share.
         keep: u64,
     },
     /// To a learner or a stale member: follow my log, from as far on as yours allows.
     Learn(Box<Learn>),
+    /// Journal this entry, and acknowledge it once it is durable.
     Append {
+        /// The next entry of the log.
         entry: Entry,
+        /// The primary's commit point.
         commit: u64,
     },
+    /// The commit point has moved, and there is no entry to carry it.
     Commit {
+        /// Entries up to this sequence may be applied.
         commit: u64,
     },
     /// An answer is overdue. Say where you stand, and whether you lack anything up to `last`.
     Probe {
+        /// The last sequence that the primary has sent.
         last: u64,
     },
     /// Set space aside for a segment of a chunk that is about to be written for the first time.
     Reserve {
+        /// The chunk.
         key: ChunkKey,
+        /// The segment's place in it.
         segment: u8,
     },
     /// The group is active and clean without you: delete your copy.
     Release {
+        /// The feed that this ends.
         feed: FeedId,
     },
 }
@@ -71,11 +91,13 @@ pub enum Lead {
 /// follows from `commit`, and catches up.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Learn {
+    /// The feed's number, which its acknowledgements must name.
     pub feed: FeedId,
     /// The process that it is meant for.
     pub incarnation: Incarnation,
     /// The part of the primary's log that it can still send.
     pub outline: Outline,
+    /// The primary's commit point.
     pub commit: Position,
     /// The requests of the entries up to `commit`.
     pub requests: Requests,
@@ -106,17 +128,24 @@ impl Outline {
     }
 }
 
+/// What a backup or a learner tells the primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Follow {
+    /// Where its log stands, for peering.
     Report(Report),
     /// Answers [`Lead::Pull`].
     Pulled(Entry),
+    /// How much of the log it has made durable.
     Ack(Ack),
     /// A read is waiting for the commit point, or the tail has not moved for a while.
     WantCommit,
+    /// Answers [`Lead::Reserve`].
     Reserved {
+        /// The chunk.
         key: ChunkKey,
+        /// The segment's place in it.
         segment: u8,
+        /// Whether there was room.
         granted: bool,
     },
     /// From a node with a copy that the map does not mention.
@@ -130,15 +159,20 @@ pub struct FeedId(pub u32);
 /// A member's log as it enters an interval.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// Whether its chunks hold all that its log says.
     pub state: CopyState,
     /// It was known to hold every acknowledged write, and its disk has not gone back since.
     pub witness: bool,
+    /// The last entry that it has applied.
     pub commit: Position,
+    /// The positions of the entries after that.
     pub tail: Vec<Position>,
 }
 
+/// A follower's acknowledgement.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ack {
+    /// The feed that it answers, so that one from an earlier feed counts for nothing.
     pub feed: FeedId,
     /// The primary's log is on this disk up to here.
     pub durable: u64,
@@ -154,12 +188,16 @@ pub struct Ack {
     pub bytes_copied: u64,
 }
 
+/// A question from a repair to another copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ask {
+    /// Echoed in the answer.
     pub token: u64,
     /// The answer must show the chunks as they are at this position, or later.
     pub since: Position,
+    /// Its rank among the source's background work.
     pub urgency: Urgency,
+    /// What is wanted.
     pub question: Question,
 }
 
@@ -168,43 +206,70 @@ pub struct Ask {
 pub enum Urgency {
     /// A tenant may be waiting for it.
     Now,
+    /// The group has only one good copy.
     OneCopy,
     /// Its writes wait for a sidelined member, which it cannot do without.
     SickMember,
+    /// The group has two.
     TwoCopies,
+    /// The group is whole, and a copy is moving.
     Rebalance,
+    /// Nothing is known to be wrong.
     Scrub,
 }
 
+/// What a repair can ask of another copy.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Question {
     /// A page of the group's chunks.
     List {
+        /// The last key of the page before.
         after: Option<ChunkKey>,
     },
+    /// The checksum of each of a chunk's blocks.
     Sums {
+        /// The chunk.
         key: ChunkKey,
     },
+    /// Some of a chunk's blocks.
     Data {
+        /// The chunk.
         key: ChunkKey,
+        /// The blocks.
         span: Span,
     },
 }
 
+/// A source's answer to an [`Ask`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
+    /// Echoes the question's.
     pub token: u64,
     /// The source's commit point when it answered.
     pub commit: Position,
+    /// What it found.
     pub finding: Finding,
     /// The tail of its tenants' latency without repair, for an asker that has not seen its own.
     pub usual_tail_us: Option<u32>,
 }
 
+/// What a source found.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Finding {
-    Chunks { versions: Vec<(ChunkKey, Position)>, more: bool },
-    Blocks { version: Position, blocks: Blocks },
+    /// Answers [`Question::List`].
+    Chunks {
+        /// Each chunk's key and version, in order.
+        versions: Vec<(ChunkKey, Position)>,
+        /// Whether another page follows.
+        more: bool,
+    },
+    /// Answers [`Question::Sums`] or [`Question::Data`].
+    Blocks {
+        /// The chunk's version when they were read.
+        version: Position,
+        /// The checksums, and the bytes if those were asked for.
+        blocks: Blocks,
+    },
 }
 
 impl Body {

@@ -76,10 +76,7 @@ impl Credit {
 
     /// Lets a volume have `cost` outstanding, in pieces of at most `piece_blocks`.
     pub fn new(cost: f64, piece_blocks: usize) -> Self {
-        Self {
-            cost: (cost).clamped::<u16>(),
-            piece_blocks: piece_blocks.try_into().unwrap_or(u16::MAX),
-        }
+        Self { cost: cost.clamped(), piece_blocks: piece_blocks.try_into().unwrap_or(u16::MAX) }
     }
 
     /// The volume may send another piece while it has less than this outstanding.

@@ -28,6 +28,7 @@ pub struct Allowance {
 }
 
 impl Allowance {
+    /// When the next message may be sent.
     pub fn next_turn(&self) -> Time {
         self.next_turn
     }
@@ -66,6 +67,7 @@ impl Complaints {
     /// The leader reads no more of one message.
     pub const MAX_IN_DIGEST: usize = 32;
 
+    /// Adds a complaint, in place of any of its sort about the same node.
     pub fn add(&mut self, complaint: Complaint) {
         let sort = match complaint.trouble {
             Trouble::Over(_) => Sort::Over,
@@ -79,10 +81,12 @@ impl Complaints {
         self.waiting.insert((complaint.node, sort), complaint);
     }
 
+    /// Whether none is waiting.
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
+    /// Takes as many as one message may hold, going on from where the last left off.
     pub fn take_digest(&mut self) -> Vec<Complaint> {
         let in_turn = self.waiting.range(self.resume..).chain(self.waiting.range(..self.resume));
         let mut keys = in_turn.map(|(key, _)| *key);

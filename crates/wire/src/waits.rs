@@ -20,6 +20,7 @@ const REPORT_WITHIN: Duration = Duration::from_millis(250);
 /// A node has been overdue with its answers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delay {
+    /// The node.
     pub node: NodeId,
     /// For how long in all. Waits that overlap count once.
     pub overdue: Duration,
@@ -35,8 +36,11 @@ impl Delay {
 /// An answer that is owed.
 #[derive(Clone, Copy, Debug)]
 pub struct Debt {
+    /// The node that owes it.
     pub node: NodeId,
+    /// When it was asked.
     pub since: Time,
+    /// What hangs on it.
     pub stake: Stake,
 }
 
@@ -136,6 +140,7 @@ impl Waits {
         self.review_due = Time::NEVER;
     }
 
+    /// Whether it is time to look for answers that are overdue.
     pub fn is_review_due(&self, now: Time) -> bool {
         now >= self.review_due
     }
@@ -183,6 +188,7 @@ impl Waits {
         Some(delays)
     }
 
+    /// When there is next something to review or report.
     pub fn poll_timeout(&self) -> Time {
         self.review_due.min(self.next_report())
     }

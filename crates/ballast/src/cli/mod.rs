@@ -70,6 +70,7 @@ impl Options {
         }
     }
 
+    /// Makes a client of the cluster's admin API, and warns if the credential is about to expire.
     pub fn client(&self) -> anyhow::Result<Client> {
         let credential = self.credential()?;
         if credential.expiry() < SystemTime::now() + EXPIRY_WARNING {
@@ -149,6 +150,7 @@ enum Command {
 }
 
 impl Cli {
+    /// Carries out the command.
     pub fn run(self) -> anyhow::Result<()> {
         let options = &self.options;
         match self.command {

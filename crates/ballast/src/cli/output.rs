@@ -10,6 +10,7 @@ use super::Options;
 use crate::output::{Reader, print};
 
 impl Options {
+    /// Prints `value` as JSON if that was asked for, and otherwise in the words that `text` gives.
     pub fn show<T: Serialize>(
         &self,
         value: &T,

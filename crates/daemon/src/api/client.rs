@@ -35,16 +35,19 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
 /// The same, when every monitor turns the connection or the certificate away.
 const HOPELESS_AFTER: Duration = Duration::from_secs(3);
 
+/// Why a request to the admin API came to nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     /// A change may or may not take effect later.
     #[error("no quorum: a majority of the monitors must be up, caught up and in touch{0}")]
     NoQuorum(String),
+    /// The monitor refused it, for this reason.
     #[error("{0}")]
     Refused(String),
     /// The request makes sense, but not as the cluster stands.
     #[error("{0}")]
     Conflict(String),
+    /// The answer was not the JSON that was expected.
     #[error("the monitor's answer makes no sense: {0}")]
     Malformed(#[from] serde_json::Error),
 }
@@ -59,6 +62,7 @@ enum Trouble {
     Failed(String),
 }
 
+/// A blocking client of the admin API, which tries every monitor that it knows.
 pub struct Client {
     runtime: Runtime,
     tls: TlsConnector,
@@ -66,6 +70,7 @@ pub struct Client {
 }
 
 impl Client {
+    /// Makes a client that shows the credential in `tls` to these monitors.
     pub fn new(
         tls: Arc<ClientConfig>,
         monitors: impl IntoIterator<Item = SocketAddr>,
@@ -77,10 +82,12 @@ impl Client {
         })
     }
 
+    /// Reads the resource at `path`.
     pub fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, ClientError> {
         Ok(serde_json::from_slice(&self.send(Method::GET, path, Vec::new())?)?)
     }
 
+    /// Posts `body` to `path`, and returns the answer.
     pub fn post<T: DeserializeOwned>(
         &self,
         path: &[&str],
@@ -94,10 +101,12 @@ impl Client {
         self.post::<serde::de::IgnoredAny>(path, body).map(drop)
     }
 
+    /// Deletes the resource at `path`.
     pub fn delete(&self, path: &[&str]) -> Result<(), ClientError> {
         self.send(Method::DELETE, path, Vec::new()).map(drop)
     }
 
+    /// Reads the cluster's status.
     pub fn status(&self) -> Result<Status, ClientError> {
         self.get(&["status"])
     }
@@ -108,6 +117,7 @@ impl Client {
         Ok(monitors.iter().map(|monitor| (MonitorId(monitor.id), monitor.address)).collect())
     }
 
+    /// Sends one request, and returns the body of the first answer that settles it.
     pub fn send(&self, method: Method, path: &[&str], body: Vec<u8>) -> Result<Bytes, ClientError> {
         let request = Request::builder()
             .method(method)

@@ -42,12 +42,16 @@ fn hash(text: &str) -> [u8; 32] {
     digest(&SHA256, text.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
+/// A request for a token with which members can join.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct NewToken {
     /// Drawn at random by the caller: 32 characters or more.
     pub secret: String,
+    /// What its holders may join as.
     pub role: admin::Role,
+    /// How long it is valid for.
     pub seconds: u64,
+    /// How many members may join with it.
     pub uses: u32,
 }
 
@@ -69,15 +73,18 @@ async fn withdraw_tokens(session: Session) -> Answer {
     session.order(Order::WithdrawTokens).await
 }
 
+/// A request to have a public key signed.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Application {
     /// `monitor`, `node`, `gateway`, `admin` or `read-only`.
     pub role: String,
+    /// The name that the certificate is to give its holder.
     pub name: String,
     /// As PEM.
     pub public_key: String,
 }
 
+/// The answer to an application.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Certified {
     /// The holder's and the authority's, as PEM. After the private key, they make a credential.
@@ -167,10 +174,12 @@ async fn revoke_holder(session: Session, Path(name): Path<String>) -> Answer {
     session.order(Order::RevokeHolder { name }).await
 }
 
+/// A request to add a monitor whose certificate has been signed.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct NewMonitor {
     /// The number in its certificate.
     pub id: u64,
+    /// Its name and address.
     #[serde(flatten)]
     pub monitor: MonitorInfo,
 }

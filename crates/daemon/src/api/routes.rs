@@ -53,6 +53,7 @@ pub fn router() -> Router<Arc<Api>> {
     all().into()
 }
 
+/// Describes the API, as `docs/reference/openapi.json` does.
 pub fn openapi() -> openapi::OpenApi {
     let mut description = all().into_openapi();
     description.info.description = Some(INTRODUCTION.into());
@@ -69,8 +70,10 @@ pub fn openapi() -> openapi::OpenApi {
     description
 }
 
+/// The cluster's status, with a diagnosis.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Report {
+    /// The facts that the diagnosis rests on.
     #[serde(flatten)]
     pub status: Status,
     /// What is wrong, the worst first.
@@ -214,8 +217,10 @@ async fn set(session: Session, Json(setting): Json<Setting>) -> Answer {
     session.order(Order::Set(setting)).await
 }
 
+/// The answer to an order to scrub.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct ScrubRound {
+    /// The number under which the status reports its progress.
     pub round: u64,
 }
 

@@ -25,8 +25,11 @@ const MAX_JOINS: usize = 16;
 pub type Ask =
     Box<dyn Fn(Key, Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> + Send + Sync>;
 
+/// What every request to one monitor's API shares.
 pub struct Api {
+    /// The way to the monitor's own thread.
     pub ask: Ask,
+    /// The monitor's credential, and those that it no longer accepts.
     pub keyring: Keyring,
     pub(super) joins: Arc<Semaphore>,
     pub(super) readers: Line,

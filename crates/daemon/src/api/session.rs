@@ -22,6 +22,7 @@ use crate::http::Caller;
 
 pub type Answer = Result<Response, ApiError>;
 
+/// One request's caller, whose credential has been checked.
 pub struct Session {
     api: Arc<Api>,
     role: Role,
@@ -98,6 +99,7 @@ impl Session {
         self.ask(Key(rand::random()), Request::Query(query)).await.map(respond)
     }
 
+    /// Asks the leader for the cluster's status.
     pub async fn status(&self) -> Result<Status, ApiError> {
         match self.ask(Key(rand::random()), Request::Query(Query::Status)).await? {
             Reply::Status(status) => Ok(*status),
@@ -105,10 +107,12 @@ impl Session {
         }
     }
 
+    /// Gives the leader an order, which takes effect once however often the caller sends it.
     pub async fn order(&self, order: Order) -> Answer {
         self.request(Request::Order(order)).await
     }
 
+    /// Passes a request to the leader, under the caller's idempotency key.
     pub async fn request(&self, request: Request) -> Answer {
         self.ask(self.key, request).await.map(respond)
     }

@@ -32,14 +32,20 @@ const ORDER_LIMIT: Duration = Duration::from_secs(15);
 /// One line of JSON on the control socket. The answer is another: the exports, or an error.
 #[derive(Serialize, Deserialize)]
 pub enum Order {
+    /// Serves the volume with this name.
     Add(String),
+    /// Stops serving it.
     Remove(String),
+    /// Changes nothing.
     List,
 }
 
+/// A volume that is served over vhost-user-blk.
 #[derive(Serialize, Deserialize)]
 pub struct Export {
+    /// Its name.
     pub volume: String,
+    /// The socket to give to QEMU.
     pub socket: PathBuf,
 }
 

@@ -35,6 +35,7 @@ use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
 
+/// Serves volumes until the process is told to stop.
 pub fn run(config: &GatewayConfig) -> anyhow::Result<()> {
     ballast_runtime::tune_heap()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -14,6 +14,7 @@ use super::open_vetted;
 use crate::config::NodeConfig;
 use crate::load_keyring;
 
+/// Opens a stopped node's disk, and lists the copies on it.
 pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     let identity = load_keyring(&config.credential, Role::Node)?.identity();
     let (cluster, node) = (identity.cluster, NodeId(identity.number.try_into()?));

@@ -24,13 +24,16 @@ const DRAWS: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FailureDomain {
+    /// Each copy is on a different machine.
     Host,
+    /// Each copy is in a different rack.
     Rack,
 }
 
 /// A node that may hold copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Site {
+    /// The node.
     pub node: NodeId,
     /// Equal for the nodes of one failure domain.
     pub domain: u32,
@@ -38,6 +41,7 @@ pub struct Site {
     pub weight: u64,
 }
 
+/// There are only so many failure domains, which is too few to keep a group's copies apart.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("three copies need nodes in three failure domains, and there would be only {0}")]
 pub struct TooFewDomains(pub usize);

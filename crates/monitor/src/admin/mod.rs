@@ -26,11 +26,15 @@ pub use view::*;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key(pub u64);
 
+/// What the monitors say to a [`Request`].
 pub type Answer = Result<Reply, Error>;
 
+/// Anything that an operator can ask.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
+    /// A question, which changes nothing.
     Query(Query),
+    /// A change, which goes through the monitors' log.
     Order(Order),
     /// Monitors that have restarted stop waiting for the one with this name, and forget whatever it
     /// alone holds. The one request that needs no quorum.
@@ -40,41 +44,67 @@ pub enum Request {
 /// Changes nothing. Each is answered by the [`Reply`] of the same name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
+    /// The state of the whole cluster.
     Status,
+    /// Every volume, in brief.
     Volumes,
+    /// One volume, in detail.
     Volume {
+        /// The volume's name.
         name: String,
     },
+    /// A volume's snapshots.
     Snapshots {
+        /// The volume's name.
         volume: String,
     },
     /// Where two snapshots may differ, from byte `from` on.
     Diff {
+        /// The volume's name.
         volume: String,
+        /// The earlier snapshot's name.
         old: String,
+        /// The later snapshot's name.
         new: String,
+        /// Where the last page of the answer ended, or zero.
         from: u64,
     },
+    /// The space that a volume and its snapshots take.
     Usage {
+        /// The volume's name.
         volume: String,
     },
+    /// Which nodes hold one byte of a volume.
     Locate {
+        /// The volume's name.
         name: String,
+        /// The byte's place in it.
         offset: u64,
     },
+    /// Whether every group would go on taking writes if some nodes stopped together.
     OkToStop {
+        /// The nodes' names.
         nodes: Vec<String>,
     },
+    /// Why a node is, or is not, thought to be slow.
     Explain {
+        /// The node's name.
         name: String,
     },
+    /// The cluster's settings.
     Settings,
+    /// Recent verdicts, failovers and orders.
     Events {
+        /// Only events with a higher number are wanted.
         after: u64,
     },
+    /// What tenants have seen lately.
     Activity,
+    /// Every certificate that the cluster has signed.
     Certificates,
+    /// Whether a certificate has been revoked.
     IsRevoked {
+        /// Its serial number.
         serial: u64,
     },
     /// Holds secrets, so it is not for read-only credentials.
@@ -86,36 +116,56 @@ pub enum Query {
 pub enum Order {
     /// All or none.
     CreateVolumes(Vec<NewVolume>),
+    /// Changes or deletes a volume.
     Volume {
+        /// The volume's name.
         name: String,
+        /// What to do with it.
         order: VolumeOrder,
     },
+    /// Takes, uses or deletes a snapshot.
     Snapshot {
+        /// The volume's name.
         volume: String,
+        /// The snapshot's name.
         name: String,
+        /// What to do with it.
         order: SnapshotOrder,
     },
+    /// Changes a node's part in the cluster.
     Node {
+        /// The node's name.
         name: String,
+        /// What to do with it.
         order: NodeOrder,
     },
+    /// Changes one of the cluster's settings.
     Set(Setting),
     /// Answered by [`Reply::ScrubRound`]. [`Status::scrub`] follows it.
     Scrub,
+    /// Adds a monitor, which votes once it has caught up.
     AddMonitor {
+        /// The number in its certificate. No number is used twice.
         id: MonitorId,
+        /// Its name and address.
         monitor: MonitorInfo,
     },
+    /// Removes a monitor for good.
     RemoveMonitor {
+        /// The monitor's name.
         name: String,
         /// Without this it is refused if only one monitor would be left.
         leave_one: bool,
     },
     /// Lets `uses` members join with the token that has this hash, for so long.
     AddToken {
+        /// The hash of the token's secret.
         hash: [u8; 32],
+        /// What its holders may join as.
         role: Role,
+        /// How long it is valid for.
         lifetime: Duration,
+        /// How many members may join with it.
         uses: u32,
     },
     /// Ends every token, however long it had to live.
@@ -126,11 +176,13 @@ pub enum Order {
     Certify(Certificate),
     /// Adds a certificate's serial number to those that every daemon refuses.
     Revoke {
+        /// The certificate's serial number.
         serial: u64,
     },
     /// Revokes every certificate that has been signed for this name. If it is an admin's, every
     /// token is withdrawn too.
     RevokeHolder {
+        /// The name in the certificates.
         name: String,
     },
 }
@@ -140,7 +192,9 @@ pub enum Order {
 pub struct Enrolment {
     /// Without one, an admin has vouched for the member.
     pub join: Option<Join>,
+    /// What it is to be.
     pub role: Role,
+    /// The name that it is to have.
     pub name: String,
     /// For the certificate, unless this join has been given one already.
     pub serial: u64,
@@ -160,6 +214,7 @@ pub struct Join {
 pub struct Enrolled {
     /// A node or gateway keeps its number for as long as its name.
     pub number: u32,
+    /// The certificate's serial number.
     pub serial: u64,
 }
 
@@ -177,13 +232,18 @@ pub fn first_serial(name: &str) -> u64 {
     u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a number")) >> 11
 }
 
+/// A volume that is to be made.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NewVolume {
+    /// A name that no other volume has.
     pub name: String,
+    /// Its size in bytes.
     pub size: u64,
+    /// Whether several gateways may have it open at once.
     pub shared: bool,
 }
 
+/// What an operator can do to a volume.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum VolumeOrder {
@@ -193,6 +253,7 @@ pub enum VolumeOrder {
     Resize(u64),
     /// Sharing ends only once at most one gateway has the volume open.
     Share(bool),
+    /// Sets its limits and its weight.
     #[schema(value_type = schema::Limits)]
     Limit(Limits),
     /// The names of the gateways that may open it, or nothing for all.
@@ -215,10 +276,13 @@ pub enum SnapshotOrder {
     Clone(Vec<String>),
 }
 
+/// What an operator can do to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeOrder {
+    /// Moves all its copies to other nodes.
     Drain,
+    /// Lets it take copies again.
     Undrain,
     /// Only once it holds nothing, or has been declared lost.
     Remove,
@@ -226,29 +290,39 @@ pub enum NodeOrder {
     Reweight(u32),
     /// Its groups stop waiting for it, and lose any write that it alone holds.
     DeclareLost,
+    /// Keeps it out of acting sets until it is readmitted.
     Sideline,
+    /// Ends its probation now.
     Readmit,
     /// Groups that have only old or blank copies go on from this node's, and lose what it lacks.
     Salvage,
 }
 
+/// One of the cluster's settings, with its new value.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Setting {
+    /// How long a node may be away before its copies are rebuilt elsewhere.
     #[schema(value_type = schema::Duration)]
     RebuildAfter(Duration),
+    /// Whether slow nodes are taken out of their acting sets.
     Isolation(bool),
+    /// What no two copies of a group may share.
     #[schema(value_type = schema::FailureDomain)]
     FailureDomain(FailureDomain),
     /// Whether members that cannot prove their disks current go on without one that is down.
     TrustDisks(bool),
 }
 
+/// The kinds of daemon that a cluster has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
+    /// It keeps the map and the catalogue of volumes.
     Monitor,
+    /// It stores data on one disk.
     Node,
+    /// It serves volumes to VMs.
     Gateway,
 }
 
@@ -263,43 +337,67 @@ impl Role {
     }
 }
 
+/// How a monitor is known to the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MonitorInfo {
+    /// Its name.
     pub name: String,
+    /// Where it listens for other daemons.
     #[schema(value_type = String)]
     pub address: SocketAddr,
 }
 
+/// What a request that succeeded returns.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
+    /// The order has taken effect.
     Done,
+    /// Answers [`Query::Status`].
     Status(Box<Status>),
+    /// Answers [`Query::Volumes`].
     Volumes(Vec<VolumeSummary>),
+    /// Answers [`Query::Volume`].
     Volume(VolumeDetail),
+    /// Answers [`Query::Snapshots`].
     Snapshots(Vec<SnapshotSummary>),
+    /// Answers [`Query::Diff`].
     Diff(Diff),
+    /// Answers [`Query::Usage`].
     Usage(VolumeUsage),
+    /// Answers [`Query::Locate`].
     Locate(Location),
+    /// Answers [`Query::OkToStop`].
     OkToStop(StopAdvice),
+    /// Answers [`Query::Explain`].
     Explain(Box<Explanation>),
+    /// Answers [`Query::Settings`].
     Settings(Settings),
+    /// Answers [`Query::Events`].
     Events(Vec<Event>),
+    /// Answers [`Query::Activity`].
     Activity(Activity),
+    /// Answers [`Query::Certificates`].
     Certificates(Vec<Certificate>),
+    /// Answers [`Query::IsRevoked`].
     IsRevoked(bool),
     /// For [`Stored::restore`](crate::Stored::restore).
     Backup(Bytes),
+    /// The number of the round that [`Order::Scrub`] has begun.
     ScrubRound(u64),
+    /// Answers [`Order::Enrol`].
     Enrolled(Enrolled),
 }
 
+/// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// An order may or may not take effect later.
     #[error("no quorum: a majority of the monitors must be up, caught up and in touch")]
     NoQuorum,
+    /// It names something that does not exist.
     #[error("no such {0}")]
     NotFound(String),
+    /// It would make something whose name is taken.
     #[error("{0} already exists")]
     Exists(String),
     /// The request makes no sense.
@@ -308,6 +406,7 @@ pub enum Error {
     /// The request makes sense, but not as the cluster stands.
     #[error("{0}")]
     Refused(String),
+    /// The token does not admit this member.
     #[error("the token is unknown, used up or expired")]
     BadToken,
 }

@@ -2,16 +2,21 @@
 
 use utoipa::ToSchema;
 
+/// A length of time.
 #[derive(ToSchema)]
 pub struct Duration {
+    /// The whole seconds.
     pub secs: u64,
+    /// The nanoseconds beyond them.
     pub nanos: u32,
 }
 
 /// Zero means no limit.
 #[derive(ToSchema)]
 pub struct Limits {
+    /// The most reads and writes that the volume may make in a second.
     pub operations_per_second: u64,
+    /// The most bytes that it may read and write in a second.
     pub bytes_per_second: u64,
     /// How much unused allowance a volume may save up.
     pub burst: Duration,
@@ -24,6 +29,8 @@ pub struct Limits {
 #[derive(ToSchema)]
 #[schema(rename_all = "snake_case")]
 pub enum FailureDomain {
+    /// Each copy is on a different machine.
     Host,
+    /// Each copy is in a different rack.
     Rack,
 }

@@ -10,27 +10,38 @@ use utoipa::ToSchema;
 
 use super::schema;
 
+/// The whole cluster, as the leading monitor sees it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// The map's epoch.
     pub epoch: u64,
     /// How many changes to the map the leader keeps, for those who are a little behind.
     pub map_history: u64,
     /// The leader's log since its last snapshot.
     pub log_bytes: u64,
+    /// How many groups are in each state.
     pub groups: GroupCounts,
     /// The total moved by catch-up, repair and rebalance.
     pub bytes_copied: u64,
+    /// Every monitor.
     pub monitors: Vec<MonitorStatus>,
+    /// Every node.
     pub nodes: Vec<NodeStatus>,
+    /// Every gateway that has booted.
     pub gateways: Vec<GatewayStatus>,
+    /// How many volumes there are.
     pub volumes: u64,
+    /// How many snapshots they have between them.
     pub snapshots: u64,
     /// The sum of the volumes' sizes: what one copy of each would take if it were all written.
     pub provisioned_bytes: u64,
     /// Of the nodes' disks, so counting every copy.
     pub capacity_bytes: u64,
+    /// How much of that capacity holds data.
     pub used_bytes: u64,
+    /// How far catch-up, rebuild and rebalance have come.
     pub repair: RepairProgress,
+    /// How far the latest scrub has come.
     pub scrub: ScrubProgress,
     /// Nodes that are down, and that groups wait for because no other member can prove that its disk
     /// is not an old copy.
@@ -46,6 +57,7 @@ pub struct Status {
     pub warnings: Vec<String>,
 }
 
+/// How many groups are in each state. One group may count under several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupCounts {
     /// Zero until enough nodes have joined.
@@ -54,6 +66,7 @@ pub struct GroupCounts {
     pub clean: u32,
     /// Fewer than three live members.
     pub degraded: u32,
+    /// Only one live member.
     pub one_copy: u32,
     /// Not taking writes.
     pub stalled: u32,
@@ -61,11 +74,16 @@ pub struct GroupCounts {
     pub moving: u32,
 }
 
+/// One monitor, as the leader sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MonitorStatus {
+    /// Its name.
     pub name: String,
+    /// Its part in the quorum.
     pub state: MonitorState,
+    /// The number in its certificate.
     pub id: u64,
+    /// Where it listens for other daemons.
     #[schema(value_type = String)]
     pub address: SocketAddr,
     /// What makes it much slower than the other monitors, if anything does. It then avoids leading.
@@ -76,51 +94,74 @@ pub struct MonitorStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Bottleneck {
+    /// Its writes take long to become durable.
     Disk,
+    /// It waits long for a processor.
     Processor,
 }
 
 impl MonitorStatus {
+    /// Whether it counts towards a quorum just now.
     pub fn votes(&self) -> bool {
         matches!(self.state, MonitorState::Leader | MonitorState::Follower)
     }
 }
 
+/// A monitor's part in the quorum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum MonitorState {
+    /// It makes the decisions.
     Leader,
+    /// It votes, and has the leader's log.
     Follower,
+    /// It has lately started or joined, and does not vote yet.
     CatchingUp,
+    /// The leader does not hear from it.
     Down,
 }
 
+/// One node, as the leading monitor sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
+    /// Its name.
     pub name: String,
+    /// Whether it is up, and whether writes wait for it.
     pub state: NodeCondition,
+    /// Whether an operator has ordered its copies moved off it.
     pub draining: bool,
+    /// How often it has been sidelined.
     pub times_sidelined: u32,
     /// How often it has been left out for a moment. Healthy nodes have such moments too.
     pub times_lagging: u32,
     /// It lags, or did so within the last few seconds.
     pub lagged_lately: bool,
+    /// The number in its certificate.
     pub id: u32,
+    /// The machine that it is on.
     pub host: String,
+    /// The rack that the machine is in.
     pub rack: String,
+    /// Where it listens.
     #[schema(value_type = String)]
     pub address: SocketAddr,
     /// Why it is not simply up, in plain words.
     pub reason: Option<String>,
     /// How long it has been in this state.
     pub seconds_in_state: u64,
+    /// Its share of the groups, in percent of what its capacity earns it.
     pub weight_percent: u32,
+    /// How much data its disk has room for.
     pub capacity_bytes: u64,
+    /// How much of that is in use.
     pub used_bytes: u64,
     /// How many groups have their home on it, count it as acting, and have it as their primary.
     pub homes: u32,
+    /// How many groups count it as acting.
     pub acting: u32,
+    /// How many groups have it as their primary.
     pub primaries: u32,
+    /// How quick its disk has been.
     pub disk: DiskFigures,
     /// The few that have used its disk most in the last second, the busiest first.
     pub users: Vec<DiskUse>,
@@ -131,22 +172,29 @@ pub struct NodeStatus {
 pub struct DiskUse {
     /// Nothing stands for repair and scrub.
     pub volume: Option<String>,
+    /// Its share of the disk's work.
     pub percent: u8,
 }
 
 /// Over the last five to ten seconds, as the node timed its own disk. Zero if it has not said.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DiskFigures {
+    /// The median latency of reads, in microseconds.
     pub read_p50_us: u64,
+    /// The 99th percentile of reads, in microseconds.
     pub read_p99_us: u64,
+    /// The median latency of durable writes, in microseconds.
     pub write_p50_us: u64,
+    /// The 99th percentile of durable writes, in microseconds.
     pub write_p99_us: u64,
+    /// How many reads and writes the disk has done in a second.
     pub operations_per_second: u64,
 }
 
 /// Why a node is, or is not, thought to be slow.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
+    /// The node's status.
     pub node: NodeStatus,
     /// The groups in which it acts, and whose writes therefore wait for it.
     pub groups: Vec<u32>,
@@ -156,35 +204,47 @@ pub struct Explanation {
     pub busy: bool,
     /// It is being measured closely, beside a panel of its peers.
     pub suspect: bool,
+    /// Those that it has kept waiting lately.
     pub accusers: Vec<Accuser>,
     /// The verdicts that are still remembered. Each doubles its probation.
     pub offences: u32,
     /// If it is on probation, and stays faultless from now on.
     pub seconds_to_return: Option<u64>,
+    /// The recent events that concern it.
     pub history: Vec<Event>,
 }
 
 /// A primary or gateway that found a node late to answer, and by how much over about two seconds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Accuser {
+    /// Who was kept waiting.
     pub name: String,
+    /// For how long in all, in milliseconds.
     pub late_ms: u64,
 }
 
+/// Whether a node is up, and whether writes wait for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeCondition {
+    /// It is alive, and acts in its groups.
     Up,
     /// Out of its acting sets only until it keeps up again.
     Lagging,
+    /// It is alive, but kept out of its acting sets as slow or faulty, or by an operator.
     Sidelined,
+    /// It has been found dead, or has stopped.
     Down,
 }
 
+/// One gateway, as the leading monitor sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GatewayStatus {
+    /// Its name.
     pub name: String,
+    /// Whether the leader hears from it.
     pub up: bool,
+    /// How many volumes it has open.
     pub open_volumes: u32,
 }
 
@@ -195,51 +255,73 @@ impl GatewayStatus {
     }
 }
 
+/// How far catch-up, rebuild and rebalance have come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RepairProgress {
     /// Since the cluster last had nothing to copy.
     pub bytes_done: u64,
     /// An estimate.
     pub bytes_left: u64,
+    /// The recent rate of copying.
     pub bytes_per_second: u64,
+    /// How long the rest will take at that rate, if anything is being copied.
     pub seconds_left: Option<u64>,
 }
 
 /// The latest round that an operator asked for, counted in copies of blocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ScrubProgress {
+    /// The round's number.
     pub round: u64,
     /// Live nodes that have yet to finish. Zero when the round is over.
     pub nodes_left: u32,
+    /// How many have been verified.
     pub checked: u64,
+    /// How many of those were damaged or stale.
     pub corrupt: u64,
+    /// How many of those have been mended.
     pub repaired: u64,
 }
 
+/// A block of which no good copy is left.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct LostBlock {
+    /// The volume's name.
     pub volume: String,
+    /// Where the block begins in it, in bytes.
     pub offset: u64,
 }
 
+/// One line of the list of volumes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeSummary {
+    /// Its name.
     pub name: String,
+    /// Its size in bytes.
     pub size: u64,
+    /// Whether several gateways may have it open at once.
     pub shared: bool,
+    /// Whether any gateway has it open.
     pub open: bool,
 }
 
+/// All that the monitors know of one volume.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeDetail {
+    /// Its name.
     pub name: String,
+    /// Its size in bytes.
     pub size: u64,
+    /// Whether several gateways may have it open at once.
     pub shared: bool,
+    /// The number by which nodes know it.
     pub id: u32,
+    /// Its limits and its weight.
     #[schema(value_type = schema::Limits)]
     pub limits: Limits,
     /// The gateways that may open it, or nothing for all.
     pub granted_to: Option<Vec<String>>,
+    /// The gateways that have it open.
     pub open_on: Vec<String>,
     /// Nothing while it is idle.
     pub activity: Option<VolumeActivity>,
@@ -256,6 +338,7 @@ pub struct VolumeDetail {
 pub struct Flattening {
     /// In bytes of the parent, holes included.
     pub done: u64,
+    /// How many such bytes there are.
     pub total: u64,
     /// Why it cannot go on just now.
     pub obstacle: Option<String>,
@@ -290,7 +373,9 @@ pub struct Diff {
 /// A run of a volume's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Extent {
+    /// Where it begins.
     pub offset: u64,
+    /// How many bytes it has.
     pub length: u64,
 }
 
@@ -299,6 +384,7 @@ pub struct Extent {
 pub struct VolumeUsage {
     /// Of all its layers.
     pub total: u64,
+    /// What the volume itself rests on.
     pub volume: Usage,
     /// Oldest first.
     pub snapshots: Vec<Usage>,
@@ -307,6 +393,7 @@ pub struct VolumeUsage {
 /// The space that one volume or snapshot rests on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Usage {
+    /// Its name.
     pub name: String,
     /// As a guest sees it.
     pub size: u64,
@@ -316,71 +403,104 @@ pub struct Usage {
     pub shared: u64,
 }
 
+/// The nodes that hold one chunk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Location {
+    /// The chunk's group.
     pub group: u32,
     /// Primary first.
     pub acting: Vec<String>,
+    /// The nodes where the group's copies belong.
     pub home: Vec<String>,
+    /// The nodes that follow its writes, but are not waited for.
     pub learners: Vec<String>,
+    /// The epoch at which its acting set last changed, or a member restarted.
     pub interval: u64,
 }
 
+/// Whether some nodes can be stopped together.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct StopAdvice {
+    /// Whether every group would go on taking writes.
     pub ok: bool,
     /// Groups that would be left with fewer than two copies.
     pub groups_at_risk: u32,
 }
 
+/// The settings of the whole cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Settings {
+    /// How long a node may be away before its copies are rebuilt elsewhere.
     #[schema(value_type = schema::Duration)]
     pub rebuild_after: Duration,
+    /// Whether members that cannot prove their disks current go on without one that is down.
     pub trust_disks: bool,
+    /// Whether slow nodes are taken out of their acting sets.
     pub isolation: bool,
+    /// What no two copies of a group may share.
     #[schema(value_type = schema::FailureDomain)]
     pub failure_domain: FailureDomain,
 }
 
+/// Something that happened to the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
     /// Rises by one with each event. Only the latest few thousand are kept.
     pub number: u64,
     /// Milliseconds since 1970, by the leading monitor's clock.
     pub unix_ms: u64,
+    /// What sort of thing happened.
     pub kind: EventKind,
     /// The name of the node, gateway or monitor that it is about, if any.
     pub subject: String,
+    /// What happened and why, in plain words.
     pub detail: String,
 }
 
+/// The sorts of event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
+    /// The cluster's first groups were made.
     Founded,
+    /// Every group became two.
     Split,
+    /// A node started, and was given an incarnation.
     Booted,
+    /// A node was found dead, or its disk has failed.
     Down,
+    /// A node that was down has been heard from again.
     Up,
+    /// A node is stopping in good order.
     Leaving,
+    /// A node was taken out of its acting sets as slow or faulty.
     Sidelined,
+    /// A sidelined node may act again.
     Readmitted,
+    /// Two daemons cannot reach each other, though both reach the monitors.
     Cut,
     /// Primaries have moved, to avoid a path that is slow.
     Detour,
+    /// A cut or a detour has ended.
     Healed,
+    /// A node has been away for so long that its copies are being rebuilt elsewhere.
     Rebuilding,
+    /// A gateway stopped answering, and its volumes were taken from it.
     Takeover,
     /// An operator's order.
     Ordered,
 }
 
+/// A certificate that the cluster has signed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Certificate {
+    /// Its serial number.
     pub serial: u64,
+    /// What its holder may act as.
     pub role: String,
+    /// Its holder's name.
     pub name: String,
+    /// Whether every daemon now refuses it.
     pub revoked: bool,
 }
 
@@ -391,28 +511,41 @@ pub struct Activity {
     pub now: Option<TenantSample>,
     /// The last few hundred busy seconds under this leader.
     pub history: Vec<TenantSample>,
+    /// The volumes with the most requests in the last second.
     pub busiest: Vec<VolumeActivity>,
+    /// The volumes with the highest p99 in the last second.
     pub slowest: Vec<VolumeActivity>,
 }
 
 /// One second, over all volumes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TenantSample {
+    /// When it was, in milliseconds since 1970.
     pub unix_ms: u64,
+    /// How many requests were answered.
     pub operations_per_second: u64,
+    /// Their median latency, in microseconds.
     pub p50_us: u32,
+    /// Their 99th percentile, in microseconds.
     pub p99_us: u32,
+    /// Their 99.9th percentile, in microseconds.
     pub p999_us: u32,
 }
 
 /// One volume's last second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeActivity {
+    /// The volume's name.
     pub name: String,
+    /// How many reads were answered.
     pub reads: u32,
+    /// How many writes were answered.
     pub writes: u32,
+    /// How many bytes they carried.
     pub bytes: u64,
+    /// Their median latency, in microseconds.
     pub p50_us: u32,
+    /// Their 99th percentile, in microseconds.
     pub p99_us: u32,
 }
 

@@ -24,22 +24,31 @@ const MAX_GROUP_BITS: u8 = 20;
 /// What a stopped node's disk holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
+    /// The cluster that the disk belongs to.
     pub cluster: ClusterId,
+    /// The node that it belongs to.
     pub node: NodeId,
+    /// What the node would tell the monitors if it started.
     pub boot: Boot,
+    /// How many low bits of a chunk's hash name its group on this disk.
     pub group_bits: u8,
     /// Each complete copy, with the position of its last entry.
     pub copies: Vec<(GroupId, Position)>,
 }
 
+/// Why the monitors cannot be restored.
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
+    /// The backup cannot be read.
     #[error(transparent)]
     Backup(#[from] StoredError),
+    /// These nodes are in the backup, and have given no inventory.
     #[error("there is no inventory of {}", .0.join(", "))]
     Missing(Vec<String>),
+    /// This group would be lost.
     #[error("no inventory has a complete copy of group {0}")]
     NoCopy(GroupId),
+    /// The inventories are too few, repeat a node, or are another cluster's.
     #[error("the inventories must be of two or more different nodes, all in the backup's cluster")]
     Unfit,
 }

@@ -24,16 +24,31 @@ use super::operation::Operation;
 const WAIT_FOR_LOCK: Duration = Duration::from_secs(2);
 const ZEROES_AT_ONCE: usize = 1 << 20;
 
+/// Why a disk cannot be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum DiskError {
+    /// The system refused.
     #[error("cannot open the disk {path}: {cause}")]
-    Open { path: PathBuf, cause: io::Error },
+    Open {
+        /// The disk.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// Another process has locked it, or it is mounted.
     #[error("the disk {0} is in use by another process, or mounted")]
     InUse(PathBuf),
+    /// The path is something else, such as a directory.
     #[error("{0} is neither a file nor a block device")]
     NotADisk(PathBuf),
+    /// A disk file's holes could not be allocated.
     #[error("cannot reserve space for the disk {path} (a sparse disk needs none): {cause}")]
-    Preallocate { path: PathBuf, cause: io::Error },
+    Preallocate {
+        /// The disk.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
 }
 
 /// What lies beneath, as far as that changes how to drive it.
@@ -48,6 +63,7 @@ pub(super) enum Medium {
     Other,
 }
 
+/// A block device or a file, opened for this process alone.
 pub struct Disk {
     pub(super) file: Arc<File>,
     pub(super) medium: Medium,

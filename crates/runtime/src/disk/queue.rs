@@ -47,6 +47,7 @@ impl DiskQueue {
         self.engine.name()
     }
 
+    /// Adds an operation to those that are to start.
     pub fn push(&mut self, now: Time, io: Io) {
         self.in_flight += 1;
         match &mut self.injector {
@@ -65,6 +66,7 @@ impl DiskQueue {
         self.discards.kick(now);
     }
 
+    /// Takes the next operation that has ended, with its result.
     pub fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
         let completion = match &mut self.injector {
             None => self.engine.poll_completion(),

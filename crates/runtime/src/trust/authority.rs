@@ -18,6 +18,7 @@ const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
 const MAX_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
 
+/// A cluster's signing key, and the certificate that every member trusts.
 pub struct Authority {
     cluster: ClusterId,
     key: KeyPair,
@@ -37,12 +38,14 @@ pub fn random_serial() -> u64 {
 }
 
 impl Authority {
+    /// Makes a new key and certificate for a cluster.
     pub fn generate(cluster: ClusterId) -> Result<Self, TrustError> {
         let key = new_key()?;
         let certificate_pem = authority_params(cluster)?.self_signed(&key)?.pem();
         Ok(Self { cluster, key, certificate_pem })
     }
 
+    /// Reads an authority's file: a key, and then certificates.
     pub fn from_pem(pem: &str) -> Result<Self, TrustError> {
         let malformed = || TrustError::Malformed("an authority is a key and then a certificate");
         let (key, certificate) = pem.split_at(pem.find(CERTIFICATE_BEGINS).ok_or_else(malformed)?);
@@ -74,6 +77,7 @@ impl Authority {
         second.map_or(&self.certificate_pem, |(at, _)| &self.certificate_pem[..at])
     }
 
+    /// The cluster that it signs for.
     pub fn cluster(&self) -> ClusterId {
         self.cluster
     }
@@ -131,14 +135,17 @@ impl Authority {
 pub struct KeyRequest(KeyPair);
 
 impl KeyRequest {
+    /// Makes a private key, which never leaves this process.
     pub fn generate() -> Result<Self, TrustError> {
         Ok(Self(new_key()?))
     }
 
+    /// The public half, for an authority to sign.
     pub fn public_key_pem(&self) -> String {
         self.0.public_key_pem()
     }
 
+    /// Joins the key to the certificates that came back.
     pub fn complete(self, certificates_pem: &str) -> Result<Credential, TrustError> {
         Credential::from_pem(&(self.0.serialize_pem() + certificates_pem))
     }

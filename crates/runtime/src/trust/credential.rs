@@ -21,12 +21,14 @@ pub struct Credential {
 }
 
 impl Credential {
+    /// Reads a credential's file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, TrustError> {
         let path = path.as_ref();
         let unreadable = |cause| TrustError::Read { path: path.to_owned(), cause };
         Self::from_pem(&fs::read_to_string(path).map_err(unreadable)?)
     }
 
+    /// Parses a private key, its certificate, and then the authorities'.
     pub fn from_pem(pem: &str) -> Result<Self, TrustError> {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
             .map_err(|_| TrustError::Malformed("it has no private key"))?;
@@ -40,10 +42,12 @@ impl Credential {
         Ok(Self { pem: pem.to_owned(), identity, key, certificate, authorities })
     }
 
+    /// The text of its file, private key included.
     pub fn to_pem(&self) -> String {
         self.pem.clone()
     }
 
+    /// Who it says its holder is.
     pub fn identity(&self) -> &Identity {
         &self.identity
     }

@@ -13,19 +13,27 @@ pub const ANY_MONITOR: &str = "monitor.ballast";
 /// And one that every daemon's bears, so that one Prometheus job can scrape them all.
 pub(super) const ANY_DAEMON: &str = "metrics.ballast";
 
+/// What a certificate's holder may act as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
+    /// A monitor daemon.
     Monitor,
+    /// A node daemon.
     Node,
+    /// A gateway daemon.
     Gateway,
+    /// A person or program that may give orders.
     Admin,
+    /// A person or program that may only ask.
     ReadOnly,
 }
 
 impl Role {
+    /// Every role.
     pub const ALL: [Self; 5] =
         [Self::Monitor, Self::Node, Self::Gateway, Self::Admin, Self::ReadOnly];
 
+    /// The word that certificates and the command line use for it.
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Monitor => "monitor",
@@ -36,6 +44,7 @@ impl Role {
         }
     }
 
+    /// The role that [`Self::as_str`] gives this word for.
     pub fn parse(word: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|role| role.as_str() == word)
     }
@@ -52,11 +61,16 @@ impl fmt::Display for Role {
     }
 }
 
+/// Who a certificate's holder is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
+    /// The cluster that it belongs to.
     pub cluster: ClusterId,
+    /// What it may act as.
     pub role: Role,
+    /// The number by which other daemons know it.
     pub number: u64,
+    /// The name by which operators know it.
     pub name: String,
     /// Of this one certificate: a renewal has another. Revocation goes by it.
     pub serial: u64,

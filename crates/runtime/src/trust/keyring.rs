@@ -32,15 +32,18 @@ struct Configs {
 }
 
 impl Keyring {
+    /// Makes a keyring in which nothing is revoked.
     pub fn new(credential: Credential) -> Result<Self, TrustError> {
         let configs = Mutex::new(Configs::new(&credential)?);
         Ok(Self(Arc::new(Shared { configs, revoked: Mutex::default(), revocations: 0.into() })))
     }
 
+    /// Who this process is.
     pub fn identity(&self) -> Identity {
         lock(&self.0.configs).credential.identity().clone()
     }
 
+    /// The credential that is in use now.
     pub fn credential(&self) -> Credential {
         lock(&self.0.configs).credential.clone()
     }
@@ -65,6 +68,7 @@ impl Keyring {
         }
     }
 
+    /// Whether the certificate with this serial number is refused.
     pub fn is_revoked(&self, serial: u64) -> bool {
         lock(&self.0.revoked).contains(&serial)
     }
@@ -77,10 +81,12 @@ impl Keyring {
         self.0.revocations.load(Ordering::Acquire)
     }
 
+    /// The TLS settings for a connection that this process makes.
     pub fn client_config(&self) -> Arc<ClientConfig> {
         lock(&self.0.configs).client.clone()
     }
 
+    /// The TLS settings for a connection that it accepts.
     pub fn server_config(&self) -> Arc<ServerConfig> {
         lock(&self.0.configs).server.clone()
     }

@@ -14,22 +14,41 @@ pub(crate) use identity::server_name_of;
 pub use identity::{ANY_MONITOR, Identity, Role};
 pub use keyring::Keyring;
 
+/// Why a credential cannot be made, used or believed.
 #[derive(Debug, thiserror::Error)]
 pub enum TrustError {
+    /// Its file cannot be read.
     #[error("cannot read {path}: {cause}")]
-    Read { path: std::path::PathBuf, cause: std::io::Error },
+    Read {
+        /// The file.
+        path: std::path::PathBuf,
+        /// What the system said.
+        cause: std::io::Error,
+    },
+    /// The text is not a credential, for this reason.
     #[error("not a Ballast credential: {0}")]
     Malformed(&'static str),
+    /// A certificate cannot hold this name.
     #[error("{0:?} is not a valid name: use letters, digits, '-', '_' and '.'")]
     BadName(String),
+    /// The peer showed no certificate.
     #[error("no certificate was shown")]
     Anonymous,
+    /// The peer's certificate has been revoked.
     #[error("the credential of {0} has been revoked")]
     Revoked(Identity),
+    /// A running daemon's new credential is somebody else's.
     #[error("the credential is for {new}, not for {old}")]
-    NotARenewal { old: Identity, new: Identity },
+    NotARenewal {
+        /// Who the daemon is.
+        old: Identity,
+        /// Who the new credential is for.
+        new: Identity,
+    },
+    /// Signing failed.
     #[error("cannot make a certificate: {0}")]
     Issue(#[from] rcgen::Error),
+    /// The TLS library refuses it.
     #[error("unusable credential: {0}")]
     Tls(#[from] rustls::Error),
 }

@@ -14,24 +14,35 @@ use super::sector::{self, BLOCK_SECTORS, SECTOR_SIZE};
 use super::snapshots::{Genealogy, volume_of};
 use crate::world::Connection;
 
+/// Names a request. They are numbered from one, in order of submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RequestNumber(pub u64);
 
+/// What a guest's request does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Intent {
+    /// It reads its sectors.
     Read,
     /// Its sectors get the request's number as their stamp.
     Write,
+    /// It makes them read as zeroes.
     Zero,
 }
 
+/// One request of a guest, and what became of it.
 #[derive(Clone, Debug)]
 pub struct Request {
+    /// Its number, which is also the stamp of what it writes.
     pub number: RequestNumber,
+    /// The connection that it was sent on.
     pub connection: Connection,
+    /// What it does.
     pub intent: Intent,
+    /// The sectors of the volume that it covers.
     pub sectors: Range<u64>,
+    /// When it was submitted.
     pub start: Time,
+    /// When it was answered and how, if it was.
     pub answer: Option<(Time, Result<(), CommandError>)>,
     /// What a read saw in each sector.
     pub seen: Vec<Stamp>,
@@ -50,6 +61,7 @@ struct Session {
     fenced_locally: Time,
 }
 
+/// Every connection and request of a run.
 #[derive(Default)]
 pub struct History {
     sessions: Vec<Session>,
@@ -78,16 +90,19 @@ impl Request {
         self.answer.and_then(|(end, result)| result.ok().map(|()| end))
     }
 
+    /// The blocks that it touches.
     pub fn blocks(&self) -> Range<u64> {
         self.sectors.start / BLOCK_SECTORS..self.sectors.end.div_ceil(BLOCK_SECTORS)
     }
 }
 
 impl History {
+    /// The request with this number.
     pub fn request(&self, number: RequestNumber) -> &Request {
         &self.requests[number.0.exact::<usize>() - 1]
     }
 
+    /// Every request, in order of submission.
     pub fn requests(&self) -> &[Request] {
         &self.requests
     }

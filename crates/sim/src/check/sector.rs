@@ -8,9 +8,12 @@ use ballast_map::CHUNK_BLOCKS;
 use bytes::Bytes;
 
 pub const SECTOR_SIZE: usize = 512;
+/// How many sectors a block has.
 pub const BLOCK_SECTORS: u64 = SECTORS as u64;
+/// How many sectors a chunk has.
 pub const CHUNK_SECTORS: u64 = BLOCK_SECTORS * CHUNK_BLOCKS as u64;
 
+/// The bytes that the write with this stamp puts in these sectors.
 pub fn fill(stamp: Stamp, sectors: Range<u64>) -> Bytes {
     let mut data = Vec::with_capacity((sectors.end - sectors.start).exact::<usize>() * SECTOR_SIZE);
     sectors.for_each(|sector| data.extend_from_slice(contents(stamp, sector).as_flattened()));

@@ -15,6 +15,7 @@ use crate::world::{Cluster, DiskModel, Latency, Spec, Trace, micros, millis, nam
 /// How often the map is looked at.
 const STEP: Duration = millis(5);
 
+/// What a healthy cluster's disks and links are like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hardware {
     /// Disks of 100 µs, and a round trip of 0.1 ms.
@@ -33,22 +34,30 @@ pub enum Hardware {
 
 /// A cluster under load, with a node picked to suffer.
 pub struct Rig {
+    /// The cluster.
     pub cluster: Cluster,
+    /// What it runs on.
     pub hardware: Hardware,
+    /// Its tenants.
     pub load: Load,
+    /// The node that a shape makes sick.
     pub patient: NodeId,
     /// The nodes that deserve a verdict.
     pub sick: Vec<NodeId>,
 }
 
+/// What the detector made of an incident, and what tenants saw.
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
+    /// How many nodes deserved a verdict.
     pub sick: u32,
+    /// How many of them got one.
     pub caught: u32,
     /// Verdicts on sick nodes after the first.
     pub flaps: u32,
     /// The monitor's reason for each verdict on a healthy node.
     pub false_verdicts: Vec<String>,
+    /// How often primaries were moved to avoid a path.
     pub detours: u32,
     /// From the onset until every sick node was sidelined.
     pub detection: Option<Duration>,
@@ -56,17 +65,22 @@ pub struct Outcome {
     pub kept_sick: Duration,
     /// Against the healthy cluster: the worst volume's p99, and the fleet's p99.9.
     pub p99_ratio: f64,
+    /// The fleet's p99.9, against the healthy cluster's.
     pub p999_ratio: f64,
+    /// The fleet's p99, against the healthy cluster's.
     pub fleet_p99_ratio: f64,
     /// The share of requests that took over twice the healthy p99.
     pub late_share: f64,
     /// The share of groups with under three acting members, over the whole incident.
     pub two_copies: f64,
+    /// The latency of the slowest request.
     pub longest_stall: Duration,
+    /// The share of reads that were sent to a second member.
     pub hedged_share: f64,
 }
 
 impl Hardware {
+    /// Every kind.
     pub const ALL: [Self; 6] =
         [Self::Fast, Self::SlowDisks, Self::SlowNetwork, Self::Noisy, Self::Crowded, Self::Mixed];
 
@@ -99,6 +113,7 @@ impl Hardware {
 }
 
 impl Rig {
+    /// Starts a cluster of so many nodes, and attaches the load's volumes.
     pub fn new(hardware: Hardware, seed: u64, nodes: u32, profile: Profile) -> Self {
         let mut cluster = Cluster::new(hardware.spec(seed, nodes), Trace::default());
         if hardware == Hardware::Mixed {
@@ -115,6 +130,7 @@ impl Rig {
         Self { cluster, hardware, load, patient, sick: Vec::new() }
     }
 
+    /// Whether the map has the node sidelined now.
     pub fn is_sidelined(&self, node: NodeId) -> bool {
         self.cluster.map().state_of(node) == NodeState::Sidelined
     }
@@ -148,10 +164,12 @@ impl Rig {
         samples
     }
 
+    /// Every sidelining so far.
     pub fn verdicts(&mut self) -> Vec<Event> {
         self.events(EventKind::Sidelined)
     }
 
+    /// The monitors' events of one kind.
     pub fn events(&mut self, kind: EventKind) -> Vec<Event> {
         let answer = self.cluster.ask(Request::Query(Query::Events { after: 0 }));
         let Ok(Reply::Events(events)) = answer else { panic!("the monitors answered {answer:?}") };

@@ -9,7 +9,9 @@ use super::Rig;
 use crate::load::{Load, Profile};
 use crate::world::{Cut, Dice, DiskFault, Port, Route, gateway, micros, millis, seconds};
 
+/// One way in which a cluster can be sick, or seem so.
 pub struct Shape {
+    /// What tables and tests call it.
     pub name: &'static str,
     /// Called every few milliseconds with the incident's age, which is at first zero.
     pub inject: fn(&mut Rig, Duration),
@@ -31,6 +33,7 @@ macro_rules! shape {
 
 const SLOW: Duration = millis(50);
 
+/// Every shape.
 pub const SHAPES: &[Shape] = &[
     shape!("slow", |rig| rig.sicken(DiskFault::Slow(SLOW))),
     shape!("mild", |rig| rig
@@ -162,11 +165,13 @@ impl Rig {
         self.patient
     }
 
+    /// Gives the patient's disk a fault, for which it deserves a verdict.
     pub fn sicken(&mut self, disk_fault: DiskFault) {
         let patient = self.blame();
         self.cluster.afflict(patient, Some(disk_fault));
     }
 
+    /// A node other than the patient.
     pub fn another(&self) -> NodeId {
         self.cluster.nodes().find(|node| *node != self.patient).expect("there are several")
     }

@@ -23,8 +23,10 @@ const CHUNKS: u32 = 64;
 /// Retained entries never overflow this.
 pub(super) const ROOMY: usize = usize::MAX;
 
+/// How much space the disks have to spare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Room {
+    /// More than the guests can use.
     Ample,
     /// A volume of padding leaves room for only a few more chunks, until the faults are over.
     Full,
@@ -32,40 +34,56 @@ pub enum Room {
     Tiny,
 }
 
+/// All that a seed has decided about its run.
 #[derive(Clone, Debug)]
 pub struct Mix {
+    /// The cluster.
     pub spec: Spec,
+    /// How full it is.
     pub room: Room,
+    /// How long a node may be away before it is rebuilt.
     pub rebuild_after: Duration,
+    /// How many times faults strike and the cluster must then heal.
     pub rounds: u32,
+    /// How long the faults of each round go on.
     pub round: Duration,
 
     pub(super) faults: Vec<(Fault, u64)>,
+    /// The mean time between faults.
     pub fault_gap: Duration,
+    /// How long one may last.
     pub longest_fault: Duration,
+    /// How many may be in force together.
     pub max_at_once: usize,
     /// The share of faults that wait for some message, and strike as it leaves.
     pub ambushes: f64,
     /// Nothing if only the real detector orders them.
     pub lags: Option<Pattern>,
 
+    /// How many volumes the guests use.
     pub volumes: usize,
+    /// The share of them that several gateways may open.
     pub shared: f64,
+    /// The size of each.
     pub chunks: u64,
     /// How many blocks at the end of each chunk the guests use.
     pub window: u64,
     pub(super) shapes: Vec<(Shape, u64)>,
+    /// The mean time between a guest's bursts.
     pub burst_gap: Duration,
+    /// The most requests in one.
     pub longest_burst: u64,
     /// The share of bursts before which a guest hangs up or moves.
     pub churn: f64,
 
     /// What is done with snapshots, and how often. Empty in a seed that has none.
     pub(super) deeds: Vec<(Deed, u64)>,
+    /// The mean time between orders about snapshots.
     pub deed_gap: Duration,
 }
 
 impl Mix {
+    /// Decides a run.
     pub fn draw(dice: &mut Dice) -> Self {
         let rooms = [(Room::Ample, 86), (Room::Full, 10), (Room::Tiny, 4)];
         let room = dice.weighted(&rooms).expect("they have weights");

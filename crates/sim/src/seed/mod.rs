@@ -37,7 +37,9 @@ const FLOODED: f64 = 0.2;
 pub struct Report {
     /// The same for the same seed and code.
     pub digest: u64,
+    /// How much simulated time it took.
     pub simulated: Duration,
+    /// How many requests the guests made.
     pub requests: usize,
     /// How often each fault struck, and each kind of message was sent.
     pub reached: BTreeMap<String, u64>,

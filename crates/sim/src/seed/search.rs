@@ -8,18 +8,25 @@ use std::time::Duration;
 use super::{Report, run};
 use crate::world::Trace;
 
+/// A seed whose run broke a promise or an assertion.
 #[derive(Clone, Debug)]
 pub struct Failure {
+    /// The seed.
     pub seed: u64,
+    /// What the checker said.
     pub message: String,
 }
 
+/// What a search found.
 #[derive(Debug, Default)]
 pub struct Summary {
+    /// How many seeds passed.
     pub passed: u64,
     /// In order of their seeds.
     pub failures: Vec<Failure>,
+    /// The simulated time of those that passed.
     pub simulated: Duration,
+    /// How many requests their guests made.
     pub requests: u64,
     /// In how many of the seeds that passed each thing happened.
     pub reached: BTreeMap<String, u64>,

@@ -31,6 +31,7 @@ impl Cluster {
         self.give(monitor, Input::Admin(key, request));
     }
 
+    /// Takes the answer to the request with this key, if it has come.
     pub fn answer(&mut self, key: Key) -> Option<Answer> {
         self.answers.remove(&key)
     }
@@ -49,6 +50,7 @@ impl Cluster {
         self.ask(Request::Order(order)).expect("the order is obeyed")
     }
 
+    /// Gives an order about a node, and runs until it is done.
     pub fn order_node(&mut self, node: NodeId, order: NodeOrder) {
         self.order(Order::Node { name: name_of(node), order });
     }
@@ -63,6 +65,7 @@ impl Cluster {
         }
     }
 
+    /// Makes a volume, and runs until it exists.
     pub fn create_volume(&mut self, name: &str, size: u64, shared: bool) {
         self.order(Order::CreateVolumes(vec![NewVolume { name: name.into(), size, shared }]));
     }

@@ -15,16 +15,20 @@ const THIN_EXTENT: usize = 2 << 20;
 /// Operations queue for the limits, in order, and then take their service time side by side.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct DiskModel {
+    /// The service time of a read.
     pub read: Latency,
     /// Flushes too.
     pub write: Latency,
+    /// The limit on bandwidth, if there is one.
     pub bytes_per_second: Option<u64>,
+    /// The limit on operations, if there is one.
     pub operations_per_second: Option<u64>,
     /// A thin disk stands still for this long to find room for each 2 MiB that repair brings.
     pub growth: Duration,
 }
 
 impl DiskModel {
+    /// A disk with no limits, whose operations take about this long.
     pub fn around(mean: Duration) -> Self {
         let latency = Latency::around(mean);
         let (bytes_per_second, operations_per_second, growth) = Default::default();
@@ -43,42 +47,61 @@ impl Default for DiskModel {
 pub enum DiskFault {
     /// Every operation takes this much longer.
     Slow(Duration),
+    /// Every read takes this much longer.
     SlowReads(Duration),
+    /// Every write and flush takes this much longer.
     SlowWrites(Duration),
     /// The delay rises evenly from nothing.
     Decay {
+        /// What it rises to.
         delay: Duration,
+        /// How long it takes to get there.
         over: Duration,
     },
+    /// Some operations take longer.
     Sometimes {
+        /// The share of them that do.
         share: f64,
+        /// How much longer.
         delay: Duration,
     },
     /// Slow for `bad`, then well for `good`, over and over.
     Alternating {
+        /// How much longer operations take while it is slow.
         delay: Duration,
+        /// How long it is slow for.
         bad: Duration,
+        /// How long it is well for.
         good: Duration,
     },
     /// Nothing completes during each `stop`.
     StopAndGo {
+        /// How long each stop lasts.
         stop: Duration,
+        /// How long it works between them.
         go: Duration,
     },
+    /// Its bandwidth falls.
     Throttled {
+        /// What is left.
         bytes_per_second: u64,
     },
     /// Nothing completes until it is cured.
     Hang,
     /// These shares of the operations fail.
     Errors {
+        /// The share of reads.
         reads: f64,
+        /// The share of writes.
         writes: f64,
     },
 }
 
+/// One node's disk.
 pub struct Disk {
+    /// What it holds.
     pub contents: SimDisk,
+    /// How long it takes when it is healthy.
     pub model: DiskModel,
     /// With its onset.
     disk_fault: Option<(DiskFault, Time)>,
@@ -101,6 +124,7 @@ impl Disk {
         Self { contents, model, disk_fault: None, hung: Vec::new(), bytes, operations, brought: 0 }
     }
 
+    /// Whether it has a fault just now.
     pub fn is_ill(&self) -> bool {
         self.disk_fault.is_some()
     }

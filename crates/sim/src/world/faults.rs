@@ -16,15 +16,19 @@ use crate::check;
 /// A copy of everything that a node or monitor stores.
 #[derive(Clone)]
 pub enum Image {
+    /// A node's disk.
     Node(SimDisk),
+    /// A monitor's state.
     Monitor(Stored),
 }
 
 impl Cluster {
+    /// Whether the process has been started and not killed. It may be paused.
     pub fn is_up(&self, peer: impl Into<Peer>) -> bool {
         self.processes[&peer.into()].is_up()
     }
 
+    /// Whether the process is up, and not paused.
     pub fn is_running(&self, peer: impl Into<Peer>) -> bool {
         let process = &self.processes[&peer.into()];
         process.is_up() && !process.paused
@@ -98,6 +102,7 @@ impl Cluster {
         self.process(peer).powered = false;
     }
 
+    /// Takes away the process's marker, as a reboot of its host does.
     pub fn lose_marker(&mut self, peer: impl Into<Peer>) {
         self.process(peer).marker = None;
     }
@@ -122,6 +127,7 @@ impl Cluster {
         self.process(peer).paused = self.is_up(peer);
     }
 
+    /// Lets a paused process go on.
     pub fn resume(&mut self, peer: impl Into<Peer>) {
         let peer = peer.into();
         if std::mem::take(&mut self.process(peer).paused) {
@@ -138,6 +144,7 @@ impl Cluster {
         self.wake(peer, now);
     }
 
+    /// The process's processor, which can be made slower.
     pub fn cpu(&mut self, peer: impl Into<Peer>) -> &mut Cpu {
         &mut self.process(peer).cpu
     }

@@ -19,10 +19,14 @@ const PATIENCE: Duration = seconds(30);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Connection(pub(crate) usize);
 
+/// Where a guest's connection stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ConnectionState {
+    /// It is waiting for its volume.
     Opening,
+    /// It can take requests.
     Open,
+    /// The volume could not be had.
     Refused(AttachError),
     /// By the guest, or by the gateway's death or end.
     Closed,
@@ -78,14 +82,17 @@ impl Cluster {
         connection
     }
 
+    /// Where the connection stands.
     pub fn state_of(&self, connection: Connection) -> &ConnectionState {
         &self.guests.all[connection.0].state
     }
 
+    /// The name of the volume that it is to.
     pub fn volume_of(&self, connection: Connection) -> &str {
         &self.guests.all[connection.0].volume
     }
 
+    /// The gateway that it goes through.
     pub fn gateway_of(&self, connection: Connection) -> GatewayId {
         self.guests.all[connection.0].gateway
     }

@@ -49,11 +49,17 @@ use guests::Guests;
 use process::{Process, Role};
 use transport::Parcel;
 
+/// A simulated cluster, with its network, its guests and the checkers that watch it.
 pub struct Cluster {
+    /// What happens to messages.
     pub network: Network,
+    /// Counts of the messages that have been sent.
     pub traffic: Traffic,
+    /// Where the story of the run goes.
     pub trace: Trace,
+    /// What the guests have asked and been told.
     pub history: History,
+    /// Alters messages in flight, for fuzzing.
     pub forger: Option<Forger>,
     pub(crate) ledger: Ledger,
     pub(crate) spec: Spec,
@@ -77,7 +83,12 @@ pub enum Notice {
     /// See [`History::request`].
     Answered(RequestNumber),
     /// The message that [`Cluster::watch`] waited for has just left.
-    Sent { from: Peer, to: Peer },
+    Sent {
+        /// Its sender.
+        from: Peer,
+        /// Its receiver.
+        to: Peer,
+    },
 }
 
 /// A process's `life` counts its starts, so that nothing of one life reaches the next.
@@ -124,6 +135,7 @@ impl Cluster {
         cluster
     }
 
+    /// Starts one more node, with a blank disk.
     pub fn add_node(&mut self) -> NodeId {
         let id = NodeId(self.nodes().count().exact::<u32>());
         self.add(id.into());
@@ -144,6 +156,7 @@ impl Cluster {
         Order::AddMonitor { id, monitor: spec::monitor_info(id) }
     }
 
+    /// The true time, which no process's clock need agree with.
     pub fn now(&self) -> Time {
         self.now
     }
@@ -159,6 +172,7 @@ impl Cluster {
         self.notices.pop_front()
     }
 
+    /// Lets so much time pass.
     pub fn run_for(&mut self, duration: Duration) {
         let limit = self.now + duration;
         while self.next_event(limit) {}
@@ -182,14 +196,17 @@ impl Cluster {
         self.ledger.map()
     }
 
+    /// Every process, whether it is up or not.
     pub fn peers(&self) -> impl Iterator<Item = Peer> {
         self.processes.keys().copied()
     }
 
+    /// Every node.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.peers().filter_map(|peer| if let Peer::Node(id) = peer { Some(id) } else { None })
     }
 
+    /// Every monitor.
     pub fn monitors(&self) -> impl Iterator<Item = MonitorId> {
         self.peers().map_while(|peer| if let Peer::Monitor(id) = peer { Some(id) } else { None })
     }
@@ -202,6 +219,7 @@ impl Cluster {
         }
     }
 
+    /// A monitor's state machine, if its process is up.
     pub fn monitor(&self, id: MonitorId) -> Option<&Monitor> {
         match &self.processes.get(&id.into())?.role {
             Role::Monitor { machine, .. } => machine.as_deref(),
@@ -209,6 +227,7 @@ impl Cluster {
         }
     }
 
+    /// A lane's state machine, if its process is up.
     pub fn gateway(&self, id: GatewayId) -> Option<&Gateway> {
         match &self.processes.get(&id.into())?.role {
             Role::Gateway { machine } => machine.as_deref(),
@@ -223,6 +242,7 @@ impl Cluster {
         leaders.max_by_key(|(_, monitor)| monitor.map().epoch).map(|(id, _)| id)
     }
 
+    /// A node's disk.
     pub fn disk(&self, id: NodeId) -> &Disk {
         match &self.processes[&id.into()].role {
             Role::Node { disk, .. } => disk,
@@ -230,6 +250,7 @@ impl Cluster {
         }
     }
 
+    /// A node's disk, to be tampered with.
     pub fn disk_mut(&mut self, id: NodeId) -> &mut Disk {
         match &mut self.process(id).role {
             Role::Node { disk, .. } => disk,

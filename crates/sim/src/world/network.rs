@@ -20,6 +20,7 @@ const RETRANSMISSION: Duration = millis(200);
 /// The shares of all messages that are mistreated in each way.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Conditions {
+    /// It never arrives.
     pub lost: f64,
     /// The copy straggles.
     pub duplicated: f64,
@@ -32,17 +33,20 @@ pub struct Conditions {
 /// One process's attachment to the network. It affects both directions.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Port {
+    /// Added to each message's time on the way.
     pub delay: Duration,
     /// This share of messages is sent again after a timeout, and holds up those behind it.
     pub packet_loss: f64,
     /// What a loss costs where later packets show TCP the gap, and it needs no timeout.
     pub quick_recovery: Option<Duration>,
+    /// The limit on bandwidth, if there is one.
     pub bytes_per_second: Option<u64>,
 }
 
 /// What a cut does with the messages that meet it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cut {
+    /// They are lost.
     Drops,
     /// They arrive when it heals, as on a connection that outlives the cut.
     Holds,
@@ -51,28 +55,36 @@ pub enum Cut {
 /// Picks messages by sender, receiver and [kind](super::kind_of). What is left out matches all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Route {
+    /// The sender.
     pub from: Option<Peer>,
+    /// The receiver.
     pub to: Option<Peer>,
+    /// The kind of message.
     pub kind: Option<&'static str>,
 }
 
 impl Route {
+    /// Every message from one process to another.
     pub fn between(from: impl Into<Peer>, to: impl Into<Peer>) -> Self {
         Self { from: Some(from.into()), to: Some(to.into()), kind: None }
     }
 
+    /// Every message from a process.
     pub fn out_of(from: impl Into<Peer>) -> Self {
         Self { from: Some(from.into()), ..Self::default() }
     }
 
+    /// Every message to a process.
     pub fn towards(to: impl Into<Peer>) -> Self {
         Self { to: Some(to.into()), ..Self::default() }
     }
 
+    /// The same route, for one kind of message.
     pub fn only(self, kind: &'static str) -> Self {
         Self { kind: Some(kind), ..self }
     }
 
+    /// Whether the route picks such a message.
     pub fn matches(&self, from: Peer, to: Peer, kind: &str) -> bool {
         self.from.is_none_or(|own| own == from)
             && self.to.is_none_or(|own| own == to)
@@ -91,9 +103,11 @@ struct Socket {
     last_datagrams: FxHashMap<Peer, Time>,
 }
 
+/// The links between all the processes.
 pub struct Network {
     /// One way.
     pub latency: Latency,
+    /// How often messages are mistreated.
     pub conditions: Conditions,
     pub(super) cuts: BTreeMap<Route, Cut>,
     sockets: FxHashMap<Peer, Socket>,
@@ -107,6 +121,7 @@ impl Network {
         Self { latency, conditions, cuts, sockets, paths }
     }
 
+    /// A process's attachment to the network, to be changed.
     pub fn port(&mut self, peer: impl Into<Peer>) -> &mut Port {
         &mut self.socket(peer.into()).port
     }

@@ -12,11 +12,16 @@ use ballast_monitor::admin::MonitorInfo;
 use super::dice::{Dice, Latency, micros};
 use super::disk::DiskModel;
 
+/// What a simulated cluster is made of.
 #[derive(Clone, Debug)]
 pub struct Spec {
+    /// Decides every chance in the run.
     pub seed: u64,
+    /// How many monitors it starts with.
     pub monitors: u32,
+    /// How many nodes.
     pub nodes: u32,
+    /// How many gateways, each of one lane.
     pub gateways: u32,
     /// Nodes are dealt round this many racks. With none, each is its own failure domain.
     pub racks: u32,
@@ -24,16 +29,21 @@ pub struct Spec {
     pub max_copies_per_node: u32,
     /// With more nodes and gateways than this, the map travels in summaries.
     pub max_broadcast: u32,
+    /// The size of each node's disk.
     pub disk_bytes: u64,
+    /// The size of its sectors.
     pub sector_size: usize,
+    /// The sizes of each store's journal and caches.
     pub store: ballast_store::Config,
     /// How much each node keeps for copies that are absent.
     pub max_retained_bytes: usize,
+    /// How long each disk takes.
     pub disk: DiskModel,
     /// How long a monitor's disk takes to save.
     pub save: Latency,
     /// One way.
     pub link: Latency,
+    /// How long each process takes over its inputs.
     pub cpu: Cpu,
     /// Gateways and nodes run the real transport, with datagrams up to this long. Without it the
     /// network carries whole messages, and can mistreat them in ways that the transport would hide.

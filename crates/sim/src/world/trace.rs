@@ -10,16 +10,23 @@ use rustc_hash::FxHasher;
 
 use super::{kind_of, name_of};
 
+/// One line of a run's story.
 #[derive(Clone, Copy)]
 pub enum Line<'a> {
     /// A fault, an order, a guest's request or its answer, or a change to the map.
     Note(Arguments<'a>),
+    /// A message has come to the end of its way.
     Message {
+        /// Its sender.
         from: Peer,
+        /// Its receiver.
         to: Peer,
+        /// What it says.
         message: &'a Message,
+        /// Whether it was delivered, or lost.
         arrived: bool,
     },
+    /// A node has started an operation on its disk.
     Io(NodeId, &'a Io),
 }
 
@@ -33,10 +40,12 @@ pub struct Trace {
 }
 
 impl Trace {
+    /// A trace that gives each line to `reader`.
     pub fn to(reader: impl FnMut(Time, Line<'_>) + 'static) -> Self {
         Self { reader: Some(Box::new(reader)), digest: FxHasher::default() }
     }
 
+    /// A trace that prints each line.
     pub fn printed() -> Self {
         Self::to(|time, line| println!("{:10.6} {line}", (time - Time(0)).as_secs_f64()))
     }
@@ -46,6 +55,7 @@ impl Trace {
         self.digest.finish()
     }
 
+    /// Adds a line of text.
     pub fn note(&mut self, now: Time, text: Arguments<'_>) {
         self.tell(now, Line::Note(text));
     }

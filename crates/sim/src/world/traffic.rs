@@ -5,9 +5,12 @@ use std::ops::Add;
 
 use ballast_map::Peer;
 
+/// How much has been sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
+    /// How many messages.
     pub messages: u64,
+    /// Their size in all.
     pub bytes: u64,
 }
 
@@ -16,8 +19,11 @@ pub struct Tally {
 pub struct Traffic {
     /// The kinds that are not counted.
     pub ignored: Vec<&'static str>,
+    /// By kind of message.
     pub by_kind: BTreeMap<&'static str, Tally>,
+    /// By sender.
     pub sent: BTreeMap<Peer, Tally>,
+    /// By receiver.
     pub received: BTreeMap<Peer, Tally>,
 }
 
@@ -36,6 +42,7 @@ impl Tally {
 }
 
 impl Traffic {
+    /// All that has been counted.
     pub fn total(&self) -> Tally {
         self.by_kind.values().copied().fold(Tally::default(), Add::add)
     }

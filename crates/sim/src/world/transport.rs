@@ -29,6 +29,7 @@ impl Cluster {
         self.network.cuts.insert(route, cut);
     }
 
+    /// Ends the cut on a route, and delivers what it held.
     pub fn mend(&mut self, route: Route) {
         if self.network.cuts.remove(&route).is_some() {
             self.trace.note(self.now, format_args!("mend {route}"));
@@ -44,6 +45,7 @@ impl Cluster {
         self.cut(Route::towards(peer), cut);
     }
 
+    /// Ends every cut.
     pub fn mend_all(&mut self) {
         let routes: Vec<Route> = self.network.cuts.keys().copied().collect();
         routes.into_iter().for_each(|route| self.mend(route));

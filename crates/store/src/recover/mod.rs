@@ -30,28 +30,48 @@ use crate::record::Record;
 use crate::root::{FORMAT_VERSION, Root};
 use crate::{Config, Contents, Core, Label, Stats, Store};
 
+/// Why a store cannot be opened or made.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
+    /// The disk failed an operation.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+    /// It has never been formatted.
     #[error("the disk holds no Ballast store")]
     NotFormatted,
+    /// It is in this earlier format.
     #[error(
         "the disk is in format {0}, which an older Ballast made, and this one knows only format \
          {FORMAT_VERSION}. Nothing has been changed. Run the older program on it, and copy the \
          volumes to a new cluster"
     )]
     OlderVersion(u32),
+    /// The disk's sectors are larger than those that the store was laid out for.
     #[error("the store was made for sectors of {made} bytes, and this disk's have {found}")]
-    LargerSectors { made: usize, found: usize },
+    LargerSectors {
+        /// The sector size at formatting.
+        made: usize,
+        /// The sector size now.
+        found: usize,
+    },
+    /// It is in this later format.
     #[error("the disk is in format {0}, and this program knows only format {FORMAT_VERSION}")]
     UnknownVersion(u32),
+    /// No copy of the root can be read.
     #[error("the disk held a Ballast store, but every copy of its label is damaged")]
     RootDamaged,
+    /// The disk has only so many bytes.
     #[error("a disk of {0} bytes has no room for a journal and any data")]
     TooSmall(u64),
+    /// The disk is smaller than it was.
     #[error("the disk has shrunk to {size} bytes, and its store needs {needed}")]
-    Shrunk { size: u64, needed: u64 },
+    Shrunk {
+        /// Its size now.
+        size: u64,
+        /// The size that the store covers.
+        needed: u64,
+    },
+    /// The logs that were recovered could not be checkpointed.
     #[error("the store's logs do not fit the room that it has for them")]
     Overflow,
 }

@@ -15,6 +15,7 @@ use crate::{NoSpace, Store, Ticket};
 type Segments = smallvec::SmallVec<[u8; 2]>;
 
 impl Store {
+    /// Records the node's new incarnation, which is then part of the disk's mark.
     pub fn set_incarnation(&mut self, incarnation: Incarnation) -> Ticket {
         let ticket = self.record(Record::SetIncarnation(incarnation));
         self.next_incarnations.push_back((ticket, incarnation));
@@ -46,6 +47,7 @@ impl Store {
         self.record(Record::Reset { group, state, commit, requests, is_suspect })
     }
 
+    /// Records whether the group's copy is complete.
     pub fn set_state(&mut self, group: GroupId, state: CopyState) -> Ticket {
         self.await_patches(group, state);
         self.record(Record::SetState { group, state })

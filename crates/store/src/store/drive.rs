@@ -24,6 +24,7 @@ impl Store {
         self.reads.begin(Request { id, key, span, want, class }, &mut self.core);
     }
 
+    /// Takes the next read that has finished.
     pub fn poll_read(&mut self) -> Option<(ReadId, Blocks)> {
         self.reads.poll()
     }
@@ -54,6 +55,7 @@ impl Store {
         })
     }
 
+    /// Takes the result of an operation that the store gave out.
     pub fn handle_io(&mut self, id: IoId, result: IoResult) {
         let purpose = self.core.ops.complete(id);
         let bytes = match result {

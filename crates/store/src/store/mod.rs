@@ -49,6 +49,7 @@ impl Core {
     }
 }
 
+/// One disk's logs and chunks. It does no I/O: it hands out operations, and takes their results.
 pub struct Store {
     pub(crate) core: Core,
     pub(crate) checkpoints: Checkpoints,
@@ -80,6 +81,7 @@ fn segment_of(mapping: Mapping) -> Segment {
 }
 
 impl Store {
+    /// Whose disk this is.
     pub fn label(&self) -> Label {
         self.checkpoints.root().label
     }
@@ -198,6 +200,7 @@ impl Store {
         self.core.state.tail_bytes
     }
 
+    /// How many low bits of a chunk's hash name its group, as of the last split.
     pub fn group_bits(&self) -> u8 {
         self.core.state.index.group_bits()
     }
@@ -209,6 +212,7 @@ impl Store {
         groups.into_iter()
     }
 
+    /// This disk's copy of a group's log, if it has one.
     pub fn log(&self, group: GroupId) -> Option<&Log> {
         self.core.state.logs.get(&group).map(Arc::as_ref)
     }
@@ -253,6 +257,7 @@ impl Store {
         self.direct.newest_in(group, self.group_bits()).is_some()
     }
 
+    /// What the store has asked of its disk.
     pub fn stats(&self) -> &Stats {
         &self.core.ops.stats
     }

@@ -16,12 +16,16 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 const POLL_EVERY: Duration = Duration::from_millis(200);
 const NAP: Duration = Duration::from_millis(20);
 
+/// The plan of one run.
 #[derive(Clone, Debug)]
 pub struct Experiment {
+    /// The load.
     pub workload: Workload,
+    /// How long the load runs before anything is measured.
     pub warm_up: Duration,
     /// The time between the warm-up and the onset. Without steps there is none.
     pub healthy: Duration,
+    /// How long it is measured for, from the onset on.
     pub duration: Duration,
     /// In order, each with its time from the onset.
     pub steps: Vec<(Duration, Action)>,
@@ -29,19 +33,26 @@ pub struct Experiment {
     pub until_clean: bool,
 }
 
+/// What a run found.
 #[derive(Debug, Serialize)]
 pub struct Outcome {
+    /// What the clients saw.
     #[serde(flatten)]
     pub report: Report,
+    /// The same, from each step to the next.
     pub stages: Vec<Stage>,
+    /// What the run cost the cluster, if that could be seen.
     pub cluster: Option<Observed>,
 }
 
 /// The requests that came due between one step and the next.
 #[derive(Debug, Serialize)]
 pub struct Stage {
+    /// The step that began it.
     pub action: String,
+    /// When that was, in seconds from the start.
     pub start_s: f64,
+    /// The latencies of its reads and writes together.
     pub all: Figures,
 }
 
@@ -62,6 +73,7 @@ struct Flags {
 }
 
 impl Experiment {
+    /// When the first step is due, from the start of the run.
     pub fn onset(&self) -> Duration {
         self.warm_up + if self.steps.is_empty() { Duration::ZERO } else { self.healthy }
     }
@@ -149,6 +161,7 @@ impl Experiment {
 }
 
 impl Outcome {
+    /// Latency over time, with a mark at each step.
     pub fn plot(&self) -> Plot {
         let marks = self.stages.iter().map(|stage| (stage.start_s, stage.action.clone()));
         Plot { marks: marks.collect(), ..self.report.plot() }

@@ -46,24 +46,32 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// The most samples kept for a [`Control::recent`] that does not come.
 const RECENT_LIMIT: usize = 4 << 20;
 
+/// Why a load cannot run.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// A socket or a thread cannot be had.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// The cluster cannot be started or asked.
     #[error(transparent)]
     Cluster(#[from] crate::cluster::Error),
+    /// This volume cannot be opened.
     #[error("cannot open {0}: {1}")]
     Open(String, nbd::Error),
+    /// This volume has no room for the load's requests.
     #[error("{0} is too small")]
     TooSmall(String),
+    /// A write failed while this volume was being filled.
     #[error("cannot fill {0}")]
     Fill(String),
 }
 
+/// How a load is spread over connections and threads.
 #[derive(Clone, Copy, Debug)]
 pub struct Layout {
     /// For each volume. Each works on its own part, and perhaps on its own thread.
     pub connections: usize,
+    /// How many threads share the connections.
     pub threads: usize,
     /// How much of each volume to use, at most.
     pub span: u64,
@@ -96,6 +104,7 @@ pub struct Control<'a> {
 }
 
 impl Fleet {
+    /// Connects to every volume.
     pub fn open(uris: &[String], layout: Layout) -> Result<Self, Error> {
         crate::allow_many_files();
         let (parts, run) = (layout.connections, ledger::Run::begin());
@@ -124,6 +133,7 @@ impl Fleet {
         self.patience = PATIENCE + time;
     }
 
+    /// How many bytes of the volumes the load uses.
     pub fn bytes(&self) -> u64 {
         self.streams.iter().map(|stream| stream.range.end - stream.range.start).sum()
     }
@@ -245,10 +255,12 @@ impl Drop for Ending<'_> {
 }
 
 impl Control<'_> {
+    /// How long the run has gone on.
     pub fn elapsed(&self) -> Duration {
         self.start.elapsed()
     }
 
+    /// Sleeps until the run has gone on for so long.
     pub fn sleep_until(&self, time: Duration) {
         thread::sleep(time.saturating_sub(self.elapsed()));
     }

@@ -8,13 +8,18 @@ use serde::Serialize;
 use super::Neighbours;
 use crate::cluster::{Cluster, Status, Usage};
 
+/// What a run cost the cluster.
 #[derive(Debug, Default, Serialize)]
 pub struct Observed {
     /// Over all the daemons on this machine.
     pub cores: f64,
+    /// The same, for each kind of daemon.
     pub cores_by_role: BTreeMap<String, f64>,
+    /// Requests answered for each second of the daemons' processor time.
     pub requests_per_core: f64,
+    /// The daemons' memory.
     pub resident_bytes: u64,
+    /// What other programs took of the same processors.
     pub neighbours: Neighbours,
     /// In the healthy window, if there was an incident.
     pub neighbours_before: Option<Neighbours>,
@@ -25,9 +30,11 @@ pub struct Observed {
     pub sidelined_after_s: Option<f64>,
     /// For how long any group had fewer than three live copies.
     pub degraded_s: f64,
+    /// How much repair copied.
     pub bytes_copied: u64,
     /// When the cluster, having been otherwise, became clean for the rest of the run.
     pub clean_after_s: Option<f64>,
+    /// Every poll of the status.
     pub polls: Vec<Poll>,
 }
 

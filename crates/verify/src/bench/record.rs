@@ -9,9 +9,12 @@ use serde::Serialize;
 /// A request that takes longer than this is late.
 pub const LATE: Duration = Duration::from_millis(2);
 
+/// What a sample times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
+    /// One read.
     Read,
+    /// One write.
     Write,
     /// Writes that arrived together, until the last was acknowledged.
     Batch,
@@ -21,6 +24,7 @@ pub enum Kind {
     Apart,
 }
 
+/// The kinds that count towards tenants' latency.
 pub const REQUESTS: &[Kind] = &[Kind::Read, Kind::Write];
 
 /// Eight bytes, as a long run has a hundred million. It holds eleven hours and seven minutes.
@@ -75,10 +79,15 @@ pub enum Held {
 /// The wrong reads, by what the first wrong sector of each [`Held`].
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Holdings {
+    /// An earlier write of this run.
     pub older_write: u64,
+    /// A write of an earlier run.
     pub earlier_run: u64,
+    /// A write of a later run.
     pub later_run: u64,
+    /// Nothing but zeroes.
     pub zeroes: u64,
+    /// Bytes that no write put there.
     pub garbage: u64,
 }
 
@@ -95,17 +104,22 @@ impl Holdings {
 /// Counted over a whole run.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Tally {
+    /// The bytes that were read and written.
     pub bytes: u64,
     /// Reads that returned stale or damaged data.
     pub wrong: u64,
+    /// What the wrong reads held.
     pub held: Holdings,
+    /// Requests that were answered with an error.
     pub errors: u64,
+    /// Requests that were never answered.
     pub unanswered: u64,
     /// Reads of data that another program had written.
     pub unchecked: u64,
 }
 
 impl Tally {
+    /// How many requests got no right answer.
     pub fn failures(&self) -> u64 {
         self.wrong + self.errors + self.unanswered
     }
@@ -136,6 +150,7 @@ impl Tally {
 pub struct Trace {
     /// By kind. In order of arrival once the run has ended.
     samples: [Vec<Sample>; 5],
+    /// Its counts.
     pub tally: Tally,
     /// The first thing that went wrong.
     pub complaint: Option<String>,
@@ -175,9 +190,11 @@ impl Trace {
     }
 }
 
+/// What happened to every volume in a run.
 pub struct Record {
     /// When arrivals stopped.
     pub duration: Duration,
+    /// Each volume's name and trace.
     pub volumes: Vec<(String, Trace)>,
 }
 
@@ -194,12 +211,14 @@ impl Record {
         samples.filter(|sample| window.contains(&sample.done())).count()
     }
 
+    /// The counts of all the volumes together.
     pub fn tally(&self) -> Tally {
         let mut sum = Tally::default();
         self.volumes.iter().for_each(|(_, trace)| sum.add(&trace.tally));
         sum
     }
 
+    /// The first thing that went wrong on each volume, if anything did.
     pub fn complaints(&self) -> Vec<String> {
         let named = |(name, trace): &(String, Trace)| {
             trace.complaint.as_ref().map(|what| format!("{name}: {what}"))
@@ -208,11 +227,16 @@ impl Record {
     }
 }
 
+/// The latencies of some requests, each timed from when it was due.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Figures {
+    /// How many there were.
     pub count: usize,
+    /// The median.
     pub p50_ms: f64,
+    /// The 99th percentile.
     pub p99_ms: f64,
+    /// The 99.9th percentile.
     pub p999_ms: f64,
     /// The longest stall.
     pub max_ms: f64,

@@ -16,30 +16,43 @@ const WINDOW: Duration = Duration::from_secs(10);
 /// The timeline has at most about this many points.
 const POINTS: u32 = 300;
 
+/// All the figures of one run.
 #[derive(Debug, Serialize)]
 pub struct Report {
+    /// What was asked for.
     pub workload: Workload,
     /// The run after its warm-up; or, if there was an incident, from the onset on.
     #[serde(flatten)]
     pub measured: Period,
+    /// The comparison with the healthy time, if there was an incident.
     pub incident: Option<Incident>,
+    /// The run, in short windows.
     pub timeline: Vec<Moment>,
+    /// The counts over the whole run.
     pub tally: Tally,
+    /// The first thing that went wrong on each volume, if anything did.
     pub complaints: Vec<String>,
 }
 
+/// The figures of a stretch of a run.
 #[derive(Debug, Serialize)]
 pub struct Period {
+    /// When it began, in seconds from the start.
     pub start_s: f64,
+    /// How long it lasted.
     pub seconds: f64,
     /// Requests a second that came due, and that were answered.
     pub offered: f64,
+    /// Requests a second that were answered.
     pub achieved: f64,
+    /// Over all volumes.
     #[serde(flatten)]
     pub fleet: Latencies,
+    /// The generator's own delay, which is part of every latency.
     pub lateness: Figures,
     /// The one with the highest p99, among those with enough requests if there are any.
     pub worst_volume: Option<Volume>,
+    /// Each volume by itself.
     pub volumes: Vec<Volume>,
 }
 
@@ -61,34 +74,50 @@ pub struct Volume {
 /// The time from the onset on, against the healthy time before it.
 #[derive(Debug, Serialize)]
 pub struct Incident {
+    /// The time before the onset.
     pub healthy: Period,
+    /// The fleet's p99, against its healthy one.
     pub p99_ratio: f64,
+    /// The fleet's p99.9, against its healthy one.
     pub p999_ratio: f64,
     /// How many volumes had enough requests to be compared with their healthy selves.
     pub volumes_compared: usize,
+    /// The one whose p99 rose most.
     pub worst_volume: Option<Worst>,
     /// The worst volume in each ten seconds.
     pub windows: Vec<Worst>,
 }
 
+/// The volume whose p99 rose most in some window.
 #[derive(Clone, Debug, Serialize)]
 pub struct Worst {
+    /// Its name.
     pub volume: String,
+    /// When the window began, in seconds from the start.
     pub start_s: f64,
+    /// Its p99 before the onset.
     pub healthy_p99_ms: f64,
+    /// Its p99 in the window.
     pub p99_ms: f64,
+    /// The one against the other.
     pub p99_ratio: f64,
 }
 
+/// One short window of the timeline.
 #[derive(Debug, Serialize)]
 pub struct Moment {
+    /// When it began, in seconds from the start.
     pub start_s: f64,
+    /// Reads and writes together.
     pub all: Figures,
+    /// Reads alone.
     pub reads: Figures,
+    /// Writes alone.
     pub writes: Figures,
 }
 
 impl Report {
+    /// Works out the figures of a record.
     pub fn new(
         record: &Record,
         workload: &Workload,
@@ -131,6 +160,7 @@ impl Report {
         Series { label: label.into(), points: points.filter(|(_, ms)| *ms > 0.0).collect() }
     }
 
+    /// Latency over time.
     pub fn plot(&self) -> Plot {
         let series = vec![
             self.series("longest", |moment| moment.all.max_ms),
@@ -153,6 +183,7 @@ impl Latencies {
 }
 
 impl Period {
+    /// The figures of the requests that came due in `window`.
     pub fn new(record: &Record, window: &Range<Duration>) -> Self {
         let volumes = record.volumes.iter().map(|(name, trace)| Volume {
             name: name.clone(),
@@ -179,6 +210,7 @@ impl Period {
 }
 
 impl Incident {
+    /// Compares two windows of one record.
     pub fn new(record: &Record, healthy: &Range<Duration>, sick: &Range<Duration>) -> Self {
         let healthy = Period::new(record, healthy);
         let compare = |window: &Range<Duration>| -> Vec<Worst> {
@@ -206,6 +238,7 @@ impl Incident {
         }
     }
 
+    /// The worst of the [`windows`](Self::windows).
     pub fn worst_window(&self) -> Option<&Worst> {
         worst(&self.windows)
     }

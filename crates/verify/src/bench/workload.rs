@@ -18,6 +18,7 @@ const SCATTER: u128 = 2_654_435_761;
 const BURST: f64 = 0.05;
 const CALM: f64 = 0.45;
 
+/// What decides when the next request is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Pace {
@@ -27,9 +28,12 @@ pub enum Pace {
     Depth(usize),
 }
 
+/// What a load asks for.
 #[derive(Clone, Debug, Serialize)]
 pub struct Workload {
+    /// When requests are sent.
     pub pace: Pace,
+    /// The share of them that are writes.
     pub write_share: f64,
     /// Lengths, in whole sectors' bytes, and their weights.
     pub sizes: Vec<(u32, u32)>,
@@ -41,9 +45,11 @@ pub struct Workload {
     pub burst_factor: f64,
     /// Writes arrive in batches of this many, which are also timed as a whole, like a guest's flush.
     pub batch: usize,
+    /// Each request follows the last, rather than falling anywhere.
     pub sequential: bool,
     /// Trims take the place of writes. Reads of the same volumes can then no longer be checked.
     pub trims: bool,
+    /// Decides every arrival and offset.
     pub seed: u64,
 }
 

@@ -48,6 +48,7 @@ pub fn blocks_of(offset: u64, length: u32) -> Range<u64> {
 }
 
 impl Footprint {
+    /// How large a volume must be to hold it.
     pub fn volume_size(&self) -> u64 {
         self.chunks * CHUNK
     }
@@ -73,10 +74,12 @@ impl Footprint {
         self.cover(Command::Write, 0..self.windows() * 3 / 4)
     }
 
+    /// Reads that cover all of it.
     pub fn audit(&self) -> Vec<Request> {
         self.cover(Command::Read, 0..self.windows())
     }
 
+    /// A random request within it.
     pub fn draw(&self, random: &mut impl Rng) -> Request {
         if random.random_ratio(1, 3000) {
             let start = random.random_range(0..self.chunks) * CHUNK;

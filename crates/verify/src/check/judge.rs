@@ -15,29 +15,60 @@ use crate::pattern::{BLOCK, SECTOR};
 /// How many requests on each side of the one at fault are shown with it.
 const CONTEXT: usize = 12;
 
+/// A broken promise, and the part of the record that shows it.
 #[derive(Debug, thiserror::Error)]
 pub enum Violation {
+    /// One block's history is not linearizable.
     #[error("{volume}, block at offset {offset}: {how}\n{excerpt}")]
-    Block { volume: String, offset: u64, how: &'static str, excerpt: String },
+    Block {
+        /// The volume's name.
+        volume: String,
+        /// Where the block begins, in bytes.
+        offset: u64,
+        /// What is wrong with its history.
+        how: &'static str,
+        /// The requests around the one that cannot be explained.
+        excerpt: String,
+    },
+    /// Two gateways served a volume that is not shared.
     #[error("{volume} was served by one gateway after another had opened it: {event}")]
-    TwoGateways { volume: String, event: Event },
+    TwoGateways {
+        /// The volume's name.
+        volume: String,
+        /// The request that should have been refused.
+        event: Event,
+    },
+    /// A read returned bytes that nobody wrote there.
     #[error("{volume} returned bytes that no write put there: {event}")]
-    Garbage { volume: String, event: Event },
+    Garbage {
+        /// The volume's name.
+        volume: String,
+        /// The read.
+        event: Event,
+    },
 }
 
+/// What a record that passed holds.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Summary {
+    /// How many reads it has.
     pub reads: usize,
+    /// How many writes.
     pub writes: usize,
+    /// How many requests got no answer.
     pub unanswered: usize,
+    /// How many blocks' histories were checked.
     pub blocks: usize,
+    /// The longest wait for an answer.
     pub longest_stall_ms: f64,
     /// How often each error number was the answer.
     pub errors: BTreeMap<u32, usize>,
+    /// How many connections ended against their client's will.
     pub broken_connections: usize,
 }
 
 impl History {
+    /// Checks every block's history, and that no volume was served by two gateways at once.
     pub fn judge(&self) -> Result<Summary, Violation> {
         let takeovers: Vec<_> = (0..self.sessions.len()).map(|it| self.takeover_of(it)).collect();
         let mut blocks = BTreeMap::<_, Vec<&Event>>::new();

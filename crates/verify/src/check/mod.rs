@@ -25,6 +25,7 @@ use crate::nbd::Command;
 /// How much new load [`Load::serves`] sees answered: enough to reach every chunk.
 const SAMPLE: Duration = Duration::from_secs(1);
 
+/// A client was not served in time.
 #[derive(Debug, thiserror::Error)]
 #[error("client {client} of {volume} is still waiting{why}")]
 pub struct Stuck {
@@ -36,15 +37,21 @@ pub struct Stuck {
 /// A volume that holds nothing but zeroes when the record begins.
 #[derive(Clone, Debug)]
 pub struct Subject {
+    /// Its name.
     pub name: String,
+    /// Whether several gateways may serve it at once.
     pub shared: bool,
+    /// Where in it the clients work.
     pub footprint: Footprint,
 }
 
 /// All that the clients saw.
 pub struct History {
+    /// The volumes.
     pub subjects: Vec<Subject>,
+    /// The connections that were made to them.
     pub sessions: Vec<Session>,
+    /// The requests that were sent on those.
     pub events: Vec<Event>,
 }
 
@@ -87,6 +94,7 @@ pub struct Load {
 }
 
 impl Load {
+    /// Begins a record of these volumes, with no clients yet.
     pub fn new(subjects: Vec<Subject>, seed: u64) -> Self {
         let history = Mutex::new(History { subjects, sessions: Vec::new(), events: Vec::new() });
         let (last_stamp, over) = Default::default();
@@ -106,6 +114,7 @@ impl Load {
         seats.len() - 1
     }
 
+    /// The time by the record's clock.
     pub fn now(&self) -> Moment {
         self.shared.now()
     }
@@ -115,6 +124,7 @@ impl Load {
         lock(&lock(&self.seats)[client].control).hang_up = true;
     }
 
+    /// Stops a client from sending, or lets it go on.
     pub fn hold(&self, client: usize, held: bool) {
         lock(&lock(&self.seats)[client].control).held = held;
     }

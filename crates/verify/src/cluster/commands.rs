@@ -9,32 +9,49 @@ use serde::de::DeserializeOwned;
 
 use super::{Cluster, Error, POLL, Result};
 
+/// The part of `ballast status --json` that checks rely on.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
+    /// The map's epoch.
     pub epoch: u64,
+    /// How many groups are in each state.
     pub groups: Groups,
+    /// How much repair has copied in all.
     pub bytes_copied: u64,
+    /// Every monitor.
     pub monitors: Vec<Member>,
+    /// Every node.
     pub nodes: Vec<Member>,
 }
 
+/// How many groups are in each state.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Groups {
+    /// All of them.
     pub total: u64,
+    /// Those with three acting members, all at home.
     pub clean: u64,
+    /// Those with fewer than three live members.
     pub degraded: u64,
+    /// Those with only one.
     pub one_copy: u64,
+    /// Those that take no writes.
     pub stalled: u64,
+    /// Those for which data is being copied.
     pub moving: u64,
 }
 
 /// A monitor or a node.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Member {
+    /// Its name.
     pub name: String,
+    /// Its state, in the command line's word.
     pub state: String,
+    /// How often it has been sidelined.
     #[serde(default)]
     pub times_sidelined: u64,
+    /// How often it has been left out for a moment.
     #[serde(default)]
     pub times_lagging: u64,
     /// How many groups have their home on this node.
@@ -42,10 +59,14 @@ pub struct Member {
     pub homes: u64,
 }
 
+/// What a scrub found, counted in copies of blocks.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Scrub {
+    /// How many were verified.
     pub checked: u64,
+    /// How many of those were damaged or stale.
     pub corrupt: u64,
+    /// How many of those were mended.
     pub repaired: u64,
 }
 
@@ -55,6 +76,7 @@ struct Location {
 }
 
 impl Status {
+    /// Whether every group is whole, and takes writes.
     pub fn is_clean(&self) -> bool {
         self.groups.clean == self.groups.total && self.groups.stalled == 0
     }
@@ -64,6 +86,7 @@ impl Status {
         self.monitors.iter().chain(&self.nodes).any(|m| m.name == name && m.state == state)
     }
 
+    /// The name of the monitor that leads.
     pub fn leader(&self) -> Option<&str> {
         self.monitors.iter().find(|m| m.state == "leader").map(|m| m.name.as_str())
     }
@@ -100,10 +123,12 @@ impl Cluster {
         Ok(self.uri(0, name))
     }
 
+    /// Runs `ballast status`.
     pub fn status(&self) -> Result<Status> {
         self.json("status")
     }
 
+    /// Runs a scrub to its end.
     pub fn scrub(&self) -> Result<Scrub> {
         self.json("scrub --wait")
     }
@@ -132,6 +157,7 @@ impl Cluster {
         }
     }
 
+    /// Waits for at most `limit` until the status [is healthy](Status::is_healthy).
     pub fn wait_healthy(&self, limit: Duration) -> Result<Status> {
         self.wait_until("a healthy cluster", limit, Status::is_healthy)
     }

@@ -16,6 +16,7 @@ const LISTEN_LIMIT: Duration = Duration::from_secs(10);
 /// What carries out [`Cluster::disk_fault`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Injector {
+    /// Nothing does, so the disks take no orders.
     None,
     /// The one beneath the store.
     BuiltIn,

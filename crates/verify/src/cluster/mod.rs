@@ -39,34 +39,59 @@ const START_LIMIT: Duration = Duration::from_secs(120);
 const ROLL_PAUSE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
 
+/// Why something could not be done to a cluster.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// A file or a process could not be used.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// A command printed something other than was expected.
     #[error("unexpected JSON: {0}")]
     Json(#[from] serde_json::Error),
+    /// A command failed.
     #[error("`{command}` failed: {stderr}")]
-    Command { command: String, stderr: String },
+    Command {
+        /// Its arguments.
+        command: String,
+        /// What it said.
+        stderr: String,
+    },
+    /// The cluster did not start, with these last words.
     #[error("`ballast up` exited: {0}")]
     Exited(String),
+    /// A wait ran out.
     #[error("gave up waiting for {what}; last seen: {last}")]
-    Timeout { what: String, last: String },
+    Timeout {
+        /// What was waited for.
+        what: String,
+        /// What was seen instead.
+        last: String,
+    },
+    /// There is no such process or file.
     #[error("the cluster has no {0}")]
     Missing(String),
+    /// The fault needs a network of the cluster's own.
     #[error("links can be cut only in a throwaway cluster, and only by root")]
     Unprivileged,
 }
 
+/// A result whose error is by default this module's.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// What a throwaway cluster is made of.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The `ballast` program.
     pub program: PathBuf,
+    /// How many nodes it has.
     pub nodes: usize,
+    /// How many monitors.
     pub monitors: usize,
+    /// How many gateways.
     pub gateways: usize,
+    /// The size of each node's disk, in bytes.
     pub disk_size: u64,
+    /// What makes the disks misbehave.
     pub injector: Injector,
     /// Whether each monitor keeps its state on a disk of the FUSE injector too. That needs root.
     pub monitor_disks: bool,
@@ -79,6 +104,7 @@ pub struct Options {
 }
 
 impl Options {
+    /// A small cluster of this program's processes.
     pub fn new(program: impl Into<PathBuf>) -> Self {
         let scratch = std::env::var_os("BALLAST_SCRATCH").unwrap_or_else(|| "/dev/shm".into());
         Self {
@@ -118,13 +144,21 @@ impl Options {
 /// An entry of `cluster.json`.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Process {
+    /// `monitor`, `node` or `gateway`.
     pub role: String,
+    /// Its name in the cluster.
     pub name: String,
+    /// The id of its latest process.
     pub pid: i32,
+    /// The command that starts it.
     pub argv: Vec<String>,
+    /// Its loopback address, which no other process has.
     pub host: String,
+    /// A monitor's state directory.
     pub state: Option<PathBuf>,
+    /// A node's disk.
     pub disk: Option<PathBuf>,
+    /// Where a gateway serves NBD.
     pub nbd: Option<String>,
     /// The rest, which differ from one role and one build to the next.
     #[serde(flatten)]
@@ -189,10 +223,12 @@ impl Cluster {
         self.root.join(name)
     }
 
+    /// Every process, whether it is alive or not.
     pub fn processes(&self) -> Vec<Process> {
         self.running().processes.iter().map(|(process, _)| process.clone()).collect()
     }
 
+    /// The names of the processes that have this role.
     pub fn names(&self, role: &str) -> Vec<String> {
         self.processes().into_iter().filter(|p| p.role == role).map(|p| p.name).collect()
     }
@@ -201,6 +237,7 @@ impl Cluster {
         names.iter().map(|name| Ok(self.process(name)?.host)).collect()
     }
 
+    /// The process with this name.
     pub fn process(&self, name: &str) -> Result<Process> {
         self.with_process(name, |process, _| Ok(process.clone()))
     }
@@ -215,6 +252,7 @@ impl Cluster {
         format!("{}/{volume}", self.gateways()[gateway])
     }
 
+    /// All that the process has logged.
     pub fn log(&self, name: &str) -> String {
         let bytes = fs::read(self.log_path(name)).unwrap_or_default();
         String::from_utf8_lossy(&bytes).into_owned()
@@ -302,10 +340,12 @@ impl Cluster {
         self.with_process(name, |_, handle| handle.end(Signal::TERM))
     }
 
+    /// Stops the process with SIGSTOP.
     pub fn pause(&self, name: &str) -> Result<()> {
         self.with_process(name, |_, handle| handle.signal(Signal::STOP))
     }
 
+    /// Lets a paused process go on.
     pub fn resume(&self, name: &str) -> Result<()> {
         self.with_process(name, |_, handle| handle.signal(Signal::CONT))
     }
@@ -332,6 +372,7 @@ impl Cluster {
         Ok(())
     }
 
+    /// Whether the process exists. It may be paused.
     pub fn is_alive(&self, name: &str) -> Result<bool> {
         self.with_process(name, |_, handle| Ok(!handle.exits_within(Duration::ZERO)?))
     }

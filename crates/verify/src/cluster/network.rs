@@ -65,6 +65,7 @@ impl Cluster {
         nft(&format!("add rule ip cuts input {to} {over} drop"))
     }
 
+    /// The name of every process.
     pub fn everyone(&self) -> Vec<String> {
         self.processes().into_iter().map(|process| process.name).collect()
     }
@@ -79,6 +80,7 @@ impl Cluster {
         self.cut(&[name], &self.others(name))
     }
 
+    /// Ends every cut.
     pub fn heal_links(&self) -> Result<()> {
         self.network.heal()
     }

@@ -126,10 +126,13 @@ impl Handle {
 /// What a process has consumed, as the kernel counts it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
+    /// Its own processor time.
     pub cpu_seconds: f64,
     /// Of those that it has waited for.
     pub childrens_seconds: f64,
+    /// Its memory.
     pub resident_bytes: u64,
+    /// The process group that it belongs to.
     pub process_group: u64,
 }
 
@@ -141,6 +144,7 @@ impl Usage {
         Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
     }
 
+    /// Reads the kernel's account of a process, if that still exists.
     pub fn of(pid: i32) -> Option<Self> {
         let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         // proc(5) numbers the fields from 1, and the name is the second.

@@ -14,6 +14,7 @@ const FORMS: &str = "write kill|stop|pause|resume|restart|roll|isolate NAME, cut
 /// The processes that an action applies to.
 type Names = Vec<String>;
 
+/// One fault or remedy, parsed from words such as `kill node-1`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Action {
     words: String,

@@ -24,20 +24,28 @@ use crate::{bench, cluster, nbd};
 use trial::Trial;
 pub use trial::{Clients, Tolerance};
 
+/// Why a scenario failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// A file or a process could not be used.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+    /// The cluster could not be driven, or did not recover in time.
     #[error(transparent)]
     Cluster(#[from] cluster::Error),
+    /// A volume could not be opened.
     #[error(transparent)]
     Nbd(#[from] nbd::Error),
+    /// A load could not run.
     #[error(transparent)]
     Bench(#[from] bench::Error),
+    /// A client was not served in time, at this point of the scenario.
     #[error("{1}, {0}")]
     Stuck(Stuck, String),
+    /// The record holds a wrong answer.
     #[error("WRONG ANSWER: {0}")]
     Violation(#[from] Violation),
+    /// Something else that the scenario demands did not hold.
     #[error("{0}")]
     Broken(String),
 }
@@ -48,19 +56,24 @@ fn require(holds: bool, otherwise: impl ToString) -> Result {
     if holds { Ok(()) } else { Err(Error::Broken(otherwise.to_string())) }
 }
 
+/// A scenario that failed.
 #[derive(Debug, thiserror::Error)]
 #[error("{error}{}", evidence.as_ref().map_or(String::new(), |it| format!("\nlogs and history: {}", it.display())))]
 pub struct Failure {
+    /// What went wrong.
     pub error: Box<Error>,
+    /// Where its logs and its record have been kept.
     pub evidence: Option<PathBuf>,
 }
 
 /// What is the same for every scenario of a run.
 #[derive(Clone, Debug)]
 pub struct Setting {
+    /// The `ballast` program.
     pub program: PathBuf,
     /// A FUSE injector to use in place of the built-in one. See [`cluster::Injector::Fuse`].
     pub fuse: Option<PathBuf>,
+    /// Decides what the clients ask for, and any faults that are drawn.
     pub seed: u64,
 }
 
@@ -72,9 +85,12 @@ enum Needs {
     FuseInjector,
 }
 
+/// Faults to be done to a cluster under load, and what must hold through them.
 #[derive(Clone, Copy)]
 pub struct Scenario {
+    /// What `ballast verify` and the tests call it.
     pub name: &'static str,
+    /// What it does, in one sentence.
     pub about: &'static str,
     play: fn(&Trial) -> Result,
     needs: Needs,
@@ -127,6 +143,7 @@ impl Scenario {
         Self { tolerance: Tolerance { disconnects: true, ..self.tolerance }, ..self }
     }
 
+    /// Every scenario.
     pub fn all() -> impl Iterator<Item = &'static Self> {
         let families = [nodes::ALL, links::ALL, disks::ALL, stale::ALL, rot::ALL, monitors::ALL];
         families

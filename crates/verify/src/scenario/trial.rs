@@ -31,17 +31,22 @@ pub const RATE: f64 = 700.0;
 /// What clients may meet besides delay.
 #[derive(Clone, Copy)]
 pub struct Tolerance {
+    /// Whether their connections may break.
     pub disconnects: bool,
+    /// The one error number that they may be given.
     pub error: Option<u32>,
 }
 
 /// The usual volumes, with the usual clients at work on them.
 pub struct Clients {
+    /// The clients, and their record.
     pub load: Load,
+    /// The volumes' names.
     pub volumes: Vec<String>,
 }
 
 impl Clients {
+    /// Makes the volumes, and sets clients to work on them through these gateways.
     pub fn start(
         cluster: &Cluster,
         gateways: &[String],
@@ -71,6 +76,7 @@ impl Clients {
         Ok(Self { load, volumes })
     }
 
+    /// Demands that every client be served again soon. `when` goes into the error.
     pub fn serves(&self, when: &str) -> Result {
         self.load.serves(SERVICE_LIMIT).map_err(|stuck| Error::Stuck(stuck, when.into()))
     }
@@ -82,6 +88,7 @@ impl Clients {
 }
 
 impl Tolerance {
+    /// Judges a record, and demands that the clients met nothing worse than this.
     pub fn judge(self, history: &History) -> Result<Summary> {
         let summary = history.judge()?;
         let errors = &summary.errors;

@@ -18,6 +18,7 @@ const OWN_KEYS: [&str; 3] = ["name", "about", "core"];
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Incident {
+    /// What the scoreboard and its results call it.
     pub name: String,
     /// What happens, in one sentence.
     pub about: String,
@@ -25,7 +26,9 @@ pub struct Incident {
     pub core: bool,
     /// An earlier incident, which supplies every key that this one leaves out.
     pub like: Option<String>,
+    /// What the nodes' disks are like.
     pub hardware: Hardware,
+    /// How many nodes there are.
     pub nodes: usize,
     /// Deals the nodes into so many failure domains, which faults can name as `rack-N`.
     pub racks: Option<usize>,
@@ -40,13 +43,17 @@ pub struct Incident {
     pub disks: BTreeMap<String, String>,
     /// The time from the onset to the end, or the limit on it if `ends` says otherwise.
     pub seconds: u64,
+    /// What ends the run.
     pub ends: Ending,
+    /// What the tenants ask for.
     pub load: Load,
+    /// What their busy neighbours ask for, if they have any.
     pub flood: Option<Flood>,
     /// Actions that are taken before the healthy window.
     pub before: Vec<String>,
     /// Actions with their times from the onset.
     pub faults: Vec<Line>,
+    /// Short stalls that strike at random from the onset on.
     pub stalls: Option<Stalls>,
     /// The nodes that deserve blame, with commas between.
     pub sick: String,

@@ -19,12 +19,14 @@ pub struct Results {
     pub build: String,
     /// What it was played on, and whether anything else ran there.
     pub machine: String,
+    /// Every run, in the order in which they were played.
     pub runs: Vec<Run>,
 }
 
 /// One play of one incident.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Run {
+    /// The incident's name.
     pub incident: String,
     /// Whether its windows, sizes or hardware were other than the table says.
     pub altered: bool,
@@ -34,6 +36,7 @@ pub struct Run {
     pub without_freezes: Sheet,
     /// How often each node lagged, and was sidelined.
     pub lagged: BTreeMap<String, u64>,
+    /// How often each node was sidelined.
     pub sidelined: BTreeMap<String, u64>,
 }
 

@@ -31,7 +31,9 @@ enum Side {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
+    /// Every run kept within the bound.
     Met,
+    /// Some run did not.
     Missed,
     /// The run that the bound refers to has not been played.
     Unjudged,
@@ -40,13 +42,17 @@ pub enum Verdict {
 /// A target, set against the worst of an incident's runs.
 #[derive(Clone, Debug, Serialize)]
 pub struct Judgement {
+    /// The incident's name.
     pub incident: String,
+    /// The target, in words.
     pub target: String,
+    /// The number that it comes to, if that is known.
     pub bound: Option<f64>,
     /// Missing if some run has no such figure, which is a miss.
     pub worst: Option<f64>,
     /// The same, without the requests that a freeze explains. The verdict takes no account of it.
     pub worst_without_freezes: Option<f64>,
+    /// Whether the worst run kept within it.
     pub verdict: Verdict,
 }
 
