@@ -5,6 +5,8 @@
 //! are placed by `steer` and `hedge`, and checked in `read`. The right to do any of this comes from
 //! the monitor, through `session` and `attach`.
 
+#![deny(clippy::disallowed_methods)]
+
 mod attach;
 mod catalogue;
 mod command;

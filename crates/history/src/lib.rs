@@ -4,6 +4,8 @@
 //! write has its own stamp, apart from trims, which all leave [`Stamp::ZEROES`]. An operation on
 //! part of a block is atomic like any other. The simulator and `ballast verify` share this checker.
 
+#![deny(clippy::disallowed_methods)]
+
 mod search;
 #[cfg(test)]
 mod tests;

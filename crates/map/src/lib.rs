@@ -1,5 +1,7 @@
 //! Identifiers, the cluster map and placement: the words that every other crate speaks.
 
+#![deny(clippy::disallowed_methods)]
+
 mod chunk;
 mod delta;
 mod id;

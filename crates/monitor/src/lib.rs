@@ -4,6 +4,8 @@
 //! what that log adds up to, the map among it; and `leader`, on one monitor at a time, listens to
 //! nodes and gateways, proposes what goes in the log, and publishes the map. `monitor` joins them.
 
+#![deny(clippy::disallowed_methods)]
+
 pub mod admin;
 mod consensus;
 mod durable;

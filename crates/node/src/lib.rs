@@ -4,6 +4,8 @@
 //! their `group`, finished reads to whoever asked, and [`Machine::advance`] then lets each group
 //! that was stirred act once on all that it has heard.
 
+#![deny(clippy::disallowed_methods)]
+
 mod context;
 mod group;
 mod health;

@@ -8,6 +8,8 @@
 //!
 //! `docs/internals/simulator.md` has the fault model, and how to replay a seed.
 
+#![deny(clippy::disallowed_methods)]
+
 pub mod check;
 pub mod flood;
 pub mod gray;

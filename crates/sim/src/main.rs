@@ -8,6 +8,10 @@ use ballast_sim::seed::{self, Failure, Summary};
 use ballast_sim::world::Trace;
 use clap::Parser;
 
+/// A run allocates a few small things for each event, which took a sixth of its time with the system's.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(about)]
 enum Command {

@@ -3,6 +3,9 @@
 use ballast_sim::seed::{FIRST_DATAGRAM_SEED, FIRST_SNAPSHOT_SEED, run, search};
 use ballast_sim::world::Trace;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }

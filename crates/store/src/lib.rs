@@ -8,6 +8,8 @@
 //! `checkpoint` writes them to their extents and their checksums to `sums`, and frees the journal.
 //! `recover` loads the last checkpoint and applies the same records again. `docs/internals/store.md` has more.
 
+#![deny(clippy::disallowed_methods)]
+
 mod arena;
 mod cache;
 mod checkpoint;

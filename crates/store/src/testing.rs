@@ -4,6 +4,7 @@
 //! cut tears its writes by the sector, and may garble the sectors that were being written. A sector
 //! may become unreadable, and stays so until it is written. It is sparse, and clones share blocks.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -130,7 +131,7 @@ impl SimDisk {
         let (op, writes_before) = self.in_flight.remove(&id).expect("it was submitted");
         match op {
             IoOp::Read { offset, len } => return self.read(offset, len),
-            IoOp::Write { offset, parts, durable } => self.put(offset, &parts.concat(), durable),
+            IoOp::Write { offset, parts, durable } => self.put(offset, &parts, durable),
             IoOp::Flush => self.settle(writes_before),
             IoOp::Discard { offset, len } => self.discard(offset / BLOCK..(offset + len) / BLOCK),
         }
@@ -175,7 +176,7 @@ impl SimDisk {
             if let IoOp::Write { offset, parts, .. } = op
                 && lands(id)
             {
-                self.put(offset, &parts.concat(), false);
+                self.put(offset, &parts, false);
             }
         }
     }
@@ -230,28 +231,28 @@ impl SimDisk {
     }
 
     /// As a read sees it.
-    fn block(&self, block: u64) -> Bytes {
+    fn block(&self, block: u64) -> Cow<'_, [u8]> {
+        let on_medium = self.medium.get(&block).map_or(&ZEROES[..], |bytes| bytes);
         let cached = self.cache.get(&block).into_iter().flatten();
-        cached.fold(self.on_medium(block), |old, new| overlay(&old, &new.bytes, new.sectors))
+        cached.fold(on_medium.into(), |old, new| match new.sectors {
+            Sectors::MAX => new.bytes[..].into(),
+            sectors => Vec::from(overlay(&old, &new.bytes, sectors)).into(),
+        })
     }
 
-    fn on_medium(&self, block: u64) -> Bytes {
-        self.medium.get(&block).cloned().unwrap_or(Bytes::from_static(&ZEROES))
-    }
-
-    fn put(&mut self, mut offset: u64, data: &[u8], durable: bool) {
-        self.check_range(offset, data.len());
+    fn put(&mut self, mut offset: u64, parts: &[impl AsRef<[u8]>], durable: bool) {
+        let len = parts.iter().map(|part| part.as_ref().len()).sum();
+        self.check_range(offset, len);
         if let Some(write_fault) = self.write_fault.take() {
-            self.harmed.extend(cover(offset, data.len()).map(|(block, _)| block));
+            self.harmed.extend(cover(offset, len).map(|(block, _)| block));
             let WriteFault::Misdirected(elsewhere) = write_fault else { return };
-            offset = elsewhere.min(self.size - data.len() as u64);
-            self.harmed.extend(cover(offset, data.len()).map(|(block, _)| block));
+            offset = elsewhere.min(self.size - len as u64);
+            self.harmed.extend(cover(offset, len).map(|(block, _)| block));
         }
         self.writes += 1;
-        let mut padded = [&ZEROES[..(offset % BLOCK) as usize], data].concat();
-        padded.resize(padded.len().next_multiple_of(BLOCK_SIZE), 0);
-        for ((block, sectors), bytes) in cover(offset, data.len()).zip(padded.chunks(BLOCK_SIZE)) {
-            let bytes = Bytes::copy_from_slice(bytes);
+        let mut padded = whole_blocks(offset, len, parts);
+        for (block, sectors) in cover(offset, len) {
+            let bytes = padded.split_to(BLOCK_SIZE);
             self.unreadable.entry(block).and_modify(|bad| *bad &= !sectors);
             if durable {
                 let older = self.cache.get_mut(&block).into_iter().flatten();
@@ -283,7 +284,8 @@ impl SimDisk {
 
     fn store(&mut self, block: u64, bytes: &Bytes, sectors: Sectors) {
         if sectors != 0 {
-            self.medium.insert(block, overlay(&self.on_medium(block), bytes, sectors));
+            let old = self.medium.entry(block).or_insert(Bytes::from_static(&ZEROES));
+            *old = overlay(old, bytes, sectors);
         }
     }
 
@@ -329,13 +331,14 @@ impl Device for SimDisk {
             }
             let skip = sectors.trailing_zeros() as usize * MIN_SECTOR_SIZE;
             let len = sectors.count_ones() as usize * MIN_SECTOR_SIZE;
-            buffer.extend_from_slice(&self.block(block)[skip..skip + len]);
+            let bytes = self.block(block);
+            buffer.extend_from_slice(&bytes[skip..skip + len]);
         }
         Ok(buffer.freeze())
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.put(offset, data, false);
+        self.put(offset, &[data], false);
         Ok(())
     }
 
@@ -360,9 +363,23 @@ fn overlay(old: &[u8], new: &Bytes, sectors: Sectors) -> Bytes {
     if sectors == Sectors::MAX {
         return new.clone();
     }
-    let pairs = old.chunks(MIN_SECTOR_SIZE).zip(new.chunks(MIN_SECTOR_SIZE)).enumerate();
-    let chosen = pairs.map(|(at, (old, new))| if sectors >> at & 1 == 1 { new } else { old });
-    chosen.collect::<Vec<_>>().concat().into()
+    let mut block = old.to_vec();
+    let pairs = block.chunks_mut(MIN_SECTOR_SIZE).zip(new.chunks(MIN_SECTOR_SIZE)).enumerate();
+    for (_, (old, new)) in pairs.filter(|(at, _)| sectors >> at & 1 == 1) {
+        old.copy_from_slice(new);
+    }
+    block.into()
+}
+
+/// The `len` bytes of `parts`, which are to be written at `offset`, with zeroes to fill their blocks.
+fn whole_blocks(offset: u64, len: usize, parts: &[impl AsRef<[u8]>]) -> Bytes {
+    let before = (offset % BLOCK) as usize;
+    let padded_len = (before + len).next_multiple_of(BLOCK_SIZE);
+    let mut padded = Vec::with_capacity(padded_len);
+    padded.resize(before, 0);
+    parts.iter().for_each(|part| padded.extend_from_slice(part.as_ref()));
+    padded.resize(padded_len, 0);
+    padded.into()
 }
 
 /// SplitMix64: enough randomness to tear sectors, with no dependency.

@@ -15,6 +15,8 @@
 //! | `packet`, `cipher` | a datagram's format, and its seal |
 //! | `keys`, `directory` | getting keys, and handing them out at a monitor |
 
+#![deny(clippy::disallowed_methods)]
+
 mod assembler;
 pub mod budget;
 mod cipher;

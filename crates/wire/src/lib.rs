@@ -3,6 +3,8 @@
 //! Links may lose, repeat, delay and reorder messages. Every exchange here is safe under all four,
 //! and is retried by the side that wants the answer.
 
+#![deny(clippy::disallowed_methods)]
+
 mod block;
 pub mod buffer;
 pub mod client;

@@ -56,6 +56,6 @@ impl Throttle {
 }
 
 fn gap(excess: f64, cost: u32) -> Duration {
-    let growth = (excess.max(0.0) * DOUBLINGS).exp2() - 1.0;
+    let growth = libm::exp2(excess.max(0.0) * DOUBLINGS) - 1.0;
     FIRST_GAP.mul_f64(growth * f64::from(cost)).min(MAX_GAP)
 }

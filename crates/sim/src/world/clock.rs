@@ -1,6 +1,7 @@
 //! One process's monotonic clock, which starts anywhere and runs fast or slow.
 
-use ballast_cast::Cast;
+use std::ops::Div;
+
 use ballast_map::Time;
 
 const MILLION: u128 = 1_000_000;
@@ -25,8 +26,7 @@ impl Clock {
     }
 
     pub fn read(&self, now: Time) -> Time {
-        let elapsed = u128::from(now.0 - self.anchor.0.0) * self.rate / MILLION;
-        Time(self.anchor.1.0 + elapsed.clamped::<u64>())
+        Time(self.anchor.1.0 + scale(now.0 - self.anchor.0.0, self.rate, MILLION, u128::div))
     }
 
     /// The first true time at which it shows `shown`.
@@ -34,8 +34,16 @@ impl Clock {
         if shown == Time::NEVER {
             return shown;
         }
-        let ticks = u128::from(shown.0.saturating_sub(self.anchor.1.0));
-        let elapsed = u64::try_from((ticks * MILLION).div_ceil(self.rate)).unwrap_or(u64::MAX);
+        let ticks = shown.0.saturating_sub(self.anchor.1.0);
+        let elapsed = scale(ticks, MILLION, self.rate, u128::div_ceil);
         Time(self.anchor.0.0.saturating_add(elapsed))
     }
+}
+
+/// Most clocks keep true time, and need no long division.
+fn scale(ticks: u64, times: u128, over: u128, divide: impl Fn(u128, u128) -> u128) -> u64 {
+    if times == over {
+        return ticks;
+    }
+    u64::try_from(divide(u128::from(ticks) * times, over)).unwrap_or(u64::MAX)
 }

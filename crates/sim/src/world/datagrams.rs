@@ -26,6 +26,8 @@ pub(super) struct Packet {
 pub(super) struct Transport {
     endpoint: Endpoint,
     sealed: Sealed,
+    /// Empty between turns. It changes places with the inbox, so that neither is allocated again.
+    opened: Vec<Input>,
 }
 
 struct Sealed {
@@ -95,7 +97,7 @@ impl Transport {
 impl Cluster {
     /// What the process's transport has done in its present life.
     pub fn transport_counters(&self, peer: impl Into<Peer>) -> Counters {
-        let transport = self.processes[&peer.into()].transport.as_ref();
+        let transport = self.processes[peer.into()].transport.as_ref();
         transport.map(|it| it.endpoint.counters()).unwrap_or_default()
     }
 
@@ -106,14 +108,17 @@ impl Cluster {
         let started = self.now.0 + self.dice.among(1..=60_000_000_000);
         let endpoint = Endpoint::new(Config { me, seed, started });
         let sealed = Sealed { max_datagram, datagrams: Vec::new() };
-        self.process(me).transport = Some(Box::new(Transport { endpoint, sealed }));
+        self.process(me).transport =
+            Some(Box::new(Transport { endpoint, sealed, opened: Vec::new() }));
     }
 
     /// Replaces what the network has brought by what the transport makes of it.
     pub(super) fn open_inbox(&mut self, me: Peer, local: Time) {
-        let process = self.processes.get_mut(&me).expect("it exists");
-        let Some(Transport { endpoint, sealed }) = process.transport.as_deref_mut() else { return };
-        let mut tap = Tap::default();
+        let process = &mut self.processes[me];
+        let Some(Transport { endpoint, sealed, opened }) = process.transport.as_deref_mut() else {
+            return;
+        };
+        let mut tap = Tap { inputs: std::mem::take(opened), ..Tap::default() };
         for input in process.inbox.drain(..) {
             let seen = tap.inputs.len();
             match input {
@@ -144,14 +149,14 @@ impl Cluster {
             }
         }
         endpoint.advance(local, &mut tap);
-        process.inbox = tap.inputs;
+        *opened = std::mem::replace(&mut process.inbox, tap.inputs);
     }
 
     /// Sends what the transport has to say at the end of a turn.
     pub(super) fn send_datagrams(&mut self, me: Peer, local: Time) {
         let Some(transport) = self.process(me).transport.as_deref_mut() else { return };
         let linked = transport.send(local, None, None);
-        let Transport { endpoint, sealed } = transport;
+        let Transport { endpoint, sealed, .. } = transport;
         endpoint.transmit(local, sealed);
         for (address, bytes) in std::mem::take(&mut sealed.datagrams) {
             self.send_packet(Packet { from: me, to: peer_at(address), bytes, is_returned: false });
@@ -161,9 +166,11 @@ impl Cluster {
 
     fn send_packet(&mut self, packet: Packet) {
         let (ends, len) = ((packet.from, packet.to), packet.bytes.len());
-        for time in self.network.carry_datagram(self.now, ends, len, &mut self.dice) {
-            self.agenda.add(time, Due::Packet(packet.clone()));
-        }
+        let arrivals = self.network.carry_datagram(self.now, ends, len, &mut self.dice);
+        let Some((last, others)) = arrivals.split_last() else { return };
+        let packet = Box::new(packet);
+        others.iter().for_each(|time| self.agenda.add(*time, Due::Packet(packet.clone())));
+        self.agenda.add(*last, Due::Packet(packet));
     }
 
     pub(super) fn land(&mut self, packet: Packet) {

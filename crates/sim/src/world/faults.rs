@@ -25,12 +25,12 @@ pub enum Image {
 impl Cluster {
     /// Whether the process has been started and not killed. It may be paused.
     pub fn is_up(&self, peer: impl Into<Peer>) -> bool {
-        self.processes[&peer.into()].is_up()
+        self.processes[peer.into()].is_up()
     }
 
     /// Whether the process is up, and not paused.
     pub fn is_running(&self, peer: impl Into<Peer>) -> bool {
-        let process = &self.processes[&peer.into()];
+        let process = &self.processes[peer.into()];
         process.is_up() && !process.paused
     }
 
@@ -44,7 +44,7 @@ impl Cluster {
         let store = if let Peer::Node(id) = peer { Some(self.recover(id)) } else { None };
         let monitors = self.spec.monitors.max(self.monitors().count().exact::<u32>());
         let (spec, dice) = (&self.spec, &mut self.dice);
-        let process = self.processes.get_mut(&peer).expect("it exists");
+        let process = &mut self.processes[peer];
         let local = Time(0) + dice.up_to(seconds(1000)) * dice.below(2).exact::<u32>();
         (process.clock, process.powered) = (Clock::new(self.now, local), true);
         let marker = process.marker;
@@ -206,7 +206,7 @@ impl Cluster {
     /// Returns those who had a link to it.
     fn stop(&mut self, peer: Peer) -> Vec<Peer> {
         let dice = &mut self.dice;
-        let process = self.processes.get_mut(&peer).expect("it exists");
+        let process = &mut self.processes[peer];
         process.life += 1;
         (process.paused, process.leaving) = (false, false);
         process.inbox.clear();

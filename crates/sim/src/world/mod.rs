@@ -15,6 +15,7 @@ mod kind;
 mod network;
 mod pipe;
 mod process;
+mod processes;
 mod spec;
 mod trace;
 mod traffic;
@@ -47,6 +48,7 @@ pub use transport::Forger;
 use crate::check::{History, Ledger, RequestNumber};
 use guests::Guests;
 use process::{Process, Role};
+use processes::Processes;
 use transport::Parcel;
 
 /// A simulated cluster, with its network, its guests and the checkers that watch it.
@@ -66,11 +68,14 @@ pub struct Cluster {
     now: Time,
     dice: Dice,
     agenda: Agenda<Due>,
-    processes: BTreeMap<Peer, Process>,
+    processes: Processes,
     guests: Guests,
     /// Stopped by a cut that [holds](Cut::Holds).
-    held: Vec<Parcel>,
+    #[expect(clippy::vec_box, reason = "they come from the agenda, and go back to it")]
+    held: Vec<Box<Parcel>>,
     watched: Option<Route>,
+    /// Where each message is framed.
+    frame: Vec<u8>,
     answers: BTreeMap<Key, Answer>,
     notices: VecDeque<Notice>,
 }
@@ -94,8 +99,8 @@ pub enum Notice {
 /// A process's `life` counts its starts, so that nothing of one life reaches the next.
 enum Due {
     Turn(Peer),
-    Arrival(Parcel),
-    Packet(datagrams::Packet),
+    Arrival(Box<Parcel>),
+    Packet(Box<datagrams::Packet>),
     Reset { at: Peer, life: u64, by: Peer },
     Io { node: NodeId, life: u64, id: IoId, fails: bool },
     Saved { monitor: MonitorId, life: u64 },
@@ -114,10 +119,11 @@ impl Cluster {
             now: Time(0),
             dice: Dice::new(spec.seed),
             agenda: Agenda::default(),
-            processes: BTreeMap::new(),
+            processes: Processes::default(),
             guests: Guests::default(),
             held: Vec::new(),
             watched: None,
+            frame: Vec::new(),
             answers: BTreeMap::new(),
             notices: VecDeque::new(),
             spec: spec.clone(),
@@ -148,7 +154,7 @@ impl Cluster {
         self.add(id.into());
         // The operator brings every monitor's configuration up to date, as a later start finds it.
         let configured = spec::monitor_addresses(self.monitors().count().exact::<u32>());
-        for process in self.processes.values_mut() {
+        for process in self.processes.iter_mut() {
             if let process::Role::Monitor { machine: Some(monitor), .. } = &mut process.role {
                 monitor.handle_configuration(configured.clone());
             }
@@ -198,7 +204,7 @@ impl Cluster {
 
     /// Every process, whether it is up or not.
     pub fn peers(&self) -> impl Iterator<Item = Peer> {
-        self.processes.keys().copied()
+        self.processes.peers()
     }
 
     /// Every node.
@@ -213,7 +219,7 @@ impl Cluster {
 
     /// Nothing while it is down.
     pub fn node(&self, id: NodeId) -> Option<&Node> {
-        match &self.processes.get(&id.into())?.role {
+        match &self.processes.get(id.into())?.role {
             Role::Node { machine, .. } => machine.as_deref(),
             _ => None,
         }
@@ -221,7 +227,7 @@ impl Cluster {
 
     /// A monitor's state machine, if its process is up.
     pub fn monitor(&self, id: MonitorId) -> Option<&Monitor> {
-        match &self.processes.get(&id.into())?.role {
+        match &self.processes.get(id.into())?.role {
             Role::Monitor { machine, .. } => machine.as_deref(),
             _ => None,
         }
@@ -229,7 +235,7 @@ impl Cluster {
 
     /// A lane's state machine, if its process is up.
     pub fn gateway(&self, id: GatewayId) -> Option<&Gateway> {
-        match &self.processes.get(&id.into())?.role {
+        match &self.processes.get(id.into())?.role {
             Role::Gateway { machine } => machine.as_deref(),
             _ => None,
         }
@@ -244,7 +250,7 @@ impl Cluster {
 
     /// A node's disk.
     pub fn disk(&self, id: NodeId) -> &Disk {
-        match &self.processes[&id.into()].role {
+        match &self.processes[id.into()].role {
             Role::Node { disk, .. } => disk,
             _ => unreachable!("a node's process is a node"),
         }
@@ -259,11 +265,11 @@ impl Cluster {
     }
 
     fn process(&mut self, peer: impl Into<Peer>) -> &mut Process {
-        self.processes.get_mut(&peer.into()).expect("the process is part of the cluster")
+        &mut self.processes[peer.into()]
     }
 
     fn add(&mut self, peer: Peer) {
-        self.processes.insert(peer, Process::new(peer, &self.spec));
+        self.processes.add(peer, Process::new(peer, &self.spec));
         self.start(peer);
     }
 
@@ -276,7 +282,7 @@ impl Cluster {
         match due {
             Due::Turn(peer) => self.take_turn(peer),
             Due::Arrival(parcel) => self.arrive(parcel),
-            Due::Packet(packet) => self.land(packet),
+            Due::Packet(packet) => self.land(*packet),
             Due::Reset { at, life, by } => self.reset_link(at, life, by),
             Due::Io { node, life, id, fails } => self.finish_io(node, life, id, fails),
             Due::Saved { monitor, life } => self.finish_save(monitor, life),

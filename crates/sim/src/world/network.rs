@@ -98,7 +98,7 @@ struct Socket {
     sending: Pipe,
     receiving: Pipe,
     /// The open links, with when the last message sent on each arrives.
-    links: BTreeMap<Peer, Time>,
+    links: FxHashMap<Peer, Time>,
     /// When the last datagram for each peer arrives.
     last_datagrams: FxHashMap<Peer, Time>,
 }
@@ -150,7 +150,9 @@ impl Network {
 
     /// Closes a process's links, and says who was at their other ends.
     pub(super) fn close(&mut self, peer: Peer) -> Vec<Peer> {
-        std::mem::take(&mut self.socket(peer).links).into_keys().collect()
+        let mut others: Vec<_> = self.socket(peer).links.drain().map(|(other, _)| other).collect();
+        others.sort_unstable();
+        others
     }
 
     /// When each copy of a message arrives.

@@ -176,7 +176,7 @@ impl Cluster {
 
     /// Gives the process a turn soon after `time`, unless it has an earlier one.
     pub(super) fn wake(&mut self, peer: Peer, time: Time) {
-        let process = self.processes.get_mut(&peer).expect("it exists");
+        let process = &mut self.processes[peer];
         if time >= process.next_turn {
             return;
         }
@@ -189,7 +189,7 @@ impl Cluster {
     }
 
     pub(super) fn take_turn(&mut self, peer: Peer) {
-        let process = self.processes.get_mut(&peer).expect("it exists");
+        let process = &mut self.processes[peer];
         if process.next_turn != self.now {
             return;
         }
@@ -245,7 +245,7 @@ impl Cluster {
     }
 
     fn start_io(&mut self, node: NodeId, local: Time) {
-        let Process { role, life, .. } = self.processes.get_mut(&node.into()).expect("it exists");
+        let Process { role, life, .. } = &mut self.processes[node.into()];
         let Role::Node { machine: Some(machine), disk } = role else { return };
         while let Some(io) = machine.poll_io(local) {
             self.trace.io(self.now, node, &io);
@@ -276,8 +276,7 @@ impl Cluster {
     }
 
     fn serve_monitor(&mut self, monitor: MonitorId, local: Time) {
-        let Process { role, life, .. } =
-            self.processes.get_mut(&monitor.into()).expect("it exists");
+        let Process { role, life, .. } = &mut self.processes[monitor.into()];
         let Role::Monitor { machine: Some(machine), saving, health, .. } = role else { return };
         if let Some(save) = machine.poll_save(local) {
             assert!(saving.replace(save).is_none(), "one save at a time");

@@ -1,9 +1,9 @@
 //! Counts of messages and their bytes.
 
-use std::collections::BTreeMap;
 use std::ops::Add;
 
 use ballast_map::Peer;
+use rustc_hash::FxHashMap;
 
 /// How much has been sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,11 +20,11 @@ pub struct Traffic {
     /// The kinds that are not counted.
     pub ignored: Vec<&'static str>,
     /// By kind of message.
-    pub by_kind: BTreeMap<&'static str, Tally>,
+    pub by_kind: FxHashMap<&'static str, Tally>,
     /// By sender.
-    pub sent: BTreeMap<Peer, Tally>,
+    pub sent: FxHashMap<Peer, Tally>,
     /// By receiver.
-    pub received: BTreeMap<Peer, Tally>,
+    pub received: FxHashMap<Peer, Tally>,
 }
 
 impl Add for Tally {

@@ -88,7 +88,9 @@ impl Cluster {
     fn travels_in_datagrams(&self, from: Peer, to: Peer, message: &Message) -> bool {
         self.spec.datagrams.is_some()
             && Endpoint::uses_datagrams(from, to)
-            && self.network.cut_on(from, to, kind_of(message)) == self.network.cut_on(from, to, "")
+            && (self.network.cuts.is_empty()
+                || self.network.cut_on(from, to, kind_of(message))
+                    == self.network.cut_on(from, to, ""))
     }
 
     /// Counts and checks a message as it leaves its machine. Returns it with its kind and size.
@@ -99,7 +101,7 @@ impl Cluster {
         message: Message,
     ) -> (Message, &'static str, usize) {
         let kind = kind_of(&message);
-        let (message, bytes) = reframe(message);
+        let (message, bytes) = reframe(message, &mut self.frame);
         self.traffic.count_sent(from, kind, bytes);
         check::message(self, from, to, &message);
         if self.watched.take_if(|route| route.matches(from, to, kind)).is_some() {
@@ -110,12 +112,14 @@ impl Cluster {
 
     pub(super) fn send(&mut self, from: Peer, to: Peer, message: Message) {
         let (message, kind, bytes) = self.observe(from, to, message);
-        let parcel = Parcel { from, life: self.process(from).life, to, kind, bytes, message };
+        let life = self.process(from).life;
+        let parcel = Box::new(Parcel { from, life, to, kind, bytes, message });
         if let Some((from, message)) =
             self.forger.as_mut().and_then(|it| it(from, to, &parcel.message))
         {
             let life = self.process(from).life;
-            self.agenda.add(self.now, Due::Arrival(Parcel { from, life, message, ..parcel }));
+            let lie = Parcel { from, life, to, kind, bytes, message };
+            self.agenda.add(self.now, Due::Arrival(Box::new(lie)));
         }
         let arrivals = self.network.carry(self.now, (from, to), bytes, &mut self.dice);
         let Some((last, others)) = arrivals.split_last() else { return self.lose(&parcel) };
@@ -123,8 +127,8 @@ impl Cluster {
         self.agenda.add(*last, Due::Arrival(parcel));
     }
 
-    pub(super) fn arrive(&mut self, parcel: Parcel) {
-        let Parcel { from, life, to, kind, bytes, .. } = parcel;
+    pub(super) fn arrive(&mut self, parcel: Box<Parcel>) {
+        let Parcel { from, life, to, kind, bytes, .. } = *parcel;
         match self.network.cut_on(from, to, kind) {
             Some(Cut::Holds) => return self.held.push(parcel),
             Some(Cut::Drops) => return self.lose(&parcel),
@@ -167,10 +171,10 @@ impl Cluster {
 }
 
 /// The message as it would come out of a socket, and its size. Maps stay shared, to save memory.
-fn reframe(message: Message) -> (Message, usize) {
+fn reframe(message: Message, head: &mut Vec<u8>) -> (Message, usize) {
     let shared = matches!(message, Message::Map(_)).then(|| message.clone());
-    let mut head = Vec::with_capacity(256);
-    let payload = frame::encode(message, &mut head);
+    head.clear();
+    let payload = frame::encode(message, head);
     let bytes = head.len() + payload.len();
     let decode = || frame::decode(&head[frame::PREFIX_LEN..], payload).expect("it was encoded");
     (shared.unwrap_or_else(decode), bytes)
