@@ -190,8 +190,10 @@ impl Session {
 
     fn handle_ack(&mut self, now: Time, ack: &Ack, shared: &mut Shared) {
         if ack.stream > self.outgoing.stream && ack.stream < u64::MAX / 2 {
-            // An earlier life had a clock that was ahead of ours.
-            self.outgoing.renumber(ack.stream + 1, &mut shared.random);
+            // An earlier life had a clock that was ahead of ours. A life in between may have had this
+            // very acknowledgement, and the peer would take our stream for its if we chose alike.
+            let leap = 1 + (shared.random.number() >> u32::BITS);
+            self.outgoing.renumber(ack.stream + leap, &mut shared.random);
             return self.rewind();
         }
         let verdict = self.outgoing.handle_ack(ack, self.packet_len);

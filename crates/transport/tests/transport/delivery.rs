@@ -245,3 +245,29 @@ fn a_death_in_the_middle_of_any_frame_is_reported_once_and_then_forgotten() {
         assert_eq!(rig.host(A).notes.disconnected, [B], "after {len} bytes");
     }
 }
+
+#[test]
+fn two_lives_that_both_hear_that_their_clocks_went_back_are_both_heard() {
+    for seed in 0..20 {
+        let mut rig = Rig::new(seed, &[A, B]);
+        rig.ping(A, B);
+        rig.run_for(millis(2000));
+        // The packet that tells the second life of the first one's stream comes again to the third.
+        let mut straggler = None;
+        for started in [2, 1] {
+            rig.start_at(A, started);
+            rig.run_for(millis(1));
+            if let Some(datagram) = straggler.clone() {
+                rig.host(B).is_paused = true;
+                rig.send(A, B, pong(0));
+                rig.run_for(millis(1));
+                rig.inject(B, A, datagram);
+                rig.run_for(millis(1));
+                rig.host(B).is_paused = false;
+            }
+            rig.log.clear();
+            rig.ping(A, B);
+            straggler = rig.log.iter().find(|(from, ..)| *from == B).map(|(.., it)| it.clone());
+        }
+    }
+}
