@@ -8,10 +8,12 @@ use std::io;
 use bytes::{Bytes, BytesMut};
 
 use crate::device::{Device, aligned};
+use crate::layout::BLOCK;
 
-/// A disk that cannot read this much in a row is failing as a whole, which may pass. To go on would
-/// be to take all that it holds for lost.
+/// A disk that cannot read this much in a row may be failing as a whole, which may pass. To go on
+/// would be to take all that it holds for lost. So sectors all over it are tried first.
 const MAX_BAD_RUN_BYTES: usize = 256 << 10;
+const SAMPLES: u64 = 8;
 
 /// [`Device::read`], with zeroes in place of the sectors that cannot be read.
 pub fn read(device: &mut dyn Device, offset: u64, len: usize) -> io::Result<Bytes> {
@@ -44,12 +46,22 @@ impl Salvage<'_> {
                 self.read(offset, half)?;
                 self.read(offset + half as u64, len - half)?;
             }
-            Err(error) if self.bad_run >= MAX_BAD_RUN_BYTES => return Err(error),
-            Err(_) => {
+            Err(error) => {
+                if self.bad_run >= MAX_BAD_RUN_BYTES {
+                    self.is_mostly_readable().then_some(()).ok_or(error)?;
+                    self.bad_run = 0;
+                }
                 self.found.resize(self.found.len() + len, 0);
                 self.bad_run += len;
             }
         }
         Ok(())
+    }
+
+    fn is_mostly_readable(&mut self) -> bool {
+        let (sector, step) =
+            (self.device.sector_size(), self.device.size() / SAMPLES / BLOCK * BLOCK);
+        let readable = (0..SAMPLES).filter(|at| self.device.read(at * step, sector).is_ok());
+        readable.count() as u64 > SAMPLES / 2
     }
 }
