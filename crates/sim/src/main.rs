@@ -69,11 +69,13 @@ fn print_summary(summary: &Summary, reached: bool, began: Instant) {
         println!("FAILED {}: {line}\n  seeds {seeds:?}", seeds.len());
     }
     println!(
-        "{} seeds passed and {} failed in {:.1?}: {} requests, {:.1} simulated hours",
+        "{} seeds passed and {} failed in {:.1?}: {} requests, {} changes of acting sets, \
+         {:.1} simulated hours",
         summary.passed,
         summary.failures.len(),
         began.elapsed(),
         summary.requests,
+        summary.acting_changes,
         summary.simulated.as_secs_f64() / 3600.0,
     );
 }

@@ -37,6 +37,8 @@ pub struct Claim {
 pub struct Holding {
     pub extent: Extent,
     pub is_written: bool,
+    /// The extent has rotted, and the entry has another copy's bytes to put there when it is applied.
+    pub is_restored: bool,
     /// The segment was stored when the entry came, so the entry needs no new space.
     pub is_borrowed: bool,
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Blocks;
+use crate::Checksum;
 use crate::layers::Stack;
 
 /// Names one entry. Two logs that hold the same position agree on everything up to it.
@@ -126,6 +127,24 @@ impl Entry {
             Op::Write(blocks) => blocks.data.len(),
             _ => 0,
         }
+    }
+
+    /// Whether its chunk does not exist until it is applied.
+    pub fn makes_chunk(&self) -> bool {
+        self.previous == Position::ZERO && matches!(self.op, Op::Write(_) | Op::Mask(_))
+    }
+
+    /// Whether it is a write that recovery found in a tail, and whose bytes had rotted.
+    pub fn has_lost_bytes(&self) -> bool {
+        matches!(&self.op, Op::Write(blocks) if blocks.data.is_empty() && !blocks.is_damaged())
+    }
+
+    /// The entry as others may have it. A write that has lost its bytes writes damaged blocks.
+    pub fn for_others(mut self) -> Self {
+        if let Some(span) = self.span().filter(|_| self.has_lost_bytes()) {
+            self.op = Op::Write(Blocks::filled(span, Checksum::DAMAGED));
+        }
+        self
     }
 }
 

@@ -167,6 +167,8 @@ pub struct Report {
     pub commit: Position,
     /// The positions of the entries after that.
     pub tail: Vec<Position>,
+    /// The sequences of the entries in the tail that [have lost their bytes](Entry::has_lost_bytes).
+    pub rotten: Vec<u64>,
 }
 
 /// A follower's acknowledgement.

@@ -107,7 +107,7 @@ impl Follower {
             }
             Lead::Append { entry, commit } if self.is_following() => {
                 self.commit(cx, replica, commit);
-                self.append(cx, replica, entry);
+                self.append(cx, replica, entry, commit);
                 self.commit(cx, replica, commit);
             }
             Lead::Commit { commit } if self.is_following() => self.commit(cx, replica, commit),
@@ -177,8 +177,9 @@ impl Follower {
         ticket
     }
 
-    fn append(&mut self, cx: &mut Context, replica: &mut Replica, entry: Entry) {
-        if entry.position.sequence <= replica.last(cx).sequence {
+    fn append(&mut self, cx: &mut Context, replica: &mut Replica, entry: Entry, commit: u64) {
+        let sequence = entry.position.sequence;
+        if sequence <= replica.last(cx).sequence {
             return;
         }
         if !replica.accepts(cx, &entry) {
@@ -191,6 +192,11 @@ impl Follower {
             self.gap = Gap::Deferred;
         } else if replica.append(cx, entry).is_ok() {
             (self.gap, self.quiet_since) = (Gap::None, cx.now);
+        } else if sequence <= commit && !replica.is_member(cx) && replica.is_complete(cx) {
+            // The past may have needed more room than the present does. A catch-up goes straight
+            // there, and begins by freeing what the group no longer has.
+            replica.distrust(cx);
+            self.stage = Stage::Apart;
         } else {
             self.gap = Gap::Deferred;
             cx.complain(cx.id, Trouble::Full(replica.id));

@@ -6,7 +6,9 @@ use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
 use ballast_store::{Log, NoSpace, Ticket};
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Outline, Report};
-use ballast_wire::{CopyState, Entry, MAX_BLOCKS, Message, Op, Position, Requests};
+use ballast_wire::{
+    Blocks, Checksum, CopyState, Entry, MAX_BLOCKS, Message, Op, Position, Requests,
+};
 
 use crate::context::Context;
 use crate::repair::Work;
@@ -33,6 +35,14 @@ pub(crate) struct Replica {
 /// so this log has every write from before the disk was last in doubt, and has lost none since.
 fn is_proved(log: &Log, unbroken_since: Epoch) -> bool {
     log.state == CopyState::Complete && log.last().interval >= unbroken_since
+}
+
+/// Whether the blocks stand for a write whose bytes have rotted on the copy that sends it.
+fn is_lost(blocks: &Blocks) -> bool {
+    let span = blocks.span();
+    span.is_valid()
+        && span.count <= MAX_BLOCKS
+        && *blocks == Blocks::filled(span, Checksum::DAMAGED)
 }
 
 /// Whether some copy of the group may come back for the entries that this one applies.
@@ -122,10 +132,11 @@ impl Replica {
                     <= most)
     }
 
-    /// The entries of the tail after `sequence`.
+    /// The entries of the tail after `sequence`, as others may have them.
     pub fn entries_after(&self, cx: &Context, sequence: u64) -> Vec<Entry> {
         let tail = self.log(cx).tail.iter();
-        tail.filter(|entry| entry.position.sequence > sequence).cloned().collect()
+        let later = tail.filter(|entry| entry.position.sequence > sequence);
+        later.cloned().map(Entry::for_others).collect()
     }
 
     /// The entry with this sequence, if it is in the tail or has been retained.
@@ -165,7 +176,13 @@ impl Replica {
     pub(super) fn report(&self, cx: &Context) -> Report {
         let Log { state, commit, ref tail, .. } = *self.log(cx);
         let tail = tail.iter().map(|entry| entry.position).collect();
-        Report { state, witness: self.witness, commit, tail }
+        Report { state, witness: self.witness, commit, tail, rotten: self.rotten(cx).collect() }
+    }
+
+    /// The sequences of the entries in the tail that have lost their bytes.
+    pub(super) fn rotten(&self, cx: &Context) -> impl Iterator<Item = u64> {
+        let rotten = self.log(cx).tail.iter().filter(|entry| entry.has_lost_bytes());
+        rotten.map(|entry| entry.position.sequence)
     }
 
     pub fn send(&self, cx: &mut Context, to: NodeId, body: Body) {
@@ -194,7 +211,9 @@ impl Replica {
         Some(entry.position.sequence) == last.sequence.checked_add(1)
             && (last.interval..=self.interval).contains(&entry.position.interval)
             && match &entry.op {
-                Op::Write(blocks) => in_group() && blocks.is_writable(entry.key),
+                Op::Write(blocks) => {
+                    in_group() && (blocks.is_writable(entry.key) || is_lost(blocks))
+                }
                 Op::Zero(span) | Op::Mask(span) => in_group() && span.is_valid(),
                 Op::Noop => true,
             }
@@ -256,7 +275,10 @@ impl Replica {
         }
         let (is_retaining, mut previous) = (retains(cx, self.id), log.commit);
         for entry in log.tail.iter().take_while(|entry| entry.position.sequence <= sequence) {
-            if is_retaining {
+            if entry.has_lost_bytes() {
+                // A copy that has missed it must catch up, from whoever has the blocks.
+                cx.retained.release(self.id);
+            } else if is_retaining {
                 cx.retained.push(self.id, previous, entry);
             }
             previous = entry.position;

@@ -70,6 +70,9 @@ impl RecoveredStore {
         let log = self.store.log(key.group(self.store.group_bits()));
         let last = log.and_then(|log| log.tail.iter().rfind(|entry| entry.touches(key, span)));
         match last.map(|entry| &entry.op) {
+            Some(Op::Write(blocks)) if blocks.data.is_empty() => {
+                Blocks::filled(span, Checksum::DAMAGED)
+            }
             Some(Op::Write(blocks)) => blocks.slice(span),
             Some(Op::Mask(_)) => Blocks::filled(span, Checksum::ZEROED),
             Some(_) => Blocks::filled(span, Checksum::HOLE),

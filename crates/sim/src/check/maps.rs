@@ -43,6 +43,10 @@ fn adopt(cluster: &mut Cluster, map: Map) {
     for (id, group) in map.all_groups().filter(|(id, group)| old.group(*id) != Some(group)) {
         cluster.trace.note(now, format_args!("epoch {epoch}: group {id} is {}", Shown(group)));
         check_shape(id, group, old.group(id));
+        let before = old.group(id).into_iter().flat_map(|it| it.acting.iter().copied());
+        let dropped = before.clone().filter(|node| !group.acting.contains(node));
+        cluster.ledger.drops.extend(dropped.map(|node| (epoch, map.is_lagging(node))));
+        cluster.ledger.acting_changes += u64::from(before.ne(group.acting.iter().copied()));
     }
     copies::after_map(cluster, &old);
     returns::after_map(cluster, &old);

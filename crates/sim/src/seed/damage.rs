@@ -42,8 +42,8 @@ pub(super) struct Saboteur {
     monitor: Option<Victim>,
     /// The second node to go back, if one has in this round.
     pub accomplice: Option<NodeId>,
-    /// Those two were thought alive for a while, so a group may have been left to them.
-    pub may_have_stranded: bool,
+    /// The epoch in which they did, and whether the third member was ordered out just then.
+    went_back: Option<(Epoch, bool)>,
 }
 
 /// The victim's disk and another's, as they were at one instant.
@@ -106,7 +106,7 @@ impl Victim {
 
 impl Saboteur {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, node: None, monitor: None, accomplice: None, may_have_stranded: false }
+        Self { dice, node: None, monitor: None, accomplice: None, went_back: None }
     }
 
     pub fn choose_victims(&mut self, cluster: &mut Cluster) {
@@ -168,6 +168,16 @@ impl Saboteur {
         None
     }
 
+    /// Whether a group may have been left to the two old disks in this round, which it then forgets.
+    ///
+    /// That takes a drop that was decided while the two were thought alive: by an order, or by a lag
+    /// whose roll call they had answered. A verdict of death is no excuse.
+    pub fn may_have_stranded(&mut self, cluster: &Cluster) -> bool {
+        let went_back = self.went_back.take();
+        went_back
+            .is_some_and(|(epoch, by_order)| by_order || cluster.ledger.next_drop_was_a_lag(epoch))
+    }
+
     pub fn image_two(&mut self, cluster: &mut Cluster) -> Option<TwoImages> {
         let victim = self.victim()?;
         let groups = cluster.map().groups.iter().filter(|group| group.acting.contains(&victim));
@@ -182,7 +192,7 @@ impl Saboteur {
         if map.epoch != images.epoch || !map.groups.iter().all(|group| map.is_clean(group)) {
             return None;
         }
-        self.accomplice = Some(images.disks[1].0);
+        (self.accomplice, self.went_back) = (Some(images.disks[1].0), Some((images.epoch, false)));
         if self.dice.chance(0.3) {
             return self.roll_back_as_third_goes(cluster, images);
         }
@@ -224,7 +234,7 @@ impl Saboteur {
         }
         cluster
             .send_admin(monitor, Request::Order(Order::Node { name, order: NodeOrder::Sideline }));
-        self.may_have_stranded = true;
+        self.went_back = Some((images.epoch, true));
         Some(Remedy::Start(two.map(Peer::from).into()))
     }
 

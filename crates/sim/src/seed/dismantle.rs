@@ -66,19 +66,41 @@ fn take_apart(cluster: &mut Cluster, workload: &mut Workload) {
         let flatten = Order::Volume { name: name.clone(), order: VolumeOrder::Flatten };
         insist(cluster, Request::Order(flatten));
         let limit = cluster.now() + PATIENCE;
-        let query = Request::Query(Query::Volume { name });
+        let query = Request::Query(Query::Volume { name: name.clone() });
         while let Reply::Volume(volume) = insist(cluster, query.clone()) {
             live.insert(VolumeId(volume.id));
             if volume.parent.is_none() {
                 break;
             }
-            assert!(cluster.now() < limit, "no convergence: a flattening never ends: {volume:?}");
+            if cluster.now() >= limit {
+                let obstacle = volume.flattening.as_ref().and_then(|it| it.obstacle.as_deref());
+                let is_full =
+                    obstacle == Some("the cluster is full") && workload.is_out_of_room(cluster);
+                assert!(is_full, "no convergence: a flattening never ends: {volume:?}");
+                give_up(cluster, workload, &name);
+                live.remove(&VolumeId(volume.id));
+                break;
+            }
             cluster.run_for(millis(100));
             revive(cluster);
         }
     }
     come_to_rest(cluster);
     wait(cluster, "space is not won back", |cluster| is_all_flat(cluster, &live));
+}
+
+/// A clone for whose blocks there is no room is read, and then deleted.
+fn give_up(cluster: &mut Cluster, workload: &mut Workload, name: &str) {
+    read_all_of(cluster, name, workload);
+    for order in workload.replace(cluster, name) {
+        if let Order::CreateVolumes(_) = order {
+            insist_on_creating(cluster, order);
+        }
+    }
+    insist(
+        cluster,
+        Request::Order(Order::Volume { name: name.into(), order: VolumeOrder::Delete }),
+    );
 }
 
 fn is_all_flat(cluster: &Cluster, live: &BTreeSet<VolumeId>) -> bool {

@@ -22,7 +22,7 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     cluster.note(format_args!("the faults end"));
     nemesis.end_round(cluster);
     revive(cluster);
-    if std::mem::take(&mut nemesis.saboteur.may_have_stranded) {
+    if nemesis.saboteur.may_have_stranded(cluster) {
         salvage(cluster);
     }
     if padding::is_present(cluster) {

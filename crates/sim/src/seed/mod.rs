@@ -41,6 +41,8 @@ pub struct Report {
     pub simulated: Duration,
     /// How many requests the guests made.
     pub requests: usize,
+    /// How many times a group's acting set changed.
+    pub acting_changes: u64,
     /// How often each fault struck, and each kind of message was sent.
     pub reached: BTreeMap<String, u64>,
 }
@@ -95,6 +97,7 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
         digest: cluster.trace.digest(),
         simulated: cluster.now() - Time(0),
         requests: cluster.history.requests().len(),
+        acting_changes: cluster.ledger.acting_changes,
         reached: faults.chain(deeds).chain(lags).chain(floods).chain(messages).collect(),
     }
 }

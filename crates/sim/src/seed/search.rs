@@ -28,6 +28,8 @@ pub struct Summary {
     pub simulated: Duration,
     /// How many requests their guests made.
     pub requests: u64,
+    /// How many times a group's acting set changed, in the seeds that passed.
+    pub acting_changes: u64,
     /// In how many of the seeds that passed each thing happened.
     pub reached: BTreeMap<String, u64>,
 }
@@ -74,6 +76,7 @@ impl Summary {
                 self.passed += 1;
                 self.simulated += report.simulated;
                 self.requests += report.requests as u64;
+                self.acting_changes += report.acting_changes;
                 report.reached.into_keys().for_each(|it| *self.reached.entry(it).or_default() += 1);
             }
             Err(failure) => self.failures.push(failure),

@@ -198,6 +198,19 @@ impl Workload {
         (0..self.volumes.len()).flat_map(|at| self.replace_volume_at(cluster, at)).collect()
     }
 
+    /// The same for the volume with this name, if the guests use it.
+    pub fn replace(&mut self, cluster: &mut Cluster, name: &str) -> Vec<Order> {
+        let at = self.volumes.iter().position(|volume| volume.name == name);
+        at.map(|at| self.replace_volume_at(cluster, at)).unwrap_or_default()
+    }
+
+    /// Whether the disks were meant to be small, and one has only what it holds back from tenants.
+    pub fn is_out_of_room(&self, cluster: &Cluster) -> bool {
+        let mut stores = cluster.nodes().filter_map(|id| Some(cluster.node(id)?.store()));
+        self.mix.room != Room::Ample
+            && stores.any(|store| store.free_segments() <= store.capacity_segments() / 32 + 1)
+    }
+
     fn replace_volume_at(&mut self, cluster: &mut Cluster, at: usize) -> Vec<Order> {
         let (new, create) = self.new_volume();
         vec![create, self.abandon(cluster, at, new)]

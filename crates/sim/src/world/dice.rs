@@ -83,7 +83,9 @@ impl Dice {
     /// Exponential, to within a staircase: each step is half as likely as the one before.
     pub fn exponential(&mut self, mean: Duration) -> Duration {
         let steps = f64::from(self.any().leading_zeros()) + self.fraction();
-        Duration::from_nanos((mean.as_nanos().clamped::<u64>() as f64 * steps / 1.5).clamped::<u64>())
+        Duration::from_nanos(
+            (mean.as_nanos().clamped::<u64>() as f64 * steps / 1.5).clamped::<u64>(),
+        )
     }
 }
 

@@ -1,9 +1,9 @@
 //! A snapshot is one moment and never changes, and a clone never shows what it should hide.
 
-use ballast_map::{Peer, Time};
+use ballast_map::{CHUNK_SIZE, Peer, Time};
 use ballast_monitor::admin::{Key, NodeOrder, Order, Request, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Connection, Route, gateway, millis, seconds};
+use ballast_sim::world::{Cluster, Connection, Route, Spec, gateway, millis, seconds};
 
 use crate::script::{Script, VOLUME, block};
 
@@ -200,4 +200,23 @@ fn a_parent_stays_until_the_holder_of_its_flattened_clone_has_heard() {
     let read = s.perform(guest, Intent::Read, block(0, 1));
     assert!(read.done().is_some(), "the parent went too soon: {read}");
     s.end();
+}
+
+#[test]
+fn trims_that_make_more_chunks_than_a_member_has_room_for_are_refused_and_hold_nothing_up() {
+    let store = ballast_store::Config::tiny();
+    let disk_bytes = store.disk_bytes_for(64);
+    let mut cluster = Cluster::serving(Spec { nodes: 4, store, disk_bytes, ..Spec::default() });
+    cluster.create_volume(VOLUME, 200 * CHUNK_SIZE, false);
+    cluster.order(about_snapshot(SnapshotOrder::Create));
+    cluster.order(about_snapshot(SnapshotOrder::Clone(vec!["clone".into()])));
+    let guest = cluster.open(gateway(0), "clone");
+    for first in (0..200).step_by(20) {
+        let chunks = (first..first + 20).map(|at| block(at, 0).start..block(at + 1, 0).start);
+        let trims: Vec<_> = chunks.map(|it| cluster.submit(guest, Intent::Zero, it)).collect();
+        assert!(cluster.run_until(seconds(1), |it| it.waiting().next().is_none()));
+        let is_refused = trims.iter().any(|it| cluster.history.request(*it).done().is_none());
+        assert!(is_refused || first < 100);
+    }
+    assert!(cluster.is_clean(), "a member was dropped for want of room");
 }

@@ -13,6 +13,7 @@ mod peering;
 mod reads;
 mod repair;
 mod returns;
+mod rot;
 mod script;
 mod summaries;
 mod tails;

@@ -1,9 +1,9 @@
 //! A member lags, is left out, and returns for the price of what it missed.
 
-use ballast_map::NodeId;
+use ballast_map::{CHUNK_SIZE, ChunkKey, GroupId, NodeId, VolumeId};
 use ballast_monitor::admin::Order;
 use ballast_sim::check::Intent;
-use ballast_sim::world::{DiskFault, Route, millis, seconds};
+use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, millis, seconds};
 
 use crate::script::{Script, block, the_end};
 
@@ -323,4 +323,47 @@ fn a_late_acknowledgement_does_not_vouch_for_a_copy_that_has_since_been_emptied(
         assert!(!s.group().acting.contains(&c), "an empty disk has joined the acting set");
     }
     s.end();
+}
+
+#[test]
+fn a_laggard_that_has_no_room_for_what_it_missed_catches_up_instead() {
+    let store = ballast_store::Config::tiny();
+    let disk_bytes = store.disk_bytes_for(64);
+    let spec = Spec { nodes: 3, max_copies_per_node: 2, store, disk_bytes, ..Spec::default() };
+    let mut cluster = Cluster::serving(spec);
+    cluster.create_volume("disk", 256 * CHUNK_SIZE, false);
+    let guest = cluster.open(gateway(0), "disk");
+    let chunks_of = |group| {
+        let is_own =
+            |at: &u64| cluster.map().group_of(ChunkKey::at(VolumeId(1), at * CHUNK_SIZE)) == group;
+        (0..256).filter(is_own).take(50).collect::<Vec<_>>()
+    };
+    let [first, second] = [GroupId(0), GroupId(1)].map(chunks_of);
+    let perform = |cluster: &mut Cluster, intent, chunks: &[u64]| {
+        for &chunk in chunks {
+            let sectors = match intent {
+                Intent::Zero => block(chunk, 0).start..block(chunk + 1, 0).start,
+                _ => block(chunk, 0),
+            };
+            assert!(cluster.perform(guest, intent, sectors).done().is_some());
+        }
+    };
+    // The second group frees its space first, but the laggard does not hear of that in time.
+    let laggard = NodeId(2);
+    perform(&mut cluster, Intent::Write, &[&first[..25], &second[..25]].concat());
+    cluster.pause(laggard);
+    cluster.order_lag(laggard, true);
+    perform(&mut cluster, Intent::Zero, &second[..25]);
+    perform(&mut cluster, Intent::Write, &first[25..]);
+    perform(&mut cluster, Intent::Zero, &first);
+    let second_primary = cluster.map().groups[1].primary();
+    assert_ne!(second_primary, cluster.map().groups[0].primary());
+    cluster.cut(Route::between(second_primary, laggard).only("Append"), Cut::Holds);
+    cluster.resume(laggard);
+    cluster.order_lag(laggard, false);
+    let is_back = |it: &Cluster| it.map().groups[0].acting.contains(&laggard);
+    assert!(cluster.run_until(seconds(30), is_back), "{}", cluster.describe());
+    cluster.mend_all();
+    assert!(cluster.run_until(seconds(60), |it| it.unrest().is_none()), "{}", cluster.describe());
+    cluster.check_replicas();
 }

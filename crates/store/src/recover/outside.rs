@@ -1,5 +1,4 @@
-//! Checks the bytes that the journal speaks of but does not hold. Each check returns the records
-//! that put right what it found.
+//! Checks the bytes that the journal speaks of but does not hold.
 
 use std::io;
 use std::sync::Arc;
@@ -18,32 +17,27 @@ use crate::record::{Record, payload_of};
 use crate::state::State;
 
 /// Reads the bytes of the large entries that are still in tails. They were durable before their
-/// records, so a mismatch is damage.
-pub fn load_tails(
-    device: &mut dyn Device,
-    layout: &Layout,
-    state: &mut State,
-) -> io::Result<Vec<Record>> {
-    let mut records = Vec::new();
-    for (&group, log) in &mut state.logs {
+/// records, so a mismatch is rot. That costs the entry its bytes, and the log nothing.
+pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) -> io::Result<()> {
+    for (group, log) in &mut state.logs {
         for entry in &mut Arc::make_mut(log).tail {
-            let (holding, sequence) = (state.claims.holding(entry), entry.position.sequence);
-            let (Some(holding), Some((key, blocks))) = (holding, payload_of(entry)) else {
+            let (Some(holding), Some((key, blocks))) =
+                (state.claims.holding(entry), payload_of(entry))
+            else {
                 continue;
             };
             blocks.data = read_extent(device, layout, holding.extent)?;
             if !blocks.verify(key) {
-                records
-                    .extend([Record::Damaged, Record::Truncate { group, sequence: sequence - 1 }]);
-                break;
+                tracing::warn!(%group, "the bytes of a write in the log have rotted");
+                blocks.data = Bytes::new();
             }
         }
     }
-    Ok(records)
+    Ok(())
 }
 
 /// Undoes the direct patches that never reached their extents. A complete copy had them all, so a
-/// mismatch there is rot like any other.
+/// mismatch there is rot like any other. Returns the records that put right what it found.
 pub fn check_patches(
     device: &mut dyn Device,
     layout: &Layout,

@@ -120,10 +120,10 @@ impl State {
         let (segment, _) = blocks.span().segments().next().expect("it fills one");
         self.remap(open, segment, Mapping::Stored(holding.extent));
         self.dirty.empty(holding.extent, Checksum::HOLE);
-        if holding.is_written {
+        if holding.is_written && !holding.is_restored {
             blocks.data = Bytes::new();
         }
-        self.put(holding.extent, 0, &blocks.sums, &mut blocks.data, true);
+        self.put(holding.extent, 0, &blocks.sums, &mut blocks.data, !holding.is_restored);
     }
 
     /// Makes blocks holes, or zeroed. Holes never take space, so that a full disk can be trimmed.

@@ -6,7 +6,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation};
-use ballast_wire::{Checksum, CopyState, Entry, Op, Position};
+use ballast_wire::{Blocks, Checksum, CopyState, Entry, Op, Position};
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::Log;
@@ -40,6 +41,8 @@ pub struct State {
     /// No checkpoint keeps this. To forget it is safe.
     pub was_stopped_cleanly: bool,
     pub tail_bytes: usize,
+    /// How many entries in tails will each make a chunk.
+    pub chunks_to_come: u32,
     /// Counts changes to blocks and chunks that cost memory but next to nothing in the journal.
     pub unjournalled: u64,
 }
@@ -48,7 +51,8 @@ impl State {
     /// With no logs.
     pub fn new(index: Index, extents: Extents) -> Self {
         let (logs, claims, dirty, thinned, incarnation) = Default::default();
-        let (damaged, was_stopped_cleanly, tail_bytes, unjournalled) = Default::default();
+        let (damaged, was_stopped_cleanly, tail_bytes, chunks_to_come, unjournalled) =
+            Default::default();
         Self {
             logs,
             index,
@@ -60,6 +64,7 @@ impl State {
             damaged,
             was_stopped_cleanly,
             tail_bytes,
+            chunks_to_come,
             unjournalled,
         }
     }
@@ -165,6 +170,21 @@ impl State {
         self.logs.get_mut(&group).map(Arc::make_mut)
     }
 
+    /// Puts `entry` in the place of its like, whose bytes were lost. They are written when it is applied.
+    pub fn restore(&mut self, group: GroupId, entry: Entry) {
+        let is_like = |own: &&mut Entry| {
+            let Op::Write(blocks) = &entry.op else { return false };
+            let bare = Op::Write(Blocks { data: Bytes::new(), ..blocks.clone() });
+            **own == Entry { op: bare, ..entry.clone() }
+        };
+        let log = self.logs.get_mut(&group).map(Arc::make_mut);
+        if let Some(own) = log.and_then(|log| log.tail.iter_mut().find(is_like))
+            && let Some(holding) = self.claims.held.get_mut(&name_of(&entry))
+        {
+            (*own, holding.is_restored) = (entry, true);
+        }
+    }
+
     fn append(&mut self, group: GroupId, entry: Entry) {
         self.charge(&entry);
         self.log_mut(group).expect("checked").tail.push_back(entry);
@@ -177,7 +197,8 @@ impl State {
             self.extents.borrow();
         }
         // An entry comes without its bytes only from the disk.
-        let holding = Holding { extent, is_written: entry.data_len() == 0, is_borrowed };
+        let is_written = entry.data_len() == 0;
+        let holding = Holding { extent, is_written, is_restored: false, is_borrowed };
         self.claims.held.insert(name_of(entry), holding);
     }
 
@@ -264,6 +285,7 @@ impl State {
 
     fn charge(&mut self, entry: &Entry) {
         self.tail_bytes += weight(entry);
+        self.chunks_to_come += u32::from(entry.makes_chunk());
         for segment in self.claimed_by(entry) {
             self.claims.segments.entry(segment).or_default().entries += 1;
         }
@@ -271,6 +293,7 @@ impl State {
 
     fn refund(&mut self, entry: &Entry) {
         self.tail_bytes -= weight(entry);
+        self.chunks_to_come -= u32::from(entry.makes_chunk());
         for segment in self.claimed_by(entry) {
             let claim = self.claims.segments.get_mut(&segment).expect("it was charged");
             claim.entries -= 1;

@@ -92,6 +92,12 @@ impl Store {
         Ok(self.record(Record::Append { group, entry, grants }))
     }
 
+    /// Gives an entry that [has lost its bytes](Entry::has_lost_bytes) those of another copy. Until
+    /// the entry has been applied and checkpointed, a restart loses them again.
+    pub fn restore(&mut self, group: GroupId, entry: Entry) {
+        self.core.state.restore(group, entry);
+    }
+
     /// Discards the entries after `sequence`.
     pub fn truncate(&mut self, group: GroupId, sequence: u64) -> Ticket {
         self.record(Record::Truncate { group, sequence })

@@ -129,8 +129,9 @@ impl Store {
 
     /// How many more can be stored, each in a chunk of its own.
     pub fn free_segments(&self) -> u32 {
-        let chunks = self.capacity_segments().saturating_sub(self.core.state.index.count());
-        self.core.state.extents.available().min(chunks)
+        let state = &self.core.state;
+        let chunks = state.index.count() + state.chunks_to_come;
+        state.extents.available().min(self.capacity_segments().saturating_sub(chunks))
     }
 
     /// The segments of the chunk for which an entry would take new space.

@@ -163,14 +163,26 @@ fn a_lost_batch_that_a_rebuild_has_acted_on_is_no_torn_end() {
 }
 
 #[test]
-fn a_damaged_extent_in_a_tail_is_damage() {
+fn a_damaged_extent_in_a_tail_costs_its_entry_the_bytes_until_they_are_restored() {
     let mut rig = Rig::tiny();
     let write = Op::Write(blocks(KEY, Span { first: 64, count: 64 }, 1));
-    rig.store.append(GROUP, rig.next_entry(GROUP, KEY, write)).unwrap();
+    let entry = rig.next_entry(GROUP, KEY, write);
+    rig.store.append(GROUP, entry.clone()).unwrap();
     let extent = watch(&mut rig, IoClass::Journal, 0)[0];
     rig.disk.flip_bit(extent + 9000, 0);
-    let store = rig.after_power_cut(0).after_power_cut(0).store;
-    assert!(store.was_damaged() && store.log(GROUP).unwrap().tail.is_empty());
+    for is_restored in [false, true] {
+        let mut rig = rig.after_power_cut(0).after_power_cut(0);
+        assert!(!rig.store.was_damaged() && rig.store.log(GROUP).unwrap().tail[0].has_lost_bytes());
+        if is_restored {
+            rig.store.restore(GROUP, entry.clone());
+        }
+        rig.store.commit(GROUP, entry.position.sequence);
+        rig.checkpoint();
+        let found = rig.after_power_cut(0).read(KEY, entry.span().unwrap(), Want::Data);
+        let damaged = found.sums.iter().filter(|sum| **sum == Checksum::DAMAGED).count();
+        assert_eq!(damaged, usize::from(!is_restored));
+        assert!(found.verify(KEY));
+    }
 }
 
 #[test]
@@ -294,6 +306,18 @@ fn an_unreadable_sector_that_held_nothing_costs_nothing() {
 }
 
 #[test]
+fn nor_does_a_long_run_of_them() {
+    let mut rig = Rig::tiny();
+    let written = rig.write(KEY, ONE, 1);
+    rig.store.sync();
+    let batch = watch(&mut rig, IoClass::Journal, 0)[0];
+    (1..100).for_each(|blocks| rig.disk.spoil_sector(batch + blocks * 4096));
+    let mut rig = rig.after_power_cut(0);
+    assert!(!rig.store.was_damaged());
+    assert_eq!(rig.read(KEY, ONE, Want::Data), written);
+}
+
+#[test]
 fn a_disk_that_fails_most_reads_is_refused_and_not_taken_for_empty() {
     let mut rig = Rig::tiny();
     rig.write(KEY, ONE, 1);
@@ -407,6 +431,14 @@ fn random_harm_never_gives_a_wrong_answer() {
         let found = Model::of(&mut rig);
         if rig.store.was_damaged() {
             return;
+        }
+        for (group, log) in &mut run.model.logs {
+            let tail = found.logs.get(group).into_iter().flat_map(|it| &it.tail);
+            for (entry, found) in log.tail.iter_mut().zip(tail) {
+                if let (Op::Write(blocks), true) = (&mut entry.op, found.has_lost_bytes()) {
+                    blocks.data.clear();
+                }
+            }
         }
         assert_eq!(found.logs, run.model.logs, "seed {seed}");
         assert!(found.chunks.keys().eq(run.model.chunks.keys()), "seed {seed}");

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ballast_map::{Incarnation, NodeId, Time};
+use ballast_wire::Entry;
 use ballast_wire::replica::{Ack, FeedId, Lead, Learn};
 
 use super::replicate::Stream;
@@ -142,7 +143,7 @@ impl Feed {
             && self.stream.sent < replica.last(cx).sequence
         {
             let sequence = self.stream.sent + 1;
-            let Some(entry) = replica.entry(cx, sequence).cloned() else {
+            let Some(entry) = replica.entry(cx, sequence).cloned().map(Entry::for_others) else {
                 tracing::debug!(group = %replica.id, node = %self.node(), "too far behind to follow");
                 self.state = State::Ended { at: cx.now };
                 return;

@@ -100,6 +100,7 @@ pub(super) fn overwrite(key: ChunkKey, base: &Blocks, offset: usize, part: &[u8]
 
 fn block_after(entry: &Entry, block: Span) -> Blocks {
     match &entry.op {
+        Op::Write(_) if entry.has_lost_bytes() => Blocks::filled(block, Checksum::DAMAGED),
         Op::Write(blocks) => blocks.slice(block),
         Op::Zero(_) | Op::Noop => Blocks::filled(block, Checksum::HOLE),
         Op::Mask(_) => Blocks::filled(block, Checksum::ZEROED),

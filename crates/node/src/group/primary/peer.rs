@@ -8,6 +8,10 @@
 //!
 //! "Everyone" includes the learners. One of them may have been a member a moment ago, or have followed
 //! the log, and so know of writes that every member's disk has forgotten. A learner is never a witness.
+//!
+//! A large entry's bytes may have rotted while its node was down. If that has befallen only one copy,
+//! the others decide: the entry is fetched from one that has it, and if none does, it was never
+//! acknowledged. Only where there is no better copy is it passed on, as a write of damaged blocks.
 
 use std::time::Duration;
 
@@ -41,6 +45,8 @@ enum Stage {
     Pulling {
         from: NodeId,
         through: Position,
+        /// The winner has the bytes that our own entries have lost.
+        restores: bool,
     },
     /// Our log holds every acknowledged write, and from now on only grows.
     Settled,
@@ -82,6 +88,13 @@ impl Peering {
         now - self.asked >= ((self.asked - self.began) / 4).clamp(ASK_AGAIN, ASK_AT_LEAST_EVERY)
     }
 
+    /// The sequence up to which nothing more is wanted from the winner.
+    fn pulled(&self, cx: &Context, replica: &Replica) -> u64 {
+        let restores = matches!(self.stage, Stage::Pulling { restores: true, .. });
+        let first_rotten = replica.rotten(cx).next().filter(|_| restores);
+        first_rotten.map_or(replica.last(cx).sequence, |sequence| sequence - 1)
+    }
+
     fn has_report(&self, node: NodeId) -> bool {
         self.reports.iter().chain(&self.testimony).any(|(from, _)| *from == node)
     }
@@ -107,6 +120,9 @@ impl Primary {
             return;
         }
         if !replica.acting.contains(&from) {
+            if report.state != CopyState::Complete {
+                self.learners.handle_incomplete(cx.now, from);
+            }
             if self.peering.absentees(cx, replica).contains(&from) {
                 self.peering.testimony.push((from, Report { witness: false, ..report }));
             }
@@ -126,11 +142,19 @@ impl Primary {
         from: NodeId,
         entry: Entry,
     ) {
-        if matches!(self.peering.stage, Stage::Pulling { from: winner, .. } if winner == from)
-            && replica.accepts(cx, &entry)
-            && replica.append(cx, entry).is_err()
-        {
-            cx.complain(cx.id, Trouble::Full(replica.id));
+        let Stage::Pulling { from: winner, through, .. } = self.peering.stage else { return };
+        if winner != from || entry.position.sequence > through.sequence {
+            return;
+        }
+        if replica.accepts(cx, &entry) {
+            if replica.append(cx, entry).is_err() {
+                cx.complain(cx.id, Trouble::Full(replica.id));
+            }
+        } else if matches!(&entry.op, Op::Write(blocks) if blocks.is_writable(entry.key)) {
+            cx.store.restore(replica.id, entry);
+        } else if replica.rotten(cx).any(|sequence| sequence == entry.position.sequence) {
+            // The winner was itself given this entry as damaged blocks.
+            self.peering.stage = Stage::Pulling { from, through, restores: false };
         }
     }
 
@@ -138,7 +162,9 @@ impl Primary {
         if self.peering.stage == Stage::Gathering {
             self.gather(cx, replica);
         }
-        if matches!(self.peering.stage, Stage::Pulling { through, .. } if through == replica.last(cx))
+        if let Stage::Pulling { through, .. } = self.peering.stage
+            && self.peering.pulled(cx, replica) == through.sequence
+            && replica.last(cx) == through
         {
             self.peering.stage = Stage::Settled;
         }
@@ -151,7 +177,7 @@ impl Primary {
     }
 
     fn gather(&mut self, cx: &mut Context, replica: &mut Replica) {
-        if replica.witness {
+        if replica.witness && replica.rotten(cx).next().is_none() {
             self.peering.stage = Stage::Settled;
             return;
         }
@@ -171,16 +197,17 @@ impl Primary {
         if self.stale.contains(&cx.id) {
             return replica.distrust(cx);
         }
-        let (from, winner) =
-            sound.into_iter().max_by_key(|(_, report)| last(report)).expect("we are sound");
+        let (from, winner) = choose(sound.into_iter().cloned().collect(), commit);
         replica.learn_commit(cx, commit);
-        let keep = agreed(&replica.report(cx), winner);
+        let keep = agreed(&replica.report(cx), &winner);
         if keep < replica.last(cx).sequence {
             cx.store.truncate(replica.id, keep);
         }
-        self.peering.stage = Stage::Pulling { from: *from, through: last(winner) };
-        if last(winner) != replica.last(cx) {
-            replica.lead(cx, *from, Lead::Pull { after: keep });
+        let (through, restores) = (last(&winner), winner.rotten.is_empty());
+        self.peering.stage = Stage::Pulling { from, through, restores };
+        let after = self.peering.pulled(cx, replica);
+        if after < through.sequence {
+            replica.lead(cx, from, Lead::Pull { after });
         }
     }
 
@@ -222,7 +249,7 @@ impl Primary {
             }
             Stage::Pulling { from, .. } => {
                 cx.peers.expect(cx.now, from);
-                replica.lead(cx, from, Lead::Pull { after: replica.last(cx).sequence });
+                replica.lead(cx, from, Lead::Pull { after: self.peering.pulled(cx, replica) });
             }
             _ => {}
         }
@@ -240,8 +267,21 @@ impl Primary {
 ///
 /// Any number of unproved disks may all be old, so only an operator can end the wait for the rest.
 fn suffices(reports: &[(NodeId, Report)], absent: &[NodeState]) -> bool {
-    reports.iter().any(|(_, report)| report.witness)
+    reports.iter().any(|(_, report)| report.witness && report.rotten.is_empty())
         || absent.iter().all(|state| *state == NodeState::Lost)
+}
+
+/// The log that the interval starts from, of some `sound` ones that all hold `commit`.
+fn choose(mut sound: Vec<(NodeId, Report)>, commit: Position) -> (NodeId, Report) {
+    sound.iter_mut().for_each(|(_, report)| report.rotten.retain(|it| *it > commit.sequence));
+    let has_others = sound.len() > 1;
+    let mut rotten = sound.iter_mut().filter(|(_, report)| !report.rotten.is_empty());
+    if let (Some((_, only)), None, true) = (rotten.next(), rotten.next(), has_others) {
+        let first = std::mem::take(&mut only.rotten)[0];
+        only.tail.retain(|position| position.sequence < first);
+    }
+    let best = sound.into_iter().max_by_key(|(_, report)| (last(report), report.rotten.is_empty()));
+    best.expect("we are sound")
 }
 
 /// A complete copy that holds the entry at the highest commit point that anybody knows.
@@ -271,7 +311,7 @@ mod tests {
     }
 
     fn report(state: CopyState, commit: Position, tail: &[Position]) -> Report {
-        Report { state, witness: false, commit, tail: tail.to_vec() }
+        Report { state, witness: false, commit, tail: tail.to_vec(), rotten: Vec::new() }
     }
 
     #[test]

@@ -86,6 +86,15 @@ impl Learners {
         }
     }
 
+    /// A learner says that its copy is incomplete. If it was complete, it needs a new feed.
+    pub fn handle_incomplete(&mut self, now: Time, from: NodeId) {
+        let nominee = self.nominee();
+        let mut feeds = self.feeds.iter_mut().filter(|feed| Some(feed.node()) != nominee);
+        if let Some(feed) = feeds.find(|it| it.node() == from && it.state == State::Complete) {
+            feed.state = State::Ended { at: now };
+        }
+    }
+
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context, replica: &Replica) -> bool {
         let awaited = self.awaited().map(|stream| stream.node);

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use arrayvec::ArrayVec;
 use ballast_map::{CHUNK_SEGMENTS, COPIES, ChunkKey, NodeId, Time};
 use ballast_store::Segment;
-use ballast_wire::Op;
 use ballast_wire::replica::Lead;
+use ballast_wire::{Op, Position};
 
 use super::Primary;
 use super::admit::Obstacle;
@@ -40,6 +40,8 @@ impl Rooms {
 }
 
 /// The segments for which a member may need new space, once it has applied the tail.
+///
+/// A disk has room for as many chunks as segments, so a mask that makes a chunk counts as one.
 pub(super) fn new_segments(
     cx: &Context,
     replica: &Replica,
@@ -52,7 +54,14 @@ pub(super) fn new_segments(
         !is_stored
             .unwrap_or_else(|| cx.store.segments(key)[usize::from(segment)] == Segment::Stored)
     };
-    op.stored_segments().filter(is_new).collect()
+    let mut segments: ArrayVec<_, _> = op.stored_segments().filter(is_new).collect();
+    if let Op::Mask(span) = op
+        && segments.is_empty()
+        && replica.next_version(cx, key) == Position::ZERO
+    {
+        segments.extend(span.segments().map(|(segment, _)| segment).take(1));
+    }
+    segments
 }
 
 impl Primary {

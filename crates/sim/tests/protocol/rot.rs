@@ -1,0 +1,98 @@
+//! A large write goes straight to its place on the disk, and rots there while it is still in the tail.
+
+use std::ops::Range;
+
+use ballast_map::NodeId;
+use ballast_sim::check::{Intent, RequestNumber, fill};
+use ballast_sim::world::{Route, gateway, millis, seconds};
+
+use crate::script::{Script, VOLUME, block};
+
+fn segment() -> Range<u64> {
+    block(0, 0).start..block(0, 64).start
+}
+
+/// The write reaches the primary's disk, and that of each backup but those that are `left_out`.
+fn leave_in_the_tail(s: &mut Script, left_out: &[NodeId]) -> RequestNumber {
+    s.write(segment());
+    s.run_for(seconds(1));
+    s.lose(Route::default().only("Ack"));
+    left_out.iter().for_each(|node| _ = s.lose(Route::towards(*node).only("Append")));
+    s.begin_write(segment())
+}
+
+/// Kills the three members, rots the write's first block on some of them, and starts them again.
+fn rot_and_restart(s: &mut Script, write: RequestNumber, rotten: &[NodeId]) {
+    let members: Vec<_> = s.cast[..3].into();
+    members.iter().for_each(|node| s.kill(*node));
+    let bytes = fill(s.history.request(write).stamp().expect("it is a write"), block(0, 0));
+    for &node in rotten {
+        let disk = s.tamper(node);
+        disk.flip_bit(disk.find(&bytes)[0], 0);
+    }
+    s.mend_all();
+    members.iter().for_each(|node| s.start(*node));
+    s.until_active(&members);
+}
+
+/// The member answers for the whole segment by itself.
+fn assert_sound(s: &mut Script, node: NodeId) {
+    for other in s.cast.into_iter().filter(|other| *other != node) {
+        s.lose(Route::towards(other).only("Read"));
+        s.lose(Route::towards(other).only("AskData"));
+    }
+    s.read(segment());
+    s.mend_all();
+}
+
+#[test]
+fn the_primary_takes_the_bytes_from_a_backup_before_it_sends_them_on() {
+    let mut s = Script::exclusive();
+    let [a, _, c, ..] = s.cast;
+    let write = leave_in_the_tail(&mut s, &[c]);
+    rot_and_restart(&mut s, write, &[a]);
+    s.await_answer(write);
+    s.run_for(millis(100));
+    s.end();
+    assert_sound(&mut s, a);
+}
+
+#[test]
+fn a_write_that_nobody_else_has_is_discarded() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    let write = leave_in_the_tail(&mut s, &[b, c]);
+    s.kill(gateway(0));
+    rot_and_restart(&mut s, write, &[a]);
+    s.start(gateway(0));
+    s.run_for(seconds(5));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.read(segment());
+    s.end();
+}
+
+#[test]
+fn if_it_rots_on_every_member_only_that_block_is_lost() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    let write = leave_in_the_tail(&mut s, &[]);
+    rot_and_restart(&mut s, write, &[a, b, c]);
+    s.await_answer(write);
+    s.read(block(0, 1).start..segment().end);
+    let guest = s.guest;
+    assert!(s.perform(guest, Intent::Read, block(0, 0)).done().is_none());
+    s.write(block(0, 0));
+    s.read(segment());
+    s.end();
+}
+
+#[test]
+fn if_it_rots_on_both_that_have_it_the_group_goes_on() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    let write = leave_in_the_tail(&mut s, &[c]);
+    rot_and_restart(&mut s, write, &[a, b]);
+    s.await_answer(write);
+    s.read(block(0, 1).start..segment().end);
+    s.history.check();
+}
