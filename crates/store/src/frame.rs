@@ -201,13 +201,16 @@ pub struct Reader<'a> {
     unit: u64,
     window: Bytes,
     window_start: u64,
+    /// How much is read at once, unless a frame is longer.
+    read_ahead: u64,
 }
 
 impl<'a> Reader<'a> {
     const WINDOW_BYTES: u64 = 4 << 20;
 
     pub fn new(device: &'a mut dyn Device, area: Range<u64>, stream: u64, unit: u64) -> Self {
-        Self { device, area, stream, unit, window: Bytes::new(), window_start: 0 }
+        let (window, read_ahead) = (Bytes::new(), Self::WINDOW_BYTES);
+        Self { device, area, stream, unit, window, window_start: 0, read_ahead }
     }
 
     /// The header `at` bytes into the area, if there is one and its frame lies within.
@@ -230,6 +233,7 @@ impl<'a> Reader<'a> {
     ) -> io::Result<()> {
         let mut position = positions.start;
         while position < positions.end {
+            self.read_ahead = Self::WINDOW_BYTES.min(positions.end - position);
             let at = position % ring_bytes;
             let header = self.header(at)?.filter(|header| header.stamp().position == position);
             if let Some(header) = header
@@ -245,7 +249,7 @@ impl<'a> Reader<'a> {
     fn bytes(&mut self, at: u64, len: u64) -> io::Result<Bytes> {
         let start = self.area.start + at;
         if start < self.window_start || start + len > self.window_start + self.window.len() as u64 {
-            let len = len.max(Self::WINDOW_BYTES).min(self.area.end - start);
+            let len = len.max(self.read_ahead).min(self.area.end - start);
             self.window = salvage::read(self.device, start, len.exact::<usize>())?;
             self.window_start = start;
         }
