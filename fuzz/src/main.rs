@@ -8,6 +8,7 @@ static RUN: LazyLock<fn(&[u8])> = LazyLock::new(|| match std::env::var("TARGET")
     Ok("disk") => ballast_fuzz::disk::run,
     Ok("monitor") => ballast_fuzz::monitor::run,
     Ok("nbd") => ballast_fuzz::nbd::run,
+    Ok("nvme") => ballast_fuzz::nvme::run,
     Ok("vhost") => ballast_fuzz::vhost::run,
     Ok("wire") => ballast_fuzz::wire::run,
     other => panic!("no such target: {other:?}"),

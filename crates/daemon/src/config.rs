@@ -162,6 +162,13 @@ pub struct GatewayConfig {
     pub nbd_insecure: bool,
     /// Where NBD is served over a Unix socket.
     pub nbd_socket: Option<PathBuf>,
+    /// Where NVMe over TCP is served, usually on port 4420.
+    pub nvme: Option<SocketAddr>,
+    /// A file of NVMe hosts and their secrets. With this, every host must be authenticated.
+    pub nvme_secrets: Option<PathBuf>,
+    /// Allows NVMe beyond loopback without secrets, so that a host is whoever it says it is.
+    #[serde(default)]
+    pub nvme_insecure: bool,
     /// The directory in which vhost-user-blk sockets appear.
     pub vhost: Option<PathBuf>,
     /// How many threads serve volumes. By default this follows the number of cores.

@@ -10,5 +10,6 @@ pub mod cluster;
 pub mod disk;
 pub mod monitor;
 pub mod nbd;
+pub mod nvme;
 pub mod vhost;
 pub mod wire;

@@ -57,7 +57,7 @@ fn text(choices: &mut Choices) -> String {
 
 fn request(choices: &mut Choices) -> Request {
     let name = text(choices);
-    Request::Order(match choices.below(8) {
+    Request::Order(match choices.below(9) {
         0 => return Request::Query(Query::Volume { name }),
         1 => Order::CreateVolumes(vec![NewVolume { name, size: 512, shared: false }]),
         2 => Order::Volume { name, order: VolumeOrder::Grant(Some(vec![text(choices)])) },
@@ -65,7 +65,10 @@ fn request(choices: &mut Choices) -> Request {
         4 => Order::RemoveMonitor { name, leave_one: true },
         5 => Order::RevokeHolder { name },
         6 => Order::Enrol(Enrolment { join: None, role: Role::Node, name, serial: 1 }),
-        _ => return Request::DeclareMonitorLost(name),
+        7 => return Request::DeclareMonitorLost(name),
+        _ => {
+            Order::Volume { name, order: VolumeOrder::AllowHost(format!("nqn.{}", text(choices))) }
+        }
     })
 }
 

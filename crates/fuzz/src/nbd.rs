@@ -26,11 +26,13 @@ pub fn run(input: &[u8]) {
     let mut replies = Replies::default();
     for request in whole {
         answer(request, &mut replies);
-        replies.advance(replies.remaining().min(input.len()));
+        let len = replies.remaining().min(input.len());
+        replies.advance(len);
     }
     while replies.has_remaining() {
-        assert!(!replies.chunk().is_empty());
-        replies.advance(replies.chunk().len());
+        let len = replies.chunk().len();
+        assert!(len > 0);
+        replies.advance(len);
     }
 }
 

@@ -64,6 +64,11 @@ fn nbd() {
 }
 
 #[test]
+fn nvme() {
+    try_inputs("nvme", ballast_fuzz::nvme::run, 20_000, 300);
+}
+
+#[test]
 fn wire() {
     try_inputs("wire", ballast_fuzz::wire::run, 100_000, 80);
 }

@@ -121,6 +121,11 @@ impl Gateway {
         client
     }
 
+    /// The grant under which an open client uses its volume.
+    pub fn grant_of(&self, client: ClientId) -> Option<&Grant> {
+        self.volumes[self.clients.get(&client)?.volume.0].grant()
+    }
+
     /// No more events come for `client`. Its writes that are under way are seen through.
     pub fn close(&mut self, now: Time, client: ClientId) {
         self.attachments_due = now;
@@ -229,6 +234,9 @@ impl Gateway {
         if volume.grant().is_some_and(|old| old.size != size) {
             let resized = volume.clients.iter().map(|&client| Event::Resized { client, size });
             self.events.extend(resized);
+        }
+        if volume.grant().is_some_and(|old| old.hosts != grant.hosts) {
+            self.events.extend(volume.clients.iter().map(|&client| Event::HostsChanged { client }));
         }
         volume.state = State::Attached(grant);
         if let Some(limiter) = self.debts.take(&volume.name, id) {

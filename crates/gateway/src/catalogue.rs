@@ -31,8 +31,14 @@ struct Question {
 
 pub enum Topic {
     /// Holds the pages so far.
-    List(Vec<Listing>),
-    Describe(String),
+    List {
+        all: Vec<Listing>,
+        host: Option<String>,
+    },
+    Describe {
+        name: String,
+        host: Option<String>,
+    },
     /// Holds the pages so far, and where the next begins.
     Diff {
         name: String,
@@ -56,13 +62,14 @@ impl Catalogue {
         page: Vec<Listing>,
         more: bool,
     ) -> Option<Event> {
-        let Question { ticket, topic: Topic::List(mut all), .. } = self.questions.remove(&token)?
+        let Question { ticket, topic: Topic::List { mut all, host }, .. } =
+            self.questions.remove(&token)?
         else {
             return None;
         };
         all.extend(page);
         if more {
-            self.ask(now, ticket, Topic::List(all));
+            self.ask(now, ticket, Topic::List { all, host });
             return None;
         }
         Some(Event::Listed { ticket, result: Ok(all) })
@@ -124,10 +131,13 @@ impl Catalogue {
 impl Question {
     fn message(&self, token: u64) -> FromGateway {
         match &self.topic {
-            Topic::List(all) => {
-                FromGateway::List { token, after: all.last().map(|last| last.name.clone()) }
+            Topic::List { all, host } => {
+                let after = all.last().map(|last| last.name.clone());
+                FromGateway::List { token, after, host: host.clone() }
             }
-            Topic::Describe(name) => FromGateway::Describe { token, name: name.clone() },
+            Topic::Describe { name, host } => {
+                FromGateway::Describe { token, name: name.clone(), host: host.clone() }
+            }
             Topic::Diff { name, old, from, .. } => {
                 FromGateway::Diff { token, name: name.clone(), old: old.clone(), from: *from }
             }
@@ -137,9 +147,11 @@ impl Question {
     fn unanswered(&self) -> Event {
         let ticket = self.ticket;
         match self.topic {
-            Topic::List(_) => Event::Listed { ticket, result: Err(AttachError::NoQuorum) },
+            Topic::List { .. } => Event::Listed { ticket, result: Err(AttachError::NoQuorum) },
             Topic::Diff { .. } => Event::Diffed { ticket, result: Err(AttachError::NoQuorum) },
-            Topic::Describe(_) => Event::Described { ticket, result: Err(AttachError::NoQuorum) },
+            Topic::Describe { .. } => {
+                Event::Described { ticket, result: Err(AttachError::NoQuorum) }
+            }
         }
     }
 }

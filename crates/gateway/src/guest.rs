@@ -144,6 +144,11 @@ pub enum Event {
         /// Its new size in bytes.
         size: u64,
     },
+    /// The volume now names other NVMe hosts.
+    HostsChanged {
+        /// Its grant has them.
+        client: ClientId,
+    },
     /// The cluster has ended this gateway's incarnation. The client is forgotten, and its connection
     /// must be cut with no answer to what is outstanding, which may or may not have taken effect.
     Dropped {
@@ -191,6 +196,7 @@ impl Event {
             Self::Opened { client, .. }
             | Self::Completed { client, .. }
             | Self::Resized { client, .. }
+            | Self::HostsChanged { client }
             | Self::Dropped { client } => Some(client),
             Self::Listed { .. } | Self::Described { .. } | Self::Diffed { .. } => None,
         }

@@ -182,22 +182,24 @@ impl Gateway {
         self.volumes.len()
     }
 
-    /// Asks which volumes this gateway may open. [`Event::Listed`] answers.
-    pub fn list(&mut self, now: Time) -> Ticket {
+    /// Asks which volumes may be opened here, or which of them name an NVMe `host`.
+    pub fn list(&mut self, now: Time, host: Option<String>) -> Ticket {
         let ticket = Ticket(self.next_number());
-        self.catalogue.ask(now, ticket, Topic::List(Vec::new()));
+        self.catalogue.ask(now, ticket, Topic::List { all: Vec::new(), host });
         ticket
     }
 
-    /// A volume that is open here is described even when no monitor answers.
-    pub fn describe(&mut self, now: Time, name: &str) -> Ticket {
+    /// A volume that is open here is described even when no monitor answers. One that does not name
+    /// the NVMe `host` is refused.
+    pub fn describe(&mut self, now: Time, name: &str, host: Option<String>) -> Ticket {
         let (ticket, name) = (Ticket(self.next_number()), name.to_owned());
-        match self.names.get(&name).and_then(|slot| self.volumes[slot.0].grant()) {
+        let grant = self.names.get(&name).and_then(|slot| self.volumes[slot.0].grant());
+        match grant.filter(|grant| host.as_ref().is_none_or(|host| grant.hosts.contains(host))) {
             Some(grant) => {
                 let result = Ok(Listing { name, size: grant.size });
                 self.events.push_back(Event::Described { ticket, result });
             }
-            None => self.catalogue.ask(now, ticket, Topic::Describe(name)),
+            None => self.catalogue.ask(now, ticket, Topic::Describe { name, host }),
         }
         ticket
     }

@@ -1,20 +1,16 @@
 //! Replies, queued as slices for one vectored write.
 
-use std::collections::VecDeque;
-use std::io::IoSlice;
-use std::sync::LazyLock;
+use std::ops::{Deref, DerefMut};
 
 use ballast_cast::Cast;
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use ballast_wire::send_queue::{SendQueue, zeroes};
+use bytes::Bytes;
 
-use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, MAX_BYTES, Ticket};
+use crate::request::{ALLOCATION_CONTEXT, CHANGES_CONTEXT, Ticket};
 
 const SIMPLE_MAGIC: u32 = 0x6744_6698;
 const CHUNK_MAGIC: u32 = 0x668e_33ef;
 const HOLE_AND_ZERO: u32 = 0b11;
-/// Headers share buffers of this size, so that a reply rarely allocates.
-const HEADERS_CAPACITY: usize = 4096;
-const MAX_HEADER: usize = 32;
 
 mod chunk {
     pub const NONE: u16 = 0;
@@ -22,12 +18,6 @@ mod chunk {
     pub const HOLE: u16 = 2;
     pub const BLOCK_STATUS: u16 = 5;
     pub const ERROR: u16 = 1 << 15 | 1;
-}
-
-/// Up to [`MAX_BYTES`] of zeroes. The pages behind them are never written, and so cost nothing.
-fn zeroes(len: usize) -> Bytes {
-    static ZEROES: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; MAX_BYTES as usize]);
-    Bytes::from_static(&ZEROES[..len])
 }
 
 /// The bytes with which every reply of a session opens.
@@ -107,14 +97,9 @@ pub struct Extent {
     pub hole: bool,
 }
 
-/// The bytes that wait to go to one client. [`Buf::chunks_vectored`] shows them all.
+/// The bytes that wait to go to one client.
 #[derive(Debug, Default)]
-pub struct Replies {
-    slices: VecDeque<Bytes>,
-    slices_len: usize,
-    /// What follows the last slice. Replies without data gather here, and go out as one slice.
-    headers: BytesMut,
-}
+pub struct Replies(SendQueue);
 
 impl Replies {
     /// Answers a request that failed, or that has nothing to return.
@@ -125,9 +110,9 @@ impl Replies {
             Err(failure) => {
                 let message = failure.to_string();
                 self.chunk(ticket, chunk::ERROR, 6 + message.len(), true);
-                self.headers.put_u32(failure.errno());
-                self.headers.put_u16(message.len().exact::<u16>());
-                self.headers.put_slice(message.as_bytes());
+                self.put(&failure.errno().to_be_bytes());
+                self.put(&message.len().exact::<u16>().to_be_bytes());
+                self.put(message.as_bytes());
             }
         }
     }
@@ -159,10 +144,10 @@ impl Replies {
     pub fn extents(&mut self, ticket: Ticket, extents: &[Extent]) {
         let extents = if ticket.in_one_piece { &extents[..1] } else { extents };
         self.chunk(ticket, chunk::BLOCK_STATUS, 4 + 8 * extents.len(), true);
-        self.headers.put_u32(ALLOCATION_CONTEXT);
+        self.put(&ALLOCATION_CONTEXT.to_be_bytes());
         for extent in extents {
-            self.headers.put_u32(extent.len);
-            self.headers.put_u32(if extent.hole { HOLE_AND_ZERO } else { 0 });
+            self.put(&extent.len.to_be_bytes());
+            self.put(&(if extent.hole { HOLE_AND_ZERO } else { 0 }).to_be_bytes());
         }
     }
 
@@ -170,104 +155,56 @@ impl Replies {
     pub(crate) fn changes(&mut self, ticket: Ticket, runs: &[(u32, bool)], is_last: bool) {
         let runs = if ticket.in_one_piece { &runs[..1] } else { runs };
         self.chunk(ticket, chunk::BLOCK_STATUS, 4 + 8 * runs.len(), is_last);
-        self.headers.put_u32(CHANGES_CONTEXT);
+        self.put(&CHANGES_CONTEXT.to_be_bytes());
         for &(len, is_changed) in runs {
-            self.headers.put_u32(len);
-            self.headers.put_u32(is_changed.into());
+            self.put(&len.to_be_bytes());
+            self.put(&u32::from(is_changed).to_be_bytes());
         }
     }
 
-    /// The first of the bytes that wait, without a copy: whole slices, up to `max_slices` or until
-    /// they reach `max_bytes`. They stay here until [`Buf::advance`] passes them.
-    pub fn share(&mut self, max_slices: usize, max_bytes: usize) -> Vec<Bytes> {
-        self.end_headers();
-        let mut before = 0;
-        let fits = |slice: &&Bytes| {
-            before += slice.len();
-            before - slice.len() < max_bytes
-        };
-        self.slices.iter().take(max_slices).take_while(fits).cloned().collect()
-    }
-
     fn simple(&mut self, ticket: Ticket, errno: u32) {
-        self.make_room();
-        self.headers.put_u32(SIMPLE_MAGIC);
-        self.headers.put_u32(errno);
-        self.headers.put_u64(ticket.cookie);
+        self.put(&SIMPLE_MAGIC.to_be_bytes());
+        self.put(&errno.to_be_bytes());
+        self.put(&ticket.cookie.to_be_bytes());
     }
 
     fn chunk(&mut self, ticket: Ticket, kind: u16, len: usize, last: bool) {
-        self.make_room();
-        self.headers.put_u32(CHUNK_MAGIC);
-        self.headers.put_u16(last.into());
-        self.headers.put_u16(kind);
-        self.headers.put_u64(ticket.cookie);
-        self.headers.put_u32(len.exact::<u32>());
+        self.put(&CHUNK_MAGIC.to_be_bytes());
+        self.put(&u16::from(last).to_be_bytes());
+        self.put(&kind.to_be_bytes());
+        self.put(&ticket.cookie.to_be_bytes());
+        self.put(&len.exact::<u32>().to_be_bytes());
     }
 
     fn data_chunk(&mut self, ticket: Ticket, at: u32, len: u32) {
         self.chunk(ticket, chunk::DATA, 8 + len as usize, at + len == ticket.len);
-        self.headers.put_u64(ticket.offset + u64::from(at));
+        self.put(&(ticket.offset + u64::from(at)).to_be_bytes());
     }
 
     fn hole_chunk(&mut self, ticket: Ticket, at: u32, len: u32) -> u32 {
         self.chunk(ticket, chunk::HOLE, 12, at + len == ticket.len);
-        self.headers.put_u64(ticket.offset + u64::from(at));
-        self.headers.put_u32(len);
+        self.put(&(ticket.offset + u64::from(at)).to_be_bytes());
+        self.put(&len.to_be_bytes());
         len
-    }
-
-    fn make_room(&mut self) {
-        if self.headers.capacity() - self.headers.len() < MAX_HEADER {
-            self.headers.reserve(HEADERS_CAPACITY);
-        }
     }
 
     fn push(&mut self, data: Bytes) -> u32 {
         let len = data.len();
-        self.end_headers();
-        self.slices_len += len;
-        self.slices.push_back(data);
-        len.exact::<u32>()
-    }
-
-    fn end_headers(&mut self) {
-        if !self.headers.is_empty() {
-            self.slices_len += self.headers.len();
-            self.slices.push_back(self.headers.split().freeze());
-        }
+        self.0.push(data);
+        len.exact()
     }
 }
 
-impl Buf for Replies {
-    fn remaining(&self) -> usize {
-        self.slices_len + self.headers.len()
-    }
+impl Deref for Replies {
+    type Target = SendQueue;
 
-    fn chunk(&self) -> &[u8] {
-        self.slices.front().map_or(&self.headers, |slice| slice)
+    fn deref(&self) -> &SendQueue {
+        &self.0
     }
+}
 
-    fn chunks_vectored<'a>(&'a self, places: &mut [IoSlice<'a>]) -> usize {
-        let headers = Some(&self.headers[..]).filter(|headers| !headers.is_empty());
-        let slices = self.slices.iter().map(|slice| &slice[..]).chain(headers);
-        places.iter_mut().zip(slices).map(|(place, slice)| *place = IoSlice::new(slice)).count()
-    }
-
-    fn advance(&mut self, mut sent: usize) {
-        while let Some(slice) = self.slices.front_mut() {
-            let part = sent.min(slice.len());
-            self.slices_len -= part;
-            sent -= part;
-            if part < slice.len() {
-                return slice.advance(part);
-            }
-            self.slices.pop_front();
-        }
-        self.headers.advance(sent);
-        // A buffer that has grown for a burst of errors or extents is not kept.
-        if sent > HEADERS_CAPACITY && self.headers.is_empty() {
-            self.headers = BytesMut::new();
-        }
+impl DerefMut for Replies {
+    fn deref_mut(&mut self) -> &mut SendQueue {
+        &mut self.0
     }
 }

@@ -109,7 +109,8 @@ fn holes_are_spelt_out_unless_the_client_takes_fragments() {
             decode(&mut Session::new(64, structured, false), header(flags, 0, 8, 5)).ticket;
         let mut replies = Replies::default();
         replies.read(ticket, [Piece::Data(b"ab"[..].into()), Piece::Hole(3)]);
-        let bytes = replies.copy_to_bytes(replies.remaining());
+        let len = replies.remaining();
+        let bytes = replies.copy_to_bytes(len);
         bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>()
     };
     let hex = |spaced: &str| spaced.replace("COOKIE", "0000000000c00c1e").replace([' ', '\n'], "");

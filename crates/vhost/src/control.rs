@@ -100,8 +100,9 @@ impl Device {
 
     /// Gives the disk a new size in bytes, and tells the guest.
     pub fn resize(&mut self, size: u64) {
-        self.size = size;
-        self.announce_size();
+        if std::mem::replace(&mut self.size, size) != size {
+            self.announce_size();
+        }
     }
 
     fn obey(&mut self, message: Message) -> Result<Reply, ControlError> {

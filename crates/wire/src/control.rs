@@ -322,6 +322,8 @@ pub enum FromGateway {
         token: u64,
         /// The last name of the page before.
         after: Option<String>,
+        /// Only those that name this NVMe host.
+        host: Option<String>,
     },
     /// A volume's size, without attaching it.
     Describe {
@@ -329,6 +331,8 @@ pub enum FromGateway {
         token: u64,
         /// The volume or snapshot.
         name: String,
+        /// Refused unless the volume names this NVMe host.
+        host: Option<String>,
     },
     /// Where the snapshot `VOLUME@NAME` may differ from its sibling `old`, from byte `from` on.
     Diff {
@@ -491,6 +495,8 @@ pub struct Grant {
     pub fence: Epoch,
     /// What the gateway must hold the volume to.
     pub limits: Limits,
+    /// The NVMe hosts that may use it.
+    pub hosts: Vec<String>,
     /// Nothing for a volume that has only its bottom layer. The gateway heeds a new one only once
     /// it has the answer to all that it sent under the old.
     pub view: Option<Arc<View>>,
@@ -522,6 +528,9 @@ pub enum AttachError {
     /// An operator has granted it only to others.
     #[error("the volume is not granted to this gateway")]
     Forbidden,
+    /// The volume does not name the NVMe host on whose behalf the gateway asked.
+    #[error("the volume does not allow this host")]
+    HostNotAllowed,
     /// The monitors could not be reached in time.
     #[error("no monitor with a quorum answered")]
     NoQuorum,

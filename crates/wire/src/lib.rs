@@ -19,6 +19,7 @@ mod machine;
 mod map_feed;
 mod marker;
 pub mod replica;
+pub mod send_queue;
 pub mod share;
 mod traffic;
 mod uplink;

@@ -7,6 +7,7 @@ mod demo;
 mod manual;
 mod monitor;
 mod node;
+mod nvme;
 mod output;
 mod settings;
 mod snapshot;
@@ -109,6 +110,9 @@ enum Command {
     Snapshot(snapshot::Snapshot),
     /// Serve volumes to this machine's VMs over vhost-user-blk
     Vhost(vhost::Vhost),
+    /// Say which hosts may use a volume over NVMe
+    #[command(subcommand)]
+    Nvme(nvme::Nvme),
     /// Inspect, drain and remove nodes
     #[command(subcommand)]
     Node(node::Node),
@@ -160,6 +164,7 @@ impl Cli {
             Command::Volume(command) => command.run(options),
             Command::Snapshot(command) => command.run(options),
             Command::Vhost(command) => command.run(options),
+            Command::Nvme(command) => command.run(options),
             Command::Node(command) => command.run(options),
             Command::Config(command) => command.run(options),
             Command::Scrub { wait } => status::scrub(options, wait),

@@ -246,6 +246,7 @@ fn describe(volume: &VolumeDetail) -> String {
         ("limits", show(volume.limits)),
         ("weight", volume.limits.weight.get().to_string()),
         ("granted to", grantees(&volume.granted_to)),
+        ("NVMe hosts", names_or(&volume.nvme_hosts, "none")),
         ("open on", names_or(&volume.open_on, "no gateway")),
     ])
 }

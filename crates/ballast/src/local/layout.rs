@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::member::Role;
 
+const NVME_PORT: u16 = 4420;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct Layout {
@@ -54,6 +56,12 @@ impl Layout {
 
     pub fn nbd(&self, gateway: u32) -> SocketAddr {
         (Ipv4Addr::LOCALHOST, self.nbd_port + gateway.clamped::<u16>()).into()
+    }
+
+    /// On the gateway's own address, and on the usual port unless that may be another cluster's.
+    pub fn nvme(&self, gateway: u32) -> SocketAddr {
+        let port = if self.subnet == Self::STANDARD.subnet { NVME_PORT } else { self.port + 1 };
+        SocketAddr::new(self.host(Role::Gateway, gateway), port)
     }
 }
 

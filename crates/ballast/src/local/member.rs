@@ -113,6 +113,10 @@ impl Member<'_> {
         self.plan.layout.nbd(self.index)
     }
 
+    fn nvme(&self) -> SocketAddr {
+        self.plan.layout.nvme(self.index)
+    }
+
     pub fn listens_on(&self) -> Vec<SocketAddr> {
         let ports = self.ports();
         match self.role {
@@ -120,7 +124,7 @@ impl Member<'_> {
                 vec![ports.cluster(), ports.admin(), ports.metrics(), ports.dashboard()]
             }
             Role::Node => vec![ports.cluster(), ports.metrics()],
-            Role::Gateway => vec![self.nbd(), ports.metrics()],
+            Role::Gateway => vec![self.nbd(), self.nvme(), ports.metrics()],
         }
     }
 
@@ -231,6 +235,9 @@ impl Member<'_> {
             nbd_tls: None,
             nbd_insecure: false,
             nbd_socket: self.socket("sock"),
+            nvme: Some(self.nvme()),
+            nvme_secrets: None,
+            nvme_insecure: false,
             vhost: self.socket("vhost"),
             lanes: self.plan.lanes,
             never_poll: self.plan.never_poll,
@@ -254,6 +261,7 @@ impl Member<'_> {
             Role::Gateway => serde_json::json!({
                 "nbd": format!("nbd://{}", self.nbd()),
                 "nbd_socket": self.socket("sock"),
+                "nvme": self.nvme(),
                 "vhost": self.socket("vhost"),
             }),
         };

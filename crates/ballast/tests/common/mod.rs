@@ -73,7 +73,7 @@ pub fn config_of(cluster: &Cluster, name: &str) -> PathBuf {
 pub fn twin(cluster: &Cluster, name: &str, changes: &str) -> Command {
     let mut config: toml::Table =
         fs::read_to_string(config_of(cluster, name)).unwrap().parse().unwrap();
-    config.retain(|key, _| !["log", "metrics", "nbd-socket", "vhost"].contains(&key));
+    config.retain(|key, _| !["log", "metrics", "nbd-socket", "nvme", "vhost"].contains(&key));
     config.extend(changes.parse::<toml::Table>().unwrap());
     fs::write(cluster.scratch("twin.toml"), config.to_string()).unwrap();
     let mut command = Command::new("timeout");

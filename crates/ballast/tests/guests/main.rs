@@ -7,9 +7,13 @@ mod clients;
 #[path = "../common/mod.rs"]
 mod common;
 mod full;
+mod initiator;
 mod isolation;
 mod large;
 mod late;
+mod machine;
+mod nvme;
+mod nvme_linux;
 mod qemu;
 mod raw;
 mod reconnect;

@@ -112,7 +112,7 @@ impl Exports {
     async fn obey(&mut self, order: Order, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
         match order {
             Order::Add(volume) if !self.listening.contains_key(&volume) => {
-                let described = lanes.describe(volume.clone()).await;
+                let described = lanes.describe(volume.clone(), None).await;
                 described.with_context(|| format!("cannot export {volume:?}"))?;
                 self.listen(&volume, lanes)
             }

@@ -12,9 +12,9 @@ use ballast_gateway::{ClientId, Event, Gateway, Opened, Ticket};
 use ballast_map::Time;
 use ballast_runtime::{Keyring, Mailbox, Reactor};
 use ballast_wire::Machine;
-use ballast_wire::control::{AttachError, Listing};
+use ballast_wire::control::{AttachError, Grant, Listing};
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::accounts::{Accounts, Holding, Pool};
 use super::budget::{self, Verdict};
@@ -26,11 +26,12 @@ use super::writer::{Writer, Written};
 pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
 pub type Reply<T> = oneshot::Sender<Result<T, AttachError>>;
 
-/// A volume that is open for a guest who is still in the lobby.
+/// A volume that is open for a guest who is still in the lobby, or for an NVMe controller.
 struct Reservation {
     volume: String,
     reply: Option<Reply<Opened>>,
-    resized: Option<u64>,
+    /// The lobby watches it. Nothing until the volume is open.
+    grant: watch::Sender<Option<Grant>>,
 }
 
 struct Seat {
@@ -142,19 +143,31 @@ impl Lane {
         seated.chain(reserved).filter(|name| *name == volume).count()
     }
 
-    pub fn list(&mut self, now: Time, reply: Reply<Vec<Listing>>) {
-        self.lists.insert(self.gateway.list(now), reply);
+    pub fn list(&mut self, now: Time, host: Option<String>, reply: Reply<Vec<Listing>>) {
+        self.lists.insert(self.gateway.list(now, host), reply);
     }
 
-    pub fn describe(&mut self, now: Time, volume: &str, reply: Reply<Listing>) {
-        self.descriptions.insert(self.gateway.describe(now, volume), reply);
+    pub fn describe(
+        &mut self,
+        now: Time,
+        volume: &str,
+        host: Option<String>,
+        reply: Reply<Listing>,
+    ) {
+        self.descriptions.insert(self.gateway.describe(now, volume, host), reply);
     }
 
     pub fn diff(&mut self, now: Time, name: String, old: String, reply: Reply<Vec<Range<u64>>>) {
         self.diffs.insert(self.gateway.diff(now, name, old), reply);
     }
 
-    pub fn open(&mut self, now: Time, volume: String, reply: Reply<Opened>) -> ClientId {
+    pub fn open(
+        &mut self,
+        now: Time,
+        volume: String,
+        reply: Reply<Opened>,
+        grant: watch::Sender<Option<Grant>>,
+    ) -> ClientId {
         // The newcomer may be an old guest that has reconnected. Closing its old connection first
         // makes the gateway drain that one's writes, and drops those that were not yet taken.
         let is_past = |seat: &Seat| seat.volume == volume && seat.guest.has_hung_up();
@@ -162,17 +175,17 @@ impl Lane {
             self.close(now, client);
         }
         let client = self.gateway.open(now, &volume);
-        self.reservations.insert(client, Reservation { volume, reply: Some(reply), resized: None });
+        self.reservations.insert(client, Reservation { volume, reply: Some(reply), grant });
         client
     }
 
     /// Drops the guest if its reservation has lapsed.
     pub fn seat(&mut self, now: Time, client: ClientId, mut guest: Box<dyn Guest>) {
-        let Some(Reservation { volume, resized, .. }) = self.reservations.remove(&client) else {
+        let Some(Reservation { volume, .. }) = self.reservations.remove(&client) else {
             return;
         };
-        if let Some(size) = resized {
-            guest.resize(size);
+        if let Some(grant) = self.gateway.grant_of(client) {
+            guest.resize(grant.size);
         }
         let registered = guest.register(&self.reactor, client.0 * TOKENS);
         tracing::debug!(volume, client = client.0, "guest connected");
@@ -361,9 +374,11 @@ impl Lane {
                 if result.is_err() {
                     self.forget(client);
                 }
+                self.show_grant(client);
                 answer(reply, result);
             }
             Event::Resized { client, size } => self.resize(client, size),
+            Event::HostsChanged { client } => self.show_grant(client),
             Event::Dropped { client } => _ = self.forget(client),
             Event::Listed { ticket, result } => answer(self.lists.remove(&ticket), result),
             Event::Diffed { ticket, result } => answer(self.diffs.remove(&ticket), result),
@@ -376,8 +391,13 @@ impl Lane {
     fn resize(&mut self, client: ClientId, size: u64) {
         if let Some(seat) = self.seats.get_mut(&client) {
             seat.guest.resize(size);
-        } else if let Some(reservation) = self.reservations.get_mut(&client) {
-            reservation.resized = Some(size);
+        }
+        self.show_grant(client);
+    }
+
+    fn show_grant(&self, client: ClientId) {
+        if let Some(reservation) = self.reservations.get(&client) {
+            reservation.grant.send_replace(self.gateway.grant_of(client).cloned());
         }
     }
 

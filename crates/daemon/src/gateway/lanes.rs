@@ -12,8 +12,8 @@ use ballast_gateway::{ClientId, Gateway};
 use ballast_map::Time;
 use ballast_runtime::trust::Keyring;
 use ballast_runtime::{Reactor, ReactorConfig, Sender};
-use ballast_wire::control::{AttachError, Listing};
-use tokio::sync::{Mutex, oneshot};
+use ballast_wire::control::{AttachError, Grant, Listing};
+use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use super::accounts::Pool;
@@ -50,6 +50,8 @@ struct LaneHandle(Sender<Order>);
 /// An open volume that waits for its guest. Dropping it closes the volume.
 pub struct Claim {
     pub size: u64,
+    /// Follows the volume's size and hosts, and closes if the lane loses the volume.
+    pub grant: watch::Receiver<Option<Grant>>,
     lane_handle: LaneHandle,
     client: Option<ClientId>,
 }
@@ -65,15 +67,21 @@ impl Lanes {
         })
     }
 
-    pub async fn list(&self) -> Result<Vec<Listing>, AttachError> {
+    /// The volumes that may be opened here, or those of them that name an NVMe `host`.
+    pub async fn list(&self, host: Option<String>) -> Result<Vec<Listing>, AttachError> {
         let (reply, listed) = oneshot::channel();
-        self.lane_handles[0].tell(move |lane, now| lane.list(now, reply));
+        self.lane_handles[0].tell(move |lane, now| lane.list(now, host, reply));
         answered(listed).await
     }
 
-    pub async fn describe(&self, volume: String) -> Result<Listing, AttachError> {
+    /// Refused if there is an NVMe `host`, and the volume does not name it.
+    pub async fn describe(
+        &self,
+        volume: String,
+        host: Option<String>,
+    ) -> Result<Listing, AttachError> {
         let (reply, described) = oneshot::channel();
-        self.lane_handles[0].tell(move |lane, now| lane.describe(now, &volume, reply));
+        self.lane_handles[0].tell(move |lane, now| lane.describe(now, &volume, host, reply));
         answered(described).await
     }
 
@@ -90,8 +98,9 @@ impl Lanes {
         let (reply, opened) = oneshot::channel();
         let (give, claim) = oneshot::channel();
         lane_handle.clone().tell(move |lane, now| {
-            let client = Some(lane.open(now, volume, reply));
-            let _ = give.send(Claim { size: 0, lane_handle, client });
+            let (show, grant) = watch::channel(None);
+            let client = Some(lane.open(now, volume, reply, show));
+            let _ = give.send(Claim { size: 0, grant, lane_handle, client });
         });
         drop(choosing);
         let mut claim = claim.await.map_err(|_| AttachError::NoQuorum)?;

@@ -1,4 +1,4 @@
-//! Where NBD clients are accepted, and wait until they have opened a volume.
+//! Where NBD clients and NVMe hosts are accepted, and wait until they have opened a volume.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -10,6 +10,7 @@ use std::{fs, future, io};
 
 use anyhow::{Context, bail, ensure};
 use ballast_nbd::{Handshake, Refusal, Session, Step, Tls};
+use ballast_runtime::Keyring;
 use ballast_wire::control::AttachError;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -25,6 +26,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::Connection;
+use super::nvme::Target;
 use super::stream::Stream;
 use crate::config::{GatewayConfig, NbdTls};
 
@@ -32,7 +34,7 @@ use crate::config::{GatewayConfig, NbdTls};
 const MAX_HANDSHAKES: usize = 4096;
 const BACKLOG: u32 = 4096;
 /// How long a client may take over any one step.
-const STEP_LIMIT: Duration = Duration::from_secs(30);
+pub const STEP_LIMIT: Duration = Duration::from_secs(30);
 /// A client that TLS has refused is still writing. Closing at once would reset the connection, and
 /// it would never read why.
 const LINGER: Duration = Duration::from_secs(2);
@@ -41,16 +43,17 @@ const KEEPALIVE: Duration = Duration::from_secs(5);
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// A list of every volume can be megabytes, so few are gathered or waiting to be read at once.
-static LISTS: Semaphore = Semaphore::const_new(16);
+pub static LISTS: Semaphore = Semaphore::const_new(16);
 
 pub struct Lobby {
     tcp: Option<TcpListener>,
     unix: Option<UnixListener>,
     tls: Option<TlsAcceptor>,
+    nvme: Option<(TcpListener, Arc<Target>)>,
 }
 
 impl Lobby {
-    pub fn bind(config: &GatewayConfig) -> anyhow::Result<Self> {
+    pub fn bind(config: &GatewayConfig, keyring: &Keyring) -> anyhow::Result<Self> {
         let tls = config.nbd_tls.as_ref().map(acceptor).transpose()?;
         let guarded = tls.is_some() || config.nbd_insecure;
         let tcp = config.nbd.map(|address| {
@@ -62,7 +65,14 @@ impl Lobby {
             listen_tcp(address).with_context(|| format!("cannot serve NBD on {address}"))
         });
         let tcp = tcp.transpose()?;
-        Ok(Self { tcp, unix: config.nbd_socket.as_deref().map(listen_unix).transpose()?, tls })
+        let unix = config.nbd_socket.as_deref().map(listen_unix).transpose()?;
+        let nvme = config.nvme.map(|address| {
+            let target = Target::new(address, config, keyring.identity().cluster)?;
+            let listener =
+                listen_tcp(address).with_context(|| format!("cannot serve NVMe on {address}"))?;
+            anyhow::Ok((listener, Arc::new(target)))
+        });
+        Ok(Self { tcp, unix, tls, nvme: nvme.transpose()? })
     }
 
     pub async fn serve(self, lanes: &Arc<Lanes>) {
@@ -71,11 +81,12 @@ impl Lobby {
             let accepted = tokio::select! {
                 socket = self.accept_tcp() => socket.map(|it| greet(it, self.tls.clone(), lanes)),
                 socket = self.accept_unix() => socket.map(|it| greet(it, None, lanes)),
+                handshake = self.accept_nvme(lanes) => handshake,
             };
             match accepted {
                 Ok(handshake) => handshakes.push_back(handshake),
                 Err(error) => {
-                    tracing::warn!("cannot accept an NBD client: {error}");
+                    tracing::warn!("cannot accept a client: {error}");
                     sleep(ACCEPT_RETRY).await;
                 }
             }
@@ -89,17 +100,27 @@ impl Lobby {
 
     async fn accept_tcp(&self) -> io::Result<TcpStream> {
         let Some(listener) = &self.tcp else { return future::pending().await };
-        let (socket, _) = listener.accept().await?;
-        socket.set_nodelay(true)?;
-        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
-        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
-        Ok(socket)
+        accept_tcp(listener).await
+    }
+
+    async fn accept_nvme(&self, lanes: &Arc<Lanes>) -> io::Result<AbortHandle> {
+        let Some((listener, target)) = &self.nvme else { return future::pending().await };
+        let admission = Arc::clone(target).admit(accept_tcp(listener).await?, Arc::clone(lanes));
+        Ok(spawn_logged("NVMe handshake", admission))
     }
 
     async fn accept_unix(&self) -> io::Result<UnixStream> {
         let Some(listener) = &self.unix else { return future::pending().await };
         Ok(listener.accept().await?.0)
     }
+}
+
+async fn accept_tcp(listener: &TcpListener) -> io::Result<TcpStream> {
+    let (socket, _) = listener.accept().await?;
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    Ok(socket)
 }
 
 fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
@@ -144,9 +165,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
 
 fn greet(socket: impl Socket + AsFd, tls: Option<TlsAcceptor>, lanes: &Arc<Lanes>) -> AbortHandle {
     let lanes = Arc::clone(lanes);
+    spawn_logged("NBD handshake", async move { admit(socket, tls, &lanes).await })
+}
+
+/// Runs a conversation with a client, and logs its failure unless the client has simply left.
+pub fn spawn_logged(
+    what: &'static str,
+    conversation: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+) -> AbortHandle {
     let task = tokio::spawn(async move {
-        match admit(socket, tls, &lanes).await {
-            Err(error) if !has_left(&error) => tracing::warn!("NBD handshake failed: {error:#}"),
+        match conversation.await {
+            Err(error) if !has_left(&error) => tracing::warn!("{what} failed: {error:#}"),
             _ => {}
         }
     });
@@ -225,11 +254,11 @@ async fn negotiate(
             Step::List => {
                 listing = Some(LISTS.acquire().await?);
                 let names =
-                    lanes.list().await.map(|all| all.into_iter().map(|it| it.name).collect());
+                    lanes.list(None).await.map(|all| all.into_iter().map(|it| it.name).collect());
                 handshake.handle_list(names.map_err(|error| Refusal::Denied(error.to_string())))
             }
             Step::Describe(name) => {
-                let size = lanes.describe(name.clone()).await.map(|listing| listing.size);
+                let size = lanes.describe(name.clone(), None).await.map(|listing| listing.size);
                 handshake.handle_volume(size.map_err(|error| refusal(&name, error.into())))
             }
             Step::Open(name) => {

@@ -7,12 +7,14 @@
 
 mod accounts;
 mod budget;
+mod channel;
 pub mod exports;
 mod guest;
 mod lane;
 mod lanes;
 mod lobby;
 mod nbd;
+mod nvme;
 mod probe;
 mod stream;
 mod vhost;
@@ -48,7 +50,7 @@ async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     // Listen first. Lanes that boot end their predecessors, which must not happen to a gateway that
     // is still running when a second is started by mistake.
-    let lobby = Lobby::bind(config)?;
+    let lobby = Lobby::bind(config, &keyring)?;
     let exports = config.vhost.as_deref().map(Exports::bind).transpose()?;
     let count = config.lanes.unwrap_or_else(|| default_lanes(cores()));
     let lanes = Arc::new(Lanes::start(config, &keyring, count)?);

@@ -27,6 +27,7 @@ pub struct Rig {
 
 pub fn grant() -> Grant {
     Grant {
+        hosts: Vec::new(),
         view: None,
         volume: VolumeId(1),
         revision: 1,

@@ -9,6 +9,8 @@ use super::{Error, Order, Query, Request, SnapshotOrder, VolumeOrder};
 pub const MAX_NAME: usize = 128;
 /// In bytes, for the name of a host or a rack. No DNS name is longer.
 pub const MAX_LOCATION: usize = 253;
+/// In bytes, for an NVMe qualified name.
+const MAX_NQN: usize = 223;
 /// How many volumes one order may create.
 const MAX_NEW_VOLUMES: usize = 1 << 15;
 /// How many nodes or gateways one request may name.
@@ -34,6 +36,17 @@ pub fn check_name(name: &str) -> Result<(), Error> {
         "{:?} is not a valid name: use up to {MAX_NAME} letters, digits, '_', '.' and '-', and do \
          not begin with '.' or '-'",
         abridge(name, MAX_NAME)
+    )))
+}
+
+fn check_nqn(nqn: &str) -> Result<(), Error> {
+    let is_plain = |letter: char| !letter.is_whitespace() && !letter.is_control();
+    if nqn.len() <= MAX_NQN && nqn.starts_with("nqn.") && nqn.chars().all(is_plain) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{:?} is not an NVMe host's name: `nvme show-hostnqn` prints it on that host",
+        abridge(nqn, MAX_NQN)
     )))
 }
 
@@ -94,6 +107,10 @@ impl Order {
             Self::Volume { name, order: VolumeOrder::Grant(Some(gateways)) } => {
                 check_length(name).and(check_list(gateways.iter(), MAX_MEMBERS))
             }
+            Self::Volume {
+                name,
+                order: VolumeOrder::AllowHost(host) | VolumeOrder::DisallowHost(host),
+            } => check_length(name).and(check_nqn(host)),
             Self::Volume { name, .. }
             | Self::Node { name, .. }
             | Self::RemoveMonitor { name, .. }

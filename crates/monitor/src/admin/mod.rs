@@ -260,6 +260,10 @@ pub enum VolumeOrder {
     Grant(Option<Vec<String>>),
     /// Begins to copy its parent's blocks into a clone, which may be open.
     Flatten,
+    /// Lets the host with this NQN use the volume and its snapshots over NVMe.
+    AllowHost(String),
+    /// Ends that, and disconnects the host as soon as its gateway hears of it.
+    DisallowHost(String),
 }
 
 /// What to do with one snapshot.

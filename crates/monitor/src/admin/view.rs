@@ -321,6 +321,8 @@ pub struct VolumeDetail {
     pub limits: Limits,
     /// The gateways that may open it, or nothing for all.
     pub granted_to: Option<Vec<String>>,
+    /// The NQNs of the hosts that may use it over NVMe.
+    pub nvme_hosts: Vec<String>,
     /// The gateways that have it open.
     pub open_on: Vec<String>,
     /// Nothing while it is idle.

@@ -55,6 +55,11 @@ fn listing(volume: &Volume) -> Listing {
     Listing { name: volume.name.clone(), size: volume.size }
 }
 
+/// A question that is not on behalf of an NVMe host concerns every volume.
+fn allows(state: &State, volume: &Volume, host: &Option<String>) -> bool {
+    host.as_ref().is_none_or(|host| state.catalogue.hosts_of(volume).contains(host))
+}
+
 fn find<'a>(
     state: &'a State,
     gateway: GatewayId,
@@ -97,15 +102,18 @@ impl Gateways {
             FromGateway::Renew { incarnation, sent } => {
                 ToGateway::Renewed { incarnation, sent, lease: LEASE }
             }
-            FromGateway::List { token, after } => {
+            FromGateway::List { token, after, host } => {
                 let name = state.name_of(Peer::Gateway(gateway));
-                let mut all =
-                    state.catalogue.after(after.as_deref()).filter(|it| it.is_granted_to(&name));
+                let is_wanted = |it: &&Volume| it.is_granted_to(&name) && allows(state, it, &host);
+                let mut all = state.catalogue.after(after.as_deref()).filter(is_wanted);
                 let volumes = all.by_ref().take(LIST_PAGE).map(listing).collect();
                 ToGateway::Listed { token, volumes, more: all.next().is_some() }
             }
-            FromGateway::Describe { token, name } => {
-                let result = find(state, gateway, &name).map(|(_, volume)| listing(volume));
+            FromGateway::Describe { token, name, host } => {
+                let result = find(state, gateway, &name).and_then(|(_, volume)| {
+                    let listing = allows(state, volume, &host).then(|| listing(volume));
+                    listing.ok_or(AttachError::HostNotAllowed)
+                });
                 ToGateway::Described { token, result }
             }
             request => {

@@ -122,6 +122,10 @@ impl Leader {
         };
         if let Some(answer) = state.answer_to(key) {
             volume.into_iter().for_each(|id| self.gateways.volume_changed(id));
+            if let (Some(id), Order::Volume { order, .. }) = (volume, order) {
+                let snapshots = state.snapshots_changed_by(id, order);
+                snapshots.into_iter().for_each(|id| self.gateways.volume_changed(id));
+            }
             return Some(answer.clone());
         }
         if let Order::Enrol(enrolment) = order

@@ -98,6 +98,7 @@ fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
             export.map_or("a deleted snapshot".into(), |export| export.name.clone())
         }),
         granted_to: volume.granted_to.clone(),
+        nvme_hosts: volume.hosts.clone(),
         open_on: state
             .users_of(volume)
             .map(|gateway| state.name_of(Peer::Gateway(gateway)))

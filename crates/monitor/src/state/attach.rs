@@ -114,6 +114,7 @@ impl State {
             exclusive: !volume.is_shared(),
             fence: volume.fence,
             limits: volume.limits,
+            hosts: self.catalogue.hosts_of(volume).to_vec(),
             view: self.view((gateway, life), id, volume),
         }
     }

@@ -12,6 +12,8 @@ use crate::admin::{Error, NewVolume, check_name};
 
 const SECTOR: u64 = 512;
 const MAX_VOLUME_BYTES: u64 = 1 << 50;
+/// Every grant of a volume carries its NVMe hosts.
+const MAX_HOSTS: usize = 64;
 /// More volumes than can have been made between a backup and its use.
 const LOST_IDS: u32 = 1 << 24;
 
@@ -30,6 +32,8 @@ pub struct Volume {
     pub size: u64,
     pub limits: Limits,
     pub granted_to: Option<Vec<String>>,
+    /// The NVMe hosts that may use it and its snapshots.
+    pub hosts: Vec<String>,
     pub revision: u64,
     /// The revision at which it became shared. A holder that has heeded that one holds no lease.
     pub shared_since: Option<u64>,
@@ -47,6 +51,18 @@ impl Volume {
 
     pub fn is_granted_to(&self, gateway: &str) -> bool {
         self.granted_to.as_ref().is_none_or(|names| names.iter().any(|name| name == gateway))
+    }
+
+    pub(super) fn allow_host(&mut self, host: String) -> Result<(), Error> {
+        if self.hosts.contains(&host) {
+            return Ok(());
+        }
+        if self.hosts.len() >= MAX_HOSTS {
+            let why = format!("{} allows {MAX_HOSTS} hosts, which is the limit", self.name);
+            return Err(Error::Refused(why));
+        }
+        self.hosts.push(host);
+        Ok(())
     }
 }
 
@@ -72,6 +88,11 @@ impl Catalogue {
 
     pub fn get(&self, id: VolumeId) -> Option<&Volume> {
         self.volumes.get(&id)
+    }
+
+    /// The NVMe hosts that may use a volume, or one of its snapshots.
+    pub fn hosts_of<'a>(&'a self, export: &'a Volume) -> &'a [String] {
+        &export.owner.and_then(|owner| self.get(owner)).unwrap_or(export).hosts
     }
 
     pub(super) fn get_mut(&mut self, id: VolumeId) -> Option<&mut Volume> {

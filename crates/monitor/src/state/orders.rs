@@ -1,6 +1,6 @@
 //! Carries out an operator's orders, or says why not. An order that is refused changes nothing.
 
-use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer};
+use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer, VolumeId};
 
 use super::catalogue::check_size;
 use super::nodes::Sideline;
@@ -74,8 +74,19 @@ impl State {
         holders.map(|(id, holder)| (*id, holder.incarnation)).collect()
     }
 
+    /// The snapshots whose grants `order` changes, as well as their volume's.
+    pub fn snapshots_changed_by(&self, volume: VolumeId, order: &VolumeOrder) -> Vec<VolumeId> {
+        match order {
+            VolumeOrder::AllowHost(_) | VolumeOrder::DisallowHost(_) => {
+                self.snapshots_of(volume).map(|(id, ..)| id).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     fn order_volume(&mut self, name: &str, order: VolumeOrder) -> Result<(), Error> {
         let (id, _) = self.catalogue.find(name)?;
+        let snapshots = self.snapshots_changed_by(id, &order);
         let volume = self.catalogue.get_mut(id).expect("just found");
         match order {
             VolumeOrder::Delete => {
@@ -92,12 +103,15 @@ impl State {
             VolumeOrder::Share(false) => volume.shared_since = None,
             VolumeOrder::Limit(limits) => volume.limits = limits,
             VolumeOrder::Grant(names) => volume.granted_to = names,
+            VolumeOrder::AllowHost(host) => volume.allow_host(host)?,
+            VolumeOrder::DisallowHost(host) => volume.hosts.retain(|other| *other != host),
         }
         volume.revision += 1;
         if volume.is_shared() {
             self.forest.pause(id);
         }
         self.pass_on_grant(id);
+        snapshots.into_iter().for_each(|snapshot| self.revise(snapshot));
         Ok(())
     }
 

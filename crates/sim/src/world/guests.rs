@@ -202,6 +202,7 @@ impl Cluster {
                 self.notices.push_back(Notice::Answered(number));
             }
             Event::Resized { .. }
+            | Event::HostsChanged { .. }
             | Event::Listed { .. }
             | Event::Described { .. }
             | Event::Diffed { .. } => {}

@@ -1,0 +1,126 @@
+//! Debian's kernel under QEMU, with a shell on its console.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+
+use ballast_verify::cluster::Cluster;
+
+use crate::{LIMIT, command, eventually, sh};
+
+/// Made by `scripts/fetch-guest`.
+pub const GUEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/guest");
+const INIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/init.sh");
+
+/// Two writers make, replace and sync files of many sizes until `/enough` appears. The sums are of
+/// the data in memory, before the disk has seen it.
+pub const WRITE_FILES: &str = "for w in a b; do (mkdir -p /mnt/$w; i=0; until [ -e /enough ]; do \
+    i=$((i + 1)); f=/mnt/$w/$((i % 40)); head -c $((i * 37937 % 900000)) /dev/urandom >/$w; \
+    echo \"$(md5sum </$w | cut -c-32)  $f\" >$f.sum; dd if=/$w of=$f bs=64k conv=fsync status=none \
+    || touch /failed; echo >>/progress; done) & done";
+pub const AWAIT_PROGRESS: &str =
+    ": >/progress; until [ $(wc -l </progress) -ge 15 ]; do sleep 0.1; done";
+const STOP_WRITING: &str = "touch /enough; wait; [ ! -e /failed ] && fstrim /mnt && umount /mnt";
+pub const NO_ERRORS: &str = "! dmesg | grep -i -E 'I/O error|EXT4-fs error|is not a head'";
+const CHECK_FILES: &str = "/sbin/e2fsck -fn /dev/vda && mount /dev/vda /mnt && \
+    [ $(cat /mnt/*/*.sum | md5sum -c | grep -c OK$) = $(ls /mnt/*/*.sum | wc -l) ]";
+
+/// A card through which the guest reaches this machine's loopback addresses.
+pub const NETWORK: &str = "-netdev user,id=net,ipv6=off -device virtio-net-pci,netdev=net,romfile=";
+
+/// Packs the guest's root file system, unless that has been done.
+pub fn initrd(cluster: &Cluster) -> PathBuf {
+    assert!(Path::new(GUEST).join("kernel").exists(), "run scripts/install-test-tools first");
+    let pack = "find . | bin/busybox cpio -o -H newc >../initrd";
+    sh(
+        cluster,
+        &format!(
+            "[ -e initrd ] || {{ cp -a {GUEST}/root .; cp {INIT} root/init; cd root; {pack}; }}"
+        ),
+    );
+    cluster.scratch("initrd")
+}
+
+pub struct Machine {
+    /// Nothing if libvirt runs it.
+    qemu: Option<Child>,
+    /// A command that makes `/dev/vda` appear after each boot.
+    attach: String,
+    console: BufReader<UnixStream>,
+}
+
+impl Machine {
+    pub fn start(cluster: &Cluster, name: &str, devices: &str) -> Self {
+        initrd(cluster);
+        let qemu = format!(
+            "rm -f {name}.console; QEMU_MODULE_DIR={GUEST}/qemu exec setpriv --pdeathsig KILL {GUEST}/qemu/qemu-system-x86_64 \
+             -L {GUEST}/qemu -nodefaults -display none -accel tcg -smp 2 -m 256M \
+             -object memory-backend-memfd,id=memory,size=256M,share=on -machine memory-backend=memory \
+             -kernel {GUEST}/kernel -initrd initrd -append 'console=ttyS0 quiet no_timer_check' \
+             -serial unix:{name}.console,server=on -monitor unix:{name}.monitor,server=on,wait=off {devices}"
+        );
+        let qemu = command(cluster, &qemu).stdin(Stdio::null()).spawn().unwrap();
+        let console = cluster.scratch(&format!("{name}.console"));
+        let mut machine = Self::at_console(&console);
+        machine.qemu = Some(qemu);
+        machine
+    }
+
+    /// A machine that something else has started.
+    pub fn at_console(console: &Path) -> Self {
+        let console = eventually("QEMU", || UnixStream::connect(console).ok());
+        console.set_read_timeout(Some(2 * LIMIT)).unwrap();
+        Self { qemu: None, attach: "true".into(), console: BufReader::new(console) }
+    }
+
+    /// Runs `line` now, and after each reboot.
+    pub fn attach_with(&mut self, line: &str) {
+        self.run(line);
+        self.attach = line.to_owned();
+    }
+
+    pub fn boot(cluster: &Cluster, devices: &str) -> Self {
+        let mut machine = Self::start(cluster, "first", devices);
+        machine.await_success();
+        machine
+    }
+
+    #[track_caller]
+    pub fn run(&mut self, line: &str) {
+        println!("guest# {line}");
+        writeln!(self.console.get_mut(), "{line}").unwrap();
+        self.await_success();
+    }
+
+    #[track_caller]
+    pub fn await_success(&mut self) {
+        for line in (&mut self.console).lines().map(Result::unwrap) {
+            match line.split_once("@status ") {
+                Some((_, status)) => return assert_eq!(status.trim(), "0"),
+                None => println!("guest: {line}"),
+            }
+        }
+        panic!("QEMU has exited");
+    }
+
+    pub fn begin_writing(&mut self) {
+        self.run("/sbin/mke2fs -q -t ext4 /dev/vda && mount /dev/vda /mnt");
+        self.run(WRITE_FILES);
+        self.run(AWAIT_PROGRESS);
+    }
+
+    pub fn stop_and_reboot_and_check(&mut self) {
+        self.run(STOP_WRITING);
+        self.run(NO_ERRORS);
+        self.run("reboot -f");
+        self.run(&self.attach.clone());
+        self.run(CHECK_FILES);
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        let _ = self.qemu.as_mut().map(|qemu| qemu.kill().and_then(|()| qemu.wait()));
+    }
+}

@@ -1,0 +1,238 @@
+//! NVMe over TCP, from a host that does what Linux does not: it dies, lies, and waits to be asked.
+
+use std::fs;
+use std::io::{ErrorKind, Read};
+use std::net::TcpStream;
+
+use ballast_verify::cluster::{Cluster, Injector, Options};
+use bytes::{Buf, BufMut};
+
+use crate::initiator::{Entry, Host, Queue, READ, WRITE};
+use crate::raw::Raw;
+use crate::{MIB, config_of, eventually, late, noise, options, path_of, refused, start, twin};
+
+pub const HOST: &str = "nqn.2014-08.org.nvmexpress:uuid:00000000-0000-4000-8000-000000000001";
+const SIZE: u64 = 64 * MIB;
+
+const TRY_AGAIN: u16 = 0x181;
+const NO_CONTROLLER: u16 = 0x182;
+const NOT_ALLOWED: u16 = 0x4184;
+
+/// Makes the volume "disk", which allows [`HOST`].
+pub fn export(cluster: &Cluster, size: u64) -> Host {
+    cluster.create_volume("disk", size).unwrap();
+    let nqn = cluster.run(&format!("nvme allow disk {HOST}")).unwrap();
+    assert_eq!(nqn.trim(), "nqn.2027-01.local.ballast:disk");
+    Host::new(&path_of(cluster, "gateway-0", "nvme"), HOST, "disk")
+}
+
+/// Restarts the gateway with a file of secrets that holds `lines`.
+pub fn require_secrets(cluster: &Cluster, lines: &str) {
+    let (secrets, config) = (cluster.scratch("secrets"), config_of(cluster, "gateway-0"));
+    fs::write(&secrets, lines).unwrap();
+    let rest = fs::read_to_string(&config).unwrap();
+    fs::write(&config, format!("nvme-secrets = {secrets:?}\n{rest}")).unwrap();
+    cluster.restart("gateway-0").unwrap();
+    eventually("the gateway", || TcpStream::connect(path_of(cluster, "gateway-0", "nvme")).ok());
+}
+
+fn write(queue: &mut Queue, offset: u64, data: &[u8]) -> Result<(), u16> {
+    queue.ask(Entry::io(WRITE, offset, data.len()), data).map(drop)
+}
+
+#[track_caller]
+fn assert_holds(queue: &mut Queue, offset: u64, expected: &[u8]) {
+    let found = queue.ask(Entry::io(READ, offset, expected.len()), &[]).unwrap();
+    assert!(found == expected, "wrong data at {offset}");
+}
+
+#[track_caller]
+fn assert_closed(mut queue: Queue) {
+    match queue.socket.read_to_end(&mut Vec::new()) {
+        Err(error) => assert_eq!(error.kind(), ErrorKind::ConnectionReset),
+        Ok(len) => assert_eq!(len, 0),
+    }
+}
+
+#[test]
+fn a_write_that_is_still_on_its_way_never_lands_after_its_host_has_reconnected() {
+    let cluster = start();
+    let host = export(&cluster, SIZE);
+    // The old connections are never closed, as when a proxy or a cut link hides their end.
+    let (old_admin, mut old) = host.open().unwrap();
+    old.submit(Entry::io(WRITE, 0, 8192), &noise(1, 8192));
+    let rest = old.output.split_off(5000);
+    old.flush().unwrap();
+
+    let (_admin, mut new) = host.open().unwrap();
+    write(&mut new, 0, &noise(2, 8192)).unwrap();
+    old.output = rest;
+    let _ = old.flush();
+    [old, old_admin].into_iter().for_each(assert_closed);
+    assert_holds(&mut new, 0, &noise(2, 8192));
+
+    // And one that a dead host's kernel goes on sending.
+    late::slow_down(new.socket.get_ref());
+    new.submit(Entry::io(WRITE, 0, 512 << 10), &noise(3, 512 << 10));
+    new.flush().unwrap();
+    let wait_until_closed = late::kill(new.socket.into_inner());
+    let (_admin, mut newest) = host.open().unwrap();
+    write(&mut newest, 0, &noise(4, 4096)).unwrap();
+    wait_until_closed();
+    assert_holds(&mut newest, 0, &noise(4, 4096));
+}
+
+#[test]
+fn a_host_that_reconnects_stays_behind_its_writes_that_are_under_way() {
+    let cluster = Options { injector: Injector::BuiltIn, ..options() }.start().unwrap();
+    let host = export(&cluster, SIZE);
+    let disks =
+        |order| cluster.names("node").iter().for_each(|n| cluster.disk_fault(n, order).unwrap());
+    let (_old_admin, mut old) = host.open().unwrap();
+    disks("stall");
+    // These zeroes are written a part at a time. The flush shows that they have been taken.
+    old.submit(Entry::io(0x08, 0, 12 << 20), &[]);
+    old.ask(Entry::new(0x00, 0), &[]).unwrap();
+
+    let (_admin, mut new) = host.open().unwrap();
+    new.submit(Entry::io(WRITE, 11 * MIB, 4096), &noise(1, 4096));
+    new.ask(Entry::new(0x00, 0), &[]).unwrap();
+    disks("heal");
+    new.completion().unwrap().1.unwrap();
+    // A read of the whole range waits for the zeroes, if they are still being written.
+    assert_holds(&mut new, 11 * MIB, &[noise(1, 4096), vec![0; (1 << 20) - 4096]].concat());
+}
+
+#[test]
+fn only_a_host_that_the_volume_names_may_connect_or_stay() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    let host = export(&cluster, SIZE);
+    let stranger = Host { nqn: "nqn.2027-01.test:stranger".into(), ..host.clone() };
+    assert_eq!(stranger.connect(0).err(), Some(NOT_ALLOWED));
+    assert_eq!(Host { volume: "none".into(), ..host.clone() }.connect(0).err(), Some(NOT_ALLOWED));
+    assert_eq!(host.connect(1).err(), Some(NO_CONTROLLER));
+    refused(&mut cluster.command("nvme allow disk stranger"), "nvme show-hostnqn");
+
+    let (admin, mut queue) = host.open().unwrap();
+    write(&mut queue, 0, &noise(1, 4096)).unwrap();
+    assert_eq!(stranger.connect(0).err(), Some(NOT_ALLOWED));
+    assert_eq!(stranger.connect(1).err(), Some(NO_CONTROLLER));
+    let elsewhere = Host { address: path_of(&cluster, "gateway-1", "nvme"), ..host.clone() };
+    assert_eq!(elsewhere.connect(0).err(), Some(TRY_AGAIN));
+
+    cluster.run("snapshot create disk@1").unwrap();
+    let snapshot = Host { volume: "disk@1".into(), ..host.clone() };
+    let (snapshot_admin, mut past) = snapshot.open().unwrap();
+    assert_eq!(write(&mut past, 0, &noise(2, 4096)), Err(0x4020));
+    assert_holds(&mut past, 0, &noise(1, 4096));
+
+    cluster.run(&format!("nvme allow disk {}", stranger.nqn)).unwrap();
+    let (_admin, mut other) = stranger.open().unwrap();
+    cluster.run(&format!("nvme disallow disk {HOST}")).unwrap();
+    [admin, queue, snapshot_admin, past].into_iter().for_each(assert_closed);
+    assert_eq!([host.connect(0).err(), snapshot.connect(0).err()], [Some(NOT_ALLOWED); 2]);
+    assert_holds(&mut other, 0, &noise(1, 4096));
+}
+
+#[test]
+fn a_host_that_falls_silent_lets_go_of_its_volume() {
+    let cluster = start();
+    let (admin, queue) = Host { keep_alive: 5000, ..export(&cluster, SIZE) }.open().unwrap();
+    [admin, queue].into_iter().for_each(assert_closed);
+    eventually("the volume to close", || cluster.run("volume delete disk --yes").ok());
+}
+
+#[test]
+fn beyond_loopback_a_host_must_prove_who_it_is() {
+    let cluster = start();
+    let host = export(&cluster, SIZE);
+    let open = "nbd = '127.0.0.1:0'\nnvme = '0.0.0.0:0'";
+    refused(&mut twin(&cluster, "gateway-0", open), "nvme-secrets");
+    fs::write(cluster.scratch("wrong"), format!("# Hosts\n{HOST} DHHC-1:00:AAAA:\n")).unwrap();
+    refused(&mut twin(&cluster, "gateway-0", &format!("{open}\nnvme-secrets = 'wrong'")), "line 2");
+
+    let secret = crate::sh(&cluster, &format!("nvme gen-dhchap-key -n {HOST}"));
+    require_secrets(&cluster, &format!("{HOST} {secret}"));
+    let stranger = Host { nqn: "nqn.2027-01.test:stranger".into(), ..host.clone() };
+    cluster.run(&format!("nvme allow disk {}", stranger.nqn)).unwrap();
+    assert_eq!(stranger.connect(0).err(), Some(NOT_ALLOWED));
+    for number in [0, 1] {
+        let mut queue = host.connect(number).unwrap();
+        assert_eq!(write(&mut queue, 0, &noise(1, 4096)), Err(0x4191));
+        assert_closed(queue);
+    }
+    Raw::open(&cluster.uri(0, "disk")).unwrap().assert_holds(0, &[0; 4096]);
+}
+
+#[test]
+fn data_that_is_asked_for_may_come_in_parts_and_interleaved() {
+    let cluster = start();
+    let (_admin, mut queue) = Host { has_digests: true, ..export(&cluster, SIZE) }.open().unwrap();
+    let (data, len) = (noise(1, 40 * MIB), 1 << 20);
+    for id in 0..40 {
+        queue.submit(Entry::io(WRITE, u64::from(id) * MIB, len).numbered(id), &[]);
+    }
+    // Each write's second half is sent only after the next write's first.
+    let (mut half_sent, mut completed) = (None, 0);
+    while completed < 40 {
+        let pdu = queue.receive().unwrap();
+        if pdu.header[0] != 9 {
+            assert_eq!(pdu.header[22..], [0, 0]);
+            completed += 1;
+            continue;
+        }
+        let id = (&pdu.header[8..]).get_u16_le();
+        let earlier = half_sent.replace(id).map(|id| (id, 1));
+        for (id, half) in
+            [(id, 0u32)].into_iter().chain(earlier).chain((id == 39).then_some((id, 1)))
+        {
+            let mut fields = [id, id].map(u16::to_le_bytes).concat();
+            [half << 19, 1 << 19, 0].into_iter().for_each(|field| fields.put_u32_le(field));
+            queue.put(
+                6,
+                &fields,
+                &data[usize::from(id) * len + half as usize * len / 2..][..len / 2],
+            );
+        }
+    }
+    let mut nbd = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    nbd.assert_holds(0, &data[..20 * len]);
+    nbd.assert_holds(20 * MIB, &data[20 * len..]);
+}
+
+#[test]
+fn a_wrong_command_gets_an_error_and_a_wrong_header_ends_only_its_queue() {
+    let cluster = start();
+    let host = Host { has_digests: true, ..export(&cluster, SIZE) };
+    let (_admin, mut queue) = host.open().unwrap();
+    let mut expected = noise(1, MIB);
+    write(&mut queue, 0, &expected).unwrap();
+
+    assert_eq!(write(&mut queue, SIZE - 512, &noise(2, 1024)), Err(0x4080));
+    assert_eq!(queue.ask(Entry::io(READ, 0, 512).with(40, &[0xff; 8]), &[]), Err(0x4080));
+    assert_eq!(queue.ask(Entry::io(READ, 0, 2 << 20), &[]), Err(0x400f));
+    assert_eq!(queue.ask(Entry::io(WRITE, 0, 1024), &[7; 512]), Err(0x400f));
+    assert_eq!(queue.ask(Entry::io(WRITE, 0, 512).with(4, &[2]), &[7; 512]), Err(0x400b));
+    assert_eq!(queue.ask(Entry::new(0x30, 0), &[]), Err(0x4001));
+    queue.submit(Entry::io(WRITE, 0, 4096), &noise(3, 4096));
+    queue.output[1000] ^= 1;
+    assert_eq!(queue.completion().unwrap().1, Err(0x22));
+
+    let mut ranges = Vec::new();
+    for (sector, count) in [(3, 18), (100, 0), (800, 801)] {
+        ranges.put_u32_le(0);
+        ranges.put_u32_le(count);
+        ranges.put_u64_le(sector.into());
+        expected[sector as usize * 512..(sector + count) as usize * 512].fill(0);
+    }
+    queue.ask(Entry::new(0x09, ranges.len()).with(40, &[2]).with(44, &[4]), &ranges).unwrap();
+
+    for spoilt in [2, 20] {
+        let mut doomed = host.connect(2).unwrap();
+        doomed.submit(Entry::io(WRITE, 0, 512), &[7; 512]);
+        doomed.output[spoilt] ^= 1;
+        assert_eq!(doomed.receive().unwrap().header[0], 3);
+        assert_closed(doomed);
+    }
+    assert_holds(&mut queue, 0, &expected);
+}

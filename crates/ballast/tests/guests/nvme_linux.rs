@@ -1,0 +1,98 @@
+//! NVMe over TCP, from Debian's kernels and `nvme-cli`.
+
+use ballast_verify::cluster::Cluster;
+
+use crate::machine::{GUEST, Machine, NETWORK, NO_ERRORS};
+use crate::nvme::{HOST, export, require_secrets};
+use crate::raw::Raw;
+use crate::{MIB, path_of, qemu, sh, start};
+
+const DISK: &str = "nqn.2027-01.local.ballast:disk";
+
+/// The options with which `nvme` reaches the gateway as [`HOST`].
+fn target(cluster: &Cluster) -> String {
+    let address = path_of(cluster, "gateway-0", "nvme");
+    let (host, port) = address.split_once(':').unwrap();
+    format!("-t tcp -a {host} -s {port} -q {HOST} -I {}", HOST.rsplit(':').next().unwrap())
+}
+
+fn until(condition: &str) -> String {
+    format!("until {condition}; do sleep 0.1; done")
+}
+
+#[test]
+fn a_guest_on_nvme_keeps_its_files_through_faults() {
+    let cluster = qemu::cluster();
+    export(&cluster, 256 * MIB);
+    let mut machine = Machine::boot(&cluster, NETWORK);
+    machine.attach_with(&format!(
+        "/sbin/nvme connect {} -n {DISK} --reconnect-delay 1 --ctrl-loss-tmo -1 -g -G && \
+         {} && ln -s nvme0n1 /dev/vda",
+        target(&cluster),
+        until("[ -e /dev/nvme0n1 ]")
+    ));
+    machine.run("[ $(cat /sys/class/nvme/nvme0/queue_count) = 3 ]");
+    qemu::write_files_through_faults(&cluster, &mut machine);
+}
+
+#[test]
+fn linux_discovers_authenticates_zeroes_resizes_reads_a_snapshot_and_encrypts() {
+    let cluster = start();
+    export(&cluster, 64 * MIB);
+    cluster.create_volume("private", MIB).unwrap();
+    let [ours, theirs, wrong] = [(HOST, 1), (DISK, 0), (HOST, 3)].map(|(name, hash)| {
+        sh(&cluster, &format!("nvme gen-dhchap-key -m {hash} -n {name}")).trim().to_owned()
+    });
+    require_secrets(&cluster, &format!("{HOST} {ours} {theirs}\n"));
+    let mut machine = Machine::boot(&cluster, &format!("{NETWORK} -kernel {GUEST}/kernel-6.12"));
+    let target = target(&cluster);
+    let connect = format!("/sbin/nvme connect {target} --reconnect-delay 1 -n {DISK}");
+
+    machine.run(&format!("/sbin/nvme discover {target} >/found; cat /found"));
+    machine.run(&format!("[ \"$(awk '/^subnqn/ {{ print $2 }}' /found)\" = {DISK} ]"));
+    for secrets in [String::new(), format!("-S {wrong}"), format!("-S {ours} -C {wrong}")] {
+        machine.run(&format!("! {connect} {secrets}"));
+    }
+    machine
+        .run(&format!("{connect} -S {ours} -C {theirs} -g -G && {}", until("[ -e /dev/nvme0n1 ]")));
+    machine.run("dmesg -c | grep 'controller authenticated'");
+    machine.run(
+        "/sbin/nvme smart-log /dev/nvme0 >/dev/null && /sbin/nvme list | grep 'disk *Ballast'",
+    );
+
+    machine.run("yes | dd of=/dev/nvme0n1 bs=1M count=12 iflag=fullblock oflag=direct");
+    cluster.run("snapshot create disk@1").unwrap();
+    machine.run("blkdiscard -o 0 -l 4194304 /dev/nvme0n1");
+    machine.run("/sbin/nvme write-zeroes /dev/nvme0n1 -s 8192 -c 8190");
+    let mut nbd = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    nbd.assert_holds(0, &[vec![0; (8 << 20) - 512], b"y\n".repeat(1000)].concat());
+    let map = sh(&cluster, &format!("nbdinfo --map {}", cluster.uri(0, "disk")));
+    assert!(map.split_whitespace().take(4).eq(["0", "4194304", "3", "hole,zero"]), "{map}");
+
+    cluster.run("volume resize disk --size 100M").unwrap();
+    machine.run(&until(&format!("[ $(blockdev --getsize64 /dev/nvme0n1) = {} ]", 100 * MIB)));
+    machine.run("yes | dd of=/dev/nvme0n1 bs=1M seek=99 count=1 iflag=fullblock oflag=direct");
+    nbd = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    nbd.assert_holds(100 * MIB - 2, b"y\n");
+
+    machine.run(&format!("{connect}@1 -S {ours} -d && {}", until("[ -e /dev/nvme1n1 ]")));
+    machine.run("[ $(blockdev --getro /dev/nvme1n1) = 1 ]");
+    machine.run("yes | cmp -n 12582912 /dev/nvme1n1");
+    machine.run(&format!("/sbin/nvme disconnect -n {DISK}@1"));
+    crate::eventually("the snapshot to close", || cluster.run("snapshot delete disk@1 --yes").ok());
+
+    // The recipe in docs/operating/encryption.md, across a restart of the gateway.
+    let luks = "DM_DISABLE_UDEV=1 /sbin/cryptsetup --batch-mode --key-file /key";
+    machine.run("head -c 64 /dev/urandom >/key");
+    machine.run(&format!(
+        "{luks} luksFormat --sector-size 4096 --pbkdf pbkdf2 --pbkdf-force-iterations 1000 /dev/nvme0n1"
+    ));
+    machine.run(&format!("{luks} open --allow-discards /dev/nvme0n1 plain"));
+    cluster.restart("gateway-0").unwrap();
+    machine.run(
+        "yes confidential | dd of=/dev/mapper/plain bs=1M count=4 iflag=fullblock oflag=direct",
+    );
+    machine.run("yes confidential | cmp -n 4194304 /dev/mapper/plain");
+    sh(&cluster, &format!("nbdcopy {} copy; ! grep -q confidential copy", cluster.uri(0, "disk")));
+    machine.run(NO_ERRORS);
+}

@@ -1,0 +1,74 @@
+//! An admin queue, after its handshake.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use ballast_nvme::{Connect, Controller};
+use tokio::time::{Instant, sleep_until};
+
+use super::super::lanes::{Claim, Lanes};
+use super::super::lobby::LISTS;
+use super::allows;
+use super::controllers::Registration;
+use super::link::Link;
+
+/// A keep-alive may be this late. Ending a controller early costs its host a reconnection, and
+/// ending it late only keeps the volume open for longer.
+const GRACE: Duration = Duration::from_secs(5);
+
+/// Serves a volume's controller. When it ends, so do its I/O queues.
+pub async fn serve(
+    mut link: Link,
+    mut controller: Controller,
+    mut claim: Claim,
+    registration: Registration,
+) -> anyhow::Result<()> {
+    let (host, subsystem) = registration.names();
+    let mut heard = Instant::now();
+    loop {
+        let deadline = controller.keep_alive().map(|promised| heard + promised + GRACE);
+        tokio::select! {
+            biased;
+            changed = claim.grant.changed() => {
+                // The lane is stopping, or the cluster has ended it.
+                let Ok(()) = changed else { return Ok(()) };
+                let grant = claim.grant.borrow_and_update();
+                ensure!(allows(&grant, host), "{subsystem} no longer allows {host}");
+                grant.iter().for_each(|grant| controller.resize(grant.size));
+            }
+            capsule = link.wait() => {
+                let capsule = capsule?;
+                heard = Instant::now();
+                if let Some(result) = controller.handle(&capsule) {
+                    link.answer(capsule.ticket(), result);
+                }
+                registration.set_ready(controller.is_ready());
+            }
+            () = sleep_until(deadline.unwrap_or(heard)), if deadline.is_some() => {
+                bail!("{host} has sent no keep-alive for {subsystem}");
+            }
+        }
+        if let Some((ticket, event)) = controller.poll_event() {
+            link.answer(ticket, Ok(event));
+        }
+    }
+}
+
+/// Tells a host which volumes name it, for as long as it keeps asking.
+pub async fn discover(mut link: Link, connect: &Connect, lanes: &Lanes) -> anyhow::Result<()> {
+    let mut controller = Controller::new(connect, None);
+    loop {
+        let capsule = link.next().await?;
+        if controller.wants_volumes(&capsule) {
+            let listed = async {
+                let _permit = LISTS.acquire().await?;
+                Ok(lanes.list(Some(connect.host.clone())).await?)
+            };
+            let volumes = link.check(capsule.ticket(), listed.await).await?;
+            controller.set_volumes(link.socket.local_addr()?, volumes.iter().map(|it| &*it.name));
+        }
+        if let Some(result) = controller.handle(&capsule) {
+            link.answer(capsule.ticket(), result);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! An I/O queue on its lane: socket to gateway, and gateway to socket.
+
+use std::io::{self, ErrorKind};
+
+use ballast_gateway::{Answer, CommandError};
+use ballast_nvme::{self as nvme, Capsule, Queue, Reply, Status, StreamError, Taken, Ticket};
+use ballast_runtime::{Reactor, Ready};
+use ballast_wire::send_queue::SendQueue;
+use slab::Slab;
+
+use super::super::channel::Channel;
+use super::super::guest::{Guest, Intake, Pulled};
+use super::super::writer::Writer;
+
+struct Pending {
+    ticket: Ticket,
+    cost: usize,
+    /// How many of the gateway's commands are unanswered. Only a discard has several.
+    parts: usize,
+    failure: Option<Status>,
+}
+
+pub struct Connection {
+    channel: Channel,
+    queue: Queue,
+    output: SendQueue,
+    pending: Slab<Pending>,
+    pending_bytes: usize,
+}
+
+impl Connection {
+    pub fn new(channel: Channel, mut queue: Queue, output: SendQueue) -> Self {
+        queue.begin_io();
+        Self { channel, queue, output, pending: Slab::new(), pending_bytes: 0 }
+    }
+
+    /// Takes the next PDU, if it is all in the buffer and there is room for it.
+    fn take_pdu(&mut self, intake: &mut Intake) -> Result<Pulled, StreamError> {
+        let Some(cost) = self.queue.peek(&self.channel.input)? else { return Ok(Pulled::All) };
+        if self.channel.arriving.is_none() && !intake.admits(self.held(), cost) {
+            return Ok(Pulled::Blocked);
+        }
+        if !self.queue.has_pdu(&mut self.channel.input)? {
+            self.channel.arriving = Some(cost);
+            return Ok(Pulled::All);
+        }
+        match self.queue.take_pdu(&mut self.channel.input, &mut self.output)? {
+            Taken::Command(capsule) => self.start(intake, capsule),
+            Taken::Part => {}
+            Taken::Refused => intake.refuse(cost),
+        }
+        self.channel.unfinished = self.queue.held();
+        self.channel.handle_taken();
+        Ok(Pulled::Turn)
+    }
+
+    fn start(&mut self, intake: &mut Intake, capsule: Capsule) {
+        let (ticket, cost) = (capsule.ticket(), capsule.data_len());
+        match nvme::io::commands(capsule) {
+            Ok(commands) if commands.is_empty() => self.answer(ticket, Ok(Reply::default())),
+            Ok(commands) => {
+                self.pending_bytes += cost;
+                let pending = Pending { ticket, cost, parts: commands.len(), failure: None };
+                let tag = self.pending.insert(pending) as u64;
+                commands.into_iter().for_each(|command| intake.submit(tag, command));
+            }
+            Err(status) => {
+                intake.refuse(cost);
+                self.answer(ticket, Err(status));
+            }
+        }
+    }
+
+    fn answer(&mut self, ticket: Ticket, result: Result<Reply, Status>) {
+        self.queue.answer(&mut self.output, ticket, result);
+    }
+}
+
+impl Guest for Connection {
+    fn register(&mut self, reactor: &Reactor, token: u64) -> io::Result<()> {
+        self.channel.register(reactor, token)
+    }
+
+    fn dismiss(self: Box<Self>, reactor: &Reactor) {
+        self.channel.dismiss(reactor);
+    }
+
+    fn handle_ready(&mut self, ready: Ready) -> io::Result<()> {
+        self.channel.handle_ready(ready)
+    }
+
+    fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled> {
+        let take = |it: &mut Self| {
+            it.take_pdu(intake).map_err(|error| {
+                error.report(&mut it.output);
+                it.channel.send_last(&mut it.output);
+                io::Error::new(ErrorKind::InvalidData, error)
+            })
+        };
+        Channel::pull(self, |it| &mut it.channel, take)
+    }
+
+    fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
+        let tag = usize::try_from(tag).expect("it is a place in the slab");
+        let (pending, result) = (&mut self.pending[tag], nvme::io::reply(result));
+        pending.parts -= 1;
+        if pending.parts > 0 {
+            return pending.failure = pending.failure.or(result.err());
+        }
+        let Pending { ticket, cost, failure, .. } = self.pending.remove(tag);
+        self.pending_bytes -= cost;
+        self.answer(ticket, failure.map_or(result, Err));
+    }
+
+    fn hand_off(&mut self, writer: &Writer, token: u64) -> bool {
+        self.channel.hand_off(&mut self.output, writer, token)
+    }
+
+    fn handle_written(&mut self, result: io::Result<usize>) -> io::Result<()> {
+        self.channel.handle_written(&mut self.output, result)
+    }
+
+    fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool> {
+        self.channel.flush(&mut self.output, reactor, token)
+    }
+
+    fn held(&self) -> usize {
+        self.pending_bytes + self.channel.waiting(&self.output)
+    }
+
+    fn is_drained(&self) -> bool {
+        self.pending.is_empty() && self.channel.is_drained(&self.output)
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.channel.has_hung_up()
+    }
+
+    fn is_hoarding(&mut self) -> bool {
+        self.channel.is_hoarding(&self.output)
+    }
+}

@@ -1,0 +1,102 @@
+//! A queue's connection while it is in the lobby.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use ballast_nvme::{Capsule, Queue, Reply, Status, Taken, Ticket};
+use ballast_wire::send_queue::SendQueue;
+use bytes::BytesMut;
+use socket2::Socket;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::super::channel::Channel;
+use super::super::lobby::STEP_LIMIT;
+use super::super::stream::Stream;
+use super::io::Connection;
+
+const READ_BYTES: usize = 2048;
+
+/// Takes one command at a time, and only once the earlier answers have been sent.
+pub struct Link {
+    pub socket: TcpStream,
+    pub queue: Queue,
+    input: BytesMut,
+    output: SendQueue,
+}
+
+impl Link {
+    pub fn new(socket: TcpStream) -> Self {
+        let (queue, input, output) = Default::default();
+        Self { socket, queue, input, output }
+    }
+
+    /// The next command of a handshake.
+    pub async fn next(&mut self) -> anyhow::Result<Capsule> {
+        timeout(STEP_LIMIT, self.wait()).await?
+    }
+
+    /// The next command, however long it takes. Nothing is lost if this is cancelled.
+    pub async fn wait(&mut self) -> anyhow::Result<Capsule> {
+        loop {
+            self.flush().await?;
+            let taken = match self.queue.has_pdu(&mut self.input) {
+                Ok(true) => self.queue.take_pdu(&mut self.input, &mut self.output),
+                Ok(false) => self.receive().await.map(|()| Ok(Taken::Part))?,
+                Err(error) => Err(error),
+            };
+            match taken {
+                Ok(Taken::Command(capsule)) => return Ok(capsule),
+                Ok(Taken::Part | Taken::Refused) => {}
+                Err(error) => {
+                    error.report(&mut self.output);
+                    self.flush().await?;
+                    return Err(error.into());
+                }
+            }
+        }
+    }
+
+    /// It is sent before the next command is taken.
+    pub fn answer(&mut self, ticket: Ticket, result: Result<Reply, Status>) {
+        self.queue.answer(&mut self.output, ticket, result);
+    }
+
+    /// Passes `result` on. If it is an error, the command fails with the [`Status`] that is in it,
+    /// or else with one that has the host try again. Otherwise this does not yield.
+    pub async fn check<T>(
+        &mut self,
+        ticket: Ticket,
+        result: anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        if let Err(error) = &result {
+            self.answer(ticket, Err(error.downcast_ref().copied().unwrap_or(Status::Busy)));
+            self.flush().await?;
+        }
+        result
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        timeout(STEP_LIMIT, self.socket.write_all_buf(&mut self.output)).await?
+    }
+
+    /// Another descriptor for the socket, which this thread's reactor does not watch.
+    pub fn share(&self) -> io::Result<Arc<Socket>> {
+        Ok(Arc::new(self.socket.as_fd().try_clone_to_owned()?.into()))
+    }
+
+    /// Goes on as an I/O queue, over a socket from [`Self::share`].
+    pub fn into_io(self, socket: Arc<Socket>) -> Connection {
+        Connection::new(Channel::new(Stream::Plain(socket), self.input), self.queue, self.output)
+    }
+
+    async fn receive(&mut self) -> io::Result<()> {
+        self.input.reserve(READ_BYTES);
+        match self.socket.read_buf(&mut self.input).await? {
+            0 => Err(ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+}

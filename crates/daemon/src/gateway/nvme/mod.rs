@@ -1,0 +1,168 @@
+//! NVMe over TCP. Every queue is a connection, and is admitted in the lobby. An admin queue stays
+//! there, in `admin`, and keeps its volume open. An I/O queue moves to the volume's lane, as `io`.
+
+mod admin;
+mod controllers;
+mod io;
+mod link;
+mod secrets;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use ballast_map::ClusterId;
+use ballast_nvme::{
+    Authentication, Connect, Controller, Namespace, Progress, Reply, Status, Ticket,
+};
+use ballast_wire::control::{AttachError, Grant};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::lanes::{Claim, Lanes, OpenError};
+use super::lobby::spawn_logged;
+use crate::config::GatewayConfig;
+use controllers::Controllers;
+use link::Link;
+use secrets::SecretsFile;
+
+/// How long a volume that is open here may take to hear of a host that the monitors know it names.
+const NEWS_LIMIT: Duration = Duration::from_secs(5);
+
+/// What all of a gateway's NVMe connections share.
+pub struct Target {
+    cluster: ClusterId,
+    secrets: Option<SecretsFile>,
+    controllers: Arc<Controllers>,
+}
+
+impl Target {
+    /// Fails if strangers could use `address`, and the configuration does not say that they may.
+    pub fn new(
+        address: SocketAddr,
+        config: &GatewayConfig,
+        cluster: ClusterId,
+    ) -> anyhow::Result<Self> {
+        let secrets = config.nvme_secrets.as_deref().map(SecretsFile::new).transpose()?;
+        ensure!(
+            secrets.is_some() || config.nvme_insecure || address.ip().is_loopback(),
+            "anyone who reaches {address} could pose as any NVMe host: \
+             set nvme-secrets, or set nvme-insecure = true"
+        );
+        Ok(Self { cluster, secrets, controllers: Arc::default() })
+    }
+
+    /// Sees a connection through its handshake, and discovery through to its end.
+    pub async fn admit(
+        self: Arc<Self>,
+        socket: TcpStream,
+        lanes: Arc<Lanes>,
+    ) -> anyhow::Result<()> {
+        let mut link = Link::new(socket);
+        let first = link.next().await?;
+        let connect = link.check(first.ticket(), Connect::parse(&first).context("a bad Connect"));
+        let connect = connect.await?;
+        link.queue.configure(&connect);
+        let context = format!("{:?} for {:?}", connect.host, connect.subsystem);
+        self.connect(link, first.ticket(), connect, &lanes).await.context(context)
+    }
+
+    async fn connect(
+        &self,
+        mut link: Link,
+        ticket: Ticket,
+        connect: Connect,
+        lanes: &Lanes,
+    ) -> anyhow::Result<()> {
+        let (ticket, reply) = self.authenticate(&mut link, ticket, &connect).await?;
+        let Some(volume) = connect.volume() else {
+            link.answer(ticket, Ok(reply));
+            return admin::discover(link, &connect, lanes).await;
+        };
+        if connect.queue == 0 {
+            let opened = self.open_controller(&connect, volume, lanes).await;
+            let (claim, controller) = link.check(ticket, opened).await?;
+            let registration = self.controllers.register(&connect, link.share()?);
+            link.answer(ticket, Ok(reply));
+            spawn_logged("an NVMe controller", admin::serve(link, controller, claim, registration));
+        } else {
+            let socket = link.share()?;
+            let opened = async {
+                self.controllers.check(&connect)?;
+                let claim = lanes.open(volume.to_owned()).await.map_err(refusal)?;
+                self.controllers.adopt(&connect, &socket)?;
+                anyhow::Ok(claim)
+            };
+            let claim = link.check(ticket, opened.await).await?;
+            // The queue is seated before anything else runs here, so the lane has it before any
+            // queue that would replace it.
+            link.answer(ticket, Ok(reply));
+            claim.seat(link.into_io(socket));
+        }
+        Ok(())
+    }
+
+    /// Returns the handshake's last command, and its answer if the queue is then admitted.
+    async fn authenticate(
+        &self,
+        link: &mut Link,
+        ticket: Ticket,
+        connect: &Connect,
+    ) -> anyhow::Result<(Ticket, Reply)> {
+        let Some(file) = &self.secrets else { return Ok((ticket, Connect::accepted())) };
+        let secrets = link.check(ticket, file.find(&connect.host)).await?;
+        // Linux's tools offer no secret to discovery.
+        if connect.volume().is_none() {
+            return Ok((ticket, Connect::accepted()));
+        }
+        link.answer(ticket, Ok(Connect::challenged()));
+        let mut authentication = Authentication::new(connect, secrets, rand::random());
+        loop {
+            let capsule = link.next().await?;
+            match (authentication.handle(&capsule), authentication.progress()) {
+                (Ok(reply), Progress::Passed) => return Ok((capsule.ticket(), reply)),
+                (result, Progress::UnderWay) => link.answer(capsule.ticket(), result),
+                (result, _) => {
+                    link.answer(capsule.ticket(), result);
+                    link.flush().await?;
+                    bail!("the host and the gateway do not have the same secrets");
+                }
+            }
+        }
+    }
+
+    /// The monitors are asked first, so that a stranger cannot have a volume attached.
+    async fn open_controller(
+        &self,
+        connect: &Connect,
+        volume: &str,
+        lanes: &Lanes,
+    ) -> anyhow::Result<(Claim, Controller)> {
+        let (name, host) = (volume.to_owned(), &connect.host);
+        let described = lanes.describe(name.clone(), Some(host.clone())).await;
+        described.map_err(|error| refusal(error.into()))?;
+        let mut claim = lanes.open(name.clone()).await.map_err(refusal)?;
+        let named = timeout(NEWS_LIMIT, claim.grant.wait_for(|grant| allows(grant, host))).await;
+        let grant = named.ok().and_then(|grant| grant.ok()?.clone()).ok_or(Status::Busy)?;
+        // Only a snapshot's name has one.
+        let is_read_only = name.contains('@');
+        let (cluster, volume) = (self.cluster.0, grant.volume.0);
+        let namespace = Namespace { name, size: grant.size, is_read_only, cluster, volume };
+        Ok((claim, Controller::new(connect, Some(namespace))))
+    }
+}
+
+fn allows(grant: &Option<Grant>, host: &str) -> bool {
+    grant.as_ref().is_some_and(|grant| grant.hosts.iter().any(|named| named == host))
+}
+
+/// A host that is reconnecting gives up, and fails its requests, unless it is told to try again.
+fn refusal(error: OpenError) -> anyhow::Error {
+    use AttachError::{Forbidden, HostNotAllowed, InUse, NoQuorum, Unknown};
+    let status = match error {
+        OpenError::Attach(Unknown | Forbidden | HostNotAllowed) => Status::InvalidHost,
+        OpenError::Attach(InUse(_) | NoQuorum) | OpenError::Crowded => Status::Busy,
+    };
+    anyhow::Error::new(error).context(status)
+}
