@@ -1,9 +1,8 @@
-//! Faults on real processes: every scenario of `ballast verify`, a few plays of the second client
-//! and judge, and a short run of the scoreboard. Each is a test of its own.
+//! Faults on real processes: the scenarios of `ballast verify`, but for the long ones that the
+//! scoreboard plays, and a short run of the scoreboard itself. Each is a test of its own.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
 use ballast_verify::cluster::has_namespaces;
@@ -12,18 +11,11 @@ use ballast_verify::scoreboard::{self, Catalogue, Incident};
 use libtest_mimic::{Arguments, Failed, Trial};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_ballast");
-const SECOND_OPINION: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../verify/outside/check");
-/// Between them: random faults, losses of power, and disks that come back old or empty.
-const PLAYS: [&str; 3] = ["storm-with-amnesia", "blackouts", "two-rewound"];
 
 fn main() {
     let fuse = fault_disk();
-    let mut tests: Vec<_> = Scenario::all().map(|it| scenario(it, fuse.as_deref())).collect();
-    for play in PLAYS {
-        let fuse = fuse.clone();
-        let test = Trial::test(format!("outside-{play}"), move || second_opinion(play, fuse));
-        tests.push(test.with_ignored_flag(!has_namespaces()));
-    }
+    let scenarios = Scenario::all().filter(|it| !it.is_long);
+    let mut tests = Vec::from_iter(scenarios.map(|it| scenario(it, fuse.as_deref())));
     let is_possible = fuse.is_some() && has_namespaces();
     let test = Trial::test("scoreboard", move || score(fuse.ok_or("there is no FUSE disk")?));
     tests.push(test.with_ignored_flag(!is_possible));
@@ -40,24 +32,15 @@ fn fault_disk() -> Option<PathBuf> {
     Some(Path::new(PROGRAM).with_file_name("fault-disk")).filter(|it| may_mount && it.exists())
 }
 
-/// Uses the built-in injector, unless the scenario cannot do with it.
+/// Uses the built-in injector, unless the scenario cannot do with it, or has the second client.
 fn scenario(scenario: &'static Scenario, fuse: Option<&Path>) -> Trial {
     let mut setting = Setting { program: PROGRAM.into(), fuse: None, seed: 1 };
-    if scenario.obstacle(&setting).is_some() {
+    if scenario.obstacle(&setting).is_some() || scenario.uses_second_client() {
         setting.fuse = fuse.map(Into::into);
     }
     let obstacle = scenario.obstacle(&setting);
     let play = move || scenario.play(&setting).map(drop).map_err(Into::into);
     Trial::test(scenario.name, play).with_ignored_flag(obstacle.is_some())
-}
-
-fn second_opinion(play: &str, fuse: Option<PathBuf>) -> Result<(), Failed> {
-    let mut check = Command::new(SECOND_OPINION);
-    check.args([PROGRAM, play]);
-    if let Some(fuse) = fuse {
-        check.arg("--fuse").arg(fuse);
-    }
-    if check.status()?.success() { Ok(()) } else { Err("see its output".into()) }
 }
 
 /// The scoreboard still finds all that it reads from this build. Its speed is not judged.

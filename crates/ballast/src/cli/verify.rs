@@ -2,15 +2,12 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, ensure};
-use ballast_verify::check::Summary;
 use ballast_verify::cluster::Cluster;
-use ballast_verify::scenario::{Clients, Scenario, Setting, Tolerance};
-use serde::Serialize;
+use ballast_verify::scenario::{Clients, Played, Scenario, Setting, Tolerance, Verdict, play_all};
 
 use super::Options;
 use crate::output::{note, print};
@@ -46,22 +43,6 @@ pub struct Verify {
     history: Option<PathBuf>,
 }
 
-#[derive(Serialize)]
-struct Played {
-    scenario: &'static str,
-    seconds: f64,
-    #[serde(flatten)]
-    verdict: Verdict,
-}
-
-#[derive(Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Verdict {
-    Passed(Summary),
-    Skipped(&'static str),
-    Failed(String),
-}
-
 impl Verify {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         if let Some(duration) = self.watch {
@@ -72,7 +53,7 @@ impl Verify {
             let line = |(name, about): &(&str, &str)| format!("{name:<26}{about}");
             return options.show(&all, |all| all.iter().map(line).collect::<Vec<_>>().join("\n"));
         }
-        let played = self.play(self.chosen()?, !options.json)?;
+        let played = self.play(&self.chosen()?, !options.json)?;
         let count =
             |wanted: fn(&Verdict) -> bool| played.iter().filter(|it| wanted(&it.verdict)).count();
         let failed = count(|verdict| matches!(verdict, Verdict::Failed(_)));
@@ -98,25 +79,14 @@ impl Verify {
         }
     }
 
-    fn play(&self, scenarios: Vec<&'static Scenario>, aloud: bool) -> anyhow::Result<Vec<Played>> {
+    fn play(&self, scenarios: &[&Scenario], aloud: bool) -> anyhow::Result<Vec<Played>> {
         let setting =
             Setting { program: std::env::current_exe()?, fuse: self.fuse.clone(), seed: self.seed };
-        let waiting = Mutex::new(scenarios.into_iter());
-        let next = || waiting.lock().expect("not poisoned").next();
-        let work = || {
-            let played = std::iter::from_fn(next).map(|scenario| Played::of(scenario, &setting));
-            played
-                .inspect(|it| {
-                    if aloud {
-                        it.announce()
-                    }
-                })
-                .collect::<Vec<_>>()
-        };
-        Ok(thread::scope(|scope| {
-            let jobs = self.jobs.map_or_else(Scenario::at_once, NonZeroUsize::get);
-            let threads: Vec<_> = (0..jobs).map(|_| scope.spawn(work)).collect();
-            threads.into_iter().flat_map(|it| it.join().expect("a scenario panicked")).collect()
+        let jobs = self.jobs.map_or_else(Scenario::at_once, NonZeroUsize::get);
+        Ok(play_all(scenarios, &setting, jobs, |played| {
+            if aloud {
+                _ = print(format!("{played}\n"));
+            }
         }))
     }
 
@@ -151,27 +121,5 @@ impl Verify {
             cluster.run(&format!("volume delete {volume} --yes"))?;
         }
         Ok(())
-    }
-}
-
-impl Played {
-    fn of(scenario: &'static Scenario, setting: &Setting) -> Self {
-        let start = Instant::now();
-        let play = || {
-            scenario
-                .play(setting)
-                .map_or_else(|it| Verdict::Failed(it.to_string()), Verdict::Passed)
-        };
-        let verdict = scenario.obstacle(setting).map_or_else(play, Verdict::Skipped);
-        Self { scenario: scenario.name, seconds: start.elapsed().as_secs_f64(), verdict }
-    }
-
-    fn announce(&self) {
-        let (word, detail) = match &self.verdict {
-            Verdict::Passed(summary) => ("ok", summary.to_string()),
-            Verdict::Skipped(why) => ("skipped", why.to_string()),
-            Verdict::Failed(why) => ("FAILED", why.clone()),
-        };
-        _ = print(format!("{word:<8}{:<26}{:>4.0} s  {detail}\n", self.scenario, self.seconds));
     }
 }

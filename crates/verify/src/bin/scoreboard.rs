@@ -8,8 +8,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use ballast_verify::scenario::{self, Scenario};
 use ballast_verify::scoreboard::{
-    self, Catalogue, FIGURES, Hardware, Incident, Results, Run, Settings,
+    self, Catalogue, FIGURES, Hardware, Incident, Results, Run, ScenarioResults, Settings,
 };
 use clap::Parser;
 use humantime::parse_duration;
@@ -37,6 +38,8 @@ struct Arguments {
 enum Command {
     /// Play incidents, one after another; needs root
     Play(Play),
+    /// Play fault scenarios side by side, and keep their verdicts; needs root
+    Verify(Verify),
     /// List the incidents and their targets
     List,
     /// Say what each figure means
@@ -97,6 +100,27 @@ struct Play {
     labels: Labels,
 }
 
+#[derive(clap::Args)]
+struct Verify {
+    /// Names from `ballast verify --list`; long, for those that the tests leave out; or all
+    #[arg(default_value = "long")]
+    names: Vec<String>,
+    /// The ballast program to check [default: the one beside this program]
+    #[arg(long, value_name = "PROGRAM")]
+    binary: Option<PathBuf>,
+    /// Where scenarios.json goes; runs add up there
+    #[arg(long, value_name = "DIR", default_value = "target/scoreboard")]
+    output: PathBuf,
+    /// How many to play at once [default: one for every four cores]
+    #[arg(long, short)]
+    jobs: Option<NonZeroUsize>,
+    /// Decides the requests and the faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    labels: Labels,
+}
+
 /// What results are judged by.
 struct Standard {
     catalogue: Catalogue,
@@ -118,6 +142,7 @@ fn run(Arguments { incidents, baseline, command }: Arguments) -> anyhow::Result<
         Standard { catalogue, baseline: baseline.as_deref().map(Results::load).transpose()? };
     match command {
         Command::Play(play) => play.run(&standard)?,
+        Command::Verify(verify) => verify.run()?,
         Command::List => standard.catalogue.incidents().iter().for_each(describe),
         Command::Figures => FIGURES.iter().for_each(|(name, what)| println!("{name:<21}{what}")),
         Command::Import { results, labels } => import(&standard, &results, &labels)?,
@@ -178,6 +203,42 @@ impl Standard {
     }
 }
 
+fn this_machine() -> String {
+    format!("{} cores", std::thread::available_parallelism().map_or(1, NonZeroUsize::get))
+}
+
+/// The ballast program and the FUSE disk. Each is beside this program, unless it is given.
+fn find_programs(binary: Option<&Path>) -> anyhow::Result<(PathBuf, PathBuf)> {
+    ensure!(rustix::process::geteuid().is_root(), "FUSE disks and cut links need root");
+    let own = std::env::current_exe()?;
+    let find = |path: &Path| {
+        path.canonicalize().with_context(|| format!("cannot find {}", path.display()))
+    };
+    let binary = find(binary.unwrap_or(&own.with_file_name("ballast")))?;
+    Ok((binary, find(&own.with_file_name("fault-disk"))?))
+}
+
+impl Verify {
+    fn run(self) -> anyhow::Result<()> {
+        let selections = self.names.iter().map(|word| scoreboard::select_scenarios(word));
+        let scenarios = selections.collect::<anyhow::Result<Vec<_>>>()?.concat();
+        let (program, fault_disk) = find_programs(self.binary.as_deref())?;
+        let setting = scenario::Setting { program, fuse: Some(fault_disk), seed: self.seed };
+        fs::create_dir_all(&self.output)?;
+        let path = self.output.join("scenarios.json");
+        let mut results = ScenarioResults::load(&path)?;
+        results.build = self.labels.build.unwrap_or(results.build);
+        results.machine = self.labels.machine.unwrap_or_else(this_machine);
+        let jobs = self.jobs.map_or_else(Scenario::at_once, NonZeroUsize::get);
+        let runs = scenario::play_all(&scenarios, &setting, jobs, |run| println!("{run}"));
+        let failed = runs.iter().filter(|run| run.has_failed()).count();
+        results.runs.extend(runs);
+        results.save(&path)?;
+        ensure!(failed == 0, "{failed} scenarios failed");
+        Ok(())
+    }
+}
+
 impl Play {
     fn run(&self, standard: &Standard) -> anyhow::Result<()> {
         let selections = self.names.iter().map(|word| standard.catalogue.select(word));
@@ -186,8 +247,7 @@ impl Play {
         fs::create_dir_all(&self.output)?;
         let mut results = self.labels.open(&path)?;
         if results.machine.is_empty() {
-            let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-            results.machine = format!("{cores} cores");
+            results.machine = this_machine();
         }
         let earlier = results.runs.len();
         for seed in (self.seed..).take(self.runs.try_into()?) {
@@ -236,20 +296,10 @@ impl Play {
     }
 
     fn settings(&self) -> anyhow::Result<Settings> {
-        ensure!(rustix::process::geteuid().is_root(), "FUSE disks and cut links need root");
-        let beside = |name| anyhow::Ok(std::env::current_exe()?.with_file_name(name));
-        let find = |path: PathBuf| {
-            path.canonicalize().with_context(|| format!("cannot find {}", path.display()))
-        };
+        let (binary, fault_disk) = find_programs(self.binary.as_deref())?;
         let healthy = self.healthy.unwrap_or(if self.quick { QUICK_HEALTHY } else { HEALTHY });
         let duration = self.duration.or(self.quick.then_some(QUICK_DURATION));
         ensure!(!healthy.is_zero() && duration != Some(Duration::ZERO), "a window cannot be empty");
-        Ok(Settings {
-            binary: find(self.binary.clone().unwrap_or(beside("ballast")?))?,
-            fault_disk: find(beside("fault-disk")?)?,
-            healthy,
-            duration,
-            seed: self.seed,
-        })
+        Ok(Settings { binary, fault_disk, healthy, duration, seed: self.seed })
     }
 }

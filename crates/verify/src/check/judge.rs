@@ -49,7 +49,7 @@ pub enum Violation {
 }
 
 /// What a record that passed holds.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
 pub struct Summary {
     /// How many reads it has.
     pub reads: usize,

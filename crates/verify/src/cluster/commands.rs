@@ -22,6 +22,12 @@ pub struct Status {
     pub monitors: Vec<Member>,
     /// Every node.
     pub nodes: Vec<Member>,
+    /// How much of the nodes' disks holds data.
+    #[serde(default)]
+    pub used_bytes: u64,
+    /// The nodes from which groups with only old or blank copies could go on.
+    #[serde(default)]
+    pub salvageable: Vec<String>,
 }
 
 /// How many groups are in each state.

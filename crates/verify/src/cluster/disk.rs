@@ -36,15 +36,26 @@ impl Injector {
 pub struct Backup {
     copy: PathBuf,
     original: PathBuf,
+    _folder: tempfile::TempDir,
 }
 
 impl Backup {
     /// Rolls the disk or state back. Its process must be dead.
     pub fn restore(&self) -> Result<()> {
-        if self.original.is_dir() {
-            fs::remove_dir_all(&self.original)?;
+        self.restore_to(&self.original)
+    }
+
+    /// Puts it in the place of any process's disk or state.
+    pub fn restore_to(&self, storage: &Path) -> Result<()> {
+        if storage.is_dir() {
+            fs::remove_dir_all(storage)?;
         }
-        copy(&self.copy, &self.original)
+        copy(&self.copy, storage)
+    }
+
+    /// Where the copy is, until this is dropped.
+    pub fn path(&self) -> &Path {
+        &self.copy
     }
 }
 
@@ -78,8 +89,12 @@ impl Cluster {
 
     /// The process should be dead or paused, or the copy is torn.
     pub fn back_up(&self, name: &str) -> Result<Backup> {
-        let folder = tempfile::tempdir_in(&self.root)?.keep();
-        let backup = Backup { copy: folder.join(name), original: self.storage(name)? };
+        let folder = tempfile::tempdir_in(&self.root)?;
+        let backup = Backup {
+            copy: folder.path().join(name),
+            original: self.storage(name)?,
+            _folder: folder,
+        };
         copy(&backup.original, &backup.copy)?;
         Ok(backup)
     }
@@ -94,11 +109,11 @@ impl Cluster {
         Ok(File::create(storage)?.set_len(self.options.disk_size)?)
     }
 
-    /// Kills a node or monitor, and removes the marker that a reboot would take from its host.
+    /// Kills a process, and removes any marker that a reboot would take from its host.
     pub fn power_off(&self, name: &str) -> Result<()> {
         self.kill(name)?;
         let process = self.process(name)?;
-        let stored = process.state.or(process.disk).unwrap_or_default();
+        let Some(stored) = process.state.or(process.disk) else { return Ok(()) };
         let markers = format!("/dev/shm/ballast-{}", rustix::process::geteuid().as_raw());
         for entry in fs::read_dir(markers).into_iter().flatten() {
             let path = entry?.path();
@@ -116,14 +131,18 @@ impl Cluster {
         }
     }
 
-    pub(super) fn make_disks(&self) -> Result<()> {
-        for node in 0..self.options.nodes {
-            let file = self.scratch(&format!("node-{node}.disk"));
-            File::create(&file)?.set_len(self.options.disk_size)?;
-            if let Injector::Fuse(program) = &self.options.injector {
-                self.mount(program, &file, &self.served_disk(node))?;
-            }
+    /// Returns the path that its node is to open.
+    pub(super) fn make_disk(&self, node: usize) -> Result<PathBuf> {
+        let (file, served) = (self.scratch(&format!("node-{node}.disk")), self.served_disk(node));
+        File::create(&file)?.set_len(self.options.disk_size)?;
+        if let Injector::Fuse(program) = &self.options.injector {
+            self.mount(program, &file, &served)?;
         }
+        Ok(served)
+    }
+
+    pub(super) fn make_disks(&self) -> Result<()> {
+        (0..self.options.nodes).try_for_each(|node| self.make_disk(node).map(drop))?;
         if let (Injector::Fuse(program), true) =
             (&self.options.injector, self.options.monitor_disks)
         {

@@ -29,9 +29,10 @@ pub use commands::{Groups, Member, Scrub, Status, output_of};
 pub use disk::{Backup, Injector};
 pub use links::DelayLine;
 use network::Network;
-pub use network::has_namespaces;
+pub use network::{Hook, has_namespaces};
+use process::Family;
+pub(crate) use process::Handle;
 pub use process::Usage;
-use process::{Family, Handle};
 pub use script::Action;
 
 const ANNOUNCEMENT: &str = "cluster.json";
@@ -142,7 +143,7 @@ impl Options {
 }
 
 /// An entry of `cluster.json`.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Process {
     /// `monitor`, `node` or `gateway`.
     pub role: String,
@@ -166,6 +167,11 @@ pub struct Process {
 }
 
 impl Process {
+    /// Its configuration file.
+    pub fn config(&self) -> PathBuf {
+        self.argv.last().map(PathBuf::from).unwrap_or_default()
+    }
+
     /// One of the other fields, if it is there and is a string.
     pub fn field(&self, name: &str) -> Option<&str> {
         self.other.get(name)?.as_str()
@@ -216,6 +222,11 @@ impl Cluster {
     /// What `--cluster` takes.
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+
+    /// The `ballast` program that it runs.
+    pub fn program(&self) -> &Path {
+        &self.options.program
     }
 
     /// A path for a test's own file, removed with the cluster.
@@ -286,6 +297,44 @@ impl Cluster {
         Ok(())
     }
 
+    /// Adds so many nodes, each on a new disk like the others'.
+    pub fn add_nodes(&self, count: usize) -> Result<()> {
+        let mut command = self.command("node add");
+        for node in (self.names("node").len()..).take(count) {
+            command.arg("--disk").arg(self.make_disk(node)?);
+        }
+        output_of(&mut command)?;
+        let announcement = fs::read(self.dir.join(ANNOUNCEMENT))?;
+        let (Announcement { processes }, known) =
+            (serde_json::from_slice(&announcement)?, self.everyone());
+        for process in processes.into_iter().filter(|process| !known.contains(&process.name)) {
+            let handle = Handle::of(process.pid)?;
+            self.running().processes.push((process, handle));
+        }
+        Ok(())
+    }
+
+    /// Starts a monitor that has been added by hand, and counts it among the processes.
+    pub fn start_monitor(&self, name: &str, host: &str, config: &Path) -> Result<()> {
+        let [program, config] = [self.program(), config].map(|path| path.display().to_string());
+        let argv = vec![program, "daemon".into(), "monitor".into(), config];
+        let handle = self.launch(name, Command::new(&argv[0]).args(&argv[1..]))?;
+        let (role, name, host) = ("monitor".into(), name.into(), host.into());
+        let process = Process { role, name, pid: handle.pid(), argv, host, ..Process::default() };
+        self.running().processes.push((process, handle));
+        Ok(())
+    }
+
+    /// Ceases to count a process that has been removed from the cluster.
+    pub fn forget(&self, name: &str) {
+        self.running().processes.retain(|(process, _)| process.name != name);
+    }
+
+    /// Starts some other program, which writes to the log of this name and ends with the cluster.
+    pub(crate) fn launch(&self, log: &str, command: &mut Command) -> Result<Handle> {
+        Ok(self.spawn(command, &self.log_path(log))?)
+    }
+
     fn spawn(&self, command: &mut Command, log: &Path) -> io::Result<Handle> {
         Handle::spawn(command, log, self.family.as_ref())
     }
@@ -331,8 +380,7 @@ impl Cluster {
 
     /// Sends SIGKILL to each at nearly one instant, and does not wait.
     pub fn strike(&self, names: &[impl AsRef<str>]) -> Result<()> {
-        let strike = |name| self.with_process(name, |_, handle| handle.signal(Signal::KILL));
-        names.iter().map(AsRef::as_ref).try_for_each(strike)
+        names.iter().try_for_each(|name| self.signal(name.as_ref(), Signal::KILL))
     }
 
     /// Sends SIGTERM, and waits for the process to be gone.
@@ -340,14 +388,19 @@ impl Cluster {
         self.with_process(name, |_, handle| handle.end(Signal::TERM))
     }
 
+    /// Sends any signal, and does not wait.
+    pub fn signal(&self, name: &str, signal: Signal) -> Result<()> {
+        self.with_process(name, |_, handle| handle.signal(signal))
+    }
+
     /// Stops the process with SIGSTOP.
     pub fn pause(&self, name: &str) -> Result<()> {
-        self.with_process(name, |_, handle| handle.signal(Signal::STOP))
+        self.signal(name, Signal::STOP)
     }
 
     /// Lets a paused process go on.
     pub fn resume(&self, name: &str) -> Result<()> {
-        self.with_process(name, |_, handle| handle.signal(Signal::CONT))
+        self.signal(name, Signal::CONT)
     }
 
     /// Confines a process to the first few of the processors that this one may use.
@@ -404,7 +457,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn log_path(&self, name: &str) -> PathBuf {
+    pub(crate) fn log_path(&self, name: &str) -> PathBuf {
         let folder = if name == "up" { self.root.clone() } else { self.dir.join("logs") };
         folder.join(format!("{name}.log"))
     }

@@ -8,12 +8,46 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 use super::commands::output_of;
 use super::{Cluster, Error, Result};
 
-/// Packets are dropped as they arrive: a sender would be told of a drop on the way out.
-const CHAIN: &str =
-    "add table ip cuts; add chain ip cuts input { type filter hook input priority 0; };";
+const CHAINS: &str = "add table ip cuts
+    add chain ip cuts input { type filter hook input priority 0; }
+    add chain ip cuts output { type filter hook output priority 0; }";
 const BURST_PACKETS: u32 = 500;
 
+/// Where a packet meets a rule. Most act on arrival, since a sender is told of a drop on the way out.
+#[derive(Clone, Copy, Debug)]
+pub enum Hook {
+    /// As it arrives.
+    Input,
+    /// As it leaves.
+    Output,
+}
+
 impl Cluster {
+    /// Applies one of nftables' verdicts to what the senders send the receivers, until the links heal.
+    pub fn filter(
+        &self,
+        senders: &[String],
+        receivers: &[String],
+        hook: Hook,
+        verdict: &str,
+    ) -> Result<()> {
+        let chain = match hook {
+            Hook::Input => "input",
+            Hook::Output => "output",
+        };
+        let (from, to) = (self.hosts(senders)?.join(", "), self.hosts(receivers)?.join(", "));
+        let packets =
+            format!("ip saddr {{ {from} }} ip daddr {{ {to} }} meta l4proto {{ tcp, udp }}");
+        self.network.require_private()?;
+        nft(&format!("add rule ip cuts {chain} {packets} {verdict}"))
+    }
+
+    /// Runs any script of nftables in the cluster's network.
+    pub fn firewall(&self, script: &str) -> Result<()> {
+        self.network.require_private()?;
+        output_of(Command::new("nft").arg(script)).map(drop)
+    }
+
     /// Silently drops the packets that `from` sends to `to`. The other direction stays open.
     pub fn cut_one_way(&self, from: &str, to: &str) -> Result<()> {
         self.network.drop_packets(&[(self.process(from)?.host, self.process(to)?.host)], 100)
@@ -130,7 +164,7 @@ impl Network {
     }
 
     pub fn heal(&self) -> Result<()> {
-        if self.is_private() { nft("flush chain ip cuts input") } else { Ok(()) }
+        if self.is_private() { nft("flush table ip cuts") } else { Ok(()) }
     }
 }
 
@@ -145,5 +179,5 @@ fn move_to_new_namespace() -> bool {
 }
 
 fn nft(script: &str) -> Result<()> {
-    output_of(Command::new("nft").arg(format!("{CHAIN} {script}"))).map(drop)
+    output_of(Command::new("nft").arg(format!("{CHAINS}\n{script}"))).map(drop)
 }

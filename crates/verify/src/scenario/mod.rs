@@ -12,6 +12,8 @@ mod mix;
 mod monitors;
 mod nodes;
 mod rot;
+mod run;
+mod second;
 mod snapshots;
 mod stale;
 mod trial;
@@ -20,7 +22,9 @@ mod upkeep;
 use std::path::PathBuf;
 
 use crate::check::{Stuck, Summary, Violation};
+use crate::cluster::{Cluster, Injector, Options};
 use crate::{bench, cluster, nbd};
+pub use run::{Played, Verdict, play_all};
 use trial::Trial;
 pub use trial::{Clients, Tolerance};
 
@@ -85,6 +89,15 @@ enum Needs {
     FuseInjector,
 }
 
+/// Whose tenants a scenario runs among, and what it does.
+#[derive(Clone, Copy)]
+enum Play {
+    /// The usual clients, whose record is judged at the end.
+    Recorded(fn(&Trial) -> Result),
+    /// The second client, which judges each answer as it comes.
+    Second(fn(&second::Trial) -> Result),
+}
+
 /// Faults to be done to a cluster under load, and what must hold through them.
 #[derive(Clone, Copy)]
 pub struct Scenario {
@@ -92,10 +105,16 @@ pub struct Scenario {
     pub name: &'static str,
     /// What it does, in one sentence.
     pub about: &'static str,
-    play: fn(&Trial) -> Result,
+    /// Whether it takes too long, or too many processors, to be among the tests.
+    pub is_long: bool,
+    play: Play,
     needs: Needs,
     nodes: usize,
     monitors: usize,
+    racks: Option<usize>,
+    disk_size: u64,
+    /// With the second client, disks are plain files unless this is set.
+    prefers_fuse: bool,
     /// There is enough data that moving it takes a while.
     bulky: bool,
     /// A node drives a file in memory differently from one on a disk, so both are tried.
@@ -108,10 +127,14 @@ const fn scenario(name: &'static str, about: &'static str, play: fn(&Trial) -> R
     Scenario {
         name,
         about,
-        play,
+        is_long: false,
+        play: Play::Recorded(play),
         needs: Needs::Nothing,
         nodes: 6,
         monitors: 3,
+        racks: None,
+        disk_size: 1 << 30,
+        prefers_fuse: false,
         bulky: false,
         on_disk: false,
         tolerance: Tolerance { disconnects: false, error: None },
@@ -120,15 +143,43 @@ const fn scenario(name: &'static str, about: &'static str, play: fn(&Trial) -> R
 
 impl Scenario {
     const fn on_three_nodes(self) -> Self {
-        Self { nodes: 3, ..self }
+        self.with_nodes(3)
     }
 
     const fn with_five_monitors(self) -> Self {
-        Self { monitors: 5, ..self }
+        self.with_monitors(5)
+    }
+
+    const fn with_nodes(self, nodes: usize) -> Self {
+        Self { nodes, ..self }
+    }
+
+    const fn with_monitors(self, monitors: usize) -> Self {
+        Self { monitors, ..self }
+    }
+
+    const fn in_racks(self, racks: usize) -> Self {
+        Self { racks: Some(racks), ..self }
+    }
+
+    const fn with_disks_of(self, disk_size: u64) -> Self {
+        Self { disk_size, ..self }
+    }
+
+    const fn on_fuse(self) -> Self {
+        Self { prefers_fuse: true, ..self }
+    }
+
+    const fn long(self) -> Self {
+        Self { is_long: true, ..self }
     }
 
     const fn needing(self, needs: Needs) -> Self {
-        Self { needs, ..self }
+        Self {
+            needs,
+            prefers_fuse: self.prefers_fuse || matches!(needs, Needs::FuseInjector),
+            ..self
+        }
     }
 
     const fn bulky(self) -> Self {
@@ -149,7 +200,13 @@ impl Scenario {
         families
             .into_iter()
             .chain([absence::ALL, gateways::ALL, upkeep::ALL, snapshots::ALL, mix::ALL])
+            .chain(second::FAMILIES)
             .flatten()
+    }
+
+    /// Whether its tenants are the second client, which needs `python3-libnbd`.
+    pub fn uses_second_client(&self) -> bool {
+        matches!(self.play, Play::Second(_))
     }
 
     /// How many this machine can play side by side: each keeps up to four cores busy.
@@ -159,8 +216,9 @@ impl Scenario {
 
     /// Why it cannot be played here, if it cannot.
     pub fn obstacle(&self, setting: &Setting) -> Option<&'static str> {
+        let needs_root = self.needs == Needs::Cuts || self.uses_second_client();
         match self.needs {
-            Needs::Cuts if !cluster::has_namespaces() => Some("cutting links needs root"),
+            _ if needs_root && !cluster::has_namespaces() => Some("cutting links needs root"),
             Needs::FuseInjector if setting.fuse.is_none() => Some("needs a FUSE injector"),
             Needs::BuiltInInjector if setting.fuse.is_some() => Some("needs the built-in injector"),
             _ => None,
@@ -170,9 +228,27 @@ impl Scenario {
     /// Moves the calling thread into the cluster's network namespace.
     pub fn play(&self, setting: &Setting) -> Result<Summary, Failure> {
         let failure = |error| Failure { error: Box::new(error), evidence: None };
-        let trial = Trial::start(self, setting).map_err(failure)?;
-        let played = trial.serves("at the start").and_then(|()| (self.play)(&trial));
-        let settled = played.and_then(|()| trial.settle());
-        trial.conclude(settled, self.tolerance)
+        match self.play {
+            Play::Recorded(play) => {
+                let trial = Trial::start(self, setting).map_err(failure)?;
+                let played = trial.serves("at the start").and_then(|()| play(&trial));
+                let settled = played.and_then(|()| trial.settle());
+                trial.conclude(settled, self.tolerance)
+            }
+            Play::Second(play) => {
+                let trial = second::Trial::start(self, setting).map_err(failure)?;
+                trial.conclude(play(&trial).and_then(|()| trial.settle()))
+            }
+        }
+    }
+
+    fn start(&self, setting: &Setting, injector: Injector) -> Result<Cluster> {
+        let Self { nodes, monitors, disk_size, .. } = *self;
+        let mut usual = Options::new(&setting.program);
+        usual.up_args.extend(self.racks.map(|racks| format!("--racks={racks}")));
+        if self.on_disk {
+            usual.scratch = "/var/tmp".into();
+        }
+        Ok(Options { nodes, monitors, gateways: 2, disk_size, injector, ..usual }.start()?)
     }
 }

@@ -1,12 +1,13 @@
 //! A cluster under the usual recorded load, and what a scenario may demand of it.
 
 use std::fs::{self, File};
+use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use super::{Error, Failure, Result, Scenario, Setting, require};
 use crate::check::{Footprint, History, Load, Subject, Summary};
-use crate::cluster::{Cluster, Injector, Options, Status};
+use crate::cluster::{Cluster, Injector, Status};
 
 /// For service to resume, and for the cluster to heal.
 pub const SERVICE_LIMIT: Duration = Duration::from_secs(30);
@@ -108,14 +109,10 @@ pub struct Trial {
 
 impl Trial {
     pub fn start(scenario: &Scenario, setting: &Setting) -> Result<Self> {
-        let Scenario { nodes, monitors, bulky, .. } = *scenario;
         let injector = setting.fuse.clone().map_or(Injector::BuiltIn, Injector::Fuse);
-        let mut usual = Options::new(&setting.program);
-        if scenario.on_disk {
-            usual.scratch = "/var/tmp".into();
-        }
-        let cluster = Options { nodes, monitors, gateways: 2, injector, ..usual }.start()?;
-        let clients = Clients::start(&cluster, &cluster.gateways(), "", bulky, setting.seed)?;
+        let cluster = scenario.start(setting, injector)?;
+        let clients =
+            Clients::start(&cluster, &cluster.gateways(), "", scenario.bulky, setting.seed)?;
         Ok(Self { clients, cluster, seed: setting.seed })
     }
 
@@ -222,14 +219,7 @@ impl Trial {
 
     pub fn settle(&self) -> Result {
         self.heals("at the end")?;
-        let scrub = self.cluster.scrub()?;
-        require(
-            scrub.checked > 0 && scrub.corrupt == 0,
-            format!("the last scrub found {scrub:?}"),
-        )?;
-        self.cluster.processes().iter().try_for_each(|process| {
-            require(self.cluster.is_alive(&process.name)?, format!("{} has died", process.name))
-        })
+        require_agreement(&self.cluster)
     }
 
     /// A wrong answer is the graver finding, and a panic the likelier cause of any other.
@@ -241,22 +231,36 @@ impl Trial {
             judged => no_panic(&cluster).and(played).and(judged),
         };
         let save = || {
-            let folder = cluster.save_logs().ok()?;
+            let folder = keep_evidence(&cluster, &["volume locate probe 0"])?;
             history.write_to(File::create(folder.join("history.jsonl")).ok()?).ok()?;
-            let account = ["status", "events", "volume locate probe 0"]
-                .map(|line| cluster.run(line).unwrap_or_else(|error| error.to_string()));
-            fs::write(folder.join("status.txt"), account.join("\n")).ok()?;
             Some(folder)
         };
         verdict.map_err(|error| Failure { error: Box::new(error), evidence: save() })
     }
 }
 
-fn no_panic(cluster: &Cluster) -> Result {
-    cluster.processes().iter().try_for_each(|process| {
-        let log = cluster.log(&process.name);
+/// A scrub must find that the copies agree, and every process must be alive.
+pub fn require_agreement(cluster: &Cluster) -> Result {
+    let scrub = cluster.scrub()?;
+    require(scrub.checked > 0 && scrub.corrupt == 0, format!("the last scrub found {scrub:?}"))?;
+    let is_alive = |name: &String| require(cluster.is_alive(name)?, format!("{name} has died"));
+    cluster.everyone().iter().try_for_each(is_alive)
+}
+
+/// Saves the logs, the status, the events and the answers to any more `questions`. Returns where.
+pub fn keep_evidence(cluster: &Cluster, questions: &[&str]) -> Option<PathBuf> {
+    let folder = cluster.save_logs().ok()?;
+    let ask = |line: &&str| cluster.run(line).unwrap_or_else(|error| error.to_string());
+    let answers = Vec::from_iter(["status", "events"].iter().chain(questions).map(ask));
+    fs::write(folder.join("status.txt"), answers.join("\n")).ok()?;
+    Some(folder)
+}
+
+pub fn no_panic(cluster: &Cluster) -> Result {
+    cluster.everyone().iter().map(String::as_str).chain(["up", "twin"]).try_for_each(|name| {
+        let log = cluster.log(name);
         let panic: Vec<_> = log.lines().skip_while(|it| !it.contains("panicked")).take(2).collect();
-        require(panic.is_empty(), format!("{}: {}", process.name, panic.join(" ")))
+        require(panic.is_empty(), format!("{name}: {}", panic.join(" ")))
     })
 }
 

@@ -9,6 +9,7 @@
 //!
 //! `targets` gives a row to each target of the incidents named, and `summary` one to each incident.
 //! `noise` gives each run's latencies, and `builds` says what was played, and where.
+//! `scenarios` gives the verdict of each fault scenario.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -17,7 +18,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 
 use super::figures::{describe, with_unit};
-use super::{Catalogue, Incident, Judgement, Results, Target, Verdict};
+use super::{Catalogue, Incident, Judgement, Results, ScenarioResults, Target, Verdict};
 
 const OPENING: &str = "<!-- scoreboard ";
 const CLOSING: &str = "<!-- end -->\n";
@@ -40,6 +41,7 @@ struct Tables {
     catalogue: Catalogue,
     /// In the order of [`BUILDS`]. A build that has not been played has no runs.
     builds: [Results; 2],
+    scenarios: ScenarioResults,
 }
 
 /// The files under `root` that do not follow from its results, each with what it should hold.
@@ -47,8 +49,11 @@ pub fn stale_files(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
     let paths = BUILDS.map(|(file, _)| root.join("results").join(file));
     let load =
         |path: &PathBuf| if path.exists() { Results::load(path) } else { Ok(Results::default()) };
-    let tables =
-        Tables { catalogue: Catalogue::built_in(), builds: [load(&paths[0])?, load(&paths[1])?] };
+    let tables = Tables {
+        catalogue: Catalogue::built_in(),
+        builds: [load(&paths[0])?, load(&paths[1])?],
+        scenarios: ScenarioResults::load(&root.join("results/scenarios.json"))?,
+    };
     let mut files = BTreeMap::new();
     for (path, results) in paths.into_iter().zip(&tables.builds).filter(|it| it.0.exists()) {
         for run in &results.runs {
@@ -122,6 +127,11 @@ impl Tables {
                 markdown(&headings, incidents.flat_map(|it| self.noise_rows(it)))
             }
             "builds" => markdown(&["column", "build", "machine", "runs"], self.build_rows()),
+            "scenarios" => {
+                let ScenarioResults { build, machine, .. } = &self.scenarios;
+                let table = markdown(&ScenarioResults::HEADINGS, self.scenarios.rows());
+                format!("Played on {build}, with {machine}.\n\n{table}")
+            }
             _ => bail!("there is no form of table `{form}`"),
         })
     }
@@ -210,7 +220,11 @@ mod tests {
     fn a_table_is_replaced_and_the_page_around_it_is_kept() {
         let runs = vec!["run slow extra_wait_ms=87.21/12".parse().unwrap()];
         let builds = [Results { runs, ..Results::default() }, Results::default()];
-        let tables = Tables { catalogue: Catalogue::built_in(), builds };
+        let tables = Tables {
+            catalogue: Catalogue::built_in(),
+            builds,
+            scenarios: ScenarioResults::default(),
+        };
         let page =
             tables.fill("a\n<!-- scoreboard summary slow -->\nold\n<!-- end -->\nb\n").unwrap();
         assert!(page.starts_with("a\n<!-- scoreboard") && page.ends_with("|\n<!-- end -->\nb\n"));
