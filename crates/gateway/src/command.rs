@@ -218,7 +218,7 @@ impl Gateway {
             return;
         }
         let job = &self.jobs[slot.0];
-        self.volumes[job.volume.0].backlog.end(job);
+        self.volumes[job.volume.0].backlog.end(now, job);
         if self.jobs[slot.0].start_next_part() {
             return self.enqueue(slot);
         }

@@ -1,4 +1,4 @@
-//! How much one volume may have outstanding at each node.
+//! How much excess one volume may have outstanding at each node.
 //!
 //! Each answer says what the node will take from the volume, as in credit-based flow control (Kung and
 //! Morris, 1995). What does not fit waits here, where it delays nobody else.
@@ -39,7 +39,7 @@ pub enum Flow {
 pub struct Debit {
     route: Route,
     serial: u64,
-    pub cost: u32,
+    cost: u32,
     sent: Time,
 }
 
@@ -135,10 +135,10 @@ impl Credits {
         debit
     }
 
-    /// An answer to the piece has brought this credit.
-    pub fn hear(&mut self, now: Time, debit: Debit, credit: Credit) {
+    /// An answer has brought this credit, to a piece that may hold some.
+    pub fn hear(&mut self, now: Time, debit: Option<Debit>, credit: Credit) {
         self.latest = Some((credit, now));
-        if let Some(account) = self.accounts.get_mut(&debit.route.node) {
+        if let Some(account) = debit.and_then(|it| self.accounts.get_mut(&it.route.node)) {
             account.credit = credit;
         }
     }
@@ -172,7 +172,7 @@ impl Credits {
 
     fn guide(&self, now: Time) -> Credit {
         let recent = self.latest.filter(|(_, heard)| now - *heard < GUIDES_FOR);
-        recent.map_or(Credit::AMPLE, |(credit, _)| credit)
+        recent.map_or(Credit::FIRST, |(credit, _)| credit)
     }
 
     fn account(&mut self, now: Time, node: NodeId) -> &mut Account {

@@ -7,6 +7,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod appetite;
 mod attach;
 mod catalogue;
 mod command;

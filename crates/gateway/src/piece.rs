@@ -36,6 +36,8 @@ pub struct Piece {
     pub is_older: bool,
     /// Of the volume's grant at that time.
     pub revision: u64,
+    /// Whether it is part of a command that may be held back.
+    pub is_excess: bool,
     /// What it holds of its volume's credit.
     pub debit: Option<Debit>,
     /// The nodes that were sent it in `interval`, and when, the latest last.
@@ -84,6 +86,7 @@ impl Piece {
             path: None,
             is_older: false,
             revision: 0,
+            is_excess: false,
             debit: None,
             asked: ArrayVec::new(),
             interval: Epoch(0),
@@ -215,7 +218,7 @@ impl Gateway {
             pass: level.map_or(grant.pass, |level| level.pass),
             acknowledged,
             lockstep: self.batch_timer.is_in_lockstep(),
-            demand: volume.backlog.demand(self.transits.to(node)),
+            demand: volume.backlog.demand(piece, self.transits.to(node)),
             action: piece.action(settled, confirm, level.map_or(grant.fence, |it| it.fence)),
         };
         self.out.push_back((Peer::Node(node), Message::Request(request)));
@@ -233,11 +236,8 @@ impl Gateway {
             return self.steering.handle_straggler(now, number, from);
         };
         let Some(sent) = piece.sent_to(from) else { return };
-        let is_small = piece.debit.is_some_and(|debit| debit.cost <= SMALL_COST);
-        if let Some(debit) = piece.debit {
-            self.volumes[piece.volume.0].backlog.credits.hear(now, debit, credit);
-        }
-        if is_small && piece.tries == 1 {
+        self.volumes[piece.volume.0].backlog.credits.hear(now, piece.debit, credit);
+        if piece.cost() <= SMALL_COST && piece.tries == 1 {
             let spent = Duration::from_micros(spent_us.into());
             self.transits.record(from, (now - sent).saturating_sub(spent));
         }

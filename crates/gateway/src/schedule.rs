@@ -1,16 +1,18 @@
 //! Which command goes next.
 //!
-//! A command first waits for its volume's limits, and then for credit at the node that it is bound
-//! for. A small one that has both is sent at once. The rest go a piece at a time, volumes taking turns.
+//! A command first waits for its volume's limits, and is then sent at once unless it is excess. Excess
+//! waits for credit at the node that it is bound for, and goes a piece at a time, volumes taking turns.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, Time};
+use ballast_wire::MAX_BLOCKS;
 use ballast_wire::control::Limits;
-use ballast_wire::share::{self, Demand, Weight};
+use ballast_wire::share::{self, Class, Demand, Weight};
 
+use crate::appetite::Appetite;
 use crate::attach::VolumeSlot;
 use crate::command::{Job, JobSlot, Kind};
 use crate::credit::{Credits, Flow, Route};
@@ -20,11 +22,11 @@ use crate::{Gateway, Timer, divide, steer};
 
 /// Commands of up to this many bytes are small.
 const SMALL_BYTES: u64 = 32 << 10;
+/// Those of more than this many are large.
+const LARGE_BYTES: u64 = 256 << 10;
 
 /// The cost of the pieces that are cut in turns before the lane looks for other work.
 const TURN_COST: u32 = 128;
-/// How many commands a volume's usual backlog is averaged over.
-const SMOOTHING: u64 = 8;
 
 #[derive(Default)]
 pub struct Backlog {
@@ -32,10 +34,7 @@ pub struct Backlog {
     pub limited: VecDeque<JobSlot>,
     pub credits: Credits,
     weight: Weight,
-    /// The cost of the commands that have passed the limits and are not finished.
-    pending: u64,
-    /// The same as each command found it, on average, times `SMOOTHING`.
-    usually_pending: u64,
+    appetite: Appetite,
     /// What it has lately sent, as of when.
     used: (f64, Time),
     /// When timers will wake the volume, for its limits and for its credit.
@@ -52,38 +51,29 @@ impl Backlog {
         self.weight = limits.weight;
     }
 
-    /// What a request tells its node.
-    pub fn demand(&self, transit_us: u16) -> Demand {
-        let backlog = self.pending.max(self.usually_pending / SMOOTHING);
+    /// What `piece` tells its node.
+    pub fn demand(&self, piece: &Piece, transit_us: u16) -> Demand {
+        let class = if piece.is_excess { Class::Excess } else { self.appetite.class() };
         let used = self.used.0.clamped::<u32>();
-        Demand {
-            used,
-            weight: self.weight,
-            backlog: backlog.try_into().unwrap_or(u16::MAX),
-            transit_us,
-        }
+        Demand { weight: self.weight, class, used, transit_us }
     }
 
-    fn spend(&mut self, now: Time, cost: u32) {
+    /// A write costs the disks as much again at its checkpoint.
+    fn spend(&mut self, now: Time, piece: &Piece) {
         let (used, then) = self.used;
+        let cost = if piece.is_read() { piece.cost() } else { 2 * piece.cost() };
         self.used = (used * share::remembered(now - then) + f64::from(cost), now);
     }
 
-    fn begin(&mut self, job: &Job) {
-        self.pending += cost_of(job);
-        self.usually_pending += self.pending;
-        self.usually_pending -= self.usually_pending / (SMOOTHING + 1);
-    }
-
     /// The command, or this part of it, has finished.
-    pub fn end(&mut self, job: &Job) {
-        self.pending -= cost_of(job);
+    pub fn end(&mut self, now: Time, job: &Job) {
+        self.appetite.end(now, cost_of(job));
     }
 }
 
-fn cost_of(job: &Job) -> u64 {
+fn cost_of(job: &Job) -> u32 {
     let bytes = usize::try_from(job.data_len()).unwrap_or(usize::MAX);
-    share::cost(bytes.div_ceil(BLOCK_SIZE)).into()
+    share::cost(bytes.div_ceil(BLOCK_SIZE))
 }
 
 impl Gateway {
@@ -152,9 +142,15 @@ impl Gateway {
                 backlog.limiter.charge(now, job.data_len());
             }
             backlog.limited.pop_front();
-            backlog.begin(job);
-            let is_small = job.range.end - job.range.start <= SMALL_BYTES;
-            if is_small && self.volumes[volume.0].backlog.credits.is_clear(self.route(job)) {
+            let bytes = job.range.end - job.range.start;
+            if !backlog.appetite.begin(now, cost_of(job), bytes > LARGE_BYTES) {
+                while let Some(piece) = self.next_piece(now, slot, MAX_BLOCKS) {
+                    self.launch(now, piece);
+                }
+                self.complete_if_done(now, slot);
+            } else if bytes <= SMALL_BYTES
+                && self.volumes[volume.0].backlog.credits.is_clear(self.route(job))
+            {
                 while self.send_piece(now, slot).is_some() {}
                 self.complete_if_done(now, slot);
             } else {
@@ -198,7 +194,7 @@ impl Gateway {
         Some(cost.unwrap_or(0))
     }
 
-    /// Sends the command's next piece, if it has one, and returns its cost.
+    /// Sends the command's next piece on credit, if it has one, and returns its cost.
     fn send_piece(&mut self, now: Time, slot: JobSlot) -> Option<u32> {
         let job = &self.jobs[slot.0];
         if job.is_divided() {
@@ -206,11 +202,10 @@ impl Gateway {
         }
         let (volume, route) = (job.volume, self.route(job));
         let credit = self.volumes[volume.0].backlog.credits.at(now, route.node);
-        let mut piece = self.next_piece(slot, credit.piece_blocks())?;
+        let mut piece = self.next_piece(now, slot, credit.piece_blocks())?;
         let cost = piece.cost();
-        let backlog = &mut self.volumes[volume.0].backlog;
-        backlog.spend(now, if piece.is_read() { cost } else { 2 * cost });
-        piece.debit = Some(backlog.credits.debit(now, route, cost));
+        piece.is_excess = true;
+        piece.debit = Some(self.volumes[volume.0].backlog.credits.debit(now, route, cost));
         self.launch(now, piece);
         Some(cost)
     }
@@ -226,7 +221,7 @@ impl Gateway {
         }
     }
 
-    fn next_piece(&mut self, slot: JobSlot, max_blocks: u16) -> Option<Piece> {
+    fn next_piece(&mut self, now: Time, slot: JobSlot, max_blocks: u16) -> Option<Piece> {
         let job = &mut self.jobs[slot.0];
         if job.is_divided() || job.error.is_some() {
             job.cursor = job.range.end;
@@ -246,6 +241,8 @@ impl Gateway {
         };
         job.cursor = range.end;
         job.pieces += 1;
-        Some(Piece::new(slot, job.volume, key, range, work))
+        let piece = Piece::new(slot, job.volume, key, range, work);
+        self.volumes[job.volume.0].backlog.spend(now, &piece);
+        Some(piece)
     }
 }

@@ -8,7 +8,7 @@ use ballast_map::{NodeId, Time};
 use ballast_monitor::admin::{NodeOrder, Order, Setting};
 
 use crate::load::{Load, Profile, Samples};
-use crate::world::{Cluster, DiskModel, Spec, micros, millis, seconds};
+use crate::world::{Cluster, Cpu, DiskModel, Latency, Spec, micros, millis, seconds};
 
 const VICTIM: NodeId = NodeId(3);
 pub(crate) const DISK_BYTES: u64 = 4 << 30;
@@ -41,6 +41,8 @@ pub enum Hardware {
     Links,
     /// Disks that take no time, so that the processors are the limit.
     Memory,
+    /// The usual disks, in virtual machines whose threads wake late and unevenly.
+    Virtual,
 }
 
 /// One repair under load.
@@ -91,6 +93,13 @@ impl Hardware {
             Self::Links => {
                 cluster.network.port(node).bytes_per_second = Some(300_000_000 / 8);
                 DiskModel::default()
+            }
+            Self::Virtual => {
+                let uneven = |floor, spread| Latency { floor, spread, ..Latency::default() };
+                let wake = uneven(micros(20), micros(60)).with_spikes(0.0003, millis(2));
+                *cluster.cpu(node) = Cpu { wake, each_input: micros(8) };
+                let latency = uneven(micros(80), micros(100));
+                DiskModel { read: latency, write: latency, ..limited(200, 20_000) }
             }
             Self::Memory => {
                 cluster.cpu(node).each_input = micros(6);

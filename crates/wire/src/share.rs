@@ -21,7 +21,7 @@ const MIN_PIECE_BLOCKS: u16 = 4;
 pub const SMALL_COST: u32 = MIN_PIECE_BLOCKS as u32 + OVERHEAD;
 /// Trimming or listing this many blocks costs about as much as moving one.
 const BLOCKS_PER_NOTE: usize = 16;
-const MEMORY: Duration = Duration::from_millis(500);
+const MEMORY: Duration = Duration::from_millis(125);
 
 /// A disk's time for an operation on so many blocks, counted in blocks.
 pub fn cost(blocks: usize) -> u32 {
@@ -30,7 +30,14 @@ pub fn cost(blocks: usize) -> u32 {
 
 /// The part of a volume's use of the cluster that still counts after so long.
 pub fn remembered(elapsed: Duration) -> f64 {
-    MEMORY.div_duration_f64(MEMORY + elapsed)
+    fading(elapsed, MEMORY)
+}
+
+/// What is left after `elapsed` of something that fades with the time constant `memory`.
+pub fn fading(elapsed: Duration, memory: Duration) -> f64 {
+    // The first terms of e to the x, which are quicker and close enough.
+    let x = elapsed.div_duration_f64(memory);
+    (1.0 + x * (1.0 + x * (0.5 + x / 6.0))).recip()
 }
 
 /// The most blocks that an operation of this cost can move.
@@ -50,20 +57,39 @@ impl Weight {
     }
 }
 
+/// Where a request stands in the sharing of a node. Its gateway decides.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// Its volume is not flooding. It is never held back, and floods give way to it.
+    #[default]
+    Quiet,
+    /// Its volume is flooding, but has not yet gone beyond its usual load. It is never held back.
+    Usual,
+    /// It waits for credit at its gateway, and for its turn at the node.
+    Excess,
+}
+
 /// What a request says of its volume.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Demand {
     /// As the volume's grant has it.
     pub weight: Weight,
-    /// The cost of all that the volume usually has unanswered at its gateway, sent or not.
-    pub backlog: u16,
+    /// Whether the request may be held back.
+    pub class: Class,
     /// The cost of what it has lately sent to all nodes, each part as far as it is [`remembered`].
     pub used: u32,
     /// How long requests and answers have lately spent between the gateway and this node.
     pub transit_us: u16,
 }
 
-/// What a node lets a volume send it.
+impl Demand {
+    /// The volume's use of the cluster, for its weight.
+    pub fn rank(self) -> f64 {
+        f64::from(self.used) / f64::from(self.weight.get())
+    }
+}
+
+/// What a node lets a flood send it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credit {
     cost: u16,
@@ -71,7 +97,9 @@ pub struct Credit {
 }
 
 impl Credit {
-    /// What a volume has until a node says otherwise.
+    /// What a volume has until a node says otherwise. It is little, in case others would feel more.
+    pub const FIRST: Self = Self { cost: 24, piece_blocks: 2 * MIN_PIECE_BLOCKS };
+    /// The most that it can have.
     pub const AMPLE: Self = Self { cost: 768, piece_blocks: MAX_BLOCKS };
 
     /// Lets a volume have `cost` outstanding, in pieces of at most `piece_blocks`.
@@ -97,7 +125,7 @@ pub struct Arrears(u8);
 impl Arrears {
     const STEPS: f64 = 64.0;
 
-    /// A journal holds four generations, and is full at a arrears of between two and three.
+    /// A journal holds four generations, and is full at an arrears of between two and three.
     pub fn new(generations: f64) -> Self {
         Self((generations * Self::STEPS).clamped())
     }

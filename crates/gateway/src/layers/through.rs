@@ -109,7 +109,7 @@ impl Gateway {
             }
             let work = Work::Read { sums_only, salvage: None };
             let mut rest = Piece::new(piece.job, piece.volume, piece.key, range, work);
-            rest.is_older = piece.is_older;
+            (rest.is_older, rest.is_excess) = (piece.is_older, piece.is_excess);
             self.volumes[piece.volume.0].layers.older += usize::from(piece.is_older);
             self.jobs[piece.job.0].pieces += 1;
             let (view, depth) = (path.view.clone(), path.depth + 1);

@@ -1,15 +1,19 @@
 //! How long a small operation takes when it meets no queue.
 //!
 //! This follows a low percentile of recent latencies. It may not rise while our own work is keeping
-//! a queue, or each bit of queue would become the norm and make room for the next.
+//! a queue, or each bit of queue would become the norm and make room for the next. It takes a while
+//! to find out that a flood has begun, so it never rises fast either.
 
 use std::time::Duration;
+
+use ballast_map::Time;
 
 /// The share of operations that are quicker than the baseline.
 const QUICKER: f64 = 0.2;
 /// How far one operation moves it.
 const STEP: f64 = 0.03;
-const JUMP: f64 = 1.25;
+/// It takes at least this long to grow by a factor of e.
+const RISE_TIME: Duration = Duration::from_millis(500);
 /// A quick operation proves that the baseline is at most this many times its latency.
 const MAX_OVER_QUICKEST: f64 = 4.0;
 /// In seconds. Clocks and wake-ups are too coarse for anything shorter to mean much.
@@ -20,11 +24,12 @@ pub(super) struct Baseline {
     /// In seconds. Nothing before the first operation.
     latency: Option<f64>,
     ceiling: f64,
+    last_rise: Time,
 }
 
 impl Default for Baseline {
     fn default() -> Self {
-        Self { latency: None, ceiling: f64::MAX }
+        Self { latency: None, ceiling: f64::MAX, last_rise: Time(0) }
     }
 }
 
@@ -38,19 +43,18 @@ impl Baseline {
         self.latency.map(Duration::from_secs_f64)
     }
 
-    /// Moves a long way towards a latency that is known not to be of our own making.
-    pub fn jump_towards(&mut self, latency: Duration) {
-        let sample = latency.as_secs_f64();
-        self.latency = self.latency.map(|old| sample.min(old * JUMP).max(old));
-        self.ceiling = self.ceiling.max(self.latency.unwrap_or_default());
-    }
-
-    pub fn observe(&mut self, latency: Duration, may_be_queueing: bool) {
+    /// An operation has taken `latency`.
+    pub fn observe(&mut self, now: Time, latency: Duration, may_be_queueing: bool) {
         let sample = latency.as_secs_f64().max(MIN_LATENCY);
         let old = self.latency.unwrap_or(sample);
-        // Something that has turned far slower is followed in long steps.
-        let rise = STEP * QUICKER * (sample / old / MAX_OVER_QUICKEST).clamp(1.0, 16.0);
-        let new = old * if sample < old { 1.0 - STEP * (1.0 - QUICKER) } else { 1.0 + rise };
+        let new = if sample < old {
+            old * (1.0 - STEP * (1.0 - QUICKER))
+        } else {
+            // Something that has turned far slower is followed in long steps.
+            let step = STEP * QUICKER * (sample / old / MAX_OVER_QUICKEST).clamp(1.0, 16.0);
+            let elapsed = now - std::mem::replace(&mut self.last_rise, now);
+            old * (1.0 + step.min(elapsed.div_duration_f64(RISE_TIME)))
+        };
         self.ceiling = match may_be_queueing {
             true => self.ceiling.min(sample * MAX_OVER_QUICKEST),
             false => new,

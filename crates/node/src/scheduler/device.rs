@@ -1,8 +1,11 @@
 //! Keeps the device's own queue short, since nothing in there can be passed.
 //!
-//! There are two windows. One is for the journal and tenants' reads, and only keeps a saturated
-//! device responsive. The other is for checkpoints and repair, which nobody waits for. Those go in
-//! slices, and so few at a time that a tenant's operation finds little ahead of it.
+//! There are two windows. One is for the journal and tenants' reads, and only keeps a flooded
+//! device responsive. The other is for repair, which nobody waits for. That goes in slices, and so
+//! few at a time that a tenant's operation finds little ahead of it.
+//!
+//! Checkpoints are the cost of writes that tenants have made already, and the store spreads them
+//! evenly. So they wait in the second window only while floods can be slowed to match.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,7 +19,6 @@ use rustc_hash::FxHashMap;
 
 use super::LATE;
 use super::baseline::Baseline;
-use super::shares::Flooding;
 use super::window::{Slot, Window};
 
 /// The queue that keeps any device busy, beyond its own latency.
@@ -28,10 +30,19 @@ const QUEUE_SHARE: f64 = 0.5;
 /// The least windows. The first has room for a second operation beside the largest.
 const AWAITED_RESERVE: f64 = 68.0;
 const DEFERRED_RESERVE: f64 = 2.0;
-/// What the second gains for each [`AMPLE_QUEUE`] that it may keep, so that the first leaves it a share.
-const RESERVE_PER_QUEUE: f64 = 32.0;
-const RESTART_AFTER: Duration = Duration::from_secs(1);
+const MAX_WINDOW: f64 = 4096.0;
+const FIRST_DEFERRED: f64 = 8.0;
 const MIN_SLICE_BLOCKS: usize = 4;
+
+/// What the rest of the scheduler asks of the device.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    /// How long a queue deferred work may keep.
+    pub queue: Duration,
+    pub defers_checkpoints: bool,
+    /// Latency that may be of floods' making must not become the norm.
+    pub is_flooded: bool,
+}
 
 pub(super) struct Device {
     awaited: Lane,
@@ -42,7 +53,6 @@ pub(super) struct Device {
     latest_latency: Duration,
     /// When an operation last finished, or the device last had none.
     last_progress: Time,
-    last_deferred: Time,
 }
 
 /// The store bounds what can wait here.
@@ -63,7 +73,8 @@ struct Flight {
     /// Its index in `baselines`. Nothing for an operation whose latency says nothing of the queue.
     kind: Option<usize>,
     cost: u32,
-    slot: Slot,
+    /// Nothing for an operation that went at once.
+    slot: Option<Slot>,
     started: Time,
     rest: Option<IoOp>,
     gathered: BytesMut,
@@ -71,68 +82,64 @@ struct Flight {
 
 impl Default for Device {
     fn default() -> Self {
-        let lane = |reserve| Lane { waiting: VecDeque::new(), window: Window::new(reserve) };
-        let (in_flight, baselines, latest_latency, last_progress, last_deferred) =
-            Default::default();
+        let lane = |size, reserve| Lane {
+            waiting: VecDeque::new(),
+            window: Window::new(size, reserve..=MAX_WINDOW),
+        };
+        let (in_flight, baselines, latest_latency, last_progress) = Default::default();
         Self {
-            awaited: lane(AWAITED_RESERVE),
-            deferred: lane(DEFERRED_RESERVE),
+            awaited: lane(4.0 * AWAITED_RESERVE, AWAITED_RESERVE),
+            deferred: lane(FIRST_DEFERRED, DEFERRED_RESERVE),
             in_flight,
             baselines,
             latest_latency,
             last_progress,
-            last_deferred,
         }
     }
 }
 
 impl Device {
-    /// The next operation that there is room for. `queue` is how long a queue deferred work may keep.
-    pub fn poll(&mut self, now: Time, store: &mut Store, queue: Duration) -> Option<Io> {
+    /// The next operation that there is room for.
+    pub fn poll(&mut self, now: Time, store: &mut Store, terms: Terms) -> Option<Io> {
         while let Some(io) = store.poll_io() {
-            // A small append goes at once, so that a busy disk is prompt with the monitor's probe.
-            let is_urgent = io.class == IoClass::Journal && cost_of(&io.op) <= SMALL_COST;
-            let sliced = Sliced { io, gathered: BytesMut::new() };
-            if is_urgent {
-                return Some(self.start(now, sliced, queue));
+            if goes_at_once(&io, terms) {
+                return Some(self.launch(now, Sliced::new(io), None, None));
             }
-            self.lane(sliced.io.class).waiting.push_back(sliced);
+            self.lane(io.class).waiting.push_back(Sliced::new(io));
         }
-        self.prepare_deferred(now, queue);
         let next = self.awaited.pop(now).or_else(|| self.deferred.pop(now))?;
-        Some(self.start(now, next, queue))
-    }
-
-    fn prepare_deferred(&mut self, now: Time, queue: Duration) {
-        if self.deferred.waiting.is_empty() {
-            return;
-        }
-        let has_rival = self.awaited.window.in_flight(now) > (2 * SMALL_COST).into();
-        let extra = if has_rival { queue.div_duration_f64(AMPLE_QUEUE) } else { 0.0 };
-        self.deferred.window.set_reserve(DEFERRED_RESERVE + RESERVE_PER_QUEUE * extra);
-        // The device may have changed since the window was last tried.
-        if now - std::mem::replace(&mut self.last_deferred, now) > RESTART_AFTER {
-            self.deferred.window.restart();
-        }
+        Some(self.start(now, next, terms))
     }
 
     /// How long an operation may take before another goes in beside it. That backs off while the
     /// device is slow, since one that serves in order would only be buried.
     fn patience(&self, now: Time, target: Duration) -> Duration {
-        (target * LATE).max(2 * self.latest_latency).max(now - self.last_progress)
+        let stalled =
+            if self.in_flight.is_empty() { Duration::ZERO } else { now - self.last_progress };
+        (target * LATE).max(2 * self.latest_latency).max(stalled)
     }
 
-    fn start(&mut self, now: Time, next: Sliced, queue: Duration) -> Io {
-        let Sliced { io: Io { id, class, op }, gathered } = next;
-        let (op, rest) = if is_awaited(class) { (op, None) } else { split(op, self.slice()) };
-        let (kind, cost) = (kind_of(&op), cost_of(&op));
+    /// Starts an operation, or its first slice, in its window.
+    fn start(&mut self, now: Time, mut next: Sliced, terms: Terms) -> Io {
+        let (class, mut rest) = (next.io.class, None);
+        if !is_awaited(class) {
+            (next.io.op, rest) = split(next.io.op, self.slice());
+        }
+        let target = self.target(class, kind_of(&next.io.op).unwrap_or_default(), terms.queue);
+        let patience = self.patience(now, target);
+        let slot = self.lane(class).window.start(now, cost_of(&next.io.op), patience);
+        self.launch(now, next, Some(slot), rest)
+    }
+
+    fn launch(&mut self, now: Time, next: Sliced, slot: Option<Slot>, rest: Option<IoOp>) -> Io {
+        let Sliced { io, gathered } = next;
         if self.in_flight.is_empty() {
             self.last_progress = now;
         }
-        let late_at = now + self.patience(now, self.target(class, kind.unwrap_or_default(), queue));
-        let slot = self.lane(class).window.start(cost, late_at);
-        self.in_flight.insert(id, Flight { class, kind, cost, slot, started: now, rest, gathered });
-        Io { id, class, op }
+        let (class, kind, cost) = (io.class, kind_of(&io.op), cost_of(&io.op));
+        self.in_flight
+            .insert(io.id, Flight { class, kind, cost, slot, started: now, rest, gathered });
+        io
     }
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
@@ -141,11 +148,10 @@ impl Device {
         now: Time,
         id: IoId,
         result: IoResult,
-        queue: Duration,
-        flooding: Flooding,
+        terms: Terms,
     ) -> Option<IoResult> {
         let flight = self.in_flight.remove(&id).expect("each operation completes once");
-        self.learn(now, &flight, queue, flooding);
+        self.learn(now, &flight, terms);
         let Flight { class, rest, mut gathered, .. } = flight;
         let Ok(bytes) = result else { return Some(result) };
         match &rest {
@@ -183,21 +189,22 @@ impl Device {
         self.baselines[DURABLE].get()
     }
 
-    fn learn(&mut self, now: Time, flight: &Flight, queue: Duration, flooding: Flooding) {
-        self.lane(flight.class).window.finish(now, flight.slot, now);
+    fn learn(&mut self, now: Time, flight: &Flight, terms: Terms) {
+        if let Some(slot) = flight.slot {
+            self.lane(flight.class).window.finish(now, slot, now);
+        }
         let Some(kind) = flight.kind else { return };
-        let (latency, target) = (now - flight.started, self.target(flight.class, kind, queue));
-        self.lane(flight.class).window.adjust(now, flight.cost, latency, target);
+        let (latency, target) =
+            (now - flight.started, self.target(flight.class, kind, terms.queue));
+        if flight.slot.is_some() {
+            self.lane(flight.class).window.adjust(now, flight.cost, latency, target);
+        }
         (self.latest_latency, self.last_progress) = (latency, now);
         if flight.cost <= SMALL_COST {
             let deferred = &self.deferred.window;
-            let may_be_queueing = (flooding != Flooding::None || deferred.is_binding(now))
-                && !deferred.is_exhausted(now);
-            // With hardly any of ours in it, a device that is this late has itself turned slow.
-            if deferred.is_exhausted(now) && flooding != Flooding::Sure && latency > 4 * target {
-                self.baselines[kind].jump_towards(latency / 2);
-            }
-            self.baselines[kind].observe(latency, may_be_queueing);
+            let may_be_queueing =
+                (terms.is_flooded || deferred.is_binding(now)) && !deferred.is_exhausted(now);
+            self.baselines[kind].observe(now, latency, may_be_queueing);
         }
     }
 
@@ -217,9 +224,25 @@ impl Device {
     }
 }
 
+impl Sliced {
+    fn new(io: Io) -> Self {
+        Self { io, gathered: BytesMut::new() }
+    }
+}
+
 impl Lane {
     fn pop(&mut self, now: Time) -> Option<Sliced> {
         self.waiting.pop_front_if(|_| self.window.has_room(now))
+    }
+}
+
+fn goes_at_once(io: &Io, terms: Terms) -> bool {
+    match io.class {
+        // A small append does, so that a flooded disk is prompt with the monitor's probe.
+        IoClass::Journal => !terms.is_flooded || cost_of(&io.op) <= SMALL_COST,
+        IoClass::Read => !terms.is_flooded,
+        IoClass::Apply => !terms.defers_checkpoints,
+        IoClass::Background => false,
     }
 }
 

@@ -1,36 +1,38 @@
-//! Where heavy volumes' requests wait, before a write is numbered and can no longer be passed.
+//! Where floods' excess waits, before a write is numbered and can no longer be passed.
 //!
 //! Reads and writes each have a window. Whenever it has room, the volume that has been served least
 //! for its weight goes next. This is SFQ(D) (Jin, Chase and Kaur, SIGMETRICS 2004), with the depth set
 //! by latency as the gateway sees it: so the limit may be a disk, a processor or a link.
+//!
+//! No other request ever waits here.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{GatewayId, Map, NodeId, Time, VolumeId};
+use ballast_map::{GatewayId, Map, NodeId, Time};
 use ballast_wire::client::{Action, Request};
-use ballast_wire::share::{self, Arrears, Credit, SMALL_COST};
+use ballast_wire::share::{self, Arrears, Class, Credit, SMALL_COST};
 
 use super::LATE;
 use super::baseline::Baseline;
-use super::shares::{Flooding, Shares};
 use super::throttle::Throttle;
 use super::window::{Slot, Window};
 
-/// What heavy volumes may have under way while they are in nobody's way: 1.5 MiB.
-const AMPLE_WINDOW: u32 = 384;
+/// What floods may have under way while they are in nobody's way: 1.5 MiB.
+const AMPLE_WINDOW: f64 = 384.0;
+const FIRST_WINDOW: f64 = 12.0;
 /// The least window while they are: less than one request, which then goes only now and then.
 const RESERVE: f64 = 2.0;
-/// The queueing that they may cause meanwhile, against the latency of the slower kind of request.
-const QUEUE_SHARE: f64 = 0.2;
-/// On a noisy machine the tail is long anyway, and they may cause this part of it, up to so many latencies.
-const TAIL_SHARE: f64 = 0.15;
-const MAX_QUEUE: u32 = 8;
-/// What a volume that is not heavy may send ahead of them in one round trip.
-const BURST: u32 = 8 * SMALL_COST;
+/// A flood that is owed a larger part can fill a window of up to this size alone.
+const SMALL_WINDOW: f64 = 48.0;
+/// A request waits this much longer for each time that its volume's use of the cluster has doubled. So
+/// equal floods get equal totals however their chunks are placed, as in dmClock, and none waits for long.
+const HANDICAP: Duration = Duration::from_millis(50);
+/// How many requests may be passed over because a member of their group is in arrears.
+const MAX_PASSED: usize = 32;
 /// Gateways keep within their credit, so this is reached only under thousands of floods.
 const MAX_WAITING_BYTES: usize = 32 << 20;
-/// The arrears, in generations, at which heavy writers are slowed: early if that spares others.
+/// The arrears, in generations, at which floods are slowed: early if that spares others.
 const ARREARS_CONTESTED: f64 = 0.125;
 const ARREARS_ALONE: f64 = 0.75;
 
@@ -42,8 +44,8 @@ pub(crate) struct Turn {
     transit: Duration,
     direction: Direction,
     pub(super) cost: u32,
-    weight: u16,
-    is_heavy: bool,
+    pub(super) class: Class,
+    pub(super) weight: u16,
     slot: Option<Slot>,
 }
 
@@ -68,7 +70,10 @@ pub(crate) enum Admission {
 pub(super) struct Intake {
     lanes: [Lane; 2],
     throttle: Throttle,
+    /// The queueing that floods may cause. Nothing while no quiet tenant would feel it.
+    allowance: Option<Duration>,
     waiting_bytes: usize,
+    arrivals: u64,
     /// When something that waits may start, if nothing finishes.
     pub due: Time,
 }
@@ -76,9 +81,8 @@ pub(super) struct Intake {
 struct Lane {
     window: Window,
     baseline: Baseline,
-    /// The queueing that heavy volumes may cause.
-    allowance: Duration,
-    waiting: BTreeMap<VolumeId, VecDeque<Waiting>>,
+    /// By arrival plus handicap, and then in order of arrival.
+    waiting: BTreeMap<(Time, u64), Waiting>,
 }
 
 struct Waiting {
@@ -88,7 +92,7 @@ struct Waiting {
 }
 
 impl Turn {
-    /// For a request that is refused before it is scheduled.
+    /// For a request that has just come.
     pub fn new(now: Time, request: &Request) -> Self {
         let is_read = matches!(request.action, Action::Read(_));
         Self {
@@ -97,8 +101,8 @@ impl Turn {
             transit: Duration::from_micros(request.demand.transit_us.into()),
             direction: if is_read { Direction::Read } else { Direction::Write },
             cost: request.action.cost(),
+            class: request.demand.class,
             weight: request.demand.weight.get(),
-            is_heavy: false,
             slot: None,
         }
     }
@@ -109,7 +113,7 @@ impl Turn {
     }
 
     /// A write costs the disk as much again at its checkpoint.
-    fn charge(&self) -> u32 {
+    pub(super) fn charge(&self) -> u32 {
         if self.direction == Direction::Write { 2 * self.cost } else { self.cost }
     }
 
@@ -122,72 +126,66 @@ impl Turn {
 impl Default for Intake {
     fn default() -> Self {
         let lane = || Lane {
-            window: Window::new(RESERVE),
+            window: Window::new(FIRST_WINDOW, RESERVE..=AMPLE_WINDOW),
             baseline: Baseline::default(),
-            allowance: Duration::ZERO,
             waiting: BTreeMap::new(),
         };
-        let throttle = Throttle::default();
-        Self { lanes: [lane(), lane()], throttle, waiting_bytes: 0, due: Time::NEVER }
+        let (throttle, allowance, waiting_bytes, arrivals) = Default::default();
+        let lanes = [lane(), lane()];
+        Self { lanes, throttle, allowance, waiting_bytes, arrivals, due: Time::NEVER }
     }
 }
 
 impl Intake {
+    /// Sets the queueing that floods may cause, or lets them have all that they can use.
+    pub fn allow(&mut self, allowance: Option<Duration>) {
+        self.allowance = allowance;
+    }
+
+    pub fn allowance(&self) -> Option<Duration> {
+        self.allowance
+    }
+
     pub fn admit(
         &mut self,
         now: Time,
-        shares: &mut Shares,
         map: &Map,
         gateway: GatewayId,
         request: Request,
     ) -> Admission {
-        let (volume, mut turn) = (request.key.volume, Turn::new(now, &request));
-        turn.is_heavy = shares.arrive(now, volume, request.demand);
-        let is_contested = shares.is_contested(now);
-        let lane = &mut self.lanes[turn.direction as usize];
-        let burst = if is_contested { BURST } else { AMPLE_WINDOW };
-        let members = turn.members(map, &request);
-        // Only small writes may ignore a member's arrears, or enough light volumes could fill its journal.
-        let may_pass =
-            !turn.is_heavy && (turn.cost <= SMALL_COST || self.throttle.next_write(members) <= now);
-        if may_pass && shares.try_burst(now, volume, turn.cost, burst, lane.target()) {
-            shares.charge(volume, turn.charge());
-            if turn.cost > SMALL_COST {
-                self.throttle.charge(now, members, turn.cost, ARREARS_ALONE);
-            }
+        let turn = Turn::new(now, &request);
+        if turn.class != Class::Excess {
             return Admission::Start(turn, request);
         }
+        let lane = &mut self.lanes[turn.direction as usize];
         if lane.waiting.is_empty()
-            && self.throttle.next_write(members) <= now
-            && lane.has_room(now, is_contested)
+            && self.throttle.next_write(turn.members(map, &request)) <= now
+            && lane.has_room(now, self.allowance)
         {
-            return Admission::Start(self.start(now, shares, map, turn, &request), request);
+            return Admission::Start(self.start(now, map, turn, &request), request);
         }
         if self.waiting_bytes >= MAX_WAITING_BYTES {
             return Admission::Refuse;
         }
         self.waiting_bytes += bytes_of(&request);
-        lane.waiting.entry(volume).or_default().push_back(Waiting { gateway, turn, request });
+        self.arrivals += 1;
+        let place = (now + handicap(request.demand.rank()), self.arrivals);
+        lane.waiting.insert(place, Waiting { gateway, turn, request });
         self.due = now;
         Admission::Held
     }
 
     /// The next request whose turn has come.
-    pub fn poll(
-        &mut self,
-        now: Time,
-        shares: &mut Shares,
-        map: &Map,
-    ) -> Option<(GatewayId, Turn, Request)> {
+    pub fn poll(&mut self, now: Time, map: &Map) -> Option<(GatewayId, Turn, Request)> {
         if now < self.due {
             return None;
         }
         let mut due = Time::NEVER;
         for lane in &mut self.lanes {
-            match lane.pop(now, shares, map, &self.throttle) {
+            match lane.pop(now, self.allowance, map, &self.throttle) {
                 Ok(Waiting { gateway, turn, request }) => {
                     self.waiting_bytes -= bytes_of(&request);
-                    return Some((gateway, self.start(now, shares, map, turn, &request), request));
+                    return Some((gateway, self.start(now, map, turn, &request), request));
                 }
                 Err(later) => due = due.min(later),
             }
@@ -196,30 +194,20 @@ impl Intake {
         None
     }
 
-    /// Frees the request's room. `was_served` says that its latency is that of real work, and
-    /// `tail` is how long the slowest requests usually take.
-    pub fn finish(
-        &mut self,
-        now: Time,
-        turn: Turn,
-        was_served: bool,
-        shares: &Shares,
-        tail: Duration,
-    ) {
-        let slower = self.lanes.iter().filter_map(|lane| lane.baseline.known()).max();
-        let lane = &mut self.lanes[turn.direction as usize];
-        let slower = slower.unwrap_or_default();
-        lane.allowance =
-            tail.mul_f64(TAIL_SHARE).clamp(slower.mul_f64(QUEUE_SHARE), slower * MAX_QUEUE);
-        let (latency, target) = (turn.latency(now), lane.target());
-        if was_served && turn.cost <= SMALL_COST {
-            let may_be_queueing =
-                shares.flooding(now) != Flooding::None && !lane.window.is_exhausted(now);
-            lane.baseline.observe(latency, may_be_queueing);
+    /// Frees the request's room. One that was not served was refused.
+    pub fn finish(&mut self, now: Time, turn: Turn, was_served: bool) {
+        let is_queueing = |lane: &Lane| lane.window.was_used(now) && !lane.window.is_exhausted(now);
+        let may_be_queueing = self.lanes.iter().any(is_queueing);
+        let (lane, latency) = (&mut self.lanes[turn.direction as usize], turn.latency(now));
+        // A write that is answered on the spot is a retry of one that is done.
+        let is_work = was_served && (turn.direction == Direction::Read || now > turn.started);
+        if is_work && turn.cost <= SMALL_COST {
+            lane.baseline.observe(now, latency, may_be_queueing);
         }
         let Some(slot) = turn.slot else { return };
         let mut rest = Duration::ZERO;
-        if was_served && shares.is_contested(now) {
+        if let Some(allowance) = self.allowance.filter(|_| is_work) {
+            let target = lane.baseline.get() + allowance;
             lane.window.adjust(now, turn.cost, latency, target);
             // The way back counts too, and a window of less than one request is kept by resting.
             let excess = (f64::from(turn.cost) / lane.window.size() - 1.0).max(0.0);
@@ -231,21 +219,18 @@ impl Intake {
         }
     }
 
-    /// What the request's volume may have outstanding here: its part of the window, and as much
-    /// again, so that its next request is here when its turn comes. One that is owed a larger
-    /// part can always fill a small window alone.
-    pub fn credit(&self, now: Time, shares: &Shares, turn: Turn) -> Credit {
-        let window = match shares.is_contested(now) {
-            true => self.lanes[turn.direction as usize].window.size(),
-            false => AMPLE_WINDOW.into(),
-        };
-        let part = match turn.is_heavy {
-            true => {
-                (2.0 * window * shares.part_for(turn.weight.into())).max(window.min(BURST.into()))
-            }
-            false => (2.0 * window).max(BURST.into()),
-        };
-        Credit::new(part, share::blocks_for(window / 2.0))
+    /// What a flood with this `part` of the window may have outstanding here: that, and as much
+    /// again, so that its next request is here when its turn comes.
+    pub fn credit(&self, turn: Turn, part: f64) -> Credit {
+        let lane = &self.lanes[turn.direction as usize];
+        let window = if self.allowance.is_some() { lane.window.size() } else { AMPLE_WINDOW };
+        let cost = (2.0 * window * part).max(window.min(SMALL_WINDOW));
+        Credit::new(cost, share::blocks_for(window / 2.0))
+    }
+
+    /// How long the slower kind of request takes when it meets no queue.
+    pub fn unloaded_latency(&self) -> Duration {
+        self.lanes.iter().filter_map(|lane| lane.baseline.known()).max().unwrap_or_default()
     }
 
     pub fn hear_arrears(&mut self, node: NodeId, arrears: Arrears) {
@@ -256,34 +241,29 @@ impl Intake {
         self.waiting_bytes > 0
     }
 
-    fn start(
-        &mut self,
-        now: Time,
-        shares: &mut Shares,
-        map: &Map,
-        turn: Turn,
-        request: &Request,
-    ) -> Turn {
-        let is_contested = shares.is_contested(now);
-        let tolerated = if is_contested { ARREARS_CONTESTED } else { ARREARS_ALONE };
-        self.throttle.charge(now, turn.members(map, request), turn.cost, tolerated);
-        shares.charge(request.key.volume, turn.charge());
+    /// Whether a window has lately held something back.
+    pub fn is_binding(&self, now: Time) -> bool {
+        self.lanes.iter().any(|lane| lane.window.is_binding(now))
+    }
+
+    fn start(&mut self, now: Time, map: &Map, turn: Turn, request: &Request) -> Turn {
         let lane = &mut self.lanes[turn.direction as usize];
+        let unloaded = lane.baseline.get();
         // A wide window keeps a longer queue, in which nothing is late so soon.
-        let patience = lane.target() * if is_contested { LATE } else { LATE * LATE };
-        Turn { started: now, slot: Some(lane.window.start(turn.cost, now + patience)), ..turn }
+        let (tolerated, patience) = match self.allowance {
+            Some(allowance) => (ARREARS_CONTESTED, (unloaded + allowance) * LATE),
+            None => (ARREARS_ALONE, unloaded * LATE * LATE),
+        };
+        self.throttle.charge(now, turn.members(map, request), turn.cost, tolerated);
+        Turn { started: now, slot: Some(lane.window.start(now, turn.cost, patience)), ..turn }
     }
 }
 
 impl Lane {
-    fn target(&self) -> Duration {
-        self.baseline.get() + self.allowance
-    }
-
-    fn has_room(&mut self, now: Time, is_contested: bool) -> bool {
-        match is_contested {
-            true => self.window.has_room(now),
-            false => self.window.in_flight(now) < AMPLE_WINDOW.into(),
+    fn has_room(&mut self, now: Time, allowance: Option<Duration>) -> bool {
+        match allowance {
+            Some(_) => self.window.has_room(now),
+            None => self.window.in_flight(now) < AMPLE_WINDOW,
         }
     }
 
@@ -291,35 +271,29 @@ impl Lane {
     fn pop(
         &mut self,
         now: Time,
-        shares: &Shares,
+        allowance: Option<Duration>,
         map: &Map,
         throttle: &Throttle,
     ) -> Result<Waiting, Time> {
         if self.waiting.is_empty() {
             return Err(Time::NEVER);
         }
-        if !self.has_room(now, shares.is_contested(now)) {
+        if !self.has_room(now, allowance) {
             return Err(self.window.next_room());
         }
-        let turns = self.waiting.iter().map(|(volume, queue)| {
-            let Waiting { turn, request, .. } = &queue[0];
-            (
-                throttle.next_write(turn.members(map, request)).max(now),
-                shares.rank(*volume),
-                *volume,
-            )
+        let mut due = Time::NEVER;
+        let next = self.waiting.iter().take(MAX_PASSED).find(|(_, it)| {
+            due = due.min(throttle.next_write(it.turn.members(map, &it.request)));
+            due <= now
         });
-        let (at, _, volume) = turns.min().expect("some volume waits");
-        if at > now {
-            return Err(at);
-        }
-        let queue = self.waiting.get_mut(&volume).expect("it waits");
-        let next = queue.pop_front().expect("no queue is empty");
-        if queue.is_empty() {
-            self.waiting.remove(&volume);
-        }
-        Ok(next)
+        let place = *next.ok_or(due)?.0;
+        Ok(self.waiting.remove(&place).expect("it was just found"))
     }
+}
+
+/// How much later a request counts as having come, for its volume's `rank`.
+fn handicap(rank: f64) -> Duration {
+    HANDICAP.mul_f64(libm::log2(1.0 + rank * f64::from(share::MAX_WEIGHT)))
 }
 
 fn bytes_of(request: &Request) -> usize {

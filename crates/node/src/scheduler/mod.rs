@@ -3,20 +3,25 @@
 //! Latency depends on whether something is in the way, far more than on how often. So queues are
 //! kept short wherever their order is fixed, and work waits where it can still be passed:
 //!
-//! - [`shares`] knows who has been using the node;
-//! - [`intake`] holds heavy volumes' requests, and [`throttle`] their writes to members in arrears;
-//! - [`device`] holds checkpoints and repair back from the disk;
-//! - [`brake`] slows repair if tenants are late all the same.
+//! - [`intake`] holds floods' excess, and [`throttle`] their writes to members in arrears;
+//! - [`device`] holds repair back from the disk, and [`pacer`] spaces out its pieces;
+//! - [`shares`] says how far floods may be held back.
+//!
+//! Each queue may be a part of the [`tail`] that quiet tenants usually have. If they are late all the
+//! same, a [`brake`] slows whichever is to blame. A node with neither floods nor repair holds nothing back.
 
 mod baseline;
 mod brake;
 mod device;
 mod intake;
+mod pacer;
 mod shares;
+mod tail;
 mod throttle;
 mod users;
 mod window;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, GatewayId, Map, NodeId, Time, VolumeId};
@@ -25,13 +30,15 @@ use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::Entry;
 use ballast_wire::client::Request;
 use ballast_wire::replica::Urgency;
-use ballast_wire::share::{self, Arrears, Credit, DEFAULT_WEIGHT, DiskUser, SMALL_COST};
+use ballast_wire::share::{self, Arrears, Class, Credit, DiskUser, SMALL_COST};
 
 use self::brake::Brake;
-use self::device::{AMPLE_QUEUE, Device};
+use self::device::{AMPLE_QUEUE, Device, Terms};
 use self::intake::Intake;
 pub(crate) use self::intake::{Admission, Turn};
+use self::pacer::Pacer;
 use self::shares::Shares;
+use self::tail::Tail;
 use self::users::Users;
 
 /// Work that has taken this many times its target is late, and leaves its window.
@@ -40,28 +47,47 @@ const LATE: u32 = 6;
 const SATURATION_LASTS: Duration = Duration::from_millis(250);
 /// How long other repair yields after a piece for a group with one copy.
 const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
+
+/// The queueing that floods, and repair, may cause, against quiet tenants' usual p99.
+const FLOOD_QUEUE: f64 = 0.2;
+const REPAIR_QUEUE: f64 = 0.25;
+/// How many times as long its brake may make the first.
+const FLOOD_PACES: RangeInclusive<f64> = 0.25..=8.0;
+/// How long after it was last felt a flood is over.
+const FLOOD_IS_OVER: Duration = Duration::from_secs(5);
 /// How long tenants feel a member's drop, or its catch-up and return.
 const LAG_IS_FELT: Duration = Duration::from_millis(150);
+/// A p99 is taken to be at most this many times the unloaded latency. A longer one is of another cause.
+const MAX_TAIL: u32 = 32;
+/// How many times their usual p99 quiet tenants may take, among floods and during repair.
+const FLOOD_LIMIT: f64 = 1.9;
+const REPAIR_LIMIT: f64 = 1.5;
+/// For a group that is slow or stalled until it is repaired.
+const URGENT_LIMIT: f64 = 1.9;
+/// What repair may add to a latency that it cannot be the cause of.
+const LIMIT_AT_FLOOR: f64 = 1.1;
+
 /// A piece of repair is what the brake allows in this many latencies of the device.
 const PIECE_LATENCIES: f64 = 8.0;
 /// It is no more than this many of the device's windows.
 const PIECE_WINDOWS: f64 = 4.0;
-/// Repair for a group that is slow or stalled without it may make tenants this many times later,
-const URGENT_LEEWAY: f64 = 1.25;
-/// and starts, and at the worst goes on, this many times as fast.
+/// Repair for a group that is slow or stalled without it starts, and at the worst goes on, this
+/// many times as fast.
 const URGENT_HASTE: f64 = 16.0;
-/// The queue that deferred work may keep in the device, in [`AMPLE_QUEUE`]s: for urgent repair, and
-/// when no tenant would feel it.
-const URGENT_QUEUE: f64 = 0.25;
-const UNFELT_QUEUE: f64 = 1.5;
+const CHECKPOINT_QUEUE: f64 = 0.5;
+const ARREARS_QUEUE: f64 = 2.0;
+/// Checkpoints that are this many generations behind wait for nothing.
+const MAX_DEFERRED_ARREARS: f64 = 2.0;
 
 /// Decides when each request, piece of repair and disk operation starts.
-#[derive(Default)]
 pub(crate) struct Scheduler {
     shares: Shares,
     intake: Intake,
     device: Device,
-    brake: Brake,
+    pacer: Pacer,
+    tail: Tail,
+    flood_brake: Brake,
+    last_flooded: Time,
     users: Users,
     arrears: Arrears,
     saturated_until: Time,
@@ -73,6 +99,27 @@ pub(crate) struct Scheduler {
     unsettled_until: Time,
 }
 
+impl Default for Scheduler {
+    fn default() -> Self {
+        Self {
+            shares: Shares::default(),
+            intake: Intake::default(),
+            device: Device::default(),
+            pacer: Pacer::default(),
+            tail: Tail::default(),
+            flood_brake: Brake::new(1.0, FLOOD_PACES),
+            last_flooded: Time(0),
+            users: Users::default(),
+            arrears: Arrears::default(),
+            saturated_until: Time(0),
+            tenants_expected_until: Time(0),
+            emergency_until: Time(0),
+            urgent_until: Time(0),
+            unsettled_until: Time(0),
+        }
+    }
+}
+
 /// Tenants' requests.
 impl Scheduler {
     pub fn admit(
@@ -82,29 +129,79 @@ impl Scheduler {
         gateway: GatewayId,
         request: Request,
     ) -> Admission {
-        self.intake.admit(now, &mut self.shares, map, gateway, request)
+        self.shares.arrive(now, request.key.volume, request.demand);
+        if request.demand.class == Class::Excess {
+            self.intake.allow(self.flood_queue(now));
+        }
+        let admission = self.intake.admit(now, map, gateway, request);
+        if let Admission::Start(turn, _) = admission {
+            self.shares.charge(turn.class, turn.charge());
+        }
+        admission
     }
 
     /// The next request that was held, and whose turn has come.
     pub fn poll_request(&mut self, now: Time, map: &Map) -> Option<(GatewayId, Turn, Request)> {
-        let next = self.intake.poll(now, &mut self.shares, map);
-        if next.is_none() && self.intake.is_backlogged() {
-            self.shares.note_held();
-            self.saturated_until = now + SATURATION_LASTS;
+        let next = self.intake.poll(now, map);
+        match &next {
+            Some((_, turn, _)) => self.shares.charge(turn.class, turn.charge()),
+            None if self.intake.is_backlogged() => {
+                self.shares.note_held();
+                self.saturated_until = now + SATURATION_LASTS;
+            }
+            None => {}
         }
         next
     }
 
     /// A request is being answered. Returns its volume's credit, and how long it has been here.
     pub fn finish(&mut self, now: Time, turn: Turn, was_served: bool) -> (Credit, Duration) {
-        let tail = self.brake.usual_tail().unwrap_or_default();
-        self.intake.finish(now, turn, was_served, &self.shares, tail);
-        let is_telling = !self.is_saturated(now) && now - turn.latency(now) >= self.unsettled_until;
-        if was_served && turn.cost <= SMALL_COST && is_telling {
-            let leeway = if now < self.urgent_until { URGENT_LEEWAY } else { 1.0 };
-            self.brake.observe(now, turn.latency(now), leeway);
+        self.intake.finish(now, turn, was_served);
+        if was_served && turn.class == Class::Quiet && turn.cost <= SMALL_COST {
+            self.observe(now, turn.latency(now));
         }
-        (self.intake.credit(now, &self.shares, turn), now - turn.arrived)
+        (self.intake.credit(turn, self.shares.part_for(turn.weight.into())), now - turn.arrived)
+    }
+
+    /// Puts a quiet tenant's latency down to its likeliest cause: a member's lag, floods or repair, in
+    /// that order. With none of them it is the usual.
+    fn observe(&mut self, now: Time, latency: Duration) {
+        let (is_flooded, is_unsettled) =
+            (self.shares.is_flooded(now), now - latency < self.unsettled_until);
+        if !is_flooded && !self.pacer.is_under_way(now) {
+            return self.tail.add(now, latency);
+        }
+        self.tail.skip(now);
+        let Some(usual) = self.tail.usual().filter(|_| !is_unsettled) else { return };
+        if is_flooded {
+            if now - std::mem::replace(&mut self.last_flooded, now) > FLOOD_IS_OVER {
+                self.flood_brake = Brake::new(1.0, FLOOD_PACES);
+            }
+            let is_in_use = self.intake.is_binding(now);
+            return self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
+        }
+        let limit = if now < self.urgent_until { URGENT_LIMIT } else { REPAIR_LIMIT };
+        self.pacer.observe(now, latency, usual.mul_f64(limit));
+        if self.pacer.brake().is_at_floor() {
+            self.tail.add(now, latency.mul_f64(LIMIT_AT_FLOOR / REPAIR_LIMIT));
+        }
+    }
+
+    /// The queueing that floods may cause. Nothing if there is no limit.
+    fn flood_queue(&self, now: Time) -> Option<Duration> {
+        let part = FLOOD_QUEUE * self.flood_brake.pace() * self.shares.leeway(now)?;
+        Some(self.usual_p99().mul_f64(part))
+    }
+
+    /// Quiet tenants', or a guess at it.
+    fn usual_p99(&self) -> Duration {
+        let unloaded = self.intake.unloaded_latency();
+        self.tail.usual().map_or(unloaded * 2, |usual| usual.min(unloaded * MAX_TAIL))
+    }
+
+    /// A member of one of this node's groups has begun or ceased to lag.
+    pub fn note_lag(&mut self, now: Time) {
+        self.unsettled_until = now + LAG_IS_FELT;
     }
 
     /// A member of some group that this node leads, perhaps itself, has this arrears.
@@ -130,12 +227,12 @@ impl Scheduler {
             now
         } else if urgency > Urgency::OneCopy && now < self.emergency_until {
             self.emergency_until
-        } else if self.is_saturated(now) {
-            // Floods make tenants' latency useless as a guide, so repair takes its share as they do.
-            let is_owed = self.shares.background_is_owed(now, weight_of(urgency));
+        } else if self.is_flooded(now) {
+            // Floods make tenants' latency useless as a guide, so repair takes a share beside them.
+            let is_owed = self.shares.repair_is_owed(now, part_of_floods(urgency));
             if is_owed { now } else { self.shares.next_review() }
         } else if self.expects_tenants(now) {
-            self.brake.next_piece()
+            self.pacer.next_piece()
         } else {
             now
         }
@@ -143,7 +240,7 @@ impl Scheduler {
 
     /// The most blocks in one piece. A tenant may have to wait behind all of it on a link.
     pub fn piece_blocks(&self, now: Time) -> u16 {
-        let rate = self.brake.rate() * self.haste(now);
+        let rate = self.pacer.brake().pace() * self.haste(now);
         let cost = if self.expects_tenants(now) { rate * PIECE_LATENCIES } else { f64::MAX };
         // Pieces that the device would take long over would keep more urgent ones waiting.
         let cost = cost.min(PIECE_WINDOWS * self.device.deferred_window());
@@ -159,17 +256,11 @@ impl Scheduler {
             self.urgent_until = now + EMERGENCY_LASTS;
         }
         let cost = share::cost(blocks.into());
-        self.shares.charge_background(now, cost);
+        self.shares.charge_repair(now, cost);
         self.users.charge(now, None, cost);
-        let is_braked = self.expects_tenants(now) && !self.is_saturated(now);
+        let is_braked = self.expects_tenants(now) && !self.is_flooded(now);
         let time = (self.device.latency() * cost).div_f64(self.haste(now));
-        self.brake.charge(now, if is_braked { time } else { Duration::ZERO });
-    }
-
-    /// A member of one of this node's groups has begun or ceased to lag. Slowing repair would not
-    /// help the tenants who feel that, so the brake does not hear of them.
-    pub fn note_lag(&mut self, now: Time) {
-        self.unsettled_until = now + LAG_IS_FELT;
+        self.pacer.charge(now, if is_braked { time } else { Duration::ZERO });
     }
 
     /// One of this node's groups has just been left with one copy, and its repair is about to begin.
@@ -179,21 +270,26 @@ impl Scheduler {
 
     /// Whether a piece has started in the last second.
     pub fn is_repairing(&self, now: Time) -> bool {
-        self.brake.is_working(now, Duration::from_secs(1))
+        self.pacer.has_worked_within(now, Duration::from_secs(1))
     }
 
     /// What a source tells an asker. Nothing unless it has tenants, and has seen them without repair.
     pub fn usual_tail_us(&self, now: Time) -> Option<u32> {
-        let usual = self.brake.usual_tail().filter(|_| self.shares.has_tenants(now))?;
+        let usual = self.tail.usual().filter(|_| self.shares.has_tenants(now))?;
         usual.as_micros().try_into().ok()
     }
 
     /// A node that joins gets its first tenants during its repair, so it goes by what its sources saw.
     pub fn hear_usual_tail(&mut self, now: Time, micros: Option<u32>) {
         if let Some(micros) = micros {
-            self.brake.borrow_usual_tail(Duration::from_micros(micros.into()));
+            self.tail.borrow(now, Duration::from_micros(micros.into()));
             self.tenants_expected_until = now + Duration::from_secs(1);
         }
+    }
+
+    fn is_flooded(&mut self, now: Time) -> bool {
+        self.shares.review(now);
+        self.shares.is_flooded(now)
     }
 
     fn expects_tenants(&self, now: Time) -> bool {
@@ -209,7 +305,7 @@ impl Scheduler {
 impl Scheduler {
     /// The store's next operation that the device has room for.
     pub fn poll_io(&mut self, now: Time, store: &mut Store) -> Option<Io> {
-        let io = self.device.poll(now, store, self.deferred_queue(now));
+        let io = self.device.poll(now, store, self.terms(now));
         if io.is_none() && self.device.is_backlogged() {
             self.saturated_until = now + SATURATION_LASTS;
         }
@@ -218,7 +314,7 @@ impl Scheduler {
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
-        self.device.finish(now, id, result, self.deferred_queue(now), self.shares.flooding(now))
+        self.device.finish(now, id, result, self.terms(now))
     }
 
     /// A volume's read of so many blocks has started.
@@ -252,32 +348,28 @@ impl Scheduler {
         self.arrears
     }
 
-    /// How long a queue checkpoints and repair may keep in the device: none while a tenant would
-    /// feel it, unless checkpoints are falling behind and no flood can be slowed instead.
-    fn deferred_queue(&self, now: Time) -> Duration {
-        let is_felt = self.shares.has_shallow_tenants(now)
-            || self.shares.has_tenants(now) && !self.is_saturated(now);
-        let tolerated = if self.shares.is_contested(now) { 1.0 } else { 0.0 };
-        let urgency = if now < self.urgent_until { URGENT_QUEUE } else { 0.0 };
-        let need = if is_felt {
-            (self.arrears.generations() - tolerated).max(urgency)
-        } else {
-            UNFELT_QUEUE
+    fn terms(&self, now: Time) -> Terms {
+        let (is_flooded, arrears) = (self.shares.is_flooded(now), self.arrears.generations());
+        let floods = self.intake.allowance().filter(|_| is_flooded);
+        let part = if now < self.urgent_until { 2.0 * REPAIR_QUEUE } else { REPAIR_QUEUE };
+        // Deferred work gets a share only if it may keep as long a queue as the rest does.
+        let queue = match floods {
+            _ if !self.shares.has_quiet_tenants(now) => AMPLE_QUEUE * 3 / 2,
+            Some(queue) => queue.mul_f64(CHECKPOINT_QUEUE + arrears * ARREARS_QUEUE),
+            None => self.usual_p99().mul_f64(part),
         };
-        // A queue that is short beside the tail that tenants have anyway is lost in it.
-        let unnoticed = self.brake.usual_tail().unwrap_or_default().saturating_sub(AMPLE_QUEUE) / 8;
-        AMPLE_QUEUE.mul_f64(need).max(unnoticed.min(2 * AMPLE_QUEUE))
+        let defers_checkpoints = floods.is_some() && arrears < MAX_DEFERRED_ARREARS;
+        Terms { queue, defers_checkpoints, is_flooded }
     }
 }
 
-/// Against [`DEFAULT_WEIGHT`] for a volume.
-fn weight_of(urgency: Urgency) -> f64 {
-    f64::from(DEFAULT_WEIGHT)
-        * match urgency {
-            Urgency::Now | Urgency::OneCopy => 16.0,
-            Urgency::SickMember => 4.0,
-            Urgency::TwoCopies => 1.0,
-            Urgency::Rebalance => 0.5,
-            Urgency::Scrub => 0.125,
-        }
+/// What repair may use among floods, against all of them together.
+fn part_of_floods(urgency: Urgency) -> f64 {
+    match urgency {
+        Urgency::Now | Urgency::OneCopy => 4.0,
+        Urgency::SickMember => 1.0,
+        Urgency::TwoCopies => 0.5,
+        Urgency::Rebalance => 0.25,
+        Urgency::Scrub => 0.0625,
+    }
 }

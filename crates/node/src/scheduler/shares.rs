@@ -1,355 +1,156 @@
-//! Who has been using this node, and so who gives way to whom.
+//! Who is using this node, and so how far floods may be held back.
 //!
-//! A volume is *heavy* if, for its weight, it has lately used this node at least half as much as any
-//! other, or has half as much outstanding in the whole cluster. Max-min fairness lets the rest go first.
-//!
-//! An *ordinary* volume is never heavy. That is one that asks little more of the whole cluster than the
-//! busiest did in calm times. However long its backlog after a stall, it cannot be held below its load.
+//! Floods give way to quiet volumes, but max-min fairness sets the limit: they are never held below
+//! the quiet ones, either together or one against one. So latency that floods do not cause cannot
+//! starve them, and a busy tenant that was taken for a flood works off its backlog.
 
 use std::time::Duration;
 
 use ballast_map::{Time, VolumeId};
-use ballast_wire::share::{self, Demand, SMALL_COST};
+use ballast_wire::share::{self, Class, Demand, SMALL_COST};
 use rustc_hash::FxHashMap;
 
-const REVIEW_EVERY: Duration = Duration::from_millis(25);
-/// Use is forgotten with this time constant.
-const MEMORY: Duration = Duration::from_millis(250);
+const REVIEW_EVERY: Duration = Duration::from_millis(10);
 /// How long one request shows that its tenant is there.
 const PRESENCE: Duration = Duration::from_secs(1);
-/// Heavy volumes are the cause of the queues only if they use this many times as much as all others.
-/// So the hottest volumes of a load that is merely skewed are never held below it.
-const DOMINANCE: f64 = 1.5;
-/// A volume with no more than this outstanding waits for each answer, and so feels every delay.
-const SHALLOW: u32 = 2 * SMALL_COST;
-/// What they come with counts as use, up to this much, so that a stream is known as it reaches a node.
-const MAX_ANNOUNCED: f64 = 1536.0;
-/// A volume with this much outstanding, 4 MiB, is heavy whatever others have.
-const VAST_BACKLOG: f64 = 1024.0;
-/// One with less than this is not heavy by its backlog. Ordinary tenants reach that in any hiccup.
-const DEEP_BACKLOG: f64 = 48.0;
-/// A volume that has been away for this long comes back as a stream that has moved here.
-const PAUSE: Duration = Duration::from_millis(100);
-/// Heavy volumes are held back only while they get this many times what the busiest volume has in
-/// calm times, whatever delays the node.
-const MIN_OVER_CALM: f64 = 1.5;
-/// They are held back no further from here, so that they do not keep crossing that line.
-const EASY_OVER_CALM: f64 = 2.0;
-/// A volume is ordinary up to this many times what the busiest uses of the cluster in calm times.
-const ORDINARY_OVER_CALM: f64 = 1.5;
-/// Calm times are remembered with this time constant.
-const CALM_MEMORY: Duration = Duration::from_secs(4);
-/// A volume that uses less than this part of what the busiest does goes before all that use more.
-const MINOR: f64 = 0.125;
+/// A flood is held back freely only while it gets this many times what any quiet volume does.
+const MARGIN: f64 = 1.75;
+/// Floods that are owed this much leeway are not held back at all.
+const MAX_LEEWAY: f64 = 64.0;
+/// How many times as great leeway may become at each review.
+const LEEWAY_RISE: f64 = 1.5;
 
+/// Use is in the units of [`share::cost`], each part as far as it is [`share::remembered`].
 #[derive(Default)]
 pub(super) struct Shares {
-    accounts: FxHashMap<VolumeId, Account>,
-    /// What repair has lately used.
-    background: f64,
+    volumes: FxHashMap<VolumeId, Volume>,
     reviewed: Time,
-    greatest: Greatest,
-    /// What all volumes have lately used.
-    total: f64,
-    heavy: Heavy,
-    /// What the busiest volume has used while nobody was held, here and in the whole cluster, and
-    /// how long that was watched for.
-    calm: f64,
-    calm_everywhere: f64,
-    calm_time: Duration,
+    /// What has been used here by requests that are never held, by excess and by repair.
+    steady: f64,
+    excess: f64,
+    repair: f64,
+    quiet: Party,
+    floods: Party,
+    /// What floods have beyond a leeway of one.
+    extra_leeway: f64,
+    /// Since the last review.
     has_held: bool,
-    last_request: Option<Time>,
-    last_shallow: Option<Time>,
-    last_deep: Option<Time>,
-    /// When a volume last came that heavy ones should give way to.
-    last_entitled: Option<Time>,
-    /// The least that such a volume asks of the whole cluster, for its weight.
-    min_asked: f64,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Account {
-    used: f64,
-    /// What it has lately used in the whole cluster.
-    used_everywhere: f64,
-    backlog: f64,
-    /// A vast backlog that it has come with after a pause, fading as `used` does.
-    announced: f64,
-    last_request: Time,
+/// As of its last request.
+struct Volume {
+    seen: Time,
+    is_quiet: bool,
     weight: f64,
-    /// Whether it is counted among the heavy volumes, as it then is until the next review.
-    is_heavy: bool,
-    is_ordinary: bool,
-    /// What has gone ahead of the heavy volumes since `burst_began`.
-    burst: u32,
-    burst_began: Time,
-    /// When it last came as one to give way to, unless it has since turned out to be a flood.
-    last_entitled: Option<Time>,
+    /// Its use of the whole cluster, for its weight.
+    rank: f64,
 }
 
-/// Whether a flood is what makes requests slow, so that their latency must not become the norm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Flooding {
-    None,
-    /// Some volume has a deep backlog. It may be beginning a flood, or the disks may be slow.
-    Possible,
-    Sure,
-}
-
-/// The most that any volume has, for its weight.
-#[derive(Clone, Copy, Default)]
-struct Greatest {
-    used: f64,
-    backlog: f64,
-}
-
-/// The heavy volumes together.
-#[derive(Clone, Copy, Default)]
-struct Heavy {
-    used: f64,
-    announced: f64,
-    /// The most that one of them has used or announced.
-    busiest: f64,
-    /// The most that one of them asks of the whole cluster, for its weight.
-    max_asked: f64,
+/// The quiet volumes, or the others.
+#[derive(Default)]
+struct Party {
     weight: f64,
+    top_rank: f64,
+    seen: Option<Time>,
 }
 
-impl Account {
-    fn asked(&self) -> f64 {
-        (self.used_everywhere + self.announced) / self.weight
-    }
-}
-
-impl Greatest {
-    fn with(self, account: &Account) -> Self {
-        if account.is_ordinary {
-            return self;
-        }
-        Self {
-            used: self.used.max(account.used / account.weight),
-            backlog: self.backlog.max(account.backlog / account.weight),
-        }
+impl Party {
+    fn note(&mut self, volume: &Volume, now: Time) {
+        self.top_rank = self.top_rank.max(volume.rank * share::remembered(now - volume.seen));
+        self.seen = self.seen.max(Some(volume.seen));
     }
 
-    fn is_matched_by(self, account: &Account) -> bool {
-        if account.is_ordinary {
-            return false;
-        }
-        let is_deep = account.backlog >= DEEP_BACKLOG;
-        2.0 * account.used / account.weight >= self.used
-            || is_deep && 2.0 * account.backlog / account.weight >= self.backlog
-            || account.backlog >= VAST_BACKLOG
-    }
-}
-
-impl Heavy {
-    fn with(self, account: &Account) -> Self {
-        Self {
-            used: self.used + account.used,
-            announced: self.announced + account.announced,
-            busiest: self.busiest.max(account.used + account.announced),
-            max_asked: self.max_asked.max(account.asked()),
-            weight: self.weight + account.weight,
-        }
+    fn is_present(&self, now: Time) -> bool {
+        self.seen.is_some_and(|then| now - then < PRESENCE)
     }
 }
 
 impl Shares {
-    /// Notes a request, and says whether its volume is heavy.
-    pub fn arrive(&mut self, now: Time, volume: VolumeId, demand: Demand) -> bool {
+    /// A request has come.
+    pub fn arrive(&mut self, now: Time, id: VolumeId, demand: Demand) {
         self.review(now);
-        let account = self.accounts.entry(volume).or_default();
-        if now - account.last_request > PAUSE && f64::from(demand.backlog) >= VAST_BACKLOG {
-            account.announced = demand.backlog.into();
-            self.heavy.announced += account.announced;
-            self.heavy.busiest = self.heavy.busiest.max(account.announced);
-        }
-        (account.backlog, account.last_request) = (demand.backlog.into(), now);
-        account.used_everywhere = demand.used.into();
-        account.weight = demand.weight.get().into();
-        account.is_ordinary = account.used_everywhere <= ORDINARY_OVER_CALM * self.calm_everywhere;
-        self.greatest = self.greatest.with(account);
-        if !account.is_heavy && self.greatest.is_matched_by(account) {
-            (account.is_heavy, self.heavy) = (true, self.heavy.with(account));
-        }
-        let is_heavy = account.is_heavy;
-        if is_heavy {
-            self.heavy.max_asked = self.heavy.max_asked.max(account.asked());
-        }
-        self.last_request = Some(now);
-        if account.backlog >= DEEP_BACKLOG {
-            self.last_deep = Some(now);
-        }
-        if u32::from(demand.backlog) <= SHALLOW {
-            self.last_shallow = Some(now);
-            if !is_heavy {
-                (account.last_entitled, self.last_entitled) = (Some(now), Some(now));
-                self.min_asked = self.min_asked.min(account.asked());
-            }
-        } else if is_heavy {
-            // Every flood begins with one lone request.
-            account.last_entitled = None;
-        }
-        is_heavy
+        let (is_quiet, weight) = (demand.class == Class::Quiet, demand.weight.get().into());
+        let volume = Volume { seen: now, is_quiet, weight, rank: demand.rank() };
+        if is_quiet { &mut self.quiet } else { &mut self.floods }.note(&volume, now);
+        self.volumes.insert(id, volume);
     }
 
-    /// Counts `cost` against the volume's burst, unless that would exceed `limit` within `period`.
-    pub fn try_burst(
-        &mut self,
-        now: Time,
-        volume: VolumeId,
-        cost: u32,
-        limit: u32,
-        period: Duration,
-    ) -> bool {
-        let account = self.accounts.entry(volume).or_default();
-        if now - account.burst_began >= period {
-            (account.burst, account.burst_began) = (0, now);
-        }
-        let fits = account.burst + cost <= limit;
-        account.burst += if fits { cost } else { 0 };
-        fits
+    /// A request has started.
+    pub fn charge(&mut self, class: Class, cost: u32) {
+        *if class == Class::Excess { &mut self.excess } else { &mut self.steady } +=
+            f64::from(cost);
     }
 
-    pub fn charge(&mut self, volume: VolumeId, cost: u32) {
-        if let Some(account) = self.accounts.get_mut(&volume) {
-            account.used += f64::from(cost);
-            account.used_everywhere += f64::from(cost);
-            self.total += f64::from(cost);
-            self.heavy.used += if account.is_heavy { cost.into() } else { 0.0 };
-        }
-    }
-
-    pub fn charge_background(&mut self, now: Time, cost: u32) {
+    /// A piece of repair has started.
+    pub fn charge_repair(&mut self, now: Time, cost: u32) {
         self.review(now);
-        self.background += f64::from(cost);
+        self.repair += f64::from(cost);
     }
 
-    /// Of two volumes that wait, the one with less goes first.
-    ///
-    /// Those that use much of this node are ranked by their use of the whole cluster, as in dmClock. So
-    /// equal floods get equal totals, however their chunks are placed.
-    pub fn rank(&self, volume: VolumeId) -> (bool, u64) {
-        self.accounts.get(&volume).map_or((false, 0), |account| {
-            let is_major = account.used / account.weight >= self.greatest.used * MINOR;
-            // Numbers that are not negative are in the same order as their bits.
-            (is_major, (account.used_everywhere / account.weight).to_bits())
-        })
+    /// How many times their usual allowance of queueing floods may cause. Nothing if there is no limit.
+    pub fn leeway(&self, now: Time) -> Option<f64> {
+        Some(1.0 + self.extra_leeway).filter(|it| *it < MAX_LEEWAY && self.has_quiet_tenants(now))
     }
 
-    /// Whether repair has had less than a volume of this weight is entitled to.
-    pub fn background_is_owed(&mut self, now: Time, weight: f64) -> bool {
+    /// Floods are being held back. A flood that has just begun has used little, so leeway comes slowly.
+    pub fn note_held(&mut self) {
+        self.has_held = true;
+    }
+
+    fn leeway_owed(&self) -> f64 {
+        let together = libm::pow(self.steady / self.excess.max(1.0), 4.0);
+        let singly = libm::pow(MARGIN * self.quiet.top_rank / self.floods.top_rank.max(1e-3), 12.0);
+        together.max(singly).clamp(1.0, MAX_LEEWAY)
+    }
+
+    /// Whether floods are a large enough part of the load to set the node's latency.
+    pub fn is_flooded(&self, now: Time) -> bool {
+        self.floods.is_present(now)
+            && self.excess > SMALL_COST.into()
+            && self.leeway_owed() < MAX_LEEWAY
+    }
+
+    /// Whether repair has had less than `part` of what floods have.
+    pub fn repair_is_owed(&mut self, now: Time, part: f64) -> bool {
         self.review(now);
-        self.background < SMALL_COST.into() || self.background / weight <= self.greatest.used
+        self.repair < part * self.excess
     }
 
     pub fn next_review(&self) -> Time {
         self.reviewed + REVIEW_EVERY
     }
 
-    /// The part of the heavy volumes' room that belongs to one of this weight.
+    /// The part of the floods' room that belongs to one of this weight.
     pub fn part_for(&self, weight: f64) -> f64 {
-        (weight / self.heavy.weight).min(1.0)
-    }
-
-    /// Notes that some request has had to wait for its turn.
-    pub fn note_held(&mut self) {
-        self.has_held = true;
-    }
-
-    /// Whether holding the heavy volumes back further could shorten the queues.
-    ///
-    /// Not once they are down to the level of ordinary tenants. What delay remains then has some
-    /// other cause.
-    fn can_yield(&self) -> bool {
-        self.is_dominated(EASY_OVER_CALM) && 2.0 * self.heavy.busiest > self.total - self.heavy.used
-    }
-
-    pub fn flooding(&self, now: Time) -> Flooding {
-        if self.can_yield() {
-            Flooding::Sure
-        } else if is_present(now, self.last_deep) && !self.is_contested(now) {
-            Flooding::Possible
-        } else {
-            Flooding::None
-        }
-    }
-
-    /// Whether heavy volumes are in the way of others that ask clearly less of the cluster. Among
-    /// equals, it is only the luck of placement that makes some heavy here.
-    pub fn is_contested(&self, now: Time) -> bool {
-        self.is_dominated(MIN_OVER_CALM)
-            && is_present(now, self.last_entitled)
-            && self.heavy.max_asked > DOMINANCE * self.min_asked
-    }
-
-    /// Whether any queue here is mostly of the heavy volumes' making.
-    fn is_dominated(&self, over_calm: f64) -> bool {
-        let Heavy { used, announced, busiest, .. } = self.heavy;
-        used + announced.min(MAX_ANNOUNCED) > DOMINANCE * (self.total - used)
-            && busiest > over_calm * self.calm
+        weight / self.floods.weight.max(weight)
     }
 
     pub fn has_tenants(&self, now: Time) -> bool {
-        is_present(now, self.last_request)
+        self.quiet.is_present(now) || self.floods.is_present(now)
     }
 
-    pub fn has_shallow_tenants(&self, now: Time) -> bool {
-        is_present(now, self.last_shallow)
+    pub fn has_quiet_tenants(&self, now: Time) -> bool {
+        self.quiet.is_present(now)
     }
 
-    fn review(&mut self, now: Time) {
+    /// Lets old use fade, and counts the parties afresh, since volumes move between them.
+    pub fn review(&mut self, now: Time) {
         if now < self.next_review() {
             return;
         }
-        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
-        let kept = MEMORY.div_duration_f64(MEMORY + elapsed);
-        self.background *= kept;
-        self.accounts.retain(|_, account| {
-            account.used *= kept;
-            account.announced *= kept;
-            account.used_everywhere *= share::remembered(elapsed);
-            now - account.last_request < PRESENCE
-        });
-        self.last_entitled = self.accounts.values().filter_map(|it| it.last_entitled).max();
-        let entitled = self.accounts.values().filter(|it| is_present(now, it.last_entitled));
-        self.min_asked = entitled.map(Account::asked).fold(f64::MAX, f64::min);
-        self.greatest = self.accounts.values().fold(Greatest::default(), Greatest::with);
-        (self.total, self.heavy) = Default::default();
-        for account in self.accounts.values_mut() {
-            account.is_heavy = self.greatest.is_matched_by(account);
-            self.total += account.used;
-            self.heavy = if account.is_heavy { self.heavy.with(account) } else { self.heavy };
+        let kept = share::remembered(now - std::mem::replace(&mut self.reviewed, now));
+        for used in [&mut self.steady, &mut self.excess, &mut self.repair] {
+            *used *= kept;
         }
-        let has_held = std::mem::take(&mut self.has_held);
-        if !has_held && is_present(now, self.last_entitled) {
-            self.learn_calm(elapsed.min(MEMORY));
+        self.volumes.retain(|_, volume| now - volume.seen < PRESENCE);
+        (self.quiet, self.floods) = Default::default();
+        for volume in self.volumes.values() {
+            let party = if volume.is_quiet { &mut self.quiet } else { &mut self.floods };
+            party.note(volume, now);
+            party.weight += volume.weight;
         }
+        let rise = if std::mem::take(&mut self.has_held) { LEEWAY_RISE } else { 1.0 };
+        let owed = if self.floods.is_present(now) { self.leeway_owed() } else { 1.0 };
+        self.extra_leeway = owed.min((1.0 + self.extra_leeway) * rise) - 1.0;
     }
-
-    fn learn_calm(&mut self, elapsed: Duration) {
-        // A flood may be held at other nodes and not here, and must not become the norm meanwhile.
-        let is_known = self.calm_time >= PRESENCE;
-        let flood_backlog = if is_known { DEEP_BACKLOG } else { VAST_BACKLOG };
-        let (mut here, mut everywhere) = (0.0_f64, 0.0_f64);
-        for account in self.accounts.values() {
-            if account.backlog < flood_backlog {
-                here = here.max(account.used);
-                everywhere = everywhere.max(account.used_everywhere);
-            } else if account.is_ordinary {
-                // It may be a flood that is just beginning, so it keeps the norm up and no more.
-                here = here.max(account.used.min(self.calm));
-                everywhere = everywhere.max(account.used_everywhere.min(self.calm_everywhere));
-            }
-        }
-        self.calm_time = (self.calm_time + elapsed).min(CALM_MEMORY);
-        let gain = elapsed.div_duration_f64(self.calm_time);
-        self.calm += (here - self.calm) * gain;
-        self.calm_everywhere += (everywhere - self.calm_everywhere) * gain;
-    }
-}
-
-fn is_present(now: Time, last: Option<Time>) -> bool {
-    last.is_some_and(|then| now - then < PRESENCE)
 }

@@ -1,6 +1,6 @@
-//! Slows heavy writers down to the pace of the slowest member's checkpoints.
+//! Slows floods down to the pace of the slowest member's checkpoints.
 //!
-//! A write costs a disk most after it is acknowledged. Were that arrears left to grow, the journal would
+//! A write costs a disk most after it is acknowledged. Were those arrears left to grow, the journal would
 //! fill and stop everyone. So each member tells its primaries its arrears, and they space out what they
 //! send it, the more the greater the arrears. ZFS throttles its writers in the same way.
 
@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 const FIRST_GAP: Duration = Duration::from_micros(2);
 /// How often the gap doubles for each further generation of arrears.
 const DOUBLINGS: f64 = 8.0;
-/// A arrears is reported in acknowledgements, so something must be sent to learn that it has fallen.
+/// Arrears are reported in acknowledgements, so something must be sent to learn that they have fallen.
 const MAX_GAP: Duration = Duration::from_millis(50);
 /// A late timer may be made up for by this much.
 const CATCH_UP: Duration = Duration::from_micros(200);
@@ -38,7 +38,7 @@ impl Throttle {
         }
     }
 
-    /// When these members may next be sent a heavy volume's write.
+    /// When these members may next be sent a flood's write.
     pub fn next_write(&self, members: &[NodeId]) -> Time {
         let stragglers = members.iter().filter_map(|node| self.0.get(node));
         stragglers.map(|straggler| straggler.next_write).max().unwrap_or_default()

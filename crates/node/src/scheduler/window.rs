@@ -5,17 +5,17 @@
 //! over the target, and windows that share one resource come to equal sizes.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ballast_map::Time;
 
 /// How far the window moves towards its aim in one round trip.
 const GAIN: f64 = 0.25;
-/// In reserves.
-const FIRST_SIZE: f64 = 4.0;
-const MAX_SIZE: f64 = 4096.0;
 /// A window that has held nothing back for this long is not the cause of any queue.
 const BINDS_FOR: Duration = Duration::from_millis(100);
+/// One that has let nothing through for this long starts afresh, since what it guards may have changed.
+const RESTART_AFTER: Duration = Duration::from_secs(1);
 
 /// Names one piece of work in a [`Window`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,8 +24,10 @@ pub(super) struct Slot(u64);
 /// Sizes and costs are in the units of [`ballast_wire::share::cost`].
 pub(super) struct Window {
     size: f64,
+    first_size: f64,
     /// The least size, and what the window may keep queued beyond the target.
     reserve: f64,
+    max_size: f64,
     in_flight: u32,
     /// The cost of each piece of work, and when it counts as late. The first is slot `first`.
     slots: VecDeque<(u32, Time)>,
@@ -33,22 +35,26 @@ pub(super) struct Window {
     /// Finished work that counts for a while longer, and until when.
     cooling: VecDeque<(u32, Time)>,
     last_bound: Option<Time>,
+    last_start: Option<Time>,
 }
 
 impl Window {
-    pub fn new(reserve: f64) -> Self {
-        let (slots, cooling) = Default::default();
-        let size = FIRST_SIZE * reserve;
-        Self { size, reserve, in_flight: 0, slots, first: 0, cooling, last_bound: None }
-    }
-
-    pub fn set_reserve(&mut self, reserve: f64) {
-        (self.reserve, self.size) = (reserve, self.size.max(reserve));
-    }
-
-    /// Goes back to the size of a new window.
-    pub fn restart(&mut self) {
-        self.size = FIRST_SIZE * self.reserve;
+    /// The least of `sizes` is also the reserve.
+    pub fn new(size: f64, sizes: RangeInclusive<f64>) -> Self {
+        let (slots, cooling, last_bound, last_start) = Default::default();
+        let (reserve, max_size) = sizes.into_inner();
+        Self {
+            size,
+            first_size: size,
+            reserve,
+            max_size,
+            in_flight: 0,
+            slots,
+            first: 0,
+            cooling,
+            last_bound,
+            last_start,
+        }
     }
 
     pub fn size(&self) -> f64 {
@@ -82,9 +88,13 @@ impl Window {
         fronts.into_iter().flatten().map(|(_, until)| *until).min().unwrap_or(Time::NEVER)
     }
 
-    pub fn start(&mut self, cost: u32, late_at: Time) -> Slot {
+    /// Work has started, which is late after `patience`.
+    pub fn start(&mut self, now: Time, cost: u32, patience: Duration) -> Slot {
+        if self.last_start.replace(now).is_some_and(|then| now - then > RESTART_AFTER) {
+            self.size = self.size.min(self.first_size);
+        }
         self.in_flight += cost;
-        self.slots.push_back((cost, late_at));
+        self.slots.push_back((cost, now + patience));
         Slot(self.first + self.slots.len() as u64 - 1)
     }
 
@@ -105,13 +115,18 @@ impl Window {
         let headroom = (target.div_duration_f64(latency) - 1.0).min(1.0);
         let step = GAIN * f64::from(cost).min(self.size) * (headroom + self.reserve / self.size);
         if step < 0.0 || self.is_binding(now) {
-            self.size = (self.size + step).clamp(self.reserve, MAX_SIZE);
+            self.size = (self.size + step).clamp(self.reserve, self.max_size);
         }
     }
 
     /// Whether it holds work back though it is at its least, and so has done all that it can.
     pub fn is_exhausted(&self, now: Time) -> bool {
         self.is_binding(now) && self.size <= 1.5 * self.reserve
+    }
+
+    /// Whether it has lately let work through.
+    pub fn was_used(&self, now: Time) -> bool {
+        self.last_start.is_some_and(|then| now - then < BINDS_FOR)
     }
 
     /// Whether it has lately held work back.
