@@ -14,6 +14,10 @@ use crate::consensus::TICK;
 use crate::state::{Command, Doubts, GroupCommand, State};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// A group that takes no writes is named in the log after this long, and again whenever the time
+/// has doubled, a few groups at a time.
+const FIRST_STALL_REPORT: Duration = Duration::from_secs(4);
+const MAX_STALL_REPORTS: usize = 8;
 const GATHER_FOR_EACH: Duration = Duration::from_micros(20);
 
 #[derive(Default)]
@@ -27,6 +31,8 @@ pub struct Groups {
     last_asked: Time,
     /// The epochs at which reports were last asked for, the earlier first.
     asked_in: [Epoch; 2],
+    /// The groups that are not active: since when, and after how long each is next reported.
+    stalls: BTreeMap<GroupId, (Time, Duration)>,
 }
 
 #[derive(Clone, Default)]
@@ -129,9 +135,34 @@ impl Groups {
         self.asked_in = [self.asked_in[1], world.state.map.epoch];
         let map = &world.state.map;
         let unsure = map.all_groups().filter(|(id, group)| !self.is_active(*id, group));
-        let primaries: BTreeSet<NodeId> = unsure.map(|(_, group)| group.primary()).collect();
+        let (unsure, primaries): (BTreeSet<_>, BTreeSet<_>) =
+            unsure.map(|(id, group)| (id, group.primary())).unzip();
         for node in primaries.into_iter().filter(|node| map.is_alive(*node)) {
             world.tell_node(node, ToNode::ReportGroups);
+        }
+        self.report_stalls(world, &unsure);
+    }
+
+    fn report_stalls(&mut self, world: &World, inactive: &BTreeSet<GroupId>) {
+        let (now, map) = (world.now, &world.state.map);
+        self.stalls.retain(|id, _| inactive.contains(id));
+        for id in inactive {
+            self.stalls.entry(*id).or_insert((now, FIRST_STALL_REPORT));
+        }
+        let due = self.stalls.iter_mut().filter(|(_, (since, next))| now - *since >= *next);
+        for (id, (since, next)) in due.take(MAX_STALL_REPORTS) {
+            let (lasted, layout) = (now - *since, &map.groups[id.0 as usize]);
+            let nodes = layout.nodes().map(|it| (it, map.state_of(it), map.is_lagging(it)));
+            *next = 2 * lasted;
+            tracing::warn!(
+                group = %id,
+                ?lasted,
+                epoch = %map.epoch,
+                ?layout,
+                states_and_lags = ?nodes.collect::<Vec<_>>(),
+                doubts = ?world.state.doubts[id.0 as usize],
+                "this group takes no writes"
+            );
         }
     }
 

@@ -3,7 +3,8 @@
 //! - `peer` settles which log the interval starts from;
 //! - `admit` turns requests into entries, with `merge` for parts of blocks and `room` for new chunks;
 //! - `replicate` sends entries to the members and commits them;
-//! - `feed` sends the log to a learner, and `promote` asks to make it a member, which ends the interval.
+//! - `feed` sends the log to a learner, and `promote` asks to make it a member, which ends the interval;
+//! - `stall` says in the log what any of them has long been waiting for.
 //!
 //! For volumes with snapshots, `layers` chooses where a write goes, `reclaim` merges the layers of
 //! deleted ones, and `census` tells the monitor what they hold.
@@ -18,6 +19,7 @@ mod promote;
 mod reclaim;
 mod replicate;
 mod room;
+mod stall;
 
 use std::collections::VecDeque;
 
@@ -31,6 +33,7 @@ use self::peer::Peering;
 use self::promote::Learners;
 use self::reclaim::Reclaimer;
 use self::replicate::{Backup, InFlight};
+use self::stall::Stall;
 use super::Replica;
 use crate::context::Context;
 
@@ -48,6 +51,7 @@ pub(super) struct Primary {
     status: Option<GroupStatus>,
     /// How many members were down when the status was last told, if that held the group up.
     told_down: usize,
+    stall: Option<Stall>,
 }
 
 impl Primary {
@@ -63,6 +67,7 @@ impl Primary {
             in_flight: VecDeque::new(),
             status: None,
             told_down: 0,
+            stall: None,
         }
     }
 
@@ -114,6 +119,7 @@ impl Primary {
 
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context, replica: &mut Replica) -> bool {
+        self.report_stall(cx, replica);
         self.tick_peering(cx, replica)
             | self.tick_backups(cx, replica)
             | self.learners.tick(cx, replica)

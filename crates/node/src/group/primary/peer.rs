@@ -38,7 +38,7 @@ pub(super) struct Peering {
     asked: Time,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Stage {
     Gathering,
     /// Fetching the winner's tail.
@@ -80,6 +80,10 @@ impl Peering {
     /// The members that have reported. Once the log is settled, each is sound or else marked stale.
     pub fn reporters(&self) -> Members {
         self.reports.iter().map(|(node, _)| *node).collect()
+    }
+
+    pub fn describe(&self) -> String {
+        format!("{:?}, with reports from {:?}", self.stage, self.reporters())
     }
 
     /// Ever less often. In a cold start most groups have a member that is waiting for the map, and

@@ -39,7 +39,7 @@ pub(super) struct Learners {
     let_go: u8,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Stage {
     Free { until: Time },
     Joining { feed: FeedId, through: u64, until: Time },
@@ -102,6 +102,11 @@ impl Learners {
             feed.tick(cx, replica, awaited == Some(feed.node()));
         }
         !self.feeds.is_empty()
+    }
+
+    pub fn describe(&self) -> String {
+        let feeds = self.feeds.iter().map(|feed| (feed.id, feed.state, feed.stream.describe()));
+        format!("{:?} {:?}", self.stage, feeds.collect::<Vec<_>>())
     }
 
     fn feed(&self, id: FeedId) -> Option<&Feed> {

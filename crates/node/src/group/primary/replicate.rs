@@ -101,6 +101,10 @@ impl Stream {
         }
     }
 
+    pub fn describe(&self) -> String {
+        format!("node {} has {} of the {} sent", self.node, self.durable, self.sent)
+    }
+
     pub fn debt(&self) -> Option<Debt> {
         self.timed.map(|(_, debt)| debt)
     }
