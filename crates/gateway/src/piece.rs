@@ -248,6 +248,10 @@ impl Gateway {
                 self.note_absent(number, absent);
                 self.handle_blocks(now, number, from, blocks);
             }
+            Outcome::Lost(blocks) if is_read => {
+                self.note_lost(number);
+                self.handle_blocks(now, number, from, blocks);
+            }
             Outcome::Written(position) if !is_read => {
                 self.slowest_write.record(now, now - piece.latest().1);
                 self.overdue.handle_written(now, piece.latest().1);

@@ -1,6 +1,8 @@
 //! Checking the answer to a read, and making good what is damaged in it from other members.
 //!
 //! Each block is linearizable by itself, so a read may take different blocks from different members.
+//! While a group has an empty place, a good copy may lie outside it. The members then look for that, and
+//! the read goes on asking until they have found it or have given it up.
 
 use std::ops::Range;
 
@@ -13,22 +15,20 @@ use crate::divide::{self, BLOCK};
 use crate::piece::Work;
 use crate::{CommandError, Extent, Gateway, Segment};
 
-/// A read of a block that every member finds damaged waits for a learner for so many tries, which is
-/// over ten seconds. A lag is over long before, but a rebuild may take hours.
-const MAX_TRIES: u8 = 200;
-
 /// The good blocks of the answers so far, none of which was whole.
 pub struct Salvage {
     blocks: Blocks,
     /// The members that have answered in `interval`.
     answered: Members,
     interval: Epoch,
+    /// One of them has given a block up.
+    is_lost: bool,
 }
 
 impl Salvage {
     fn new(span: Span) -> Box<Self> {
         let blocks = Blocks::filled(span, Checksum::DAMAGED);
-        Box::new(Self { blocks, answered: Members::new(), interval: Epoch(0) })
+        Box::new(Self { blocks, answered: Members::new(), interval: Epoch(0), is_lost: false })
     }
 
     fn add(&mut self, interval: Epoch, from: NodeId, answer: Blocks) {
@@ -94,6 +94,14 @@ impl Clipper {
 }
 
 impl Gateway {
+    pub(crate) fn note_lost(&mut self, number: u64) {
+        let piece = self.pieces.get_mut(&number).expect("the piece is in flight");
+        if let Work::Read { salvage, .. } = &mut piece.work {
+            salvage.get_or_insert_with(|| Salvage::new(divide::span_of(&piece.range))).is_lost =
+                true;
+        }
+    }
+
     pub(crate) fn handle_blocks(
         &mut self,
         now: Time,
@@ -102,8 +110,7 @@ impl Gateway {
         mut blocks: Blocks,
     ) {
         let piece = self.pieces.get_mut(&number).expect("the piece is in flight");
-        let (map, tries) = (self.feed.map(), piece.tries);
-        let group = piece.group(map);
+        let group = piece.group(self.feed.map());
         let Work::Read { sums_only, salvage } = &mut piece.work else { return };
         if blocks.span() != divide::span_of(&piece.range)
             || !(*sums_only || blocks.verify(piece.key))
@@ -115,8 +122,8 @@ impl Gateway {
             self.counters.bad_answers += 1;
             let salvage = salvage.get_or_insert_with(|| Salvage::new(blocks.span()));
             salvage.add(piece.interval, from, blocks);
-            let awaits_learner = tries < MAX_TRIES && map.returning(group).next().is_some();
-            let has_hope = salvage.answered.len() < group.acting.len() || awaits_learner;
+            let is_sought = !group.acting.is_full() && !salvage.is_lost;
+            let has_hope = salvage.answered.len() < group.acting.len() || is_sought;
             if salvage.blocks.is_damaged() && has_hope {
                 return self.retry_soon(now, number, from);
             }

@@ -205,11 +205,13 @@ impl Map {
         })
     }
 
-    /// The live learners of a group that has an empty place. One of them may hold the only good copy
-    /// of a block, so none is given up as lost meanwhile.
-    pub fn returning<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = NodeId> + 'a {
+    /// The nodes outside a group that has an empty place, which may hold the only good copy of a
+    /// block: its learners and the rest of its home, unless they are lost.
+    pub fn outsiders<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = NodeId> + 'a {
         let learners = group.learners.iter().map(|learner| learner.node);
-        learners.filter(|node| !group.acting.is_full() && self.is_alive(*node))
+        let absent = group.home.iter().copied().filter(|node| !group.involves(*node));
+        let may_hold = |node: &NodeId| self.state_of(*node) != NodeState::Lost;
+        learners.chain(absent).filter(move |node| !group.acting.is_full() && may_hold(node))
     }
 
     /// Three acting members, all at home and alive.

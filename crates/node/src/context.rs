@@ -307,7 +307,7 @@ impl Context {
         }
         if self.must_purge {
             let deleted = &self.feed.map().deleted;
-            self.repairs.lost.retain(|(key, _)| !deleted.contains(key.volume));
+            self.repairs.lost.remove_volumes(deleted);
             self.must_purge = !deleted.is_empty() && self.store.purge(deleted, PURGE_STEP) > 0;
         }
         let is_busy = self.store.reclaim() || self.must_purge;

@@ -237,7 +237,7 @@ impl Session {
             bytes_to_copy: cx.repairs.bytes_to_copy(groups),
             vitals: cx.health.poll_vitals(cx.now),
             scrub: cx.repairs.scrub.status(groups),
-            lost_blocks: cx.repairs.lost.iter().copied().take(LOST_BLOCKS_REPORTED).collect(),
+            lost_blocks: cx.repairs.lost.iter().take(LOST_BLOCKS_REPORTED).collect(),
             users: cx.scheduler.users(cx.now),
             stuck: groups
                 .iter()

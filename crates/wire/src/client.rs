@@ -132,6 +132,8 @@ pub enum Outcome {
         /// A bit for each segment that no layer has.
         absent: u16,
     },
+    /// As either of those, but no node has a good copy of one of the damaged blocks.
+    Lost(Blocks),
     /// It was not carried out, or may not have been.
     Refused(Refusal),
 }
@@ -223,7 +225,9 @@ impl Request {
 impl Reply {
     pub(crate) fn payload_mut(&mut self) -> Option<&mut Bytes> {
         match &mut self.outcome {
-            Outcome::Read(blocks) | Outcome::Layered { blocks, .. } => Some(&mut blocks.data),
+            Outcome::Read(blocks) | Outcome::Layered { blocks, .. } | Outcome::Lost(blocks) => {
+                Some(&mut blocks.data)
+            }
             _ => None,
         }
     }

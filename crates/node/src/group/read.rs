@@ -193,9 +193,13 @@ pub(super) fn finish(
     if !replica.is_complete(cx) || !replica.witness {
         return cx.refuse(receipt, Refusal::Busy);
     }
-    if let Some(absent) = absent {
-        return cx.reply(receipt, Outcome::Layered { blocks, absent });
+    if absent.is_none() {
+        replica.mend(cx, key, &blocks);
     }
-    replica.mend(cx, key, &blocks);
-    cx.reply(receipt, Outcome::Read(blocks));
+    let outcome = match absent {
+        _ if cx.repairs.lost.covers_any(key, &blocks) => Outcome::Lost(blocks),
+        Some(absent) => Outcome::Layered { blocks, absent },
+        None => Outcome::Read(blocks),
+    };
+    cx.reply(receipt, outcome);
 }

@@ -4,13 +4,15 @@
 //! those are *fresh*, and we never fetch over them. Any other block has not changed since we began,
 //! and a source answers from that position or a later one. So what we fetch is right now, or will be
 //! once we have applied as much as the source had. A busy chunk is therefore never started again.
+//!
+//! A member that mends a block also asks the learners, since one that lags or is sidelined may hold
+//! the only good copy. A learner may be behind, or incomplete. But a version names a chunk's
+//! contents, so its answer counts if its version is the one that we had when we began, or a later one.
 
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use ballast_map::{
-    BLOCK_SIZE, CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time,
-};
+use ballast_map::{CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time};
 use ballast_store::{Segment, Want};
 use ballast_wire::replica::Question;
 use ballast_wire::{Blocks, Checksum, Entry, MAX_BLOCKS, Position};
@@ -21,9 +23,22 @@ use super::patience::Patience;
 use super::scrub::Tally;
 use crate::context::Context;
 
-const MAX_LOST: usize = 4096;
 /// A member that could not read a block may be able to later.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// A learner whose chunk is out of date is being sent the rest.
+const ASK_LEARNER_AGAIN: Duration = Duration::from_millis(100);
+
+/// Live nodes that can be asked, best first.
+pub(super) type Sources = ArrayVec<NodeId, { 2 * COPIES }>;
+
+/// The other nodes that may hold the group's blocks.
+pub(super) struct Holders {
+    pub members: Members,
+    /// The live ones, if this node is a member of a group with an empty place.
+    pub learners: Members,
+    /// One more is out of the group, and cannot be asked.
+    pub is_any_away: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -40,6 +55,8 @@ pub(super) struct ChunkRepair {
     pub purpose: Purpose,
     /// Our commit point when we began.
     pub since: Position,
+    /// The chunk's version at that moment.
+    version: Position,
     fresh: BlockSet,
     /// The chunk's true version, by the last entry applied since we began.
     latest: Option<Position>,
@@ -50,9 +67,11 @@ pub(super) struct ChunkRepair {
     unverified: BlockSet,
     needed: BlockSet,
     /// What each source has said that it cannot supply.
-    lacks: ArrayVec<(NodeId, BlockSet), COPIES>,
+    lacks: Vec<(NodeId, BlockSet)>,
     /// While we wait for a member that is down: when the others are asked again.
     stuck: Option<Time>,
+    /// When a learner whose chunk was out of date is asked again.
+    next_try: Option<Time>,
     pending: Vec<Pending>,
     tally: Tally,
 }
@@ -79,11 +98,12 @@ pub(super) enum Ending {
 }
 
 impl ChunkRepair {
-    pub fn new(key: ChunkKey, purpose: Purpose, since: Position) -> Self {
+    pub fn new(cx: &Context, key: ChunkKey, purpose: Purpose, since: Position) -> Self {
         Self {
             key,
             purpose,
             since,
+            version: cx.store.version(key),
             fresh: BlockSet::default(),
             latest: None,
             ours: None,
@@ -91,8 +111,9 @@ impl ChunkRepair {
             compared: purpose == Purpose::Mend,
             unverified: BlockSet::default(),
             needed: BlockSet::default(),
-            lacks: ArrayVec::new(),
+            lacks: Vec::new(),
             stuck: None,
+            next_try: None,
             pending: Vec::new(),
             tally: Tally::default(),
         }
@@ -153,8 +174,8 @@ impl ChunkRepair {
             .collect()
     }
 
-    /// What to do next, given the members that could be asked, best first.
-    pub fn next_step(&self, sources: &Members, piece: u16) -> Option<Step> {
+    /// What to do next. Only `members` have an opinion, but all the `sources` are asked for blocks.
+    pub fn next_step(&self, members: &Members, sources: &Sources, piece: u16) -> Option<Step> {
         let key = self.key;
         if self.compared {
             let open = self.needed.without(self.fresh).without(self.in_flight());
@@ -172,7 +193,7 @@ impl ChunkRepair {
         match self.ours {
             None => Some(Step::Read(Span::WHOLE, Want::Sums)),
             Some(_) => {
-                self.unconsulted(sources).map(|node| Step::Ask(node, Question::Sums { key }))
+                self.unconsulted(members).map(|node| Step::Ask(node, Question::Sums { key }))
             }
         }
     }
@@ -200,8 +221,8 @@ impl ChunkRepair {
         &mut self,
         cx: &mut Context,
         token: u64,
-        version: Position,
-        blocks: Blocks,
+        members: &Members,
+        (version, blocks): (Position, Blocks),
     ) {
         let Some(Pending { step, sent, .. }) = self.take(token) else { return };
         cx.repairs.patience.answered(cx.now - sent);
@@ -218,6 +239,12 @@ impl ChunkRepair {
                 }
             }
             Step::Ask(from, Question::Data { span, .. })
+                if !members.contains(&from) && !self.is_up_to_date(version) =>
+            {
+                self.note_lack(from, span.into());
+                self.next_try.get_or_insert(cx.now + ASK_LEARNER_AGAIN);
+            }
+            Step::Ask(from, Question::Data { span, .. })
                 if blocks.span() == span && blocks.verify(self.key) =>
             {
                 let damaged = BlockSet::where_sum(&blocks, |sum| sum == Checksum::DAMAGED);
@@ -229,15 +256,19 @@ impl ChunkRepair {
         }
     }
 
+    /// Whether a chunk with this version has every entry that we had applied when we began.
+    fn is_up_to_date(&self, version: Position) -> bool {
+        version != Position::UNSYNCED && (version == self.version || version > self.since)
+    }
+
     /// Does what needs no I/O. `caught_up` says that we have applied as much as any source had.
-    /// While the group `awaits_learner`, that may have what no member has.
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        members: &Members,
-        awaits_learner: bool,
+        holders: &Holders,
         caught_up: bool,
     ) -> Option<Ending> {
+        let members = &holders.members;
         let sources: Members =
             members.iter().copied().filter(|node| cx.map().is_alive(*node)).collect();
         if !self.pending.is_empty() || (sources.is_empty() && self.purpose == Purpose::CatchUp) {
@@ -251,19 +282,16 @@ impl ChunkRepair {
             self.compare(cx)?;
         }
         let missing = self.needed.without(self.fresh);
-        let nowhere =
-            sources.iter().fold(missing, |blocks, node| blocks.and(self.lacked_by(*node)));
+        let asked = sources.iter().chain(&holders.learners);
+        let nowhere = asked.fold(missing, |blocks, node| blocks.and(self.lacked_by(*node)));
         if missing != nowhere || !caught_up {
             return None;
         }
-        if !nowhere.is_empty() && self.awaits_absent(cx, members) {
+        if !nowhere.is_empty() && (self.awaits_absent(cx, members) || self.awaits_learner(cx)) {
             return None;
         }
-        if !nowhere.is_empty() && awaits_learner && self.purpose == Purpose::Scrub {
-            return None;
-        }
-        if sources.len() == members.len() && !awaits_learner {
-            self.give_up(cx, nowhere);
+        if sources.len() == members.len() && !holders.is_any_away {
+            nowhere.runs(1).for_each(|run| cx.repairs.lost.insert(self.key, run.first));
         }
         self.finish(cx, nowhere)
     }
@@ -286,6 +314,14 @@ impl ChunkRepair {
             self.lacks.clear();
         }
         true
+    }
+
+    fn awaits_learner(&mut self, cx: &Context) -> bool {
+        let is_awaited = self.next_try.is_some();
+        if self.next_try.take_if(|time| cx.now >= *time).is_some() {
+            self.lacks.clear();
+        }
+        is_awaited
     }
 
     fn unconsulted(&self, sources: &Members) -> Option<NodeId> {
@@ -325,7 +361,7 @@ impl ChunkRepair {
             let (bytes, has_room) = (patch.data.len(), self.has_room_for(cx, &patch));
             if has_room && let Ok(ticket) = cx.store.patch(self.key, patch) {
                 cx.repairs.unwritten.add(ticket, bytes);
-                run.blocks().for_each(|block| _ = cx.repairs.lost.remove(&(self.key, block)));
+                cx.repairs.lost.remove(self.key, run);
                 self.needed = self.needed.without(run.into());
             }
         }
@@ -336,15 +372,6 @@ impl ChunkRepair {
         self.purpose != Purpose::CatchUp
             || cx.space.can_repair(&cx.store)
             || cx.store.segments_needed_to_patch(self.key, patch).next().is_none()
-    }
-
-    fn give_up(&self, cx: &mut Context, blocks: BlockSet) {
-        for block in blocks.runs(1).map(|run| run.first) {
-            if cx.repairs.lost.len() < MAX_LOST && cx.repairs.lost.insert((self.key, block)) {
-                let (volume, offset) = (self.key.volume, self.key.offset_of(block));
-                tracing::error!(%volume, offset, bytes = BLOCK_SIZE, "no good copy is left");
-            }
-        }
     }
 
     fn finish(&mut self, cx: &mut Context, nowhere: BlockSet) -> Option<Ending> {

@@ -7,7 +7,7 @@ use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
 use ballast_wire::{Blocks, Position};
 
-use super::chunk::{ChunkRepair, Ending, Purpose, Step};
+use super::chunk::{ChunkRepair, Ending, Holders, Purpose, Sources, Step};
 use super::schedule::Load;
 use super::survey::{Page, Survey};
 use crate::context::Context;
@@ -25,7 +25,7 @@ impl Replica {
         }
         let mends = || self.work.chunks.iter().filter(|chunk| chunk.purpose == Purpose::Mend);
         if mends().count() < MAX_MENDS && !mends().any(|chunk| chunk.key == key) {
-            let mut chunk = ChunkRepair::new(key, Purpose::Mend, self.log(cx).commit);
+            let mut chunk = ChunkRepair::new(cx, key, Purpose::Mend, self.log(cx).commit);
             chunk.need_damaged(blocks);
             self.work.chunks.push(chunk);
             cx.repairs.reorder();
@@ -61,21 +61,33 @@ impl Replica {
         sources
     }
 
+    fn holders(&self, cx: &Context) -> Holders {
+        let (map, layout) = (cx.map(), cx.layout(self.id));
+        let outsiders = || map.outsiders(layout).filter(|node| *node != cx.id);
+        let may_ask = |node: &NodeId| {
+            self.is_member(cx)
+                && self.is_complete(cx)
+                && layout.involves(*node)
+                && map.is_alive(*node)
+        };
+        Holders {
+            members: self.other_members(cx),
+            learners: outsiders().filter(may_ask).collect(),
+            is_any_away: outsiders().any(|node| !may_ask(&node)),
+        }
+    }
+
     /// Finishes what needs no more I/O, and starts the mends, which are small and do not wait.
     /// Returns whether a chunk was finished.
     pub(super) fn settle_repairs(&mut self, cx: &mut Context, load: &mut Load) -> bool {
         let before = self.work.chunks.len();
-        let members = self.other_members(cx);
+        let holders = self.holders(cx);
         let caught_up = self.log(cx).commit >= self.work.horizon;
-        let awaits_learner = cx.map().returning(cx.layout(self.id)).any(|node| node != cx.id);
         let mut is_stale = false;
         self.work.chunks.retain_mut(|chunk| {
             let deleted = cx.map().deleted.contains(chunk.key.volume);
-            let ending = if deleted {
-                Some(Ending::Done)
-            } else {
-                chunk.advance(cx, &members, awaits_learner, caught_up)
-            };
+            let ending =
+                if deleted { Some(Ending::Done) } else { chunk.advance(cx, &holders, caught_up) };
             is_stale |= ending == Some(Ending::Stale);
             ending.is_none()
         });
@@ -137,7 +149,7 @@ impl Replica {
         let (since, has_room) = (self.log(cx).commit, self.work.has_room_for_chunk());
         let Some(survey) = self.work.survey.as_mut().filter(|_| has_room) else { return false };
         let Some(key) = survey.next_chunk(cx) else { return false };
-        self.work.chunks.push(ChunkRepair::new(key, survey.purpose, since));
+        self.work.chunks.push(ChunkRepair::new(cx, key, survey.purpose, since));
         true
     }
 
@@ -145,12 +157,14 @@ impl Replica {
         if self.work.chunks.is_empty() {
             return false;
         }
-        let sources = self.sources(cx, load);
+        let members = self.sources(cx, load);
+        let sources: Sources = members.iter().copied().chain(self.holders(cx).learners).collect();
         let next = self.work.chunks.iter().enumerate().find_map(|(index, chunk)| {
             let in_turn = (chunk.purpose == Purpose::Mend) == (urgency == Urgency::Now)
                 && !chunk.lacks_room(cx);
-            let step =
-                in_turn.then(|| chunk.next_step(&sources, cx.scheduler.piece_blocks(cx.now)))??;
+            let step = in_turn.then(|| {
+                chunk.next_step(&members, &sources, cx.scheduler.piece_blocks(cx.now))
+            })??;
             let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(node));
             (!is_full).then_some((index, step))
         });
@@ -226,7 +240,7 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Ans
             let Some(chunk) = work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) else {
                 return;
             };
-            chunk.handle_answer(cx, token, version, blocks);
+            chunk.handle_answer(cx, token, &replica.acting, (version, blocks));
         }
     }
     work.horizon = work.horizon.max(commit);

@@ -7,6 +7,7 @@
 mod block_set;
 mod chunk;
 mod drive;
+mod lost;
 mod opinion;
 mod patience;
 mod schedule;
@@ -16,11 +17,10 @@ mod survey;
 mod unwritten;
 mod work;
 
-use std::collections::BTreeSet;
-
-use ballast_map::{CHUNK_SIZE, ChunkKey, Time};
+use ballast_map::{CHUNK_SIZE, Time};
 
 pub(crate) use self::drive::{handle_answer, handle_read};
+use self::lost::LostBlocks;
 use self::patience::Patience;
 use self::schedule::Queue;
 pub(crate) use self::schedule::schedule;
@@ -40,8 +40,7 @@ pub(crate) struct Repairs {
     queue: Option<Queue>,
     pub source_reads: SourceReads,
     pub scrub: Scrub,
-    /// Blocks that no member could supply.
-    pub lost: BTreeSet<(ChunkKey, u16)>,
+    pub lost: LostBlocks,
     pub bytes_copied: u64,
     chunks_caught_up: u64,
     patience: Patience,

@@ -30,6 +30,8 @@ pub(crate) struct SourceRead {
     span: Span,
     want: Want,
     urgency: Urgency,
+    /// The chunk's, when the read began.
+    version: Position,
 }
 
 pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, ask: Ask) {
@@ -37,7 +39,14 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
     if replica.is_member(cx) && !replica.is_complete(cx) {
         return decline(cx, replica, from, ask);
     }
-    if !can_answer(cx, replica) || replica.log(cx).commit < ask.since {
+    if !replica.is_member(cx) {
+        // A learner shows its version, by which the member that asks judges the answer.
+        let Question::Data { key, .. } = ask.question else { return };
+        if !replica.acting.contains(&from) {
+            return;
+        }
+        replica.work.hurry(key);
+    } else if replica.log(cx).commit < ask.since {
         return;
     }
     let (key, span, want) = match ask.question {
@@ -56,8 +65,9 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
     if cx.map().group_of(key) == replica.id && cx.repairs.source_reads.queued.len() < MAX_QUEUED {
         let (group, interval, token) = (replica.id, replica.interval, ask.token);
         let place = (ask.urgency, cx.token());
+        let (urgency, version) = (ask.urgency, Position::UNSYNCED);
         let source_read =
-            SourceRead { group, interval, from, token, key, span, want, urgency: ask.urgency };
+            SourceRead { group, interval, from, token, key, span, want, urgency, version };
         cx.repairs.source_reads.queued.insert(place, source_read);
         cx.repairs.wake();
     }
@@ -94,7 +104,13 @@ pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
         let SourceRead { group, key, span, want, .. } = source_read;
         source_reads.reading += 1;
         cx.scheduler.charge_piece(cx.now, if want == Want::Data { span.count } else { 1 }, urgency);
-        cx.read(group, Reader::Peer(source_read), key, span, want);
+        cx.read(
+            group,
+            Reader::Peer(SourceRead { version: cx.store.version(key), ..source_read }),
+            key,
+            span,
+            want,
+        );
     }
     Ok(())
 }
@@ -109,7 +125,7 @@ impl SourceRead {
     pub fn finish(self, cx: &mut Context, replica: &mut Replica, mut blocks: Blocks) {
         cx.repairs.source_reads.finished();
         cx.repairs.wake();
-        if replica.interval != self.interval || !can_answer(cx, replica) {
+        if replica.interval != self.interval || replica.is_member(cx) && !replica.is_complete(cx) {
             return;
         }
         // We may have freed the chunk, and an asker with an older map would think itself stale.
@@ -117,10 +133,17 @@ impl SourceRead {
             return;
         }
         let version = cx.store.version(self.key);
+        if !replica.is_member(cx) {
+            // A learner's blocks may be as old as its version was, or as new as anything it has fetched.
+            let commit = replica.log(cx).commit.max(replica.work.horizon());
+            let version = if version == Position::UNSYNCED { version } else { self.version };
+            let finding = Finding::Blocks { version, blocks };
+            return answer_as_of(cx, replica, self.from, self.token, commit, finding);
+        }
         if version == Position::UNSYNCED {
             blocks = Blocks::filled(self.span, Checksum::DAMAGED);
         } else if self.urgency != Urgency::Now
-            && !cx.repairs.lost.contains(&(self.key, self.span.first))
+            && !cx.repairs.lost.contains(self.key, self.span.first)
         {
             // Not if the asker is mending: it lacks the block too, and we would ask each other for ever.
             replica.mend(cx, self.key, &blocks);
@@ -130,10 +153,6 @@ impl SourceRead {
 }
 
 /// A complete copy is right as of its commit point, whether or not the group is active.
-fn can_answer(cx: &Context, replica: &Replica) -> bool {
-    replica.is_member(cx) && replica.is_complete(cx)
-}
-
 fn answer(cx: &mut Context, replica: &Replica, to: NodeId, token: u64, finding: Finding) {
     let commit = replica.log(cx).commit;
     answer_as_of(cx, replica, to, token, commit, finding);

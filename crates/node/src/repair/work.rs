@@ -106,6 +106,15 @@ impl Work {
         self.survey.as_ref().is_some_and(|survey| survey.purpose == Purpose::CatchUp)
     }
 
+    /// A member is waiting for this chunk, so a catch-up that has yet to come to it does it next.
+    pub(super) fn hurry(&mut self, key: ChunkKey) {
+        let Some(survey) = &mut self.survey else { return };
+        if let Some(at) = survey.todo.iter().position(|other| *other == key) {
+            survey.todo.remove(at);
+            survey.todo.push_front(key);
+        }
+    }
+
     /// The furthest that any block fetched so far may be from.
     pub fn horizon(&self) -> Position {
         self.horizon
@@ -174,9 +183,7 @@ impl Work {
         if let Some(survey) = &mut self.survey {
             survey.todo.extend(survey.roomless.take(&entry.key));
         }
-        if !repairs.lost.is_empty() {
-            span.blocks().for_each(|block| _ = repairs.lost.remove(&(entry.key, block)));
-        }
+        repairs.lost.remove(entry.key, span);
     }
 
     /// Returns whether anything is unfinished.

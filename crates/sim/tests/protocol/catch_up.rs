@@ -2,7 +2,7 @@
 
 use ballast_gateway::CommandError;
 use ballast_map::{BLOCK_SIZE, NodeId};
-use ballast_monitor::admin::Order;
+use ballast_monitor::admin::{NodeOrder, Order};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{Cluster, Route, Spec, millis, name_of, seconds};
 
@@ -166,6 +166,74 @@ fn the_one_good_copy_is_not_exchanged_for_a_copy_of_a_rotten_one() {
     s.start(b);
     s.read(block(0, 0));
     the_end!(s);
+}
+
+/// The first write has rotted on both members. The third node, which is sidelined, has it.
+fn with_one_good_copy_sidelined(mut s: Script) -> (Script, NodeId) {
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.order_node(c, NodeOrder::Sideline);
+    s.until_active(&[a, b]);
+    [a, b].into_iter().for_each(|node| s.rot(node, 1));
+    (s, c)
+}
+
+#[test]
+fn the_one_good_copy_is_fetched_from_a_sidelined_node() {
+    let (mut s, _) = with_one_good_copy_sidelined(Script::exclusive());
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(millis(100));
+    assert!(s.history.request(read).done().is_some());
+    s.end();
+}
+
+#[test]
+fn a_read_waits_for_the_one_good_copy_however_long_its_node_is_away() {
+    for script in [Script::exclusive(), Script::retaining(1 << 20)] {
+        let (mut s, c) = with_one_good_copy_sidelined(script);
+        s.kill(c);
+        s.write(block(0, 1));
+        let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+        s.run_for(seconds(60));
+        assert!(!s.is_answered(read));
+        s.start(c);
+        s.await_answer(read);
+        assert!(s.history.request(read).done().is_some());
+        s.end();
+    }
+}
+
+#[test]
+fn a_learner_that_is_behind_does_not_mend_a_block_with_old_bytes() {
+    let mut s = Script::retaining(1 << 20);
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.order_node(c, NodeOrder::Sideline);
+    s.until_active(&[a, b]);
+    let entries = s.lose(Route::towards(c).only("Append"));
+    let offers = s.lose(Route::towards(c).only("Learn"));
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    [a, b].into_iter().for_each(|node| s.rot(node, 2));
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(seconds(1));
+    assert!(!s.is_answered(read));
+    [entries, offers].into_iter().for_each(|route| s.mend(route));
+    s.await_answer(read);
+    assert!(s.history.request(read).done().is_some());
+    s.end();
+}
+
+#[test]
+fn a_block_that_the_sidelined_node_lacks_too_fails_at_once() {
+    let (mut s, c) = with_one_good_copy_sidelined(Script::exclusive());
+    s.rot(c, 1);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(millis(100));
+    assert!(matches!(s.history.request(read).answer, Some((_, Err(CommandError::Unreadable)))));
+    assert_eq!(s.status().expect("a quorum").lost_blocks.len(), 1);
+    s.end();
 }
 
 #[test]
