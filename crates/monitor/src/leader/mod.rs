@@ -17,6 +17,7 @@ mod growth;
 mod lag;
 mod layers;
 mod liveness;
+mod long_lags;
 mod operator;
 mod outdated;
 mod overrule;
@@ -104,6 +105,7 @@ pub struct Leader {
     censuses: census::Censuses,
     lag_roll_call: roll_call::LagRollCall,
     liveness: liveness::Liveness,
+    long_lags: long_lags::LongLags,
     operator: operator::Operator,
     overrule: overrule::Overrule,
     progress: progress::Progress,
@@ -134,6 +136,7 @@ impl Leader {
             censuses: census::Censuses::new(term),
             lag_roll_call: Default::default(),
             liveness: liveness::Liveness::new(term),
+            long_lags: Default::default(),
             operator: Default::default(),
             overrule: Default::default(),
             progress: Default::default(),
@@ -308,6 +311,7 @@ impl Leader {
     pub fn handle_delta(&mut self, delta: &Delta) {
         self.publisher.announce(self.clock.1, delta);
         self.calm.handle_delta(self.clock.1, delta);
+        self.long_lags.handle_delta(delta);
         if delta.changes.iter().any(|it| matches!(it, Change::Node(..))) {
             let counts = self.progress.counts();
             let rest = REST_FOR_EACH_UNSETTLED * (counts.total - counts.clean);
@@ -391,6 +395,7 @@ impl Leader {
             self.cuts.decide(world, &self.liveness, !lag.is_zero(), commands);
             self.rebuild.decide(world, commands);
             commands.extend(self.calm.decide(world.now));
+            commands.extend(self.long_lags.decide(world.now, world.state));
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
             self.groups.decide(commands);
         }

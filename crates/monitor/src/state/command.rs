@@ -30,6 +30,8 @@ pub enum Command {
     },
     /// These nodes have kept up for long enough to be primaries again.
     Calm(Vec<NodeId>),
+    /// These nodes have lagged for seconds without a break, so no group should count on them.
+    LongLag(Vec<NodeId>),
     /// From the group's primary. Counts only in that interval.
     Group(GroupId, Epoch, GroupCommand),
     /// `from` cannot reach `to`, though both reach the monitor; or now it can.

@@ -247,6 +247,7 @@ impl State {
             let standing = fleet.standings.get_mut(id).expect("the fleet has every node");
             standing.lagging = self.map.is_lagging(*id);
             standing.lagged_lately = self.nodes[id].lagged_lately;
+            standing.lagged_long = self.nodes[id].lagged_long;
         }
         debug_assert_eq!(fleet, self.fleet());
         fleet
@@ -275,8 +276,17 @@ impl State {
             let shunned = shunned.contains(&id);
             let has_room = u64::from(node.progress.used_segments) * 100
                 < u64::from(node.capacity_segments) * FULLEST;
-            let (lagging, lagged_lately) = (self.map.is_lagging(id), node.lagged_lately);
-            let standing = Standing { fitness, lagging, lagged_lately, domain, shunned, has_room };
+            let lagging = self.map.is_lagging(id);
+            let (lagged_lately, lagged_long) = (node.lagged_lately, node.lagged_long);
+            let standing = Standing {
+                fitness,
+                lagging,
+                lagged_lately,
+                lagged_long,
+                domain,
+                shunned,
+                has_room,
+            };
             fleet.standings.insert(id, standing);
             if fitness == Fitness::Good && node.takes_data() && has_room && !blackout {
                 fleet.substitutes.push(id);

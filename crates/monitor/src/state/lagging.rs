@@ -43,7 +43,17 @@ impl State {
 
     pub(super) fn calm(&mut self, nodes: &[NodeId]) {
         for &id in nodes.iter().filter(|id| !self.map.is_lagging(**id)) {
-            if self.nodes.get_mut(&id).is_some_and(|it| std::mem::take(&mut it.lagged_lately)) {
+            if let Some(node) = self.nodes.get_mut(&id).filter(|node| node.lagged_lately) {
+                (node.lagged_lately, node.lagged_long) = (false, false);
+                self.step.lag_changed.insert(id);
+            }
+        }
+    }
+
+    pub(super) fn note_long_lags(&mut self, nodes: &[NodeId]) {
+        for &id in nodes {
+            if let Some(node) = self.nodes.get_mut(&id).filter(|node| node.lagged_lately) {
+                node.lagged_long = true;
                 self.step.lag_changed.insert(id);
             }
         }

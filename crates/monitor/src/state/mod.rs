@@ -167,12 +167,16 @@ impl State {
     }
 
     fn execute(&mut self, command: Command) {
-        if !matches!(command, Command::Lag { .. } | Command::Calm(_) | Command::Group(..)) {
+        if !matches!(
+            command,
+            Command::Lag { .. } | Command::Calm(_) | Command::LongLag(_) | Command::Group(..)
+        ) {
             self.fleet = None;
         }
         match command {
             Command::Lag { lagging, keeping_up } => self.lag(&lagging, &keeping_up),
             Command::Calm(nodes) => self.calm(&nodes),
+            Command::LongLag(nodes) => self.note_long_lags(&nodes),
             Command::Boot(node, boot) => self.boot_node(node, *boot),
             Command::Node(node, incarnation, command) => {
                 if self.incarnation_of(node) == Some(incarnation) {

@@ -38,6 +38,8 @@ pub struct Node {
     pub lagging_since_ms: u64,
     /// It lags, or did so within the last few seconds, and is not made a primary without need.
     pub lagged_lately: bool,
+    /// One of those lags lasted for seconds.
+    pub lagged_long: bool,
     /// The verdicts that still lengthen its probation, and when the last was.
     pub offences: u32,
     offended_ms: u64,
@@ -93,6 +95,7 @@ impl Node {
             times_lagging: 0,
             lagging_since_ms: 0,
             lagged_lately: false,
+            lagged_long: false,
             offences: 0,
             offended_ms: 0,
             since_ms: 0,

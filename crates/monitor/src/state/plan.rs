@@ -7,7 +7,8 @@
 //! unless one of those is a witness, only on an operator's word.
 //!
 //! Within that, a group leaves out its worst member. Lagging makes a node worse for the moment, and
-//! decides who acts and who leads. It has no say in who holds a copy, so it never moves data.
+//! decides who acts and who leads. It moves no data, unless it has gone on for seconds and leaves a
+//! group without two prompt copies.
 
 use std::collections::BTreeSet;
 
@@ -74,6 +75,7 @@ pub struct Standing {
     pub fitness: Fitness,
     pub lagging: bool,
     pub lagged_lately: bool,
+    pub lagged_long: bool,
     pub domain: u32,
     /// Some gateway cannot reach it.
     pub shunned: bool,
@@ -235,17 +237,31 @@ impl Draft<'_> {
         let nodes = self.laggard_away_from_home(dropped).into_iter().chain(at_home);
         let mut learners: ArrayVec<_, COPIES> =
             nodes.take(COPIES).map(|node| self.learner(node)).collect();
+        // A node that has lagged for seconds may go on for ever without a verdict, but it is better
+        // than none.
+        self.recruit(id, &mut learners, |node| !fleet.standing(node).lagged_long);
+        self.recruit(id, &mut learners, |_| true);
+        learners
+    }
 
+    /// Adds substitutes until the group has two healthy holders among the nodes that `count`.
+    fn recruit(
+        &self,
+        id: GroupId,
+        learners: &mut ArrayVec<Learner, COPIES>,
+        counts: impl Fn(NodeId) -> bool,
+    ) {
+        let (group, fleet) = (&self.group, self.fleet);
         // A member that has fallen behind for want of room may never catch up.
         let may_keep_up = |node: &NodeId| self.is_sound(*node) || fleet.standing(*node).has_room;
         let holders =
             self.members().filter(may_keep_up).chain(learners.iter().map(|learner| learner.node));
         let mut healthy: Vec<NodeId> = holders
-            .filter(|&node| fleet.reaches(group.primary(), node))
+            .filter(|&node| fleet.reaches(group.primary(), node) && counts(node))
             .filter(|&node| fleet.fitness(node) != Fitness::Sick)
             .collect();
         while healthy.len() < 2 && self.is_sound(group.primary()) {
-            let Some(node) = self.substitute(id, &healthy) else { break };
+            let Some(node) = self.substitute(id, &healthy, &counts) else { break };
             if learners.is_full() {
                 let sick = learners.iter().position(|learner| !healthy.contains(&learner.node));
                 learners.remove(sick.expect("fewer than two are healthy"));
@@ -253,7 +269,6 @@ impl Draft<'_> {
             healthy.push(node);
             learners.push(self.learner(node));
         }
-        learners
     }
 
     /// Slow beats stalled: a group that needs a sick node for its second copy gets it. So does one
@@ -299,13 +314,18 @@ impl Draft<'_> {
     }
 
     /// One that has already begun if possible, and otherwise a different one for each group.
-    fn substitute(&self, id: GroupId, beside: &[NodeId]) -> Option<NodeId> {
+    fn substitute(
+        &self,
+        id: GroupId,
+        beside: &[NodeId],
+        counts: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
         let pool = &self.fleet.substitutes;
         let (before, after) =
             pool.split_at(mix(id.0.into()).checked_rem(pool.len() as u64)?.exact::<usize>());
         let begun = self.group.learners.iter().map(|learner| &learner.node);
         let begun = begun.filter(|node| pool.binary_search(node).is_ok());
-        begun.chain(after).chain(before).copied().find(|&node| {
+        begun.chain(after).chain(before).copied().filter(|node| counts(*node)).find(|&node| {
             self.may_learn(node)
                 && beside.iter().all(|&other| !self.fleet.share_domain(node, other))
         })

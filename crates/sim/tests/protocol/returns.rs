@@ -367,3 +367,31 @@ fn a_laggard_that_has_no_room_for_what_it_missed_catches_up_instead() {
     assert!(cluster.run_until(seconds(60), |it| it.unrest().is_none()), "{}", cluster.describe());
     cluster.check_replicas();
 }
+
+/// The laggard is as good as stuck, and is never sidelined. So is the first choice of a substitute.
+#[test]
+fn a_group_that_has_lost_a_copy_does_not_wait_long_for_a_laggard() {
+    for spare in 3..5 {
+        for dies_first in [true, false] {
+            let mut s = Script::retaining(1 << 20);
+            let [a, b, c, ..] = s.cast;
+            s.write(block(0, 0));
+            if dies_first {
+                s.kill(b);
+                s.until_active(&[a, c]);
+            }
+            for laggard in [c, s.cast[spare]] {
+                s.lag(laggard);
+                s.lose(Route::towards(laggard).only("Append"));
+            }
+            if !dies_first {
+                s.write(block(0, 1));
+                s.kill(b);
+            }
+            let write = s.begin_write(block(0, 0));
+            s.run_for(millis(2500));
+            assert!(s.is_answered(write));
+            s.end();
+        }
+    }
+}
