@@ -40,3 +40,23 @@ so one tenant read another's bytes: volumes' numbers leapt from the backup alone
 all, so the next node to join got the number of one that had joined after the backup. The first came from an outside
 check, the second from reading. The incarnations on the disks tell how many restores there have been since the backup,
 and both counters now leap once for each.
+
+## Layers that have changed since the backup
+
+Snapshots gave the catalogue a say in what the chunks mean. A backup from before a rollback showed the abandoned layers; one from before a
+flattening showed the parent through later trims; and a deleted snapshot or volume came back with whatever merging and purging had left of it.
+The page said so, which stopped none of it.
+
+| option | verdict |
+| --- | --- |
+| Work it out from the layers on the disks | Impossible: a freed layer leaves no trace, and a rollback's layer looks like a snapshot's |
+| Keep one epoch on each disk, and refuse any older backup | Safe, but a fleet deletes a snapshot every second, so no backup would ever do |
+| Keep the volumes that have changed, and lock those until an operator accepts them | Planned, with a new order and a new error. It still loses those volumes |
+| **Keep the changes themselves, and make them again** | Chosen. It turned out to be the least code |
+
+The surprise was that a rollback can be repeated exactly from two numbers, even to a snapshot that the backup never knew: layers form a
+tree, so that snapshot is the lower part of something that the volume once read. The map carries the last 4,096 changes, and each
+node journals them before any entry that acts on them. A full list is about 32 KiB in each checkpoint. Past that the restore refuses.
+
+Looking for siblings found one: restore an older backup, run, and then restore a newer one. The cluster has meanwhile written into layers
+that only the newer one knows to be frozen. Each restore is therefore on the list too, and such a backup is refused.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo, Reclaim,
-    Settings, VolumeId,
+    Rewrite, Settings, VolumeId,
 };
 
 /// Groups stop splitting here: a million would serve 24,000 nodes.
@@ -47,6 +47,8 @@ pub enum Change {
     /// The volume's layers have changed. That is not in the map, but it moves the epoch on, so that
     /// monitors which have all forgotten it are found out.
     Layers(VolumeId),
+    /// It names its own epoch, since a summary spans many.
+    Rewrite(Epoch, Rewrite),
 }
 
 /// Why a delta cannot be applied.
@@ -106,6 +108,7 @@ impl Map {
             Change::DeleteVolume(volume) => self.deleted.insert(*volume),
             Change::Reclaim(reclaim) => self.reclaim.clone_from(reclaim),
             Change::Layers(_) => {}
+            Change::Rewrite(epoch, rewrite) => self.rewrites.insert(*epoch, *rewrite),
             Change::Settings(settings) => self.settings.clone_from(settings),
         }
     }

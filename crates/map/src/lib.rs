@@ -8,6 +8,7 @@ mod id;
 mod layers;
 mod map;
 pub mod placement;
+mod rewrites;
 mod time;
 mod volume_set;
 
@@ -23,5 +24,6 @@ pub use id::{
 pub use layers::{LayerSet, Reclaim, ReclaimPlan};
 pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, Roles, Settings};
 pub use placement::FailureDomain;
+pub use rewrites::{MAX_REWRITES, Rewrite, Rewrites};
 pub use time::Time;
 pub use volume_set::VolumeSet;

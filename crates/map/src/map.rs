@@ -8,7 +8,8 @@ use ballast_cast::Cast;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChunkKey, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Reclaim, VolumeSet,
+    ChunkKey, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Reclaim, Rewrites,
+    VolumeSet,
 };
 
 /// How many copies of each group the cluster keeps.
@@ -37,6 +38,8 @@ pub struct Map {
     pub deleted: VolumeSet,
     /// The layers that primaries are to merge or free.
     pub reclaim: Reclaim,
+    /// Nodes keep these on their disks, for a restore of the monitors.
+    pub rewrites: Rewrites,
     /// What the operator has set that nodes and gateways must know.
     pub settings: Settings,
 }

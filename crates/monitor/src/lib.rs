@@ -24,7 +24,7 @@ use ballast_wire::Marker;
 
 pub use durable::{Save, Stored, StoredError};
 pub use monitor::Monitor;
-pub use state::{Inventory, RestoreError};
+pub use state::{Inventory, RestoreError, RestoreOptions};
 
 /// What a monitor needs to know at its start.
 #[derive(Clone, Debug)]

@@ -42,10 +42,9 @@ impl Stored {
         backup: &[u8],
         config: &Config,
         inventories: &[crate::Inventory],
-        forget_missing: bool,
+        options: crate::RestoreOptions,
     ) -> Result<Self, crate::RestoreError> {
-        let state =
-            decode_record::<State>(backup)?.restored(config, inventories, forget_missing)?;
+        let state = decode_record::<State>(backup)?.restored(config, inventories, options)?;
         Ok(consensus::first_disk(config, encode_record(&state)))
     }
 }

@@ -19,6 +19,7 @@ impl Node {
         if !self.session.is_serving() {
             return;
         }
+        self.cx.store.keep_rewrites(&self.cx.feed.map().rewrites);
         match news {
             MapNews::Everything => self.review_everything(),
             MapNews::Delta(delta) => {

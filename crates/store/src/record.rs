@@ -1,6 +1,6 @@
 //! What the journal holds: one record for each change.
 
-use ballast_map::{ChunkKey, GroupId, Incarnation};
+use ballast_map::{ChunkKey, GroupId, Incarnation, Rewrites};
 use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,8 @@ pub enum Record {
         grants: Grants,
     },
     SetIncarnation(Incarnation),
+    /// Added to those that are known.
+    Rewrites(Box<Rewrites>),
     Damaged,
     Sync,
     CleanStop,

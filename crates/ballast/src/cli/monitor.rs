@@ -59,6 +59,10 @@ pub struct Restore {
     /// or are all in one failure domain
     #[arg(long)]
     forget_missing: bool,
+    /// Go on though the nodes cannot say what has been deleted, flattened or rolled back since the
+    /// backup. Volumes and snapshots to which that has happened will read wrong bytes
+    #[arg(long)]
+    risk_wrong_data: bool,
 }
 
 impl Restore {
@@ -69,11 +73,13 @@ impl Restore {
         };
         let inventories: Vec<_> = self.inventories.iter().map(read).collect::<Result<_, _>>()?;
         let backup = fs::read(&self.backup).context("cannot read the backup")?;
+        let Self { forget_missing, risk_wrong_data, .. } = *self;
+        let options = ballast_monitor::RestoreOptions { forget_missing, risk_wrong_data };
         ballast_daemon::restore(
             &ballast_daemon::load(&self.config)?,
             &backup,
             &inventories,
-            self.forget_missing,
+            options,
         )
     }
 }

@@ -4,7 +4,9 @@ use std::process::Command;
 
 use ballast_verify::cluster::Options;
 
-use crate::{LIMIT, MIB, PROGRAM, REPOSITORY, command, io, is_root, options, refused, sh};
+use crate::{
+    LIMIT, MIB, PROGRAM, REPOSITORY, command, eventually, io, is_root, options, refused, sh,
+};
 
 #[test]
 fn a_cluster_is_deployed_loses_a_monitor_then_all_and_keeps_its_data() {
@@ -57,4 +59,73 @@ fn an_old_backup_finds_data_that_has_since_been_split_and_moved_to_other_nodes()
         cluster.wait_healthy(LIMIT).unwrap();
         assert_eq!(cluster.scrub().unwrap().corrupt, 0);
     }
+}
+
+#[test]
+fn a_restore_repeats_the_rollbacks_flattenings_and_deletions_that_its_backup_missed() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let run = |line: &str| eventually(line, || cluster.run(line).ok());
+    let on = |export: &str, line: &str| io(&cluster.uri(0, export), line);
+    let back_up = |file| run(&format!("monitor backup {}", cluster.scratch(file).display()));
+    for volume in ["known", "plain", "parent", "merged", "gone"] {
+        io(&cluster.create_volume(volume, 8 * MIB).unwrap(), "write -P 1 0 8M");
+    }
+    for snapshot in ["known@old", "parent@base", "merged@old"] {
+        run(&format!("snapshot create {snapshot}"));
+    }
+    run("volume clone parent@base flat");
+    back_up("backup");
+
+    // One goes back to a snapshot that the backup knows, and one to a later one on a branch that it left.
+    on("known", "write -P 2 0 8M");
+    run("snapshot create known@later");
+    run("snapshot rollback known@old --yes");
+    on("known", "write -P 3 0 1M");
+    for (fill, name) in [(2, "first"), (3, "second"), (4, "third")] {
+        on("plain", &format!("write -P {fill} {fill}M 1M"));
+        run(&format!("snapshot create plain@{name}"));
+    }
+    for (fill, name) in [(5, "first"), (6, "second")] {
+        run(&format!("snapshot rollback plain@{name} --yes"));
+        on("plain", &format!("write -P {fill} {fill}M 1M"));
+    }
+    run("volume flatten flat --wait");
+    on("merged", "write -P 2 0 8M");
+    for line in ["snapshot delete merged@old", "volume delete parent", "volume delete gone"] {
+        run(&format!("{line} --yes"));
+    }
+    on("flat", "discard 0 4M");
+    back_up("later");
+
+    let restore = |backup: &str| {
+        cluster.down().unwrap();
+        let script = format!(
+            "rm -r cluster/monitor-?; for n in 0 1 2; do \
+             {PROGRAM} node inventory cluster/config/node-$n.toml > node-$n; done; \
+             {PROGRAM} monitor restore cluster/config/monitor-1.toml {backup} node-?"
+        );
+        command(&cluster, &script)
+    };
+    for _ in 0..2 {
+        assert!(restore("backup").status().unwrap().success());
+        cluster.up().unwrap();
+        let contents = [
+            ("known", [3, 1, 1, 1, 1, 1, 1, 1]),
+            ("plain", [1, 1, 2, 3, 1, 1, 6, 1]),
+            ("flat", [0, 0, 0, 0, 1, 1, 1, 1]),
+            ("merged", [2; 8]),
+        ];
+        for (volume, fills) in contents {
+            for (at, fill) in fills.into_iter().enumerate() {
+                on(volume, &format!("read -P {fill} {at}M 1M"));
+            }
+        }
+        sh(
+            &cluster,
+            &format!("qemu-io -rf raw -c 'read -P 1 0 8M' {}", cluster.uri(0, "known@old")),
+        );
+        assert!(!run("snapshot list merged").contains("old"));
+        assert!(["gone", "parent"].iter().all(|name| !run("volume list").contains(name)));
+    }
+    refused(&mut restore("later"), "has run from an earlier backup");
 }

@@ -82,14 +82,14 @@ pub fn restore(
     config: &MonitorConfig,
     backup: &[u8],
     inventories: &[Inventory],
-    forget_missing: bool,
+    options: ballast_monitor::RestoreOptions,
 ) -> anyhow::Result<()> {
     let keyring = load_keyring(&config.credential, Role::Monitor)?;
     if let Some(stray) = inventories.iter().find(|it| it.cluster != keyring.identity().cluster) {
         bail!("{} belongs to another cluster", stray.boot.name);
     }
     let restored =
-        Stored::restore(backup, &machine_config(config, &keyring)?, inventories, forget_missing);
+        Stored::restore(backup, &machine_config(config, &keyring)?, inventories, options);
     let Stored { promises, snapshot, .. } = restored.context("cannot restore the backup")?;
     let (file, present) = StateFile::open(&config.state)?;
     if !present.snapshot.is_empty() {

@@ -47,5 +47,6 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         damaged: store.was_damaged(),
     };
     let copies = sound.map(|(group, log)| (group, log.last())).collect();
-    Ok(Inventory { cluster, node, boot, group_bits: store.group_bits(), copies })
+    let (group_bits, rewrites) = (store.group_bits(), store.rewrites().clone());
+    Ok(Inventory { cluster, node, boot, group_bits, copies, rewrites })
 }

@@ -16,6 +16,7 @@ mod members;
 mod nodes;
 mod orders;
 mod plan;
+mod replay;
 mod restore;
 mod settle;
 mod snapshots;
@@ -43,7 +44,7 @@ pub use command::{
 };
 pub use nodes::{Node, Presence};
 pub use plan::Doubts;
-pub use restore::{Inventory, RestoreError};
+pub use restore::{Inventory, RestoreError, RestoreOptions};
 pub use settle::MAX_PLANS;
 
 const EVENTS_KEPT: usize = 4096;

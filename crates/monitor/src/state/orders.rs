@@ -1,6 +1,6 @@
 //! Carries out an operator's orders, or says why not. An order that is refused changes nothing.
 
-use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer, VolumeId};
+use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer, Rewrite, VolumeId};
 
 use super::catalogue::check_size;
 use super::nodes::Sideline;
@@ -90,6 +90,7 @@ impl State {
         let volume = self.catalogue.get_mut(id).expect("just found");
         match order {
             VolumeOrder::Delete => {
+                self.note_rewrite(Rewrite::Deleted(id));
                 self.delete_volume(id);
                 return Ok(());
             }

@@ -8,13 +8,17 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use ballast_map::{COPIES, Change, ClusterId, Epoch, Group, GroupId, Members, NodeId};
+use ballast_map::{
+    COPIES, Change, ClusterId, Epoch, Group, GroupId, MAX_REWRITES, Members, NodeId, Rewrite,
+    Rewrites,
+};
 use ballast_wire::control::Boot;
 use ballast_wire::{Mark, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Doubts, GatewayCommand, Proposal, State, Step};
+use super::{Command, Doubts, GatewayCommand, Proposal, State, Step, replay};
 use crate::{Config, StoredError};
 
 /// A restored cluster skips this far ahead, past any number that the lost monitors gave out.
@@ -34,6 +38,17 @@ pub struct Inventory {
     pub group_bits: u8,
     /// Each complete copy, with the position of its last entry.
     pub copies: Vec<(GroupId, Position)>,
+    /// What the node has heard was deleted, flattened or rolled back.
+    pub rewrites: Rewrites,
+}
+
+/// What an operator allows a restore to do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoreOptions {
+    /// Nodes without an inventory are forgotten.
+    pub forget_missing: bool,
+    /// It goes on though it cannot know what every volume's layers have become.
+    pub risk_wrong_data: bool,
 }
 
 /// Why the monitors cannot be restored.
@@ -51,22 +66,42 @@ pub enum RestoreError {
     /// The inventories are too few, repeat a node, or are another cluster's.
     #[error("the inventories must be of two or more different nodes, all in the backup's cluster")]
     Unfit,
+    /// The nodes have forgotten some of what has happened since the backup.
+    #[error(
+        "there have been more than {MAX_REWRITES} deletions, flattenings and rollbacks since this \
+         backup, so volumes could read wrong bytes; use a later backup, or else --risk-wrong-data"
+    )]
+    TooOld,
+    /// The cluster has run without knowing of this backup's snapshots, and may have written to them.
+    #[error(
+        "the cluster has run from an earlier backup since this one was made, so its snapshots could \
+         read wrong bytes; use that backup or one made after it was restored, or else --risk-wrong-data"
+    )]
+    Overtaken,
 }
 
 impl State {
-    /// Nodes without an inventory are forgotten, if `forget_missing` allows it.
+    /// The state from which the cluster goes on, if this one is a backup.
     pub fn restored(
         mut self,
         config: &Config,
         inventories: &[Inventory],
-        forget_missing: bool,
+        options: RestoreOptions,
     ) -> Result<Self, RestoreError> {
         let present: BTreeSet<NodeId> = inventories.iter().map(|it| it.node).collect();
         let missing: Vec<_> = self.nodes.extract_if(.., |id, _| !present.contains(id)).collect();
-        if !missing.is_empty() && !forget_missing {
+        if !missing.is_empty() && !options.forget_missing {
             return Err(RestoreError::Missing(missing.into_iter().map(|it| it.1.name).collect()));
         }
+        let (backup, rewrites) = (self.map.epoch, &mut Arc::make_mut(&mut self.map).rewrites);
+        inventories.iter().for_each(|inventory| rewrites.merge(&inventory.rewrites));
+        if !options.risk_wrong_data {
+            replay::check_reach(rewrites, backup)?;
+        }
+        let missed = rewrites.after(backup);
         self.leap(config, inventories);
+        self.replay(&missed);
+        self.note_rewrite(Rewrite::Restored(backup));
         self.map.lagging.clone().into_iter().for_each(|id| self.set_lagging(id, false));
         missing.into_iter().for_each(|(id, _)| self.change(Change::Node(id, None)));
         self.cuts.clear();

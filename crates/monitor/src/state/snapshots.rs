@@ -1,6 +1,6 @@
 //! Orders about snapshots and clones. Each only begins its change, which [`super::settle`] ends.
 
-use ballast_map::{Change, GatewayId, Incarnation, Peer, VolumeId};
+use ballast_map::{Change, GatewayId, Incarnation, Peer, Rewrite, VolumeId};
 use ballast_wire::control::Limits;
 use ballast_wire::share::Weight;
 
@@ -123,7 +123,10 @@ impl State {
         let (layers, size) = (snapshot.layers.clone(), snapshot.size);
         match order {
             SnapshotOrder::Create => unreachable!("it is answered later, so it takes another path"),
-            SnapshotOrder::Delete => self.remove_export(id),
+            SnapshotOrder::Delete => {
+                self.note_rewrite(Rewrite::Deleted(id));
+                self.delete_snapshot(owner, id);
+            }
             SnapshotOrder::Rollback if layers.ranges().len() >= MAX_RANGES => {
                 let why = "it has been rolled back too often; clone the snapshot and flatten that";
                 return Err(Error::Refused(format!("cannot roll {volume} back: {why}")));
@@ -131,19 +134,31 @@ impl State {
             SnapshotOrder::Rollback => {
                 self.check_layer_numbers(owner)?;
                 let tree = self.forest.tree_mut(owner);
+                let beneath = layers.top().expect("every view has a layer");
                 tree.branch_from(layers);
                 tree.has_garbage = true;
+                let layer = tree.last_layer;
                 self.catalogue.get_mut(owner).expect("just found").size = size;
                 self.revise(owner);
-                self.change(Change::Layers(owner));
+                self.note_rewrite(Rewrite::RolledBack { volume: owner, layer, beneath });
+                self.settle(owner);
             }
             SnapshotOrder::Clone(names) => {
                 let parent = Parent { volume: owner, snapshot: id, is_copied: false };
                 return self.create_clones(parent, size, names);
             }
         }
-        self.settle(owner);
         Ok(())
+    }
+
+    pub(super) fn delete_snapshot(&mut self, owner: VolumeId, id: VolumeId) {
+        self.remove_export(id);
+        self.settle(owner);
+    }
+
+    /// Must come before anything that lets a node act on the change.
+    pub(super) fn note_rewrite(&mut self, rewrite: Rewrite) {
+        self.change(Change::Rewrite(self.step.epoch, rewrite));
     }
 
     fn create_clones(
@@ -185,12 +200,18 @@ impl State {
         *known = done.max(*known);
         let volume = self.catalogue.get(export).expect("a flattening is an export");
         let Some(clone) = volume.owner.filter(|_| done >= volume.size) else { return };
-        self.remove_export(export);
+        self.note_rewrite(Rewrite::Flattened(clone));
+        self.finish_flattening(clone);
+    }
+
+    pub(super) fn finish_flattening(&mut self, clone: VolumeId) {
+        if let Some(export) = self.flattening_of(clone) {
+            self.remove_export(export);
+        }
         self.forest.tree_mut(clone).parent.as_mut().expect("it is a clone").is_copied = true;
         for member in self.forest.family(clone) {
             self.exports_of(member).into_iter().for_each(|id| self.revise(id));
         }
-        self.change(Change::Layers(clone));
         self.settle(clone);
     }
 

@@ -227,9 +227,9 @@ fn a_backup_restores_the_catalogue_and_damage_is_noticed() {
     quorum.ask(1, create("a")).unwrap();
     let Ok(Reply::Backup(backup)) = quorum.ask(1, Request::Query(Query::Backup)) else { panic!() };
     let config = quorum.config(2);
-    let damaged = Stored::restore(&backup[1..], &config, &[], false);
+    let damaged = Stored::restore(&backup[1..], &config, &[], Default::default());
     assert!(matches!(damaged, Err(ballast_monitor::RestoreError::Backup(StoredError::Damaged))));
-    let restored = Stored::restore(&backup, &config, &[], false).unwrap();
+    let restored = Stored::restore(&backup, &config, &[], Default::default()).unwrap();
     let torn = Stored { snapshot: restored.snapshot.slice(..40), ..restored.clone() };
     assert!(matches!(Monitor::new(config, torn, quorum.now), Err(StoredError::Damaged)));
     for id in 1..=3 {

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use ballast_map::GroupId;
+use ballast_map::{Epoch, GroupId, Rewrites};
 use serde::{Deserialize, Serialize};
 
 use super::{Boundary, Step};
@@ -46,13 +46,17 @@ pub struct LogWriter {
     claims: Claims,
     /// How many records of the last log are written.
     records: usize,
+    /// Until they are written.
+    rewrites: Option<Arc<Rewrites>>,
 }
 
 impl LogWriter {
     pub(super) fn new(boundary: &mut Boundary) -> Self {
         let (logs, claims) =
             (boundary.logs.drain().collect(), std::mem::take(&mut boundary.claims));
-        Self { root: LogsRoot::default(), logs, claims, records: 0 }
+        let rewrites =
+            Some(std::mem::take(&mut boundary.rewrites)).filter(|it| it.latest() > Epoch(0));
+        Self { root: LogsRoot::default(), logs, claims, records: 0, rewrites }
     }
 
     /// Writes one frame, for the checkpoint with this number.
@@ -79,6 +83,9 @@ impl LogWriter {
     }
 
     fn next_record(&mut self) -> Option<Record> {
+        if let Some(rewrites) = self.rewrites.take() {
+            return Some(Record::Rewrites(Box::new(Arc::unwrap_or_clone(rewrites))));
+        }
         let &(group, ref log) = self.logs.last()?;
         let record = match self.records.checked_sub(1).map(|at| log.tail[at].clone()) {
             None => {

@@ -13,8 +13,11 @@ mod sweep;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+
+use ballast_map::Rewrites;
 
 use self::drain::Drain;
 use self::fold::Fold;
@@ -52,6 +55,7 @@ struct Boundary {
     point: Point,
     logs: Logs,
     claims: Claims,
+    rewrites: Arc<Rewrites>,
     clock: u64,
 }
 
@@ -247,7 +251,8 @@ impl Checkpoints {
             group_bits: state.index.group_bits(),
         };
         let (logs, claims) = (state.logs.clone(), state.claims.clone());
-        self.boundaries.push_back(Boundary { point, logs, claims, clock: self.opened });
+        let rewrites = state.rewrites.clone();
+        self.boundaries.push_back(Boundary { point, logs, claims, rewrites, clock: self.opened });
         state.dirty.close();
     }
 

@@ -5,7 +5,7 @@ mod chunks;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation};
+use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, Rewrites};
 use ballast_wire::{Blocks, Checksum, CopyState, Entry, Op, Position};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -37,6 +37,7 @@ pub struct State {
     /// Segments that have lost some blocks, and may have none left. No checkpoint keeps these.
     pub thinned: BTreeSet<SegmentKey>,
     pub incarnation: Incarnation,
+    pub rewrites: Arc<Rewrites>,
     pub damaged: bool,
     /// No checkpoint keeps this. To forget it is safe.
     pub was_stopped_cleanly: bool,
@@ -61,6 +62,7 @@ impl State {
             dirty,
             thinned,
             incarnation,
+            rewrites: Arc::default(),
             damaged,
             was_stopped_cleanly,
             tail_bytes,
@@ -131,6 +133,7 @@ impl State {
                 (self.incarnation, self.damaged, self.was_stopped_cleanly) =
                     (incarnation, false, false);
             }
+            Record::Rewrites(news) => Arc::make_mut(&mut self.rewrites).merge(&news),
             Record::Damaged => self.damaged = true,
             Record::Sync => {}
             Record::CleanStop => self.was_stopped_cleanly = true,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, GatewayId, GroupId, Incarnation, Span, VolumeSet};
+use ballast_map::{ChunkKey, GatewayId, GroupId, Incarnation, Rewrites, Span, VolumeSet};
 use ballast_wire::{Blocks, CopyState, Entry, MAX_BLOCKS, Op, Position, Requests};
 
 use crate::claims::{Grants, fills_a_segment, name_of};
@@ -25,6 +25,19 @@ impl Store {
     /// Says that this incarnation will acknowledge nothing more.
     pub fn record_clean_stop(&mut self) -> Ticket {
         self.record(Record::CleanStop)
+    }
+
+    /// Keeps those that are new. They are durable no later than any change that follows.
+    pub fn keep_rewrites(&mut self, rewrites: &Rewrites) {
+        let known = self.rewrites().latest();
+        if rewrites.latest() > known {
+            self.record(Record::Rewrites(Box::new(rewrites.after(known))));
+        }
+    }
+
+    /// All that it has been given to keep.
+    pub fn rewrites(&self) -> &Rewrites {
+        &self.core.state.rewrites
     }
 
     /// Raises `group_bits`, atomically. Each child gets its parent's log, with entries for its

@@ -1,0 +1,80 @@
+//! The changes to the catalogue after which stored chunks mean something else.
+//!
+//! Only the monitors know how a volume's layers make up its contents, and a backup of them knows only
+//! how they did once. So the map lists the latest such changes, and each node puts them on its disk
+//! before it acts on them. A restore then makes them again.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, VolumeId};
+
+/// How many are remembered. Every checkpoint writes them, at about eight bytes each.
+pub const MAX_REWRITES: usize = 4096;
+
+/// One such change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rewrite {
+    /// The volume has gone on from one of its snapshots.
+    RolledBack {
+        /// Which volume.
+        volume: VolumeId,
+        /// The layer that it then began.
+        layer: u32,
+        /// The snapshot's highest layer.
+        beneath: u32,
+    },
+    /// The clone has a copy of all of its parent.
+    Flattened(VolumeId),
+    /// The volume or the snapshot is gone.
+    Deleted(VolumeId),
+    /// The monitors have started again from a backup of this epoch, and have forgotten what followed.
+    Restored(Epoch),
+}
+
+/// The latest rewrites, each with its epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewrites {
+    /// None that is later than this has been forgotten.
+    horizon: Epoch,
+    recent: BTreeSet<(Epoch, Rewrite)>,
+}
+
+impl Rewrites {
+    /// Adds one, and forgets the oldest if there are then too many.
+    pub fn insert(&mut self, epoch: Epoch, rewrite: Rewrite) {
+        self.recent.insert((epoch, rewrite));
+        if self.recent.len() > MAX_REWRITES {
+            let (oldest, _) = self.recent.pop_first().expect("there are many");
+            self.horizon = self.horizon.max(oldest);
+        }
+    }
+
+    /// Adds what `other` knows of the same history.
+    pub fn merge(&mut self, other: &Self) {
+        self.horizon = self.horizon.max(other.horizon);
+        other.recent.iter().for_each(|&(epoch, rewrite)| self.insert(epoch, rewrite));
+    }
+
+    /// The epoch of the latest, or zero.
+    pub fn latest(&self) -> Epoch {
+        self.recent.last().map_or(Epoch(0), |(epoch, _)| *epoch)
+    }
+
+    /// Whether every rewrite after `epoch` is here.
+    pub fn reaches(&self, epoch: Epoch) -> bool {
+        self.horizon <= epoch
+    }
+
+    /// Those that are later than `epoch`.
+    pub fn after(&self, epoch: Epoch) -> Self {
+        let later = self.recent.iter().rev().take_while(|(at, _)| *at > epoch);
+        Self { horizon: self.horizon, recent: later.copied().collect() }
+    }
+
+    /// Oldest first. Within an epoch, a volume's rollbacks are in order too.
+    pub fn iter(&self) -> impl Iterator<Item = Rewrite> {
+        self.recent.iter().map(|(_, rewrite)| *rewrite)
+    }
+}
