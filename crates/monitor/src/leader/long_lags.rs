@@ -2,12 +2,13 @@
 //!
 //! A node may lag without end and never be sidelined: a starved one has an excuse, and among many
 //! none stands out. A group that has lost another copy meanwhile would wait for it all that time. So
-//! a lag that lasts for seconds is recorded, whatever its cause, and such groups recruit a substitute.
+//! a lag that lasts for seconds is recorded, whatever its cause, once it leaves a group without two
+//! prompt copies. Such groups then recruit a substitute.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{Change, Delta, NodeId, Time};
+use ballast_map::{Change, Delta, NodeId, NodeState, Time};
 
 use crate::state::{Command, State};
 
@@ -32,7 +33,21 @@ impl LongLags {
         self.0.retain(|node, _| is_open(node));
         let lagging = state.map.lagging.iter().copied().filter(is_open);
         let is_long = |node: &NodeId| now - *self.0.entry(*node).or_insert(now) >= LONG_LAG;
-        let nodes: Vec<_> = lagging.filter(is_long).collect();
+        let long: Vec<_> = lagging.filter(is_long).collect();
+        let nodes: Vec<_> =
+            long.iter().copied().filter(|it| is_needed(state, *it, &long)).collect();
         (!nodes.is_empty()).then_some(Command::LongLag(nodes))
     }
+}
+
+/// Whether one of the laggard's groups has fewer than two nodes to count on, without the `long` ones.
+fn is_needed(state: &State, laggard: NodeId, long: &[NodeId]) -> bool {
+    let counts = |node: &NodeId| {
+        state.map.state_of(*node) == NodeState::Up
+            && !long.contains(node)
+            && !state.nodes[node].lagged_long
+            && state.cuts.iter().all(|(_, to)| to != node)
+    };
+    let mut groups = state.groups_of(laggard).filter_map(|id| state.map.group(id));
+    groups.any(|group| group.nodes().filter(counts).count() < 2)
 }
