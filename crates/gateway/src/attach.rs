@@ -15,6 +15,7 @@ use crate::layers::Layers;
 use crate::schedule::Backlog;
 use crate::session::ASK_AGAIN;
 use crate::stats::VolumeMeter;
+use crate::tempo::Depth;
 use crate::{ClientId, Event, Gateway, Opened, catalogue};
 
 /// A client that moves between gateways may get here before the other has detached.
@@ -35,6 +36,7 @@ pub struct Volume {
     pub clients: Vec<ClientId>,
     /// Commands that are not finished, whether or not their client is still there.
     pub jobs: usize,
+    pub depth: Depth,
     /// The weight of those whose client has gone.
     pub abandoned: u64,
     pub backlog: Backlog,

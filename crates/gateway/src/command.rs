@@ -191,8 +191,9 @@ impl Gateway {
             submitted: now,
         };
         job.weight += job.data_len();
+        let depth = volume.depth.record(volume.jobs);
+        self.batch_timer.handle_request(now, self.jobs.is_empty(), depth);
         volume.jobs += 1;
-        self.batch_timer.handle_request(now, self.jobs.is_empty());
         state.outstanding += job.weight;
         self.outstanding += job.weight;
         let slot = JobSlot(self.jobs.insert(job));

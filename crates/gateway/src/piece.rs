@@ -217,7 +217,7 @@ impl Gateway {
             stack: level.map(|level| level.stack.clone()),
             pass: level.map_or(grant.pass, |level| level.pass),
             acknowledged,
-            lockstep: self.batch_timer.is_in_lockstep(),
+            haste: self.batch_timer.haste(),
             demand: volume.backlog.demand(piece, self.transits.to(node)),
             action: piece.action(settled, confirm, level.map_or(grant.fence, |it| it.fence)),
         };

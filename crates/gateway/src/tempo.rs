@@ -5,14 +5,16 @@
 //!
 //! - A guest that waits for each answer before it sends its next request waits through two of the
 //!   lane's wake-ups every time. The lane then polls, and so does the node that it has asked.
-//! - When writes stand in long queues at the nodes, hurrying the next one there gains nothing. The
-//!   lane then takes fewer and larger turns, and the nodes, which get larger batches, go faster.
+//! - When every tenant's requests stand in long queues, hurrying the next one there gains nothing.
+//!   The lane then spends that time on gathering work into fewer turns, and so may the nodes.
 
+use std::mem::take;
 use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_wire::Tempo;
+use ballast_wire::client::Haste;
 
 /// A request that follows the last answer this closely was waiting for it.
 const PROMPT: Duration = Duration::from_micros(150);
@@ -20,31 +22,60 @@ const PROMPT: Duration = Duration::from_micros(150);
 const LOCKSTEP: u32 = 16;
 
 const WINDOW: Duration = Duration::from_millis(10);
-/// No write counts for longer than this, so that a few behind a sick disk do not pass for a queue.
-const MAX_COUNTED_WAIT: Duration = Duration::from_millis(5);
-/// More writes in flight than this are a queue.
+/// No request counts for longer than this, so that a few behind a sick disk do not pass for a queue.
+const MAX_COUNTED_WAIT: Duration = Duration::from_millis(25);
+/// More requests in flight than this are a queue.
 const QUEUE: u32 = 48;
-const PERIOD_FOR_EACH: Duration = Duration::from_micros(16);
-const MAX_PERIOD: Duration = Duration::from_micros(800);
+/// A volume with fewer in flight feels every delay, and is expected back for this long.
+const SHALLOW: (f32, Duration) = (8.0, Duration::from_millis(500));
+/// What a request may take without having stood in any queue.
+const UNQUEUED: Duration = Duration::from_millis(1);
+/// A read waits for two periods in all, and a write for three or four. They are counted as more, so
+/// that the delay which batching adds cannot keep batching going.
+const READ_PERIODS: u32 = 3;
+const WRITE_PERIODS: u32 = 6;
 
+/// How many of its requests a volume's latest ones have found in flight, on average.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Depth(f32);
+
+impl Depth {
+    const MEMORY: f32 = 32.0;
+
+    /// Takes in what one more request has found.
+    pub fn record(&mut self, in_flight: usize) -> Self {
+        let in_flight = f32::from(in_flight.clamped::<u16>());
+        self.0 += (in_flight - self.0) / Self::MEMORY;
+        *self
+    }
+}
+
+/// Chooses a lane's tempo, and what it advises the nodes.
 #[derive(Default)]
-pub struct BatchTimer {
+pub(crate) struct BatchTimer {
     last_answer: Time,
     last_event: Time,
     /// How many requests running were alone, prompt and soon answered.
     lockstep: u32,
+    shallow_until: Time,
     window_start: Time,
-    /// The latencies of this window's writes, added up.
-    waited: Duration,
-    /// The mean number of writes in flight in the last window.
-    in_flight: u32,
+    /// Added up over this window's answers.
+    latency: Duration,
+    unqueued: Duration,
+    periods: u32,
+    /// What the last window could afford.
+    period: Duration,
 }
 
 impl BatchTimer {
-    pub fn handle_request(&mut self, now: Time, is_alone: bool) {
+    /// A volume of this depth has a request, which `is_alone` if the lane has no other.
+    pub fn handle_request(&mut self, now: Time, is_alone: bool, volume: Depth) {
         let is_in_step = is_alone && now - self.last_answer <= PROMPT;
         self.lockstep = if is_in_step { self.lockstep.saturating_add(1) } else { self.stumble() };
         self.last_event = now;
+        if volume.0 < SHALLOW.0 {
+            self.shallow_until = now + SHALLOW.1;
+        }
     }
 
     pub fn handle_answer(&mut self, now: Time, latency: Duration, is_write: bool) {
@@ -52,29 +83,40 @@ impl BatchTimer {
         if latency > Tempo::MAX_POLL {
             self.lockstep = self.stumble();
         }
+        self.latency += latency.min(MAX_COUNTED_WAIT);
+        self.unqueued += UNQUEUED;
+        self.periods += if is_write { WRITE_PERIODS } else { READ_PERIODS };
         let elapsed = now - self.window_start;
         if elapsed >= WINDOW {
-            self.in_flight = self.waited.div_duration_f64(elapsed).clamped::<u32>();
-            (self.window_start, self.waited) = (now, Duration::ZERO);
-        }
-        if is_write {
-            self.waited += latency.min(MAX_COUNTED_WAIT);
+            let has_queue = self.latency > elapsed * QUEUE;
+            let queued = take(&mut self.latency).saturating_sub(take(&mut self.unqueued));
+            let period = (queued / take(&mut self.periods)).min(Tempo::MAX_PERIOD);
+            self.period = if has_queue { period } else { Duration::ZERO };
+            self.window_start = now;
         }
     }
 
-    pub fn is_in_lockstep(&self) -> bool {
-        self.lockstep >= LOCKSTEP
+    /// What the next request tells its node.
+    pub fn haste(&self) -> Haste {
+        if self.lockstep >= LOCKSTEP {
+            Haste::Lockstep
+        } else if self.last_event < self.shallow_until {
+            Haste::Ordinary
+        } else {
+            Haste::Queued { period_us: self.period.as_micros().clamped() }
+        }
     }
 
     pub fn tempo(&self, is_awaiting_answer: bool) -> Tempo {
-        if self.is_in_lockstep() {
-            let patience = if is_awaiting_answer { Tempo::MAX_POLL } else { PROMPT };
-            Tempo::Poll { until: self.last_event + patience }
-        } else if self.in_flight > QUEUE && is_awaiting_answer {
-            let period = (PERIOD_FOR_EACH * (self.in_flight - QUEUE)).min(MAX_PERIOD);
-            Tempo::Batch { period }
-        } else {
-            Tempo::Prompt
+        match self.haste() {
+            Haste::Lockstep => {
+                let patience = if is_awaiting_answer { Tempo::MAX_POLL } else { PROMPT };
+                Tempo::Poll { until: self.last_event + patience }
+            }
+            Haste::Queued { period_us: 1.. } if is_awaiting_answer => {
+                Tempo::Batch { period: self.period }
+            }
+            _ => Tempo::Prompt,
         }
     }
 
@@ -88,23 +130,27 @@ impl BatchTimer {
 mod tests {
     use super::*;
 
-    /// The tempo after 0.1 s of writes, one every `gap` µs, each of which takes `latency` µs.
-    fn after(gap: u64, latency: u64) -> Tempo {
-        let requests = (0..100_000).step_by(gap.exact::<usize>());
+    /// After a second of one volume's writes, one every `gap` µs, each of which takes `latency` µs.
+    fn timer_after(gap: usize, latency: u64) -> BatchTimer {
+        let requests = (0..1_000_000).step_by(gap);
         let mut events: Vec<_> =
             requests.flat_map(|at| [(at, true), (at + latency, false)]).collect();
         events.sort_unstable();
-        let (mut batch_timer, mut in_flight) = (BatchTimer::default(), 0);
-        for (at, is_request) in events.into_iter().take_while(|(at, _)| *at < 100_000) {
+        let (mut timer, mut depth, mut in_flight) = (BatchTimer::default(), Depth::default(), 0);
+        for (at, is_request) in events.into_iter().take_while(|(at, _)| *at < 1_000_000) {
             if is_request {
-                batch_timer.handle_request(Time(at * 1000), in_flight == 0);
+                timer.handle_request(Time(at * 1000), in_flight == 0, depth.record(in_flight));
                 in_flight += 1;
             } else {
-                batch_timer.handle_answer(Time(at * 1000), Duration::from_micros(latency), true);
+                timer.handle_answer(Time(at * 1000), Duration::from_micros(latency), true);
                 in_flight -= 1;
             }
         }
-        batch_timer.tempo(true)
+        timer
+    }
+
+    fn after(gap: usize, latency: u64) -> Tempo {
+        timer_after(gap, latency).tempo(true)
     }
 
     #[test]
@@ -118,6 +164,13 @@ mod tests {
     fn only_a_deep_queue_is_batched_for() {
         assert!(matches!(after(25, 3000), Tempo::Batch { .. }));
         assert_eq!(after(25, 600), Tempo::Prompt);
-        assert_eq!(after(250, 50_000), Tempo::Prompt, "a sick disk is not a queue");
+        assert_eq!(after(1000, 200_000), Tempo::Prompt, "a sick disk is not a queue");
+    }
+
+    #[test]
+    fn one_quiet_tenant_keeps_the_lane_and_its_nodes_prompt() {
+        let mut timer = timer_after(25, 3000);
+        timer.handle_request(timer.last_event, false, Depth::default().record(0));
+        assert_eq!((timer.tempo(true), timer.haste()), (Tempo::Prompt, Haste::Ordinary));
     }
 }

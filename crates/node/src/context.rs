@@ -25,6 +25,7 @@ use crate::repair::Repairs;
 use crate::retained::Retained;
 use crate::scheduler::{Scheduler, Turn};
 use crate::space::Space;
+use crate::tempo::TempoAdvice;
 
 /// Chunks of deleted volumes freed in one tick: little enough not to be noticed.
 const PURGE_STEP: usize = 64;
@@ -53,8 +54,7 @@ pub(crate) struct Context {
     pub retained: Retained,
     pub layered_reads: LayeredReads,
     pub news: News,
-    /// A request that is worth staying awake for, and until when.
-    pub awaited: Option<(Receipt, Time)>,
+    pub tempo: TempoAdvice,
     /// The disk may hold chunks of deleted volumes.
     pub must_purge: bool,
     pub last_append: Time,
@@ -124,7 +124,7 @@ impl Context {
             retained: Retained::new(config.max_retained_bytes),
             layered_reads: LayeredReads::default(),
             news: News::default(),
-            awaited: None,
+            tempo: TempoAdvice::default(),
             must_purge: false,
             last_append: Time(0),
             next_forgetting: Time(0),
@@ -164,7 +164,7 @@ impl Context {
 
     pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {
         let Receipt { gateway, incarnation, number, epoch, turn, .. } = receipt;
-        self.awaited.take_if(|(awaited, _)| (awaited.gateway, awaited.number) == (gateway, number));
+        self.tempo.handle_reply(gateway, number);
         let was_served = !matches!(outcome, Outcome::Refused(_));
         let (credit, spent) = self.scheduler.finish(self.now, turn, was_served);
         let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);

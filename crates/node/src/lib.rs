@@ -19,6 +19,7 @@ mod retained;
 mod scheduler;
 mod session;
 mod space;
+mod tempo;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -211,9 +212,7 @@ impl Node {
     fn request(&mut self, gateway: GatewayId, request: Request) {
         let cx = &mut self.cx;
         let receipt = Receipt::new(gateway, &request, Turn::new(cx.now, &request));
-        if request.lockstep {
-            cx.awaited = Some((receipt, cx.now + Tempo::MAX_POLL));
-        }
+        cx.tempo.handle_request(cx.now, gateway, &request);
         let Some(key) = self.session.key().filter(|_| request.epoch <= cx.map().epoch) else {
             return self.held.push(
                 cx,
@@ -357,7 +356,7 @@ impl Machine for Node {
     }
 
     fn tempo(&self) -> Tempo {
-        self.cx.awaited.map_or(Tempo::Prompt, |(_, until)| Tempo::Poll { until })
+        self.cx.tempo.tempo(self.cx.now)
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

@@ -102,7 +102,8 @@ impl Stretch {
     }
 }
 
-/// The store's copy of the bytes shares a slab with other groups', and would pin all of it.
+/// The store's copy of the bytes is a page of the pool, which new writes need, or part of all that
+/// recovery read at once.
 fn detach(entry: &Entry) -> Entry {
     let mut entry = entry.clone();
     if let Op::Write(blocks) = &mut entry.op {

@@ -38,7 +38,7 @@ pub struct Poller {
     poll: Poll,
     events: Events,
     alarm: Alarm,
-    /// When the last wait ended.
+    /// When events were last gathered.
     woke: Time,
     /// The processor time spent on polling, which is no sign of work.
     pub polled: Duration,
@@ -83,8 +83,13 @@ impl Poller {
                 self.polled += cpu_time() - before;
             }
             // Those who send to us meanwhile are spared waking us, too.
-            Tempo::Batch { period } if deadline > self.woke => {
-                thread::sleep(self.woke + period - now())
+            Tempo::Batch { period } => {
+                let (now, next_turn) = (now(), self.woke + period);
+                // Work that is left over goes on at once, and new input goes on gathering.
+                if deadline <= self.woke && now < next_turn {
+                    return Ok(now);
+                }
+                thread::sleep(next_turn - now);
             }
             _ => {}
         }

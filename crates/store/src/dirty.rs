@@ -13,6 +13,7 @@ use bytes::Bytes;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::layout::{Extent, Place};
+use crate::sparse::Sparse;
 
 #[derive(Clone, Debug)]
 pub struct Block {
@@ -35,7 +36,10 @@ impl Block {
 pub struct Generation {
     /// Extents that changed hands. That came before any of `blocks`, and gave every block this sum.
     pub emptied: BTreeMap<Extent, Checksum>,
-    pub blocks: BTreeMap<Place, Block>,
+    /// By position in their extents. None of these is empty.
+    pub blocks: FxHashMap<Extent, Sparse<Block>>,
+    /// How many blocks it has been given, less those that it lost before it was closed.
+    pub block_count: usize,
     /// The chunks that changed, with where their packed bodies lie in `bodies`.
     touched: FxHashMap<ChunkKey, Touched>,
     bodies: Vec<u8>,
@@ -101,7 +105,8 @@ impl Dirty {
         let (chunks, bytes) = (self.open().touched.len(), self.open().bodies.len());
         let touched = FxHashMap::with_capacity_and_hasher(chunks, FxBuildHasher);
         let bodies = Vec::with_capacity(bytes + bytes / 8);
-        self.generations.push_back(Generation { touched, bodies, ..Generation::default() });
+        let blocks = FxHashMap::with_capacity_and_hasher(self.open().blocks.len(), FxBuildHasher);
+        self.generations.push_back(Generation { blocks, touched, bodies, ..Generation::default() });
     }
 
     /// Returns the number of the generation.
@@ -132,14 +137,20 @@ impl Dirty {
         self.open().removed.push(key);
     }
 
-    pub fn put(&mut self, place: Place, block: Block) {
-        self.open().blocks.insert(place, block);
+    /// The blocks are consecutive, and lie in one extent.
+    pub fn put(&mut self, first: Place, blocks: impl Iterator<Item = Block>) {
+        let open = self.open();
+        let own = open.blocks.entry(first.extent()).or_default();
+        for (block, at) in blocks.zip(first.within_extent()..) {
+            open.block_count += usize::from(own.insert(at, block));
+        }
+        assert!(!own.is_empty(), "a change has a block");
     }
 
     pub fn empty(&mut self, extent: Extent, background: Checksum) {
         let open = self.open();
         open.emptied.insert(extent, background);
-        open.blocks.extract_if(extent.places(), |_, _| true).for_each(drop);
+        open.block_count -= open.blocks.remove(&extent).map_or(0, |blocks| blocks.len());
     }
 
     /// The chunk's packed body when the oldest generation was closed, if it has changed since.
@@ -155,17 +166,21 @@ impl Dirty {
 
     /// Keeps the generations before `number` from writing `places`.
     pub fn supersede(&mut self, number: u64, places: Range<Place>) {
+        let (extent, positions) = Place::within_one_extent(places);
         for generation in self.generations.iter_mut().take((number - self.retired).exact::<usize>())
         {
-            generation.blocks.range_mut(places.clone()).for_each(|(_, block)| block.bytes = None);
+            if let Some(blocks) = generation.blocks.get_mut(&extent) {
+                blocks.range_mut(positions.clone()).iter_mut().for_each(|block| block.bytes = None);
+            }
         }
     }
 
     /// Generation `number` need not write `data` at `first`, nor keep it: it is there already.
     pub fn forget_bytes(&mut self, number: u64, first: Place, data: &Bytes) {
         let blocks = &mut self.generations[(number - self.retired).exact::<usize>()].blocks;
-        for (at, written) in data.chunks_exact(BLOCK_SIZE).enumerate() {
-            if let Some(block) = blocks.get_mut(&first.plus(at)) {
+        let Some(blocks) = blocks.get_mut(&first.extent()) else { return };
+        for (written, at) in data.chunks_exact(BLOCK_SIZE).zip(first.within_extent()..) {
+            if let Some(block) = blocks.get_mut(at) {
                 // A later change to the block has other memory, and is still to be written.
                 block.bytes.take_if(|bytes| bytes.as_ptr() == written.as_ptr());
             }

@@ -165,11 +165,14 @@ impl Builder {
     /// The item's payload is shared, not copied.
     pub fn push<T: Item>(&mut self, item: &mut T) {
         if self.is_empty() {
-            self.encoded.reserve(512);
+            self.encoded.reserve(1000);
         }
-        postcard::to_io(item, &mut self.encoded).expect("items serialize");
+        ballast_wire::frame::serialize(item, &mut self.encoded);
         if let Some((_, blocks)) = item.payload().filter(|(_, blocks)| !blocks.data.is_empty()) {
             self.data_blocks += blocks.data.len() as u64 / BLOCK;
+            if self.data.is_empty() {
+                self.data.reserve(16);
+            }
             self.data.push(blocks.data.clone());
         }
     }

@@ -66,10 +66,6 @@ impl Extent {
     pub fn place(self, block: u16) -> Place {
         Place(u64::from(self.0) * u64::from(SEGMENT_BLOCKS) + u64::from(block % SEGMENT_BLOCKS))
     }
-
-    pub fn places(self) -> Range<Place> {
-        self.place(0)..self.place(0).plus(SEGMENT_BLOCKS.into())
-    }
 }
 
 impl Place {
@@ -81,9 +77,11 @@ impl Place {
         (self.0 % u64::from(SEGMENT_BLOCKS)).exact::<u8>()
     }
 
-    /// Counting this block.
-    pub fn left_in_extent(self) -> usize {
-        usize::from(SEGMENT_BLOCKS) - usize::from(self.within_extent())
+    /// The extent that some places all lie in, and their positions there.
+    pub fn within_one_extent(Range { start, end }: Range<Self>) -> (Extent, Range<u8>) {
+        let end = end.0 - start.extent().place(0).0;
+        let end = u8::try_from(end).ok().filter(|&end| u16::from(end) <= SEGMENT_BLOCKS);
+        (start.extent(), start.within_extent()..end.expect("they lie in one extent"))
     }
 
     pub fn plus(self, blocks: usize) -> Self {

@@ -32,6 +32,7 @@ mod record;
 mod recover;
 mod root;
 mod scrub;
+mod sparse;
 mod state;
 mod store;
 mod sums;

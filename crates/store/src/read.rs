@@ -158,20 +158,19 @@ impl Reads {
 
 /// Takes what memory knows of the blocks from `first` on, newest first. They lie in one extent.
 pub fn recall(blocks: &mut [Option<Block>], first: Place, source: Source, core: &Core) {
-    let extent = first.extent();
+    let (extent, positions) = Place::within_one_extent(first..first.plus(blocks.len()));
     for generation in core.state.dirty.newest_first() {
-        for (place, block) in generation.blocks.range(first..first.plus(blocks.len())) {
-            blocks[(place.0 - first.0).exact::<usize>()].get_or_insert_with(|| block.clone());
+        if let Some(dirty) = generation.blocks.get(&extent) {
+            for (at, block) in dirty.range(positions.clone()) {
+                blocks[usize::from(at - positions.start)].get_or_insert_with(|| block.clone());
+            }
         }
         if let Some(&background) = generation.emptied.get(&extent) {
             return fill(blocks, first, |_| Some(background));
         }
     }
     let (loose, digest) = (core.sums.loose(extent), core.sums.digest(extent));
-    fill(blocks, first, |at| {
-        let found = loose.binary_search_by_key(&at, |(at, _)| *at).ok();
-        found.map(|found| loose[found].1).or(digest.background())
-    });
+    fill(blocks, first, |at| loose.get(at).copied().or(digest.background()));
     if source == Source::Cache
         && blocks.iter().any(Option::is_none)
         && let Some(sums) = core.cache.get(extent, digest)

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::frame::crc;
-use crate::layout::{Extent, Place, SUMS_BYTES};
+use crate::layout::{Extent, SUMS_BYTES};
+use crate::sparse::{POSITIONS, Sparse};
 
 /// An extent with this many loose checksums is worth rewriting the page for.
 const RIPE: usize = 32;
@@ -61,8 +62,10 @@ pub fn sum_in(sums: &[u8], at: u8) -> Checksum {
     Checksum(u64::from_le_bytes(sums.as_chunks().0[usize::from(at)]))
 }
 
-/// By position in the extent, in order. On a large disk most extents never get a second.
-pub type Loose = SmallVec<[(u8, Checksum); 1]>;
+/// By position in the extent. On a large disk most extents never get a second.
+pub type Loose = Sparse<Checksum>;
+/// Loose checksums with their positions, as they came.
+type Added = SmallVec<[(u8, Checksum); 1]>;
 
 /// What has become of one extent's checksums since the last checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,32 +73,47 @@ pub struct Change {
     pub extent: Extent,
     /// A new one, which also ends the earlier loose checksums.
     pub digest: Option<Digest>,
-    pub loose: Loose,
+    pub loose: Added,
 }
 
 #[derive(Debug)]
 pub struct Sums {
     /// As plain numbers, so that those of unused extents take no real memory.
     digests: Vec<u32>,
-    loose: BTreeMap<Extent, Loose>,
+    /// In rows of consecutive extents, as far as the highest that has had any.
+    loose: Vec<Sparse<Loose>>,
+    /// What an extent has that has none.
+    none: Loose,
     ripe: BTreeSet<Extent>,
     weight: usize,
     /// The new digest and loose checksums of each, as in a [`Change`].
-    changed: BTreeMap<Extent, (Option<Digest>, Loose)>,
+    changed: BTreeMap<Extent, (Option<Digest>, Added)>,
+}
+
+/// The row of an extent's loose checksums, and their position in it.
+fn row_of(Extent(number): Extent) -> (usize, u8) {
+    let row = number / u32::from(POSITIONS);
+    (row as usize, number.to_le_bytes()[0] % POSITIONS)
+}
+
+fn weight_of(loose: &Loose) -> usize {
+    if loose.is_empty() { 0 } else { loose.len() + EXTENT_WEIGHT }
 }
 
 impl Sums {
     pub fn new(extents: u32) -> Self {
-        let (loose, ripe, changed) = Default::default();
-        Self { digests: vec![0; extents as usize], loose, ripe, weight: 0, changed }
+        let (none, ripe, changed) = Default::default();
+        let loose = Vec::with_capacity(row_of(Extent(extents)).0 + 1);
+        Self { digests: vec![0; extents as usize], loose, none, ripe, weight: 0, changed }
     }
 
     pub fn digest(&self, extent: Extent) -> Digest {
         Digest(self.digests[extent.0 as usize])
     }
 
-    pub fn loose(&self, extent: Extent) -> &[(u8, Checksum)] {
-        self.loose.get(&extent).map_or(&[], Loose::as_slice)
+    pub fn loose(&self, extent: Extent) -> &Loose {
+        let (row, at) = row_of(extent);
+        self.loose.get(row).and_then(|row| row.get(at)).unwrap_or(&self.none)
     }
 
     /// Whether the page on the disk has anything left to say of the extent.
@@ -110,7 +128,7 @@ impl Sums {
     }
 
     pub fn weight_of(&self, extent: Extent) -> usize {
-        self.loose.get(&extent).map_or(0, |loose| loose.len() + EXTENT_WEIGHT)
+        weight_of(self.loose(extent))
     }
 
     pub fn pop_ripe(&mut self) -> Option<Extent> {
@@ -119,22 +137,30 @@ impl Sums {
 
     /// The extents with loose checksums from `first` on, going round once.
     pub fn loose_from(&self, first: Extent) -> impl Iterator<Item = Extent> {
-        let earlier = std::iter::once_with(move || self.loose.range(..first)).flatten();
-        self.loose.range(first..).chain(earlier).map(|(&extent, _)| extent)
+        let earlier = self.loose_in(Extent(0)..first);
+        self.loose_in(first..Extent(u32::MAX)).chain(earlier).map(|(extent, _)| extent)
     }
 
     /// The loose checksums of some consecutive extents.
     pub fn loose_in(&self, extents: Range<Extent>) -> impl Iterator<Item = (Extent, &Loose)> {
-        self.loose.range(extents).map(|(&extent, loose)| (extent, loose))
+        let Range { start, end } = extents;
+        let firsts = (start.0 - start.0 % u32::from(POSITIONS)..end.0).step_by(POSITIONS.into());
+        let rows = firsts.zip(self.loose.iter().skip(row_of(start).0));
+        let all = rows.flat_map(|(first, row)| {
+            row.iter().map(move |(at, loose)| (Extent(first + u32::from(at)), loose))
+        });
+        all.filter(move |(extent, _)| (start..end).contains(extent))
     }
 
     pub fn digests_of(&self, extents: Range<Extent>) -> &[u32] {
         &self.digests[extents.start.0 as usize..extents.end.0 as usize]
     }
 
-    pub fn put(&mut self, place: Place, sum: Checksum) {
-        self.load_sum(place, sum);
-        self.changed.entry(place.extent()).or_default().1.push((place.within_extent(), sum));
+    /// Takes new checksums for some of the extent's blocks.
+    pub fn put(&mut self, extent: Extent, sums: impl Iterator<Item = (u8, Checksum)>) {
+        let sums: Added = sums.collect();
+        self.load_sums(extent, &sums);
+        self.changed.entry(extent).or_default().1.extend_from_slice(&sums);
     }
 
     /// Gives every block of the extent this checksum, which has no bytes.
@@ -148,7 +174,7 @@ impl Sums {
     /// The digest takes the place of the extent's loose checksums.
     pub fn set(&mut self, extent: Extent, digest: Digest) {
         self.load_digest(extent, digest);
-        self.changed.insert(extent, (Some(digest), Loose::new()));
+        self.changed.insert(extent, (Some(digest), Added::new()));
     }
 
     /// For the image.
@@ -157,33 +183,35 @@ impl Sums {
     }
 
     /// [`Sums::put`], for what the image holds already.
-    pub fn load_sum(&mut self, place: Place, sum: Checksum) {
-        let loose = self.loose.entry(place.extent()).or_default();
-        match loose.binary_search_by_key(&place.within_extent(), |(at, _)| *at) {
-            Ok(found) => loose[found].1 = sum,
-            Err(before) => {
-                self.weight += if loose.is_empty() { 1 + EXTENT_WEIGHT } else { 1 };
-                loose.insert(before, (place.within_extent(), sum));
-            }
+    pub fn load_sums(&mut self, extent: Extent, sums: &[(u8, Checksum)]) {
+        assert!(!sums.is_empty(), "only an extent that has some is in a row");
+        let (row, at) = row_of(extent);
+        if row >= self.loose.len() {
+            self.loose.resize_with(row + 1, Sparse::default);
         }
+        let loose = self.loose[row].get_or_default(at);
+        self.weight -= weight_of(loose);
+        sums.iter().for_each(|&(at, sum)| _ = loose.insert(at, sum));
+        self.weight += weight_of(loose);
         if loose.len() >= RIPE {
-            self.ripe.insert(place.extent());
+            self.ripe.insert(extent);
         }
     }
 
     /// [`Sums::set`], for what the image holds already.
     pub fn load_digest(&mut self, extent: Extent, digest: Digest) {
         self.digests[extent.0 as usize] = digest.0;
-        if let Some(loose) = self.loose.remove(&extent) {
-            self.weight -= loose.len() + EXTENT_WEIGHT;
+        let (row, at) = row_of(extent);
+        if let Some(loose) = self.loose.get_mut(row).and_then(|row| row.remove(at)) {
+            self.weight -= weight_of(&loose);
             self.ripe.remove(&extent);
         }
     }
 
-    /// The same for consecutive extents, at the cost of one lookup.
+    /// The same for consecutive extents.
     pub fn load_digests(&mut self, first: Extent, digests: &[[u8; 4]]) {
         let end = Extent(first.0 + digests.len().clamped::<u32>());
-        while let Some((&extent, _)) = self.loose.range(first..end).next() {
+        for extent in self.loose_in(first..end).map(|(extent, _)| extent).collect::<Vec<_>>() {
             self.load_digest(extent, Digest::default());
         }
         for (own, digest) in self.digests[first.0 as usize..].iter_mut().zip(digests) {

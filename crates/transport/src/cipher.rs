@@ -11,9 +11,9 @@
 //! begins the same stream again, and numbers rise within a stream. Should a restarted process with
 //! a wrong clock hit on an old stream's number, its packet numbers still start at random.
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use aws_lc_rs::hmac;
 use ballast_wire::keys::{Key, Secret};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::hmac;
 use zerocopy::IntoBytes;
 
 use crate::packet::{HEADER_LEN, Header, KeyId, Kind, Name, TAG_LEN};

@@ -89,7 +89,7 @@ impl Outgoing {
     }
 
     pub fn push(&mut self, head: &[u8], payload: Bytes) {
-        let frame = Frame { start: self.end, head: head.into(), payload };
+        let frame = Frame { start: self.end, head: SmallVec::from_slice(head), payload };
         self.end = frame.end();
         self.frames.push_back(frame);
     }

@@ -34,10 +34,24 @@ pub struct Request {
     pub acknowledged: Position,
     /// How much the volume asks for, by which the node shares itself out.
     pub demand: Demand,
-    /// The guest does nothing until it has this answer, so the node stays awake for it.
-    pub lockstep: bool,
+    /// How the node had best wait while it has this request.
+    pub haste: Haste,
     /// What to do.
     pub action: Action,
+}
+
+/// How much a gateway's tenants would feel a delay. It is only advice, and changes no outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Haste {
+    /// Some of them would feel any.
+    Ordinary,
+    /// The guest does nothing until it has this answer, so the node stays awake for it.
+    Lockstep,
+    /// They all keep many requests in flight.
+    Queued {
+        /// They would not notice turns that are this far apart.
+        period_us: u16,
+    },
 }
 
 /// What a request asks of a node.

@@ -3,6 +3,8 @@
 use ballast_cast::Cast;
 use ballast_map::Peer;
 use bytes::Bytes;
+use postcard::ser_flavors::Flavor;
+use serde::Serialize;
 
 use crate::Message;
 
@@ -55,11 +57,43 @@ pub fn encode(mut message: Message, out: &mut Vec<u8>) -> Bytes {
     let payload = message.payload_mut().map(std::mem::take).unwrap_or_default();
     let start = out.len();
     out.extend_from_slice(&[0; PREFIX_LEN]);
-    postcard::to_io(&message, &mut *out).expect("messages serialize");
+    serialize(&message, out);
     let head_len = out.len() - start - PREFIX_LEN;
     let lengths = [head_len, payload.len()].map(|len| u32::try_from(len).unwrap_or(u32::MAX));
     out[start..start + PREFIX_LEN].copy_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
     payload
+}
+
+/// Appends a value to `out`, in the encoding that messages and the store's records share.
+pub fn serialize(value: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::serialize_with_flavor(value, Appender(out)).expect("our own types serialize");
+}
+
+/// Most numbers take one byte, which is not worth a call to copy it.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            [low, high] => self.0.extend_from_slice(&[low, high]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// The lengths of the head and the payload that follow `prefix`.

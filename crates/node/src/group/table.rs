@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use ballast_map::{GroupId, NodeId, Peer};
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 
 use super::{Group, Replica};
 use crate::context::Context;
@@ -13,7 +15,8 @@ const REMOVE_STEP: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Groups {
-    all: BTreeMap<GroupId, Slot>,
+    /// In order.
+    all: IndexMap<GroupId, Slot, FxBuildHasher>,
     stirred: Vec<GroupId>,
 }
 
@@ -52,7 +55,8 @@ impl Groups {
 
     pub fn ensure(&mut self, cx: &mut Context, id: GroupId) {
         if cx.map().group(id).is_some() && !self.all.contains_key(&id) {
-            self.all.insert(id, Slot { group: Box::new(Group::new(cx, id)), stirred: false });
+            self.all
+                .insert_sorted(id, Slot { group: Box::new(Group::new(cx, id)), stirred: false });
             self.stir(id);
         }
     }
@@ -90,7 +94,7 @@ impl Groups {
             if was_scrubbing {
                 group.replica.work.scrub_now();
             }
-            self.all.insert(id, Slot { group: Box::new(group), stirred: false });
+            self.all.insert_sorted(id, Slot { group: Box::new(group), stirred: false });
         }
     }
 
@@ -110,7 +114,7 @@ impl Groups {
             slot.stirred = false;
             slot.group.advance(cx);
             if slot.group.is_released() && cx.store.remove_gradually(id, REMOVE_STEP) {
-                self.all.remove(&id);
+                self.all.shift_remove(&id);
                 cx.retained.release(id);
             }
         }

@@ -8,6 +8,7 @@ use ballast_store::device::{IoOp, IoResult, aligned, is_aligned};
 use ballast_wire::buffer::Page;
 use bytes::{Bytes, BytesMut};
 use rustix::io::{ReadWriteFlags, pread, pwritev2, retry_on_intr};
+use smallvec::SmallVec;
 
 use super::device;
 
@@ -70,7 +71,8 @@ impl Operation {
                 }
             },
             Self::Write { offset, parts, flags } => {
-                let slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+                let slices: SmallVec<[_; 32]> =
+                    parts.iter().map(|part| IoSlice::new(part)).collect();
                 pwritev2(file, &slices, *offset, *flags)
             }
             Self::Flush => rustix::fs::fdatasync(file).map(|()| 0),

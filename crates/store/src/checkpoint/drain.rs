@@ -8,18 +8,29 @@ use std::ops::Range;
 use ballast_cast::Cast;
 
 use crate::Core;
-use crate::layout::Place;
+use crate::dirty::{Block, Generation};
+use crate::layout::{Extent, Place};
 use crate::ops::Purpose;
 use crate::pacing;
+use crate::sparse::POSITIONS;
 
 #[derive(Debug, Default)]
 pub struct Drain {
-    cursor: Place,
+    /// Those that have blocks which are yet to be started. The next is last.
+    extents: Vec<Extent>,
+    /// Where the next goes on.
+    cursor: u8,
     in_flight: Vec<Range<Place>>,
     load: usize,
 }
 
 impl Drain {
+    pub fn new(generation: &Generation) -> Self {
+        let mut extents: Vec<_> = generation.blocks.keys().copied().collect();
+        extents.sort_unstable_by(|one, other| other.cmp(one));
+        Self { extents, ..Self::default() }
+    }
+
     pub fn in_flight(&self) -> &[Range<Place>] {
         &self.in_flight
     }
@@ -40,23 +51,30 @@ impl Drain {
             core.sums.empty(extent, background);
             return 1;
         }
-        let mut blocks = generation.blocks.range(self.cursor..).peekable();
-        let Some(&(&first, _)) = blocks.peek() else { return 0 };
-        let run = blocks.take(pacing::drain_blocks(depth).min(first.left_in_extent())).enumerate();
-        let parts: Vec<_> = run
-            .map_while(|(at, (&place, block))| {
-                block.bytes.as_ref().filter(|_| place == first.plus(at) && !block.is_placed)
-            })
-            .cloned()
-            .collect();
-        let count = parts.len().max(1);
-        self.cursor = first.plus(count);
-        if parts.is_empty() {
-            Self::settle(first..self.cursor, core);
-        } else {
+        let Some(&extent) = self.extents.last() else { return 0 };
+        let mut blocks = generation.blocks[&extent].range(self.cursor..POSITIONS).peekable();
+        let &(start, block) = blocks.peek().expect("an extent is dropped with its last block");
+        let (first, must_write) = (extent.place(start.into()), is_unwritten(block));
+        let max_blocks = if must_write { pacing::drain_blocks(depth) } else { POSITIONS.into() };
+        let (mut parts, mut end) = (Vec::new(), start);
+        while usize::from(end - start) < max_blocks
+            && let Some((_, block)) =
+                blocks.next_if(|(at, block)| *at == end && is_unwritten(block) == must_write)
+        {
+            parts.extend(block.bytes.as_ref().filter(|_| must_write).cloned());
+            end += 1;
+        }
+        self.cursor = if blocks.peek().is_some() { end } else { 0 };
+        self.extents.pop_if(|_| self.cursor == 0);
+        drop(blocks);
+        let count = usize::from(end - start);
+        let places = first..first.plus(count);
+        if must_write {
             core.ops.write(Purpose::Drain(first), core.layout.offset_of(first), parts);
-            self.in_flight.push(first..self.cursor);
+            self.in_flight.push(places);
             self.load += pacing::cost(count);
+        } else {
+            Self::settle(places, core);
         }
         count
     }
@@ -69,8 +87,16 @@ impl Drain {
     }
 
     fn settle(places: Range<Place>, core: &mut Core) {
-        for (place, block) in core.state.dirty.oldest().blocks.extract_if(places, |_, _| true) {
-            core.sums.put(place, block.sum);
+        let (extent, positions) = Place::within_one_extent(places);
+        let all = &mut core.state.dirty.oldest().blocks;
+        let blocks = all.get_mut(&extent).expect("they leave only when they are settled");
+        core.sums.put(extent, blocks.drain(positions).map(|(at, block)| (at, block.sum)));
+        if blocks.is_empty() {
+            all.remove(&extent);
         }
     }
+}
+
+fn is_unwritten(block: &Block) -> bool {
+    block.bytes.is_some() && !block.is_placed
 }

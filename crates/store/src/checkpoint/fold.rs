@@ -119,7 +119,7 @@ impl Fold {
                         .fill(background.unwrap_or(Checksum::DAMAGED).0.to_le_bytes());
                 }
             }
-            for &(at, sum) in loose {
+            for (at, sum) in loose.iter() {
                 sums.as_chunks_mut().0[usize::from(at)] = sum.0.to_le_bytes();
             }
         }

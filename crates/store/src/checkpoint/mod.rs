@@ -264,13 +264,13 @@ impl Checkpoints {
 
     fn begin(&mut self, core: &mut Core) -> Phase {
         let generation = core.state.dirty.oldest();
-        let total = (generation.emptied.len() + generation.blocks.len()) as u64;
+        let total = (generation.emptied.len() + generation.block_count) as u64;
         self.progress = Progress {
             total: total + std::mem::take(&mut self.later_work),
             generation: core.layout.shape.generation_bytes() / BLOCK,
             ..Progress::default()
         };
-        self.drain = Drain::default();
+        self.drain = Drain::new(generation);
         Phase::Draining
     }
 

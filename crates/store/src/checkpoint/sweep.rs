@@ -81,8 +81,8 @@ impl Sweep {
                 end = extent;
                 break;
             }
-            for (at, sum) in sums {
-                loose.extend_from_slice(&[(extent.0 - first.0).exact::<u8>(), *at]);
+            for (at, sum) in sums.iter() {
+                loose.extend_from_slice(&[(extent.0 - first.0).exact::<u8>(), at]);
                 loose.extend_from_slice(&sum.0.to_le_bytes());
             }
         }

@@ -7,7 +7,7 @@
 pub mod packed;
 mod shard;
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
 
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, GroupId, VolumeId, VolumeSet};
 use ballast_wire::Position;
@@ -71,10 +71,13 @@ impl HashRange {
 #[derive(Debug, Default)]
 pub struct Index {
     group_bits: u8,
-    /// By the start of their ranges, with the number of bits that each has.
-    shards: BTreeMap<u32, (u8, Shard)>,
+    /// In order, and without overlap. Each is that of the shard in the same place.
+    ranges: Vec<HashRange>,
+    shards: Vec<Shard>,
     chunk_counts: FxHashMap<VolumeId, u32>,
     len: u32,
+    /// The chunk that was last looked up. One request asks about its chunk several times running.
+    latest: Cell<Option<(ChunkKey, Chunk)>>,
 }
 
 impl Index {
@@ -96,11 +99,19 @@ impl Index {
     }
 
     pub fn get(&self, key: ChunkKey) -> Chunk {
-        self.body(key).map_or_else(Chunk::default, unpack)
+        if let Some((_, chunk)) = self.latest.get().filter(|(latest, _)| *latest == key) {
+            return chunk;
+        }
+        let chunk = self.body(key).map_or_else(Chunk::default, unpack);
+        self.latest.set(Some((key, chunk)));
+        chunk
     }
 
     pub fn version(&self, key: ChunkKey) -> Position {
-        self.body(key).map_or(Position::ZERO, version_in)
+        match self.latest.get() {
+            Some((latest, chunk)) if latest == key => chunk.version,
+            _ => self.body(key).map_or(Position::ZERO, version_in),
+        }
     }
 
     /// A chunk that does not exist is removed.
@@ -110,15 +121,20 @@ impl Index {
 
     /// The body must unpack.
     pub fn set_packed(&mut self, key: ChunkKey, body: &[u8]) {
+        self.latest.set(None);
         let body = Some(body).filter(|body| *body != packed::REMOVED);
         let range = HashRange::of(key.group(self.group_bits), self.group_bits);
-        if let Some((found, _)) = self.shard_at(range.start).filter(|(found, _)| *found != range) {
-            self.divide(found);
-        }
-        let (_, shard) = self.shards.entry(range.start).or_insert((range.bits, Shard::default()));
-        let existed = shard.set(key, body);
-        if shard.is_empty() {
-            self.shards.remove(&range.start);
+        let at = match self.place_of(range.start) {
+            Ok(at) if self.ranges[at] == range => at,
+            Ok(at) => {
+                self.divide(at);
+                self.place_for(range)
+            }
+            Err(_) => self.place_for(range),
+        };
+        let existed = self.shards[at].set(key, body);
+        if self.shards[at].is_empty() {
+            self.remove(at);
         }
         if existed != body.is_some() {
             let (step, count) = (if existed { -1 } else { 1 }, self.chunk_counts.entry(key.volume));
@@ -136,8 +152,8 @@ impl Index {
         group: GroupId,
         from: ChunkKey,
     ) -> impl Iterator<Item = (ChunkKey, Position)> {
-        let shard = self.shard_at(group.0.reverse_bits()).into_iter();
-        let records = shard.flat_map(move |(_, shard)| shard.from(from));
+        let shard = self.shard_of(group).into_iter();
+        let records = shard.flat_map(move |shard| shard.from(from));
         let own = records.filter(move |(key, _)| key.group(self.group_bits) == group);
         own.map(|(key, body)| (key, version_in(body)))
     }
@@ -145,8 +161,8 @@ impl Index {
     /// Every layer of the chunk, lowest first. They lie side by side in one shard.
     pub fn layers(&self, key: ChunkKey) -> impl Iterator<Item = (ChunkKey, Chunk)> {
         let first = key.in_layer(0);
-        let shard = self.shard_at(key.group(self.group_bits).0.reverse_bits()).into_iter();
-        let records = shard.flat_map(move |(_, shard)| shard.from(first));
+        let shard = self.shard_of(key.group(self.group_bits)).into_iter();
+        let records = shard.flat_map(move |shard| shard.from(first));
         let own = records.take_while(move |(key, _)| key.in_layer(0) == first);
         own.map(|(key, body)| (key, unpack(body)))
     }
@@ -158,7 +174,7 @@ impl Index {
     pub fn in_volumes(&self, volumes: &VolumeSet) -> impl Iterator<Item = ChunkKey> {
         let present = self.chunk_counts.keys().filter(|volume| volumes.contains(**volume));
         present.flat_map(move |&volume| {
-            self.shards.values().flat_map(move |(_, shard)| {
+            self.shards.iter().flat_map(move |shard| {
                 let keys = shard.from(ChunkKey::new(volume, 0)).map(|(key, _)| key);
                 keys.take_while(move |key| key.volume == volume)
             })
@@ -167,9 +183,8 @@ impl Index {
 
     /// The first shard that holds any of the reversed hashes from `start` on.
     pub fn next_shard(&self, start: u32) -> Option<HashRange> {
-        let later = || self.shards.range(start..).next();
-        let found = self.shard_at(start).map(|(range, _)| range);
-        found.or_else(|| later().map(|(&start, &(bits, _))| HashRange { start, bits }))
+        let (Ok(at) | Err(at)) = self.place_of(start);
+        self.ranges.get(at).copied()
     }
 
     /// The packed chunks of a shard that [`Index::next_shard`] has just named, from `from` on.
@@ -178,18 +193,19 @@ impl Index {
         range: HashRange,
         from: ChunkKey,
     ) -> impl Iterator<Item = (ChunkKey, &[u8])> {
-        self.shards[&range.start].1.from(from)
+        self.shards[self.place_of(range.start).expect("it was just named")].from(from)
     }
 
     /// Every chunk.
     pub fn iter(&self) -> impl Iterator<Item = (ChunkKey, Chunk)> {
-        let records = self.shards.values().flat_map(|(_, shard)| shard.from(ChunkKey::default()));
+        let records = self.shards.iter().flat_map(|shard| shard.from(ChunkKey::default()));
         records.map(|(key, body)| (key, unpack(body)))
     }
 
     /// Gives every chunk this version.
     pub fn set_every_version(&mut self, version: Position) {
-        for (_, shard) in self.shards.values_mut() {
+        self.latest.set(None);
+        for shard in &mut self.shards {
             for (key, body) in std::mem::take(shard).from(ChunkKey::default()) {
                 shard.set(key, Some(&packed::pack(&Chunk { version, ..unpack(body) })));
             }
@@ -198,21 +214,37 @@ impl Index {
 
     /// The chunk's packed body, if it exists.
     pub fn body(&self, key: ChunkKey) -> Option<&[u8]> {
-        self.shard_at(key.group(self.group_bits).0.reverse_bits())?.1.get(key)
+        self.shard_of(key.group(self.group_bits))?.get(key)
     }
 
-    fn shard_at(&self, reversed: u32) -> Option<(HashRange, &Shard)> {
-        let (&start, (bits, shard)) = self.shards.range(..=reversed).next_back()?;
-        let range = HashRange { start, bits: *bits };
-        (u64::from(reversed) < range.end()).then_some((range, shard))
+    fn shard_of(&self, group: GroupId) -> Option<&Shard> {
+        Some(&self.shards[self.place_of(group.0.reverse_bits()).ok()?])
     }
 
-    fn divide(&mut self, range: HashRange) {
-        let (_, parent) = self.shards.remove(&range.start).expect("it was just found");
-        for (key, body) in parent.from(ChunkKey::default()) {
-            let HashRange { start, bits } =
-                HashRange::of(key.group(self.group_bits), self.group_bits);
-            self.shards.entry(start).or_insert((bits, Shard::default())).1.set(key, Some(body));
+    /// Where the shard that holds this reversed hash is, or else where it would be.
+    fn place_of(&self, reversed: u32) -> Result<usize, usize> {
+        let after = self.ranges.partition_point(|range| range.start <= reversed);
+        after.checked_sub(1).filter(|&at| u64::from(reversed) < self.ranges[at].end()).ok_or(after)
+    }
+
+    /// Where a group's own shard is, after making it if need be. No wider one covers its range.
+    fn place_for(&mut self, range: HashRange) -> usize {
+        self.place_of(range.start).unwrap_or_else(|at| {
+            self.ranges.insert(at, range);
+            self.shards.insert(at, Shard::default());
+            at
+        })
+    }
+
+    fn remove(&mut self, at: usize) -> Shard {
+        self.ranges.remove(at);
+        self.shards.remove(at)
+    }
+
+    fn divide(&mut self, at: usize) {
+        for (key, body) in self.remove(at).from(ChunkKey::default()) {
+            let at = self.place_for(HashRange::of(key.group(self.group_bits), self.group_bits));
+            self.shards[at].set(key, Some(body));
         }
     }
 }

@@ -1,6 +1,5 @@
-//! Chunks in key order, as a tree of small packed leaves.
+//! Chunks in key order, as a row of small packed leaves.
 
-use std::collections::BTreeMap;
 use std::hint::black_box;
 
 use ballast_map::ChunkKey;
@@ -13,9 +12,13 @@ const CACHE_LINE_BYTES: usize = 64;
 /// No key packs into more.
 const MAX_KEY_BYTES: usize = 16;
 
-/// Each leaf is filed under a key that is no greater than any of its own.
+/// No leaf is empty. The largest shards have a few thousand, so one is cheap to put in its place.
 #[derive(Debug, Default)]
-pub struct Shard(BTreeMap<ChunkKey, Leaf>);
+pub struct Shard {
+    /// For each leaf, a key that is no greater than any of its own. They are apart, to be searched quickly.
+    starts: Vec<ChunkKey>,
+    leaves: Vec<Leaf>,
+}
 
 #[derive(Debug, Default)]
 struct Leaf {
@@ -25,12 +28,12 @@ struct Leaf {
 
 impl Shard {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.leaves.is_empty()
     }
 
     /// The packed body of the chunk.
     pub fn get(&self, key: ChunkKey) -> Option<&[u8]> {
-        let (_, leaf) = self.0.range(..=key).next_back()?;
+        let leaf = self.leaves.get(self.place_of(key))?;
         // Each record's place depends on the one before, so fetch the leaf from memory all at once.
         black_box(leaf.bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all ^ byte));
         let (found, body) = Records::new(&leaf.bytes).find(|(found, _)| *found >= key)?;
@@ -39,43 +42,51 @@ impl Shard {
 
     /// The chunks from `key` on.
     pub fn from(&self, key: ChunkKey) -> impl Iterator<Item = (ChunkKey, &[u8])> {
-        let start = self.0.range(..=key).next_back().map_or(key, |(start, _)| *start);
-        let records = self.0.range(start..).flat_map(|(_, leaf)| Records::new(&leaf.bytes));
+        let records =
+            self.leaves[self.place_of(key)..].iter().flat_map(|leaf| Records::new(&leaf.bytes));
         records.skip_while(move |(found, _)| *found < key)
     }
 
     /// Sets or removes a chunk, and says whether it was there before.
     pub fn set(&mut self, key: ChunkKey, body: Option<&[u8]>) -> bool {
         if let Some(body) = body
-            && self.0.last_key_value().is_none_or(|(_, leaf)| leaf.last < key)
+            && self.leaves.last().is_none_or(|leaf| leaf.last < key)
         {
             self.append(key, body);
             return false;
         }
-        if let Some(first) = self.0.first_entry().filter(|first| key < *first.key()) {
-            let leaf = first.remove();
-            self.0.insert(key, leaf);
-        }
-        let Some((&start, leaf)) = self.0.range_mut(..=key).next_back() else { return false };
+        let at = self.place_of(key);
+        let Some(leaf) = self.leaves.get_mut(at) else { return false };
+        self.starts[at] = self.starts[at].min(key);
         let was_there = leaf.set(key, body);
         if leaf.bytes.is_empty() {
-            self.0.remove(&start);
+            self.starts.remove(at);
+            self.leaves.remove(at);
         } else if leaf.bytes.len() > LEAF_BYTES {
             let (start, upper) = leaf.split();
-            self.0.insert(start, upper);
+            self.starts.insert(at + 1, start);
+            self.leaves.insert(at + 1, upper);
         }
         was_there
+    }
+
+    /// The leaf in which the chunk belongs, if there is any.
+    fn place_of(&self, key: ChunkKey) -> usize {
+        self.starts.partition_point(|start| *start <= key).saturating_sub(1)
     }
 
     /// Adds a chunk after all others, which is how an image is loaded.
     fn append(&mut self, key: ChunkKey, body: &[u8]) {
         let has_room =
             |leaf: &&mut Leaf| leaf.bytes.len() + MAX_KEY_BYTES + body.len() < LEAF_BYTES;
-        match self.0.last_entry().map(|last| last.into_mut()).filter(has_room) {
+        match self.leaves.last_mut().filter(has_room) {
             Some(leaf) => leaf.push(key, body),
             None => {
                 let bytes = Vec::with_capacity(if self.is_empty() { 0 } else { LEAF_BYTES });
-                self.0.entry(key).or_insert(Leaf { bytes, ..Leaf::default() }).push(key, body);
+                let mut leaf = Leaf { bytes, ..Leaf::default() };
+                leaf.push(key, body);
+                self.starts.push(key);
+                self.leaves.push(leaf);
             }
         }
     }

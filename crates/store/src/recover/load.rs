@@ -137,7 +137,7 @@ impl Loader {
 
     fn take_sum(&mut self, extent: Extent, at: u8, sum: Checksum) -> Option<()> {
         let is_valid = extent.0 < self.extents && u16::from(at) < SEGMENT_BLOCKS;
-        is_valid.then(|| self.sums.load_sum(extent.place(at.into()), sum))
+        is_valid.then(|| self.sums.load_sums(extent, &[(at, sum)]))
     }
 
     fn take_chunks(&mut self, bytes: &[u8]) -> Option<()> {

@@ -14,6 +14,7 @@ use crate::device::Device;
 use crate::dirty::Generation;
 use crate::layout::{Extent, Layout};
 use crate::record::{Record, payload_of};
+use crate::sparse::Sparse;
 use crate::state::State;
 
 /// Reads the bytes of the large entries that are still in tails. They were durable before their
@@ -73,16 +74,17 @@ fn missing_blocks(
         state.index.get(key).segments.iter().zip((0..).step_by(SEGMENT_BLOCKS.into()))
     {
         let Some(extent) = mapping.extent() else { continue };
-        let replayed = state.dirty.newest_first().flat_map(|it| it.blocks.range(extent.places()));
+        let replayed = state.dirty.newest_first().filter_map(|it| it.blocks.get(&extent));
+        let replayed = replayed.flat_map(Sparse::iter);
         let outside = replayed.filter(|(_, block)| block.sum.has_bytes() && block.bytes.is_none());
         let mut outside = outside.peekable();
         if outside.peek().is_none() {
             continue;
         }
         let data = read_extent(device, layout, extent)?;
-        for (place, block) in outside {
-            let bytes = &data[usize::from(place.within_extent()) * BLOCK_SIZE..][..BLOCK_SIZE];
-            let number = first + u16::from(place.within_extent());
+        for (at, block) in outside {
+            let bytes = &data[usize::from(at) * BLOCK_SIZE..][..BLOCK_SIZE];
+            let number = first + u16::from(at);
             if Checksum::of(key, number, bytes) != block.sum {
                 missing.push(number);
             }

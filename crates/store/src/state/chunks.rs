@@ -192,11 +192,12 @@ impl State {
         data: &mut Bytes,
         is_placed: bool,
     ) {
-        for (&sum, block) in sums.iter().zip(first..) {
+        let blocks = sums.iter().map(|&sum| {
             let bytes = (sum.has_bytes() && !data.is_empty()).then(|| data.split_to(BLOCK_SIZE));
             self.unjournalled += u64::from(bytes.is_none());
-            self.dirty.put(to.place(block), Block { sum, bytes, is_placed });
-        }
+            Block { sum, bytes, is_placed }
+        });
+        self.dirty.put(to.place(first), blocks);
     }
 
     fn note_thinned(&mut self, key: ChunkKey, segment: u8) {

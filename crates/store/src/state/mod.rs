@@ -16,7 +16,7 @@ use crate::dirty::Dirty;
 use crate::extents::{Extents, Release};
 use crate::index::Index;
 use crate::layout::Extent;
-use crate::record::Record;
+use crate::record::{Record, payload_of};
 
 pub const MAX_GROUP_BITS: u8 = 24;
 /// Far more than a node ever holds. It bounds what one split can allocate.
@@ -207,26 +207,31 @@ impl State {
 
     fn commit(&mut self, group: GroupId, sequence: u64) {
         while let Some(log) = self.log_mut(group)
-            && let Some(entry) = log.tail.pop_front_if(|entry| entry.position.sequence <= sequence)
+            && let Some(mut entry) =
+                log.tail.pop_front_if(|entry| entry.position.sequence <= sequence)
         {
             log.commit = entry.position;
             if let Some(request) = entry.request {
                 log.requests.record(request);
             }
-            self.apply_entry(&entry);
+            self.apply_entry(&mut entry);
             self.leave_tail(&entry);
         }
     }
 
-    fn apply_entry(&mut self, entry: &Entry) {
+    /// Takes the entry's bytes, and leaves the rest of it.
+    fn apply_entry(&mut self, entry: &mut Entry) {
         if entry.op == Op::Noop {
             return;
         }
         let holding = self.claims.holding(entry);
+        let data = payload_of(entry).map(|(_, blocks)| std::mem::take(&mut blocks.data));
+        let with_data =
+            |blocks: &Blocks| Blocks { data: data.unwrap_or_default(), ..blocks.clone() };
         let version = |before| entry.version_after(before);
         self.change(entry.key, version, |state, chunk| match (&entry.op, holding) {
-            (Op::Write(blocks), Some(holding)) => state.place(chunk, blocks.clone(), holding),
-            (Op::Write(blocks), None) => state.write(chunk, blocks.clone(), &[]),
+            (Op::Write(blocks), Some(holding)) => state.place(chunk, with_data(blocks), holding),
+            (Op::Write(blocks), None) => state.write(chunk, with_data(blocks), &[]),
             (Op::Zero(span), _) => state.fill(chunk, *span, Checksum::HOLE),
             (Op::Mask(span), _) => state.fill(chunk, *span, Checksum::ZEROED),
             (Op::Noop, _) => {}

@@ -18,9 +18,12 @@ use self::sys::{BATCH, Run};
 /// The most that is read in one turn, in bytes and in batches, so that timers and disks get theirs.
 const MAX_READ: (usize, usize) = (2 << 20, 64);
 /// Sealed datagrams are sent once they fill this, while they are still in the processor's cache.
-const SEND_BUFFER: usize = 256 << 10;
-/// Room for one datagram, or for a run of them that the kernel has joined.
-const SLOT: usize = 64 << 10;
+const SEND_BUFFER: usize = 128 << 10;
+/// Room for one datagram, or for a run of them that the kernel has joined. Slots that were a power
+/// of two apart would all compete for the same few lines of the processor's cache.
+const SLOT: usize = (64 << 10) + (4 << 10) + 256;
+/// One call is to bring about this much, which is still in that cache when it is opened.
+const RECEIVE_BYTES: usize = 128 << 10;
 /// What Linux will cut one run into.
 const MAX_SEGMENTS: usize = 64;
 
@@ -34,6 +37,8 @@ pub enum Input<'a> {
 pub struct Udp {
     pub sender: UdpSender,
     slots: Vec<u8>,
+    /// How many of them the next call may fill.
+    batch: usize,
     is_readable: bool,
     has_errors: bool,
 }
@@ -72,7 +77,13 @@ impl Udp {
             runs: Vec::new(),
             max_datagrams: FxHashMap::default(),
         };
-        Ok(Self { sender, slots: vec![0; BATCH * SLOT], is_readable: false, has_errors: false })
+        Ok(Self {
+            sender,
+            slots: vec![0; BATCH * SLOT],
+            batch: BATCH,
+            is_readable: false,
+            has_errors: false,
+        })
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -89,15 +100,20 @@ impl Udp {
         let (mut bytes, mut batches) = (0, 0);
         while self.is_readable && bytes < MAX_READ.0 && batches < MAX_READ.1 {
             batches += 1;
-            let arrivals = match sys::receive(&self.sender.socket, &mut self.slots) {
+            let slots = self.slots.chunks_exact_mut(SLOT).take(self.batch);
+            let arrivals = match sys::receive(&self.sender.socket, slots) {
                 Ok(arrivals) => arrivals,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => Default::default(),
                 // It concerns something that we sent, and is in the queue of errors too.
                 Err(_) => continue,
             };
-            self.is_readable = arrivals.is_full();
+            self.is_readable = arrivals.len() == self.batch;
+            let len: usize = arrivals.iter().map(|arrival| arrival.len).sum();
+            if let Some(fitting) = (RECEIVE_BYTES * arrivals.len()).checked_div(len) {
+                self.batch = fitting.clamp(2, BATCH);
+            }
+            bytes += len;
             for (arrival, slot) in arrivals.iter().zip(self.slots.chunks_mut(SLOT)) {
-                bytes += arrival.len;
                 for datagram in slot[..arrival.len].chunks_mut(arrival.segment.max(1)) {
                     handle(Input::Datagram(arrival.from, datagram), &mut self.sender);
                 }

@@ -119,14 +119,16 @@ pub fn send(socket: &Socket, buffer: &[u8], runs: &[Run]) -> io::Result<usize> {
     check(unsafe { libc::sendmmsg(socket.as_raw_fd(), messages.as_mut_ptr(), count, 0) })
 }
 
-/// Fills the first few of [`BATCH`] equal parts of `slots`.
-pub fn receive(socket: &Socket, slots: &mut [u8]) -> io::Result<ArrayVec<Arrival, BATCH>> {
+/// Fills the first few of `slots`, of which there are at most [`BATCH`].
+pub fn receive<'a>(
+    socket: &Socket,
+    slots: impl Iterator<Item = &'a mut [u8]>,
+) -> io::Result<ArrayVec<Arrival, BATCH>> {
     let describe = |slot: &mut [u8]| {
         // SAFETY: an address consists of integers.
         let address: sockaddr_in6 = unsafe { zeroed() };
         (address, iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() }, [0; 3])
     };
-    let slots = slots.chunks_exact_mut(slots.len() / BATCH);
     let mut parts: ArrayVec<(_, _, [u64; 3]), BATCH> = slots.map(describe).collect();
     let mut messages = ArrayVec::<mmsghdr, BATCH>::new();
     for (address, bytes, ancillary) in &mut parts {
@@ -135,7 +137,7 @@ pub fn receive(socket: &Socket, slots: &mut [u8]) -> io::Result<ArrayVec<Arrival
             (ptr::from_mut(address).cast(), size::<sockaddr_in6>());
         messages.push(mmsghdr { msg_hdr: message, msg_len: 0 });
     }
-    let (first, room) = (messages.as_mut_ptr(), BATCH.try_into().expect("they are few"));
+    let (first, room) = (messages.as_mut_ptr(), messages.len().try_into().expect("they are few"));
     // SAFETY: the messages point into `parts` and `slots`, which outlive the call.
     let count =
         check(unsafe { libc::recvmmsg(socket.as_raw_fd(), first, room, 0, ptr::null_mut()) })?;
