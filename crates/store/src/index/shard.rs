@@ -153,6 +153,8 @@ impl Leaf {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use ballast_map::VolumeId;
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
