@@ -16,8 +16,9 @@ use ballast_map::Time;
 use ballast_wire::Tempo;
 use ballast_wire::client::Haste;
 
-/// A request that follows the last answer this closely was waiting for it.
-const PROMPT: Duration = Duration::from_micros(150);
+/// A request that follows the last answer this closely was waiting for it. Until the lane polls,
+/// that time includes its own wake-up as well as the guest's.
+const PROMPT: Duration = Duration::from_micros(300);
 /// Requests that arrive at random all but never do so this many times running.
 const LOCKSTEP: u32 = 16;
 

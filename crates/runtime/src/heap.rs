@@ -1,4 +1,4 @@
-//! Keeps a busy daemon's memory quick to reach.
+//! Keeps a busy daemon's memory quick to reach, and gives back what a calm one no longer needs.
 //!
 //! A request touches a few bytes in each of many pages, so a busy daemon spends much of its time
 //! on page tables, and most of all in a virtual machine. Huge pages spare it that. But a fresh one
@@ -24,33 +24,46 @@ const MADV_COLLAPSE: libc::c_int = 25;
 const PERIOD: Duration = Duration::from_millis(500);
 /// A daemon is busy if it uses this much processor time in a period.
 const BUSY: Duration = Duration::from_millis(125);
+/// After so many periods in which it was not, the memory that it has freed goes back to the system.
+const CALM_PERIODS: u32 = 4;
 /// The pause after each page, in which the daemon catches up.
 const PAUSE: Duration = Duration::from_millis(25);
 
 /// Call it once, when a node or a gateway is ready to serve. What the host does not offer is left out.
 pub fn tune_heap() -> io::Result<()> {
+    release_freed();
     #[cfg(target_env = "gnu")]
     // SAFETY: these take no pointer, and touch no memory that is in use.
     unsafe {
-        libc::malloc_trim(0);
         libc::mallopt(libc::M_TRIM_THRESHOLD, KEPT_BYTES);
         libc::mallopt(libc::M_MMAP_THRESHOLD, KEPT_BYTES);
     }
     let setting = fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
-    if setting.is_ok_and(|setting| !setting.contains("[never]")) {
-        thread::Builder::new().name("huge-pages".into()).spawn(watch)?;
-    }
-    Ok(())
+    let has_huge_pages = setting.is_ok_and(|setting| !setting.contains("[never]"));
+    thread::Builder::new().name("heap".into()).spawn(move || watch(has_huge_pages)).map(drop)
 }
 
-fn watch() {
-    let mut gathered = BTreeSet::new();
+fn watch(has_huge_pages: bool) {
+    let (mut gathered, mut calm_periods) = (BTreeSet::new(), CALM_PERIODS);
     loop {
         let before = process_time();
         thread::sleep(PERIOD);
-        if process_time() - before >= BUSY {
+        let is_busy = process_time() - before >= BUSY;
+        calm_periods = if is_busy { 0 } else { calm_periods.saturating_add(1) };
+        if is_busy && has_huge_pages {
             gather(&mut gathered);
+        } else if calm_periods == CALM_PERIODS {
+            release_freed();
         }
+    }
+}
+
+/// A thread that allocates meanwhile may wait a millisecond or two.
+fn release_freed() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes no pointer, and touches no memory that is in use.
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
 
