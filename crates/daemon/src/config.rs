@@ -7,17 +7,15 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 use std::{fs, io};
 
 use ballast_map::MonitorId;
+pub use ballast_monitor::admin::CREDENTIAL_LIFETIME;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// Where monitors and nodes listen unless told otherwise.
 pub const PORT: u16 = 7400;
-/// How long a new certificate is valid for.
-pub const CREDENTIAL_LIFETIME: Duration = Duration::from_secs(5 * 365 * 24 * 3600);
 
 /// A daemon's address, and what is served on the ports after it. Only the admin API must be there:
 /// that lets one address stand for a monitor.

@@ -1,7 +1,7 @@
 //! What is wrong with a cluster, whom it affects and what to do, in plain words. The worst is first.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_monitor::admin::{Bottleneck, NodeCondition, NodeStatus, Status};
 use serde::{Deserialize, Serialize};
@@ -41,7 +41,10 @@ pub fn diagnose(status: &Status) -> Vec<Finding> {
         one_copy,
         gateways,
         down,
+        unstarted,
         sidelined,
+        set_aside,
+        maintenance,
         lagging,
         degraded,
         full,
@@ -143,7 +146,7 @@ fn lagging(status: &Status) -> Option<Finding> {
     };
     status.nodes.iter().find(|node| is_long(node))?;
     Some(finding(
-        format!("Lagging: {}.", nodes_that_are(status, NodeCondition::Lagging)?),
+        format!("Lagging: {}.", nodes_that(status, |it| it.state == NodeCondition::Lagging)?),
         "Tenants do not wait for it. It returns as soon as it keeps up, or is sidelined.",
         "See why with `ballast node explain`.",
     ))
@@ -174,10 +177,49 @@ fn gateways(status: &Status) -> Option<Finding> {
 
 fn down(status: &Status) -> Option<Finding> {
     Some(finding(
-        format!("Down: {}.", nodes_that_are(status, NodeCondition::Down)?),
+        format!(
+            "Down: {}.",
+            nodes_that(status, |it| it.state == NodeCondition::Down && !it.in_maintenance)?
+        ),
         "Other nodes serve the data, which is rebuilt elsewhere after `rebuild-after`.",
-        "Restart it, on a blank disk if need be. If it is gone for good, drain it and then remove it.",
+        "Restart it, on a blank disk if need be: `systemctl restart ballast-node@NAME`, or under \
+         `ballast up`, `ballast start NAME`. If it is gone for good, drain it and then remove it.",
     ))
+}
+
+fn unstarted(status: &Status) -> Option<Finding> {
+    Some(finding(
+        format!("Joined, but never started: {}.", list(status.unstarted.iter().cloned())?),
+        "The cluster has no use of these disks.",
+        "Start each, and read its log if it fails. `ballast node remove NAME` forgets one.",
+    ))
+}
+
+fn set_aside(status: &Status) -> Option<Finding> {
+    let is_meant = |it: &NodeStatus| is_sidelined(it) && it.sidelined_by_operator;
+    Some(finding(
+        format!("Sidelined by an operator: {}.", nodes_that(status, is_meant)?),
+        "Tenants do not wait for it. Its copies are rebuilt elsewhere after `rebuild-after`.",
+        "It stays out until `ballast node readmit NAME`.",
+    ))
+}
+
+fn maintenance(status: &Status) -> Option<Finding> {
+    let nodes = status.nodes.iter().filter(|node| node.in_maintenance);
+    let hosts: BTreeSet<_> = nodes.clone().map(|node| node.host.clone()).collect();
+    Some(finding(
+        format!(
+            "In maintenance: {} of {}.",
+            count(nodes.count(), "node"),
+            list(hosts.into_iter())?
+        ),
+        "Tenants do not wait for these. Their copies are not rebuilt, however long they are down.",
+        "When the work is done: `ballast maintenance end NAME`",
+    ))
+}
+
+fn is_sidelined(node: &NodeStatus) -> bool {
+    node.state == NodeCondition::Sidelined && !node.in_maintenance
 }
 
 fn sidelined(status: &Status) -> Option<Finding> {
@@ -188,7 +230,10 @@ fn sidelined(status: &Status) -> Option<Finding> {
         "See why with `ballast node explain`. If it recurs, drain the node and replace its disk."
     };
     Some(finding(
-        format!("Sidelined: {}.", nodes_that_are(status, NodeCondition::Sidelined)?),
+        format!(
+            "Sidelined: {}.",
+            nodes_that(status, |it| is_sidelined(it) && !it.sidelined_by_operator)?
+        ),
         "Tenants do not wait for it. It returns by itself once it is well.",
         advice,
     ))
@@ -229,8 +274,8 @@ fn slow_monitors(status: &Status) -> Option<Finding> {
     ))
 }
 
-fn nodes_that_are(status: &Status, condition: NodeCondition) -> Option<String> {
-    let nodes: Vec<_> = status.nodes.iter().filter(|node| node.state == condition).collect();
+fn nodes_that(status: &Status, is_meant: impl Fn(&NodeStatus) -> bool) -> Option<String> {
+    let nodes: Vec<_> = status.nodes.iter().filter(|node| is_meant(node)).collect();
     if nodes.len() > MAX_NAMES {
         return Some(format!(
             "{} nodes ({}); `ballast node list` names them",

@@ -3,16 +3,16 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use std::{fs, future, thread};
+use std::{future, thread};
 
 use anyhow::Context;
 use axum::{Extension, Router};
 use ballast_runtime::Keyring;
-use ballast_runtime::trust::{Credential, Role};
+use ballast_runtime::trust::Role;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -33,8 +33,6 @@ const TENURE: Duration = Duration::from_secs(5);
 const ROOM_POLL: Duration = Duration::from_millis(5);
 /// How long a client may take over its handshake, or sit idle before a request.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// How soon a daemon notices that its credential's file has been replaced.
-pub const RENEWAL_POLL: Duration = Duration::from_secs(2);
 
 /// The other end of a connection. Each request carries it as an extension.
 #[derive(Clone)]
@@ -56,7 +54,7 @@ impl Server {
     /// It runs for as long as the process lives.
     pub fn start(keyring: &Keyring, credential: &Path) -> anyhow::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        runtime.spawn(follow_renewals(keyring.clone(), credential.to_owned()));
+        runtime.spawn(crate::renewal::look_after(keyring.clone(), credential.to_owned()));
         let server = Self { runtime: runtime.handle().clone(), keyring: keyring.clone() };
         let run = move || runtime.block_on(future::pending::<()>());
         thread::Builder::new().name("http".into()).spawn(run)?;
@@ -85,23 +83,6 @@ impl Server {
         listener.set_nonblocking(true)?;
         tokio::spawn(accept(TcpListener::from_std(listener)?, router, tls));
         Ok(())
-    }
-}
-
-async fn follow_renewals(keyring: Keyring, path: PathBuf) {
-    let mut seen = None;
-    loop {
-        sleep(RENEWAL_POLL).await;
-        let modified = fs::metadata(&path).and_then(|file| file.modified()).ok();
-        if std::mem::replace(&mut seen, modified) == modified {
-            continue;
-        }
-        let before = keyring.identity().serial;
-        match Credential::load(&path).and_then(|credential| keyring.renew(credential)) {
-            Ok(()) if keyring.identity().serial == before => {}
-            Ok(()) => tracing::info!(serial = keyring.identity().serial, "credential renewed"),
-            Err(error) => tracing::warn!("keeping the old credential: {error}"),
-        }
     }
 }
 

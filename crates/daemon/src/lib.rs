@@ -8,6 +8,7 @@ pub mod api;
 pub mod config;
 mod dashboard;
 mod diagnosis;
+pub mod drive;
 pub mod files;
 pub mod gateway;
 pub mod http;
@@ -15,6 +16,7 @@ mod logging;
 mod metrics;
 mod monitor;
 mod node;
+pub mod renewal;
 pub mod units;
 
 use std::net::TcpListener;
@@ -23,13 +25,13 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::ensure;
-use ballast_runtime::trust::{Credential, Role};
+use ballast_runtime::trust::Role;
 use ballast_runtime::{Keyring, raise_descriptor_limit};
 use serde::de::DeserializeOwned;
 
 use crate::config::{GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
 pub use monitor::restore;
-pub use node::{claim, inventory, open_vetted};
+pub use node::{check_size, claim, inventory, open_vetted};
 
 /// Runs the monitor that the file at `path` configures, until it is told to stop.
 pub fn run_monitor(path: &Path) -> anyhow::Result<()> {
@@ -74,7 +76,7 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 }
 
 fn load_keyring(path: &Path, role: Role) -> anyhow::Result<Keyring> {
-    let credential = Credential::load(path)?;
+    let credential = renewal::load(path)?;
     let (holder, path) = (credential.identity(), path.display());
     ensure!(holder.role == role, "{path} is the credential of {holder}, not of a {role}");
     Ok(Keyring::new(credential)?)

@@ -4,10 +4,11 @@ const SUFFIXES: [char; 5] = ['K', 'M', 'G', 'T', 'P'];
 
 /// The text is not a size.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{0}` is not a size: write a whole number of bytes, or of K, M, G or T")]
+#[error("`{0}` is not a size: write a number of bytes, or of K, M, G or T, such as 4096 or 1.5G")]
 pub struct SizeError(String);
 
-/// Reads `4096`, `4K` or `4KiB`. Suffixes are powers of 1,024.
+/// Reads `4096`, `4K`, `4KiB` or `1.5G`. Suffixes are powers of 1,024. A fraction of one is rounded up
+/// to a whole sector.
 pub fn parse_size(text: &str) -> Result<u64, SizeError> {
     let upper = text.to_ascii_uppercase();
     let bare = upper.strip_suffix("IB").or(upper.strip_suffix('B')).unwrap_or(&upper);
@@ -15,8 +16,18 @@ pub fn parse_size(text: &str) -> Result<u64, SizeError> {
         Some(index) => (&bare[..bare.len() - 1], 10 * (index + 1)),
         None => (bare, 0),
     };
-    let size = digits.parse::<u64>().ok().and_then(|number| number.checked_mul(1 << shift));
-    size.ok_or_else(|| SizeError(text.to_owned()))
+    scale(digits, shift).ok_or_else(|| SizeError(text.to_owned()))
+}
+
+fn scale(number: &str, shift: usize) -> Option<u64> {
+    const SECTOR: u128 = 512;
+    let parse = |digits: &str| digits.parse::<u64>().ok().filter(|_| !digits.starts_with('+'));
+    let Some((whole, fraction)) = number.split_once('.').filter(|_| shift > 0) else {
+        return parse(number)?.checked_mul(1 << shift);
+    };
+    let parts = 10_u128.checked_pow(fraction.len().try_into().ok()?)?;
+    let extra = (u128::from(parse(fraction)?) << shift).div_ceil(parts).next_multiple_of(SECTOR);
+    parse(whole)?.checked_mul(1 << shift)?.checked_add(extra.try_into().ok()?)
 }
 
 /// Writes a size in the largest binary unit that suits it.
@@ -64,6 +75,8 @@ mod tests {
         assert_eq!(parse_size("512"), Ok(512));
         assert_eq!(parse_size("4k"), Ok(4096));
         assert_eq!(parse_size("1GiB"), Ok(1 << 30));
+        assert_eq!(parse_size("1.5G"), Ok(3 << 29));
+        assert_eq!(parse_size("0.1K"), Ok(512));
         assert_eq!(parse_size("10T"), Ok(10 << 40));
         assert_eq!(show_size(3 << 29), "1.5 GiB");
         assert_eq!(show_size(4 << 20), "4 MiB");
@@ -72,7 +85,7 @@ mod tests {
 
     #[test]
     fn nonsense_and_overflow_are_refused() {
-        for text in ["", "G", "-1", "1.5G", "4X", "99999999999T", "é"] {
+        for text in ["", "G", "-1", "+1G", "1.5", "1.G", "1.-5G", "4X", "99999999999T", "é"] {
             assert!(parse_size(text).is_err(), "{text}");
         }
     }

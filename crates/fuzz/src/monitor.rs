@@ -42,7 +42,12 @@ pub fn run(input: &[u8]) {
             _ => {
                 let from =
                     GatewayId { number: choices.below(2).exact::<u32>(), lane: choices.byte() };
-                let boot = FromGateway::Boot { nonce: 1, name: text(choices), replaces: None };
+                let boot = FromGateway::Boot {
+                    nonce: 1,
+                    name: text(choices),
+                    replaces: None,
+                    version: Default::default(),
+                };
                 rig.deliver(from.into(), Message::FromGateway(boot));
             }
         }
@@ -132,6 +137,8 @@ impl Rig {
     fn boot_node(&mut self, choices: &mut Choices) {
         let from = Peer::Node(NodeId(choices.below(2).exact::<u32>()));
         let boot = Boot {
+            version: Default::default(),
+            drive: Default::default(),
             nonce: self.now.0,
             inquiry: 0,
             name: text(choices),

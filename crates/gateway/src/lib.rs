@@ -266,6 +266,7 @@ impl Gateway {
             ToGateway::Diffed { token, result } => {
                 self.events.extend(self.catalogue.handle_diffed(now, token, result));
             }
+            ToGateway::Rejected(reason) => tracing::error!("{reason}"),
             ToGateway::Flatten { name, done } => self.handle_flatten(now, name, done),
             ToGateway::Renewed { incarnation, .. }
             | ToGateway::Ended { incarnation }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{Incarnation, Time};
+use ballast_map::{Incarnation, Time, Version};
 use ballast_wire::control::FromGateway;
 
 /// How soon anything that the monitor has not answered is said again.
@@ -78,6 +78,7 @@ impl Session {
                 nonce: self.nonce,
                 name: self.name.clone(),
                 replaces: self.replaces,
+                version: Version::THIS,
             },
             Some(incarnation) => FromGateway::Renew { incarnation, sent: now.0 },
         })

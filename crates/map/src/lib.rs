@@ -10,6 +10,7 @@ mod map;
 pub mod placement;
 mod rewrites;
 mod time;
+mod version;
 mod volume_set;
 
 pub use chunk::{
@@ -26,4 +27,5 @@ pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, Roles, 
 pub use placement::FailureDomain;
 pub use rewrites::{MAX_REWRITES, Rewrite, Rewrites};
 pub use time::Time;
+pub use version::{Format, Release, UnknownFormat, Version};
 pub use volume_set::VolumeSet;

@@ -8,7 +8,7 @@ use ballast_cast::Cast;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChunkKey, Epoch, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Reclaim, Rewrites,
+    ChunkKey, Epoch, Format, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Reclaim, Rewrites,
     VolumeSet,
 };
 
@@ -142,11 +142,22 @@ pub struct Settings {
     pub scrub_round: u64,
     /// The serial numbers of certificates that every daemon refuses.
     pub revoked: BTreeSet<u64>,
+    /// Daemons renew any credential that was signed before this, in milliseconds since 1970.
+    pub renew_before_ms: u64,
+    /// Nobody writes anything that belongs to a later format.
+    pub format: Format,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { isolation: true, summaries: false, scrub_round: 0, revoked: BTreeSet::new() }
+        Self {
+            isolation: true,
+            summaries: false,
+            scrub_round: 0,
+            revoked: BTreeSet::new(),
+            renew_before_ms: 0,
+            format: Format::OLDEST,
+        }
     }
 }
 

@@ -2,14 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use ballast_map::Format;
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Raised with any change to the records, or to what applying a command does: monitors that
-/// differed in that would drift apart. Messages between monitors carry it too.
-const FORMAT: u8 = 4;
 const HEADER: usize = 9;
 
 /// Everything on a monitor's disk. The default is an empty disk.
@@ -60,9 +58,11 @@ impl Stored {
     }
 }
 
-/// A record: the format, a checksum of the rest, and the value.
+/// A record: its format, a checksum of the rest, and the value. Messages between monitors are records
+/// too. Each is marked with the oldest format that can hold it.
 pub(crate) fn encode_record(value: &impl Serialize) -> Bytes {
-    let mut bytes = postcard::to_extend(value, vec![FORMAT; HEADER]).expect("records serialize");
+    let mut bytes =
+        postcard::to_extend(value, vec![Format::OLDEST.0; HEADER]).expect("records serialize");
     let sum = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &bytes[HEADER..]);
     bytes[1..HEADER].copy_from_slice(&sum.to_le_bytes());
     bytes.into()
@@ -73,7 +73,7 @@ pub(crate) fn decode_record<T: DeserializeOwned>(record: &[u8]) -> Result<T, Sto
     if header[1..] != crc_fast::checksum(CrcAlgorithm::Crc64Nvme, body).to_le_bytes() {
         return Err(StoredError::Damaged);
     }
-    if header[0] != FORMAT {
+    if !Format(header[0]).is_known() {
         return Err(StoredError::Version(header[0]));
     }
     postcard::from_bytes(body).map_err(|_| StoredError::Damaged)

@@ -52,6 +52,8 @@ pub struct Config {
     pub host: String,
     /// The rack that the machine is in.
     pub rack: String,
+    /// It is only shown to operators.
+    pub drive: ballast_wire::control::Drive,
     /// Where it listens.
     pub address: SocketAddr,
     /// The monitors to ask until it has a map.

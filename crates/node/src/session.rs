@@ -7,7 +7,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, GroupId, Lineage, Time};
+use ballast_map::{Epoch, GroupId, Lineage, Time, Version};
 use ballast_store::Ticket;
 use ballast_wire::client::PassKey;
 use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, ToNode};
@@ -177,6 +177,10 @@ impl Session {
         if cx.now >= self.next_heartbeat {
             cx.feed.ride_along(cx.now, &mut cx.out);
             self.next_heartbeat = cx.now + HEARTBEAT;
+            if self.is_serving() {
+                let format = cx.map().settings.format;
+                cx.store.use_format(format);
+            }
             match self.stage {
                 Stage::Booting => cx.tell_monitor(FromNode::Boot(self.boot(cx))),
                 Stage::Stopping(_) | Stage::Ended => {}
@@ -204,7 +208,7 @@ impl Session {
     }
 
     fn boot(&self, cx: &Context) -> Boot {
-        let Config { name, host, rack, address, nonce, .. } = self.config.clone();
+        let Config { name, host, rack, address, nonce, drive, .. } = self.config.clone();
         Boot {
             nonce,
             inquiry: self.inquiry,
@@ -220,6 +224,8 @@ impl Session {
             was_clean: cx.store.was_stopped_cleanly(),
             latest_interval: cx.store.latest_interval(),
             damaged: cx.store.was_damaged(),
+            version: Version::THIS,
+            drive: drive.into(),
         }
     }
 

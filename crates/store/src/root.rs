@@ -3,7 +3,7 @@
 //! It fits in a sector, and is written to every sector of two blocks. Any one sector of the sixteen
 //! is enough. The blocks are written in turn, since a power cut may garble one that is in flight.
 
-use ballast_map::{BLOCK_SIZE, Incarnation};
+use ballast_map::{BLOCK_SIZE, Format, Incarnation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,6 @@ use crate::frame::crc;
 use crate::layout::{BLOCK, Layout, ROOTS, Shape};
 use crate::{Label, OpenError, Ticket};
 
-pub const FORMAT_VERSION: u32 = 3;
-
 const MAGIC: &[u8; 8] = b"BALLAST\0";
 const SECTOR_SIZE: usize = MIN_SECTOR_SIZE;
 /// A sector is the magic, the version and the root, then zeroes, and last a CRC of all that.
@@ -23,6 +21,9 @@ const CHECKED_LEN: usize = SECTOR_SIZE - size_of::<u64>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
+    /// Of the whole disk. It goes before the rest, where every release can find it.
+    #[serde(skip)]
+    pub format: Format,
     pub label: Label,
     pub shape: Shape,
     /// In every frame, to tell it from what an earlier store or a guest left on the disk.
@@ -47,7 +48,7 @@ pub struct Point {
 
 impl Root {
     pub fn encode(&self) -> Bytes {
-        let mut sector = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat();
+        let mut sector = [MAGIC.as_slice(), &u32::from(self.format.0).to_le_bytes()].concat();
         postcard::to_io(self, &mut sector).expect("roots serialize");
         sector.resize(CHECKED_LEN, 0);
         sector.extend(crc(&sector).to_le_bytes());
@@ -95,11 +96,16 @@ impl Root {
         if crc(checked).to_le_bytes() != stored_crc {
             return None;
         }
-        match u32::from_le_bytes(*version) {
-            FORMAT_VERSION => postcard::from_bytes(body).ok().filter(Self::is_valid).map(Ok),
-            older @ ..FORMAT_VERSION => Some(Err(OpenError::OlderVersion(older))),
-            unknown => Some(Err(OpenError::UnknownVersion(unknown))),
-        }
+        let version = u32::from_le_bytes(*version);
+        let format = match u8::try_from(version).map(Format) {
+            Ok(format) if format.is_known() => format,
+            Ok(format) if format < Format::OLDEST => {
+                return Some(Err(OpenError::OlderVersion(version)));
+            }
+            _ => return Some(Err(OpenError::UnknownVersion(version))),
+        };
+        let root = postcard::from_bytes(body).ok().filter(Self::is_valid)?;
+        Some(Ok(Self { format, ..root }))
     }
 
     fn is_valid(&self) -> bool {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_map::{
-    ChunkKey, DiskId, Epoch, GroupId, Incarnation, Lineage, Members, NodeId, VolumeId,
+    ChunkKey, DiskId, Epoch, GroupId, Incarnation, Lineage, Members, NodeId, UnknownFormat,
+    Version, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,21 @@ pub struct Boot {
     pub latest_interval: Epoch,
     /// Recovery found damage that may have cost it acknowledged writes.
     pub damaged: bool,
+    /// Of the node's program.
+    pub version: Version,
+    /// Which drive to pull.
+    pub drive: Box<Drive>,
+}
+
+/// A node's disk, as its machine describes it. What the machine does not say is left empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drive {
+    /// Of the block device or the file.
+    pub path: String,
+    /// Of the device, or of the one that holds the file.
+    pub model: String,
+    /// Likewise.
+    pub serial: String,
 }
 
 /// A node's regular sign of life.
@@ -255,6 +271,9 @@ pub enum Rejection {
     /// No valid name is as long as its own, its host's or its rack's.
     #[error("its name, or that of its host or rack, is too long")]
     NameTooLong,
+    /// Its program is too old for the cluster, or too new.
+    #[error(transparent)]
+    Format(UnknownFormat),
 }
 
 /// What the monitor makes of a booting node's disk.
@@ -279,6 +298,8 @@ pub enum FromGateway {
         name: String,
         /// Echoes the last [`ToGateway::Occupied`], so that a dead process's stray boot ends nobody.
         replaces: Option<Incarnation>,
+        /// Of the gateway's program.
+        version: Version,
     },
     /// Renews every lease that the incarnation holds. `sent` is echoed, so that the gateway counts
     /// the lease from before the monitor did.
@@ -440,6 +461,8 @@ pub enum ToGateway {
         /// Everything below this byte is copied already.
         done: u64,
     },
+    /// Answers a boot: the gateway's program is too old for the cluster, or too new.
+    Rejected(UnknownFormat),
 }
 
 /// How far a gateway has come with flattening a clone.

@@ -8,9 +8,6 @@ use serde::Serialize;
 
 use crate::Message;
 
-/// Sent when a link opens. A peer with another version is refused.
-pub const VERSION: u16 = 4;
-
 /// The length of the two lengths that begin a frame.
 pub const PREFIX_LEN: usize = 8;
 /// Room for the whole map, or a monitor's snapshot.

@@ -12,11 +12,10 @@ use ballast_daemon::units::parse_size;
 use ballast_verify::bench::{Experiment, Fleet, Layout, Outcome, Pace, Workload};
 use ballast_verify::cluster::{self, Action, Cluster, Injector};
 use ballast_verify::nbd::export_uri;
-use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 
-use super::Options;
 use super::volume::CREATED_AT_ONCE;
+use super::{Options, parse_time};
 use crate::output::{note, print};
 
 const MIXED_SIZES: &str = "512:5,4K:60,8K:10,16K:12,64K:10,256K:3";
@@ -41,7 +40,7 @@ pub struct Bench {
 
 #[derive(clap::Args)]
 struct Target {
-    /// Exports of any NBD server. Without them, bench uses volumes of its own, which it keeps
+    /// Exports of any NBD server. Without them, bench uses volumes of its own
     #[arg(value_name = "URI", conflicts_with_all = ["nodes", "gateway"])]
     uris: Vec<String>,
     /// Allow writes to the URIs, which destroys what they hold
@@ -65,7 +64,10 @@ struct Target {
     /// Spread the volumes over these gateways, such as nbd://host:10809 [default: the cluster's]
     #[arg(long, value_name = "URI", value_delimiter = ',')]
     gateway: Vec<String>,
-    /// How many volumes. Those that the cluster lacks are created
+    /// Keep the volumes that it creates, for another run. --prefill does too
+    #[arg(long)]
+    keep: bool,
+    /// How many volumes. Those that the cluster lacks are created, and deleted at the end
     #[arg(long, default_value = "16")]
     volumes: NonZeroUsize,
     /// They are named PREFIX-0, PREFIX-1 and so on
@@ -125,10 +127,10 @@ struct Load {
 #[derive(clap::Args)]
 struct Timing {
     /// How long to measure; in an incident, from the onset
-    #[arg(long, default_value = "20s", value_parser = parse_duration)]
+    #[arg(long, default_value = "20s", value_parser = parse_time)]
     duration: Duration,
     /// Load that is not measured
-    #[arg(long, default_value = "2s", value_parser = parse_duration)]
+    #[arg(long, default_value = "2s", value_parser = parse_time)]
     warm_up: Duration,
     /// Make it an incident: do this, so long after the onset. For example `0s disk node-3 slow 50 50 1`
     ///
@@ -137,7 +139,7 @@ struct Timing {
     #[arg(long, value_name = "TIME ACTION", value_parser = parse_step)]
     at: Vec<(Duration, Action)>,
     /// The healthy window before the onset, which the incident is compared with
-    #[arg(long, default_value = "20s", value_parser = parse_duration)]
+    #[arg(long, default_value = "20s", value_parser = parse_time)]
     healthy: Duration,
     /// End the incident as soon as the cluster is clean again
     #[arg(long, requires = "at")]
@@ -161,7 +163,12 @@ impl Bench {
             bail!("this would destroy what those volumes hold; add --overwrite if you mean to");
         }
         let cluster = self.target.cluster(options, self.timing.injects())?;
+        let created = cluster.as_ref().map(|it| self.target.create(it)).transpose()?;
         let outcome = self.measure(&experiment, cluster.as_ref());
+        if let Some((cluster, created)) = cluster.as_ref().zip(created) {
+            let is_sound = outcome.as_ref().map_or(true, |it| it.report.tally.failures() == 0);
+            self.target.clear_up(cluster, &created, is_sound);
+        }
         if let (Some(cluster), Some(_)) = (&cluster, self.target.nodes)
             && !outcome.as_ref().is_ok_and(|it| it.report.tally.failures() == 0)
         {
@@ -245,8 +252,7 @@ impl Target {
         if !self.uris.is_empty() {
             return Ok(self.uris.clone());
         }
-        let names: Vec<_> =
-            (0..self.volumes.get()).map(|n| format!("{}-{n}", self.prefix)).collect();
+        let names = self.names();
         let mut gateways = self.gateway.clone();
         if let Some(cluster) = cluster.filter(|_| gateways.is_empty()) {
             gateways = cluster.gateways();
@@ -255,21 +261,42 @@ impl Target {
             !gateways.is_empty(),
             "no gateway to load: give --gateway, URIs, --nodes, or a --cluster that `ballast up` runs"
         );
-        if let Some(cluster) = cluster {
-            self.create(cluster, &names)?;
-        }
         let spread = names.iter().zip(gateways.iter().cycle());
         Ok(spread.map(|(name, it)| export_uri(it, name)).collect())
     }
 
-    fn create(&self, cluster: &Cluster, names: &[String]) -> cluster::Result<()> {
-        let listed: Vec<serde_json::Value> = cluster.json("volume list")?;
-        let present: BTreeSet<_> = listed.iter().filter_map(|it| it["name"].as_str()).collect();
-        let missing = names.iter().map(String::as_str).filter(|name| !present.contains(name));
-        for names in missing.collect::<Vec<_>>().chunks(CREATED_AT_ONCE) {
+    fn names(&self) -> Vec<String> {
+        let count = if self.uris.is_empty() { self.volumes.get() } else { 0 };
+        (0..count).map(|n| format!("{}-{n}", self.prefix)).collect()
+    }
+
+    /// Returns the names of those that the cluster lacked.
+    fn create(&self, cluster: &Cluster) -> cluster::Result<Vec<String>> {
+        let mut missing = self.names();
+        if !missing.is_empty() {
+            let listed: Vec<serde_json::Value> = cluster.json("volume list")?;
+            let present: BTreeSet<_> = listed.iter().filter_map(|it| it["name"].as_str()).collect();
+            missing.retain(|name| !present.contains(name.as_str()));
+        }
+        for names in missing.chunks(CREATED_AT_ONCE) {
             cluster.run(&format!("volume create {} --size {}", names.join(" "), self.size))?;
         }
-        Ok(())
+        Ok(missing)
+    }
+
+    /// Volumes that gave a wrong answer are evidence, and are kept.
+    fn clear_up(&self, cluster: &Cluster, created: &[String], is_sound: bool) {
+        let (Some(first), Some(last), None) = (created.first(), created.last(), self.nodes) else {
+            return;
+        };
+        let delete =
+            |names: &[String]| cluster.run(&format!("volume delete --yes {}", names.join(" ")));
+        let is_wanted = self.keep || self.prefill || !is_sound;
+        if is_wanted || !created.chunks(CREATED_AT_ONCE).all(|names| delete(names).is_ok()) {
+            note(format!(
+                "The volumes {first} to {last} are kept. `ballast volume delete` frees their space."
+            ));
+        }
     }
 }
 
@@ -342,5 +369,5 @@ fn parse_sizes(text: &str) -> anyhow::Result<Sizes> {
 
 fn parse_step(text: &str) -> anyhow::Result<(Duration, Action)> {
     let (time, action) = text.trim().split_once(' ').context("write a time, then an action")?;
-    Ok((parse_duration(time)?, action.parse().map_err(anyhow::Error::msg)?))
+    Ok((parse_time(time).map_err(anyhow::Error::msg)?, action.parse().map_err(anyhow::Error::msg)?))
 }

@@ -1,27 +1,32 @@
 //! `ballast credential`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use ballast_daemon::api::Client;
 use ballast_daemon::files;
-use ballast_daemon::http::RENEWAL_POLL;
+use ballast_daemon::renewal::RENEWAL_POLL;
 use ballast_daemon::units::count;
-use ballast_monitor::admin::Certificate;
+use ballast_monitor::admin::{self, CREDENTIAL_LIFETIME, Certificate, NodeCondition, TokenSummary};
 use ballast_runtime::trust::{self, Authority, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::Options;
 use super::output::table;
 use crate::cluster_dir::ClusterDir;
-use crate::deploy::{Step, obtain, replace_authority};
+use crate::deploy::{Step, Token, TokenCommand, obtain, replace_authority};
 use crate::output::note;
+
+/// How long `renew-daemons` waits for the next daemon, before it names those that are left.
+const RENEWAL_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Credential {
     /// List the cluster's credentials
+    #[command(visible_alias = "ls")]
     List,
     /// Make a credential for a person, or a new one for a member
     Issue {
@@ -39,6 +44,8 @@ pub enum Credential {
         #[arg(long)]
         revoke_old: bool,
     },
+    /// Have every daemon renew its own credential now, and wait for those that run
+    RenewDaemons,
     /// Have every daemon refuse a holder's credentials from now on
     Revoke {
         #[arg(required_unless_present = "serial")]
@@ -72,6 +79,7 @@ impl Credential {
                 }
                 Ok(())
             }
+            Self::RenewDaemons => renew_daemons(options),
             Self::Revoke { name, serial } => revoke(options, &options.client()?, name, serial),
             Self::WithdrawTokens => {
                 options.client()?.delete(&["tokens"])?;
@@ -90,6 +98,67 @@ impl Credential {
             }
         }
     }
+}
+
+fn renew_daemons(options: &Options) -> anyhow::Result<()> {
+    let client = options.client()?;
+    let signed = || client.get::<Vec<Certificate>>(&["credentials"]);
+    let before: BTreeSet<_> = signed()?.into_iter().map(|it| it.serial).collect();
+    client.order(&["renewal", "all"], &())?;
+    let status = client.status()?;
+    let monitors = status.monitors.iter().map(|it| (&it.name, it.votes()));
+    let nodes = status.nodes.iter().map(|it| (&it.name, it.state != NodeCondition::Down));
+    let all = monitors.chain(nodes).chain(status.gateways.iter().map(|it| (&it.name, it.up)));
+    let (running, down): (Vec<_>, Vec<_>) = all.partition(|(_, is_up)| *is_up);
+    let mut left: BTreeSet<_> = running.iter().map(|(name, _)| name.as_str()).collect();
+    let mut deadline = Instant::now() + RENEWAL_PATIENCE;
+    while !left.is_empty() {
+        if Instant::now() > deadline {
+            bail!(
+                "these have not renewed; their logs say why: {}",
+                Vec::from_iter(left).join(", ")
+            );
+        }
+        thread::sleep(RENEWAL_POLL / 4);
+        for new in signed()?.iter().filter(|it| !before.contains(&it.serial)) {
+            if left.remove(new.name.as_str()) {
+                deadline = Instant::now() + RENEWAL_PATIENCE;
+            }
+        }
+    }
+    // A certificate is on record a moment before its holder uses it.
+    thread::sleep(RENEWAL_POLL);
+    let down: Vec<_> = down.iter().map(|(name, _)| name.as_str()).collect();
+    let rest = match &down[..] {
+        [] => String::new(),
+        _ => format!(" These are down, and will when they start: {}.", down.join(", ")),
+    };
+    options.done(format!("Renewed: {}.{rest}", count(running.len(), "daemon")))
+}
+
+pub fn token(options: &Options, command: &TokenCommand) -> anyhow::Result<()> {
+    let client = options.client()?;
+    let (role, args) = match command {
+        TokenCommand::Node(args) => (admin::Role::Node, args),
+        TokenCommand::Gateway(args) => (admin::Role::Gateway, args),
+        TokenCommand::List => {
+            let row = |it: &TokenSummary| {
+                let expires = date(Duration::from_millis(it.expires_ms));
+                [it.role.as_str().into(), expires, it.used.to_string(), it.uses_left.to_string()]
+            };
+            return options.show::<Vec<_>>(&client.get(&["tokens"])?, |all| {
+                table(["FOR", "EXPIRES", "USED", "USES LEFT"], all.iter().map(row))
+            });
+        }
+    };
+    let token = Token::create(&client, &options.credential()?, role, args)?;
+    options.show(&token.to_string(), String::clone)
+}
+
+fn date(since_1970: Duration) -> String {
+    // The library writes no year after 9999.
+    const LATEST: Duration = Duration::from_secs(253_402_300_799);
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + since_1970.min(LATEST)).to_string()
 }
 
 fn issue(options: &Options, role: Role, name: &str, file: &Path) -> anyhow::Result<()> {
@@ -138,7 +207,9 @@ fn revoke(
 fn list(certificates: &[Certificate]) -> String {
     let row = |it: &Certificate| {
         let state = if it.revoked { "revoked" } else { "" };
-        [it.name.clone(), it.role.clone(), it.serial.to_string(), state.into()]
+        let end = |signed| date(Duration::from_millis(signed) + CREDENTIAL_LIFETIME);
+        let expires = it.signed_ms.map_or("5 years after it was made".into(), end);
+        [it.name.clone(), it.role.clone(), it.serial.to_string(), expires, state.into()]
     };
-    table(["NAME", "ROLE", "SERIAL", ""], certificates.iter().map(row))
+    table(["NAME", "ROLE", "SERIAL", "EXPIRES", ""], certificates.iter().map(row))
 }

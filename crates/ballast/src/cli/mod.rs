@@ -4,6 +4,7 @@ mod bench;
 mod credential;
 mod daemon;
 mod demo;
+mod hosts;
 mod manual;
 mod monitor;
 mod node;
@@ -13,6 +14,7 @@ mod settings;
 mod snapshot;
 mod status;
 mod top;
+mod upgrade;
 mod verify;
 mod vhost;
 mod volume;
@@ -28,7 +30,7 @@ use ballast_runtime::trust::Credential;
 pub(crate) use self::snapshot::SnapshotName;
 pub(crate) use self::volume::patiently;
 use crate::cluster_dir::ClusterDir;
-use crate::deploy::{self, InitArgs, JoinArgs, Token, TokenArgs};
+use crate::deploy::{self, InitArgs, JoinArgs, TokenCommand};
 use crate::local::{self, UpArgs};
 use crate::output::note;
 
@@ -36,7 +38,7 @@ const EXPIRY_WARNING: Duration = Duration::from_secs(90 * 24 * 3600);
 
 /// A replicated block store that stays fast when disks go slow
 #[derive(clap::Parser)]
-#[command(name = "ballast", version)]
+#[command(name = "ballast", version, arg_required_else_help = true)]
 pub struct Cli {
     #[command(flatten)]
     options: Options,
@@ -77,7 +79,7 @@ impl Options {
         if credential.expiry() < SystemTime::now() + EXPIRY_WARNING {
             let date = humantime::format_rfc3339(credential.expiry());
             note(format!(
-                "warning: your credential ends at {date}. Renew it, and the daemons' too."
+                "warning: your credential ends at {date}. Renew it with `ballast credential renew`."
             ));
         }
         ClusterDir::new(self.cluster()?).client(credential)
@@ -88,13 +90,29 @@ impl Options {
 enum Command {
     /// Run a whole cluster on this machine
     Up(UpArgs),
+    /// Start daemons again that have ended while `up` runs
+    Start {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
     /// Say what is wrong, whom it affects and what to do
+    #[command(short_flag = 's')]
     Status {
         /// Show progress, and return only when every group is clean
         #[arg(long)]
         wait: bool,
     },
-    /// Watch nodes and volumes, live
+    /// Say only what is wrong, and fail if anything needs attention now
+    Health,
+    /// Show the racks, their hosts and their nodes, with each disk's path, model and serial number
+    Tree {
+        /// Only these nodes, hosts or racks
+        #[arg(value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// Show how much space is used, free and promised
+    Df,
+    /// Watch nodes and volumes, live; q leaves
     Top(top::Top),
     /// List recent verdicts, failovers and orders
     Events {
@@ -116,6 +134,17 @@ enum Command {
     /// Inspect, drain and remove nodes
     #[command(subcommand)]
     Node(node::Node),
+    /// Take hosts or racks out of service for a while, with no rebuilding
+    #[command(subcommand)]
+    Maintenance(hosts::Maintenance),
+    /// List gateways
+    #[command(subcommand)]
+    Gateway(hosts::Gateway),
+    /// See which releases run, and finish an upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Upgrade),
+    /// Print this program's release, and the formats that it knows
+    Version,
     /// Add, remove and back up monitors
     #[command(subcommand)]
     Monitor(monitor::Monitor),
@@ -136,9 +165,10 @@ enum Command {
     Verify(verify::Verify),
     /// Make a cluster for machines of its own
     Init(InitArgs),
-    /// Print a token with which nodes or gateways can join, for a time
-    Token(TokenArgs),
-    /// Join a cluster as a node or a gateway
+    /// Make and list the tokens with which nodes or gateways can join, for a time
+    #[command(subcommand)]
+    Token(TokenCommand),
+    /// Join this machine's disks to a cluster, or its gateway. It is safe to repeat
     Join(JoinArgs),
     /// Issue, renew and revoke credentials
     #[command(subcommand)]
@@ -151,6 +181,12 @@ enum Command {
     /// Write the man pages into a directory
     #[command(hide = true)]
     ManPages { directory: PathBuf },
+}
+
+/// Reads a time, with an error that says how to write one.
+pub(crate) fn parse_time(text: &str) -> Result<Duration, &'static str> {
+    humantime::parse_duration(text)
+        .map_err(|_| "write a time with its unit, such as 500ms, 10s or 5min")
 }
 
 impl Cli {
@@ -174,10 +210,17 @@ impl Cli {
             Command::Top(top) => top.run(options),
             Command::Monitor(command) => command.run(options),
             Command::Init(args) => options.done(deploy::init(&args)?),
-            Command::Token(args) => {
-                let token = Token::create(&options.client()?, &options.credential()?, &args)?;
-                options.show(&token.to_string(), String::clone)
+            Command::Token(command) => credential::token(options, &command),
+            Command::Start { names } => {
+                options.done(local::start_again(options.cluster()?, &names)?)
             }
+            Command::Health => status::health(options),
+            Command::Tree { names } => hosts::tree(options, &names),
+            Command::Df => hosts::df(options),
+            Command::Maintenance(command) => command.run(options),
+            Command::Gateway(command) => command.run(options),
+            Command::Upgrade(command) => command.run(options),
+            Command::Version => upgrade::version(options),
             Command::Join(args) => options.done(deploy::join(&args)?),
             Command::Credential(command) => command.run(options),
             Command::Daemon(daemon) => daemon.run(),

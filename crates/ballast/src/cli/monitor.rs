@@ -17,10 +17,12 @@ use crate::deploy::{self, NewMonitor};
 #[derive(clap::Subcommand)]
 pub enum Monitor {
     /// List every monitor
+    #[command(visible_alias = "ls")]
     List,
     /// Add a monitor, and write the files that it needs
     Add(NewMonitor),
     /// Remove a monitor, dead or alive
+    #[command(visible_alias = "rm")]
     Remove {
         name: String,
         /// Go ahead even if a single monitor is left, with the only copy of the cluster's state
@@ -131,6 +133,9 @@ fn back_up(options: &Options, file: &Path) -> anyhow::Result<()> {
 }
 
 fn list(monitors: &[MonitorStatus]) -> String {
-    let row = |it: &MonitorStatus| [it.name.clone(), word(it.state), it.address.to_string()];
-    table(["NAME", "STATE", "ADDRESS"], monitors.iter().map(row))
+    let row = |it: &MonitorStatus| {
+        let version = it.version.as_ref().map_or("-".into(), |it| it.release.clone());
+        [it.name.clone(), word(it.state), it.address.to_string(), version]
+    };
+    table(["NAME", "STATE", "ADDRESS", "VERSION"], monitors.iter().map(row))
 }

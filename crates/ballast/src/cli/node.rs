@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::anyhow;
 use ballast_daemon::units::{count, show_seconds, show_size};
 use ballast_monitor::admin::{
-    DiskFigures, Explanation, NodeCondition, NodeOrder, NodeStatus, StopAdvice,
+    DiskFigures, Explanation, HostOrder, NodeCondition, NodeOrder, NodeStatus,
 };
 
+use super::hosts::{self, Places};
 use super::output::{confirm, confirm_loss, fields, table, word};
 use super::status::describe_event;
 use super::{Options, wait};
@@ -15,8 +16,16 @@ use crate::local::{self, DiskArgs};
 
 #[derive(clap::Subcommand)]
 pub enum Node {
-    /// List every node
-    List,
+    /// List nodes
+    #[command(visible_alias = "ls")]
+    List {
+        /// Only these nodes, hosts or racks
+        #[arg(value_name = "NAME")]
+        names: Vec<String>,
+        /// Only those in this state
+        #[arg(long, value_parser = ["up", "lagging", "sidelined", "down"])]
+        state: Option<String>,
+    },
     /// Say how a node is doing beside its peers, who accused it, and when it may return
     Explain { name: String },
     /// Add nodes to a cluster that `up` is running
@@ -26,10 +35,10 @@ pub enum Node {
         #[command(flatten)]
         wait: Wait,
     },
-    /// Move all data off a node
-    Drain(Target),
-    /// Let a drained node take data again
-    Undrain(Target),
+    /// Move all data off a node, a host or a rack
+    Drain(Targets),
+    /// Let drained nodes take data again
+    Undrain(Targets),
     /// Change a node's share of the data
     Reweight {
         #[command(flatten)]
@@ -37,12 +46,13 @@ pub enum Node {
         /// Of what its capacity earns it
         percent: u32,
     },
-    /// Forget a node that holds nothing, or has been declared lost
-    Remove(Target),
-    /// Keep a node out of acting sets until it is readmitted
-    Sideline { name: String },
-    /// End a node's probation now
-    Readmit(Target),
+    /// Forget nodes that hold nothing, or have been declared lost
+    #[command(visible_alias = "rm")]
+    Remove(Targets),
+    /// Keep a node, a host or a rack out of acting sets until it is readmitted
+    Sideline(Places),
+    /// Let sidelined nodes act again now
+    Readmit(Targets),
     /// Stop waiting for nodes that will not return, at the risk of losing writes
     DeclareLost {
         #[arg(required = true, value_name = "NAME")]
@@ -63,11 +73,16 @@ pub enum Node {
     },
     /// Print what a stopped node's disk holds, for `ballast monitor restore`
     Inventory { config: PathBuf },
-    /// Succeed only if stopping these nodes together leaves every group taking writes
-    OkToStop {
-        #[arg(required = true, value_name = "NAME")]
-        names: Vec<String>,
-    },
+    /// Succeed only if stopping these nodes, hosts or racks leaves every group taking writes
+    OkToStop(Places),
+}
+
+#[derive(clap::Args)]
+pub struct Targets {
+    #[command(flatten)]
+    places: Places,
+    #[command(flatten)]
+    wait: Wait,
 }
 
 #[derive(clap::Args)]
@@ -99,7 +114,11 @@ impl Node {
             wait.finish(options, format!("{name} {outcome}."))
         };
         match self {
-            Self::List => options.show(&options.client()?.status()?.nodes, |all| list(all)),
+            Self::List { names, state } => {
+                let mut nodes = hosts::nodes_in(&options.client()?, &names)?;
+                nodes.retain(|node| state.as_ref().is_none_or(|state| *state == word(node.state)));
+                options.show(&nodes, |all| list(all))
+            }
             Self::Explain { name } => {
                 options.show(&options.client()?.get(&["nodes", &name])?, explain)
             }
@@ -107,18 +126,23 @@ impl Node {
                 let names = local::add_node(options.cluster()?, &disks)?;
                 wait.finish(options, format!("Added {}.", names.join(", ")))
             }
-            Self::Drain(target) => order(target, NodeOrder::Drain, "is to hold no data"),
-            Self::Undrain(target) => order(target, NodeOrder::Undrain, "takes data again"),
+            Self::Drain(targets) => targets.drain(options),
+            Self::Undrain(targets) => {
+                targets.order(options, HostOrder::Undrain, "Taking data again")
+            }
             Self::Reweight { target, percent } => {
                 order(target, NodeOrder::Reweight(percent), &format!("has a weight of {percent}%"))
             }
-            Self::Remove(target) => {
-                order(target, NodeOrder::Remove, "is removed for good. Revoke its credential")
+            Self::Remove(targets) => targets.remove(options),
+            Self::Sideline(places) => {
+                let targets = Targets { places, wait: Wait::default() };
+                targets.order(
+                    options,
+                    HostOrder::Sideline,
+                    "Sidelined until `ballast node readmit`",
+                )
             }
-            Self::Sideline { name } => {
-                order(Target { name, wait: Wait::default() }, NodeOrder::Sideline, "is sidelined")
-            }
-            Self::Readmit(target) => order(target, NodeOrder::Readmit, "is readmitted"),
+            Self::Readmit(targets) => targets.order(options, HostOrder::Readmit, "Readmitted"),
             Self::DeclareLost { names, wait, yes } => {
                 confirm_loss(yes, RISK_OF_LOSS, &names)?;
                 let client = options.client()?;
@@ -135,13 +159,50 @@ impl Node {
                 let inventory = ballast_daemon::inventory(&ballast_daemon::load(&config)?)?;
                 options.show(&inventory, |it| serde_json::json!(it).to_string())
             }
-            Self::OkToStop { names } => ok_to_stop(options, &names),
+            Self::OkToStop(places) => ok_to_stop(options, &places.names),
         }
     }
 }
 
+impl Targets {
+    fn order(self, options: &Options, order: HostOrder, outcome: &str) -> anyhow::Result<()> {
+        let nodes = self.places.order(&options.client()?, order)?;
+        self.wait.finish(options, format!("{outcome}: {}.", self.places.describe(&nodes)))
+    }
+
+    fn drain(self, options: &Options) -> anyhow::Result<()> {
+        let client = options.client()?;
+        let nodes = self.places.order(&client, HostOrder::Drain)?;
+        let places = self.places.describe(&nodes);
+        if !self.wait.wait {
+            return options.done(format!(
+                "Draining: {places}. `ballast status` will say when it is safe to remove."
+            ));
+        }
+        wait::until_clean(&client)?;
+        hosts::wait_for(&client, &nodes, "nodes still hold data", |it| {
+            (it.draining && !it.is_empty).into()
+        })?;
+        options.done(format!("Drained, and safe to remove: {places}. Every group is clean."))
+    }
+
+    fn remove(self, options: &Options) -> anyhow::Result<()> {
+        let client = options.client()?;
+        let unstarted = client.status()?.unstarted;
+        let (mut nodes, others): (Vec<_>, Vec<_>) =
+            self.places.names.into_iter().partition(|name| unstarted.contains(name));
+        if !others.is_empty() {
+            nodes.extend(hosts::advice(&client, &others)?.nodes);
+        }
+        nodes.iter().try_for_each(|name| client.order(&["nodes", name], &NodeOrder::Remove))?;
+        let outcome =
+            format!("Removed for good: {}. Revoke each one's credential.", nodes.join(", "));
+        self.wait.finish(options, outcome)
+    }
+}
+
 impl Wait {
-    fn finish(self, options: &Options, mut outcome: String) -> anyhow::Result<()> {
+    pub fn finish(self, options: &Options, mut outcome: String) -> anyhow::Result<()> {
         if self.wait {
             wait::until_clean(&options.client()?)?;
             outcome += " Every group is clean.";
@@ -151,15 +212,24 @@ impl Wait {
 }
 
 fn ok_to_stop(options: &Options, names: &[String]) -> anyhow::Result<()> {
-    let advice: StopAdvice = options.client()?.get(&["ok-to-stop", &names.join(",")])?;
+    let advice = hosts::advice(&options.client()?, names)?;
     options.show(&advice, |advice| if advice.ok { "Yes." } else { "No." }.into())?;
-    let groups = count(advice.groups_at_risk as usize, "group");
-    ensure!(advice.ok, "{groups} would be left with fewer than two copies");
-    Ok(())
+    advice.objection().map_or(Ok(()), |why| Err(anyhow!(why)))
 }
 
-fn state(node: &NodeStatus) -> String {
-    word(node.state) + if node.draining { ", draining" } else { "" }
+pub fn state(node: &NodeStatus) -> String {
+    let drain = match (node.draining, node.is_empty) {
+        (true, true) => ", drained",
+        (true, false) => ", draining",
+        (false, _) => "",
+    };
+    word(node.state) + if node.in_maintenance { ", in maintenance" } else { "" } + drain
+}
+
+fn drive(node: &NodeStatus) -> String {
+    let parts = [&node.drive.path, &node.drive.model, &node.drive.serial];
+    let known: Vec<_> = parts.into_iter().filter(|part| !part.is_empty()).cloned().collect();
+    known.join(", ")
 }
 
 fn list(nodes: &[NodeStatus]) -> String {
@@ -186,6 +256,8 @@ pub fn explain(explanation: &Explanation) -> String {
         accusers.iter().map(|it| format!("{} ({} ms late)", it.name, it.late_ms)).collect();
     let facts = fields(&[
         ("node", format!("{}, on {} in {}, at {}", node.name, node.host, node.rack, node.address)),
+        ("disk", drive(node)),
+        ("version", node.version.release.clone()),
         ("state", format!("{} for {}", state(node), show_seconds(node.seconds_in_state))),
         ("reason", node.reason.clone().unwrap_or("none".into())),
         ("outlook", outlook(explanation)),
@@ -209,6 +281,10 @@ pub fn explain(explanation: &Explanation) -> String {
 
 fn outlook(explanation: &Explanation) -> String {
     match (explanation.seconds_to_return, explanation.node.state) {
+        _ if explanation.node.in_maintenance => "out until `maintenance end`".into(),
+        (None, NodeCondition::Sidelined) if explanation.node.sidelined_by_operator => {
+            "out until `node readmit`".into()
+        }
         (Some(seconds), _) => {
             format!("on probation; returns after {} more without a fault", show_seconds(seconds))
         }

@@ -24,7 +24,7 @@ pub enum Set {
     /// How long a node may be down or sidelined before its copies are rebuilt elsewhere
     RebuildAfter {
         /// Such as 10s or 5min
-        #[arg(value_parser = humantime::parse_duration)]
+        #[arg(value_parser = crate::cli::parse_time)]
         time: Duration,
     },
     /// Whether slow nodes are sidelined and reads steered round them

@@ -27,6 +27,7 @@ pub enum Snapshot {
         snapshot: SnapshotName,
     },
     /// List a volume's snapshots, oldest first
+    #[command(visible_alias = "ls")]
     List { volume: String },
     /// List the places in which two snapshots of one volume may differ
     Diff {
@@ -48,6 +49,7 @@ pub enum Snapshot {
         yes: bool,
     },
     /// Delete a snapshot; its clones and the other snapshots read as before
+    #[command(visible_alias = "rm")]
     Delete {
         #[arg(value_name = "VOLUME@NAME")]
         snapshot: SnapshotName,
@@ -88,7 +90,7 @@ pub struct Import {
 }
 
 #[derive(clap::Args)]
-struct Gateway {
+pub struct Gateway {
     /// Move the data through this gateway: nbd://HOST:PORT, or nbd+unix://?socket=PATH
     /// [default: the first that `ballast up` runs]
     #[arg(long, value_name = "URI")]
@@ -179,6 +181,23 @@ impl Gateway {
 }
 
 impl Export {
+    /// Exports a volume as it is now, by way of a snapshot that lasts only as long as that takes.
+    pub fn of_volume(
+        options: &Options,
+        client: &Client,
+        volume: String,
+        file: PathBuf,
+        gateway: Gateway,
+    ) -> anyhow::Result<()> {
+        let snapshot =
+            SnapshotName { volume, name: format!("export-{:08x}", rand::random::<u32>()) };
+        snapshot.order(client, &SnapshotOrder::Create)?;
+        let export = Self { snapshot, file, from: None, gateway };
+        let outcome = export.run(options, client);
+        let deleted = patiently(|| export.snapshot.order(client, &SnapshotOrder::Delete));
+        outcome.and(deleted.with_context(|| format!("cannot delete {}", export.snapshot)))
+    }
+
     fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
         let (gateway, bar, Self { snapshot, file, .. }) =
             (self.gateway.uri(options)?, wait::bar()?, self);
@@ -206,7 +225,7 @@ impl Export {
 }
 
 impl Import {
-    fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
+    pub fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
         let (input, length) = self.open()?;
         let format = match self.size.or(length) {
             _ if !self.raw => Format::Stream,

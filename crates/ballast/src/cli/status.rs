@@ -5,7 +5,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use ballast_daemon::api::{Client, Report, ScrubRound};
 use ballast_daemon::units::{count, show_seconds, show_size};
-use ballast_monitor::admin::{Event, NodeCondition, RepairProgress, ScrubProgress, Status};
+use ballast_monitor::admin::{
+    Event, NodeCondition, NodeStatus, RepairProgress, ScrubProgress, Status,
+};
 
 use super::Options;
 use super::output::{fields, word};
@@ -19,6 +21,13 @@ pub fn status(options: &Options, wait: bool) -> anyhow::Result<()> {
     }
     let report: Report = client.get(&["status"])?;
     options.show(&report, |report| verdict(report) + "\n" + &summary(&report.status))
+}
+
+pub fn health(options: &Options) -> anyhow::Result<()> {
+    let report: Report = options.client()?.get(&["status"])?;
+    options.show(&report.findings, |_| verdict(&report))?;
+    anyhow::ensure!(report.findings.iter().all(|it| !it.urgent), "the cluster needs attention now");
+    Ok(())
 }
 
 fn verdict(Report { findings, status, .. }: &Report) -> String {
@@ -48,6 +57,7 @@ fn summary(status: &Status) -> String {
     let gateways = count(status.gateways.iter().filter(|gateway| gateway.up).count(), "gateway");
     let (used, capacity) = (show_size(status.used_bytes), show_size(status.capacity_bytes));
     let groups = status.groups;
+    let having = |test: fn(&NodeStatus) -> bool| status.nodes.iter().filter(|it| test(it)).count();
     let mut lines = vec![
         ("monitors", monitors.collect::<Vec<_>>().join(", ")),
         (
@@ -57,7 +67,10 @@ fn summary(status: &Status) -> String {
                 (nodes(NodeCondition::Lagging), "lagging"),
                 (nodes(NodeCondition::Sidelined), "sidelined"),
                 (nodes(NodeCondition::Down), "down"),
-                (status.nodes.iter().filter(|node| node.draining).count(), "draining"),
+                (status.unstarted.len(), "never started"),
+                (having(|node| node.in_maintenance), "in maintenance"),
+                (having(|node| node.draining && !node.is_empty), "draining"),
+                (having(|node| node.draining && node.is_empty), "drained and safe to remove"),
             ]),
         ),
         (
@@ -81,6 +94,7 @@ fn summary(status: &Status) -> String {
             ),
         ),
         ("space", format!("{used} of {capacity} used, counting every copy")),
+        ("versions", super::upgrade::summary(status)),
     ];
     lines.extend((groups.moving > 0).then(|| ("repair", describe_repair(&status.repair))));
     lines.extend((status.scrub.nodes_left > 0).then(|| ("scrub", describe_scrub(&status.scrub))));

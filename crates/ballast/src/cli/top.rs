@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::io::{self, IsTerminal};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use super::Options;
 use super::output::{table, word};
 use super::status::describe_repair;
 use crate::output::{Reader, print};
+
+const REFRESH: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Top {
@@ -40,6 +43,7 @@ impl Top {
             let all = serde_json::json!({ "now": activity.now, "nodes": report.status.nodes, "volumes": volumes });
             return options.show(&all, |_| self.screen(&report, &activity, 50));
         }
+        let quit = watch_for_q();
         loop {
             let (rows, columns) = console::Term::stdout().size();
             let screen = match look() {
@@ -54,7 +58,11 @@ impl Top {
             {
                 return Ok(());
             }
-            thread::sleep(Duration::from_secs(1));
+            match quit.recv_timeout(REFRESH) {
+                Ok(()) => return Ok(()),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => thread::sleep(REFRESH),
+            }
         }
     }
 
@@ -77,6 +85,20 @@ impl Top {
             volume_table(&volumes[..volumes.len().min(room - nodes)])
         )
     }
+}
+
+/// The terminal is back in its usual mode by the time that the key is reported.
+fn watch_for_q() -> Receiver<()> {
+    let (pressed, quit) = mpsc::channel();
+    thread::spawn(move || {
+        while let Ok(key) = console::Term::stdout().read_key() {
+            if matches!(key, console::Key::Char('q' | 'Q')) {
+                _ = pressed.send(());
+                return;
+            }
+        }
+    });
+    quit
 }
 
 fn headline(status: &Status, activity: &Activity) -> String {

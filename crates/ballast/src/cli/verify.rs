@@ -32,7 +32,7 @@ pub struct Verify {
     /// Instead, record against your own --cluster for this long while you cause the faults
     ///
     /// It works on four new volumes, which it deletes if all is well.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::cli::parse_time)]
     #[arg(conflicts_with_all = ["scenarios", "list", "fuse", "jobs"])]
     watch: Option<Duration>,
     /// The gateways to record through, such as nbd://host:10809 [default: the cluster's]

@@ -1,10 +1,13 @@
 //! `ballast volume`.
 
+use std::path::PathBuf;
+use std::str::FromStr;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, ensure};
 use ballast_daemon::api::{Client, ClientError};
-use ballast_daemon::units::{count, parse_size, show_size};
+use ballast_daemon::units::{SizeError, count, parse_size, show_size};
 use ballast_monitor::admin::{
     Location, NewVolume, SnapshotOrder, Usage, VolumeDetail, VolumeOrder, VolumeSummary,
     VolumeUsage,
@@ -14,12 +17,15 @@ use ballast_wire::share::{MAX_WEIGHT, Weight};
 
 use super::Options;
 use super::output::{confirm, fields, names_or, table};
-use super::snapshot::SnapshotName;
+use super::snapshot::{Export, Gateway, Import, SnapshotName};
 use super::wait;
 use crate::output::note;
 
 /// Each batch is one entry in the monitors' log.
 pub const CREATED_AT_ONCE: usize = 1000;
+
+/// `rbd` reads a bare number as MiB. Nobody means a disk that is smaller than this.
+const SUSPICIOUSLY_SMALL: u64 = 1 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum Volume {
@@ -43,20 +49,38 @@ pub enum Volume {
         wait: bool,
     },
     /// Show the space that a volume and each of its snapshots take
+    #[command(visible_alias = "du")]
     Usage { name: String },
     /// List every volume
+    #[command(visible_alias = "ls")]
     List,
     /// Show one volume, and where it is open
     Info { name: String },
     /// Make a volume larger, even while it is open
     Resize {
         name: String,
-        #[arg(long, value_parser = parse_size)]
-        size: u64,
+        /// The new size, or with + before it, how much to add
+        #[arg(long, short)]
+        size: NewSize,
     },
-    /// Delete a volume with its snapshots, and free its space
-    Delete {
+    /// Give a closed volume, and its snapshots, another name
+    #[command(visible_alias = "mv")]
+    Rename { name: String, new: String },
+    /// Write a volume as it is now to a checksummed stream, even while it is open
+    Export {
         name: String,
+        /// Where to write it, or - for standard output
+        file: PathBuf,
+        #[command(flatten)]
+        gateway: Gateway,
+    },
+    /// Make a volume from a stream of ours, one of Ceph's, or a raw image
+    Import(Import),
+    /// Delete volumes with their snapshots, and free their space
+    #[command(visible_alias = "rm")]
+    Delete {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
         /// Do not ask first
         #[arg(long)]
         yes: bool,
@@ -87,12 +111,30 @@ pub enum Volume {
     },
 }
 
+/// What `resize` is given.
+#[derive(Clone, Copy)]
+pub enum NewSize {
+    To(u64),
+    By(u64),
+}
+
+impl FromStr for NewSize {
+    type Err = SizeError;
+
+    fn from_str(text: &str) -> Result<Self, SizeError> {
+        match text.strip_prefix('+') {
+            Some(more) => parse_size(more).map(Self::By),
+            None => parse_size(text).map(Self::To),
+        }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct Create {
     #[arg(required = true, value_name = "NAME")]
     names: Vec<String>,
-    /// In bytes, or with K, M, G or T
-    #[arg(long, value_parser = parse_size)]
+    /// With K, M, G or T, such as 1.5G. A bare number is bytes
+    #[arg(long, short, value_parser = parse_size)]
     size: u64,
     /// Let several gateways open it at once
     #[arg(long)]
@@ -112,7 +154,7 @@ pub struct Limit {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     bandwidth: Option<u64>,
     /// How much unused allowance the volume may save up, such as 2s
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::cli::parse_time)]
     burst: Option<Duration>,
     /// Its share of a busy disk, against 100 for a volume that has not been given one
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_WEIGHT)))]
@@ -147,16 +189,26 @@ impl Volume {
             Self::List => options.show::<Vec<_>>(&client.get(&["volumes"])?, |all| list(all)),
             Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),
             Self::Resize { name, size } => {
+                let present = client.get::<VolumeDetail>(&["volumes", &name])?.size;
+                let size = match size {
+                    NewSize::To(size) => size,
+                    NewSize::By(more) => present.saturating_add(more),
+                };
+                ensure!(
+                    size >= present,
+                    "{name} holds {}, and a volume can only grow",
+                    show_size(present)
+                );
                 order(&name, VolumeOrder::Resize(size), &format!("now holds {}", show_size(size)))
             }
-            Self::Delete { name, yes } => {
-                confirm(
-                    yes,
-                    &format!("Deleting {name} destroys its data and its snapshots for good."),
-                    &name,
-                )?;
-                order(&name, VolumeOrder::Delete, "is deleted")
+            Self::Rename { name, new } => {
+                order(&name, VolumeOrder::Rename(new.clone()), &format!("is now {new}"))
             }
+            Self::Export { name, file, gateway } => {
+                Export::of_volume(options, &client, name, file, gateway)
+            }
+            Self::Import(import) => import.run(options, &client),
+            Self::Delete { names, yes } => delete(options, &client, &names, yes),
             Self::Locate { name, offset } => {
                 options.show(&client.get(&["volumes", &name, &offset.to_string()])?, locate)
             }
@@ -181,6 +233,23 @@ impl Volume {
     }
 }
 
+/// A misspelt name stops it before anything is deleted.
+fn delete(options: &Options, client: &Client, names: &[String], yes: bool) -> anyhow::Result<()> {
+    let all = names.join(", ");
+    let risk = format!("Deleting {all} destroys its data and its snapshots for good.");
+    confirm(yes, &risk, if let [name] = names { name } else { "delete" })?;
+    for name in names.iter().skip(1) {
+        client.get::<VolumeDetail>(&["volumes", name])?;
+    }
+    for (done, name) in names.iter().enumerate() {
+        match patiently(|| client.order(&["volumes", name], &VolumeOrder::Delete)) {
+            outcome if done == 0 => outcome?,
+            outcome => outcome.with_context(|| format!("only those before {name} were deleted"))?,
+        }
+    }
+    options.done(format!("Deleted {all}."))
+}
+
 /// A gateway takes a moment to detach a volume whose last client has just left.
 pub fn patiently<T>(order: impl Fn() -> Result<T, ClientError>) -> Result<T, ClientError> {
     let deadline = Instant::now() + Duration::from_secs(2);
@@ -201,7 +270,41 @@ impl Create {
             client.order(&["volumes"], &batch)?;
         }
         let size = show_size(self.size);
-        options.done(format!("Created {} of {size}.", count(volumes.len(), "volume")))
+        if self.size < SUSPICIOUSLY_SMALL {
+            note(format!(
+                "warning: that is only {size}. A bare number is bytes: for MiB, write {}M",
+                self.size
+            ));
+        }
+        if !options.json {
+            self.remark_on_room(client, &volumes);
+        }
+        options.done(match &volumes[..] {
+            [one] => format!("Created {}, of {size}.", one.name),
+            [first, .., last] => {
+                format!(
+                    "Created {} volumes of {size}, from {} to {}.",
+                    volumes.len(),
+                    first.name,
+                    last.name
+                )
+            }
+            [] => unreachable!("a name is required"),
+        })
+    }
+
+    /// Said only by the command that crosses the line. The volumes exist whether or not this works.
+    fn remark_on_room(&self, client: &Client, volumes: &[NewVolume]) {
+        let Ok(status) = client.status() else { return };
+        let (room, promised) = (super::hosts::room_for_data(&status), status.provisioned_bytes);
+        let added = volumes.iter().fold(0_u64, |sum, it| sum.saturating_add(it.size));
+        if promised > room && (promised.saturating_sub(added) <= room || added > room) {
+            let [promised, room] = [promised, room].map(show_size);
+            note(format!(
+                "note: volumes now total {promised}, and the cluster has room for {room}. They take \
+                 space only as they are written; `ballast df` shows how much"
+            ));
+        }
     }
 
     fn volumes(&self) -> Vec<NewVolume> {

@@ -1,29 +1,35 @@
-//! `ballast join`: turn a token into a credential and a configuration, and start the daemon.
+//! `ballast join`: turn a token into credentials and configurations, and start the daemons.
+//!
+//! A member's configuration is written last, and so marks a join as finished. Repeating the command
+//! leaves a finished join alone, and completes one that was interrupted. Joins on one machine take turns.
 
+use std::fs::File;
 use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::os::unix::fs::symlink;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
 use std::{fs, io};
 
-use anyhow::{Context, ensure};
-use ballast_cast::Cast;
+use anyhow::{Context, anyhow, bail, ensure};
 use ballast_daemon::config::{self, GatewayConfig, LogConfig, NodeConfig, Ports};
+use ballast_daemon::drive;
 use ballast_daemon::files::{self, SYSTEM_DIR};
 use ballast_map::{FailureDomain, NodeId};
 use ballast_monitor::admin;
-use ballast_runtime::trust::Role;
+use ballast_runtime::trust::{Credential, Role};
 use ballast_store::device::Device;
 
 use super::{Token, obtain};
+use crate::output::note;
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("node").args(["disks", "all_disks"])))]
 pub struct JoinArgs {
     /// From `ballast token`
     #[arg(env = "BALLAST_TOKEN", hide_env_values = true)]
     token: Token,
-    /// [default: this machine's name, and for a node the disk's]
-    #[arg(long)]
+    /// For a gateway or a single disk [default: the host's name, and for a node the disk's]
+    #[arg(long, conflicts_with = "all_disks")]
     name: Option<String>,
     /// This machine's address in the cluster [default: the one that reaches the monitors]
     #[arg(long)]
@@ -31,67 +37,57 @@ pub struct JoinArgs {
     /// Where to write the configuration and the credential
     #[arg(long, value_name = "DIR", default_value = SYSTEM_DIR)]
     config_dir: PathBuf,
-    /// A node's block device or file
-    #[arg(long, value_name = "PATH")]
-    disk: Option<PathBuf>,
+    /// A block device or file, which becomes one node. It can be repeated
+    #[arg(long = "disk", value_name = "PATH")]
+    disks: Vec<PathBuf>,
+    /// Every drive of this machine that is blank, has no partitions and is not in use
+    #[arg(long)]
+    all_disks: bool,
+    /// Only say what would join
+    #[arg(long)]
+    dry_run: bool,
     /// Erase the disk even if it holds foreign data, or another cluster's
-    #[arg(long, requires = "disk")]
+    #[arg(long, requires = "disks", conflicts_with = "all_disks")]
     force: bool,
     /// Leave the holes in a disk file unallocated, so that a full file system can fail writes later
-    #[arg(long, requires = "disk")]
+    #[arg(long, requires = "node")]
     sparse: bool,
     /// A node's host [default: this machine's name]
-    #[arg(long, requires = "disk")]
+    #[arg(long, requires = "node")]
     host: Option<String>,
     /// A node's rack; required if racks are the cluster's failure domains
     #[arg(long)]
     rack: Option<String>,
 }
 
-/// Returns what to tell the operator.
+/// Returns what to tell the operator. One disk that cannot join does not keep out the others.
 pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
     let role = args.role()?;
-    let name = args.name.clone().map_or_else(|| args.default_name(), Ok)?;
-    let file = |extension: &str| args.config_dir.join(format!("{name}.{extension}"));
-
-    // Whatever can fail here fails before the token is spent and the name taken.
-    ensure!(!file("toml").exists(), "{} already exists", file("toml").display());
     ensure!(
         args.host.iter().chain(&args.rack).all(|it| it.len() <= admin::MAX_LOCATION),
         "the name of a host or a rack has at most {} bytes",
         admin::MAX_LOCATION
     );
-    fs::create_dir_all(&args.config_dir)
+    let turn = fs::create_dir_all(&args.config_dir)
         .and_then(|()| tempfile::tempfile_in(&args.config_dir))
+        .and_then(|_| File::open(&args.config_dir))
         .with_context(|| format!("cannot write in {}", args.config_dir.display()))?;
-    let ports = args.free_ports()?;
-    let disk = args
-        .disk
-        .as_ref()
-        .map(|disk| ballast_daemon::open_vetted(disk, args.sparse, None, args.force))
-        .transpose()?;
-
-    let credential = obtain(&args.token.client()?, &["join", &args.token.secret], role, &name)?;
-    files::replace_secret(&file("pem"), credential.to_pem())?;
-    let config = match disk.zip(args.disk.as_ref()) {
-        Some((mut disk, path)) => {
-            let identity = credential.identity();
-            let (node, sizes) = (
-                NodeId(identity.number.clamped::<u32>()),
-                ballast_store::Config::for_disk(disk.size()),
-            );
-            ballast_daemon::claim(&mut disk, identity.cluster, node, &sizes, args.force)?;
-            let (target, link) = (path::absolute(path)?, path::absolute(file("disk"))?);
-            if target != link {
-                symlink(target, &link)
-                    .with_context(|| format!("cannot make {}", link.display()))?;
-            }
-            toml::to_string(&args.node_config(&name, ports)?)
+    turn.lock()?;
+    if role == Role::Gateway {
+        return args.join_one(role, None);
+    }
+    let (mut joined, mut failures) = (Vec::new(), Vec::new());
+    for disk in args.disks()? {
+        match args.join_one(role, Some(&disk)) {
+            Ok(outcome) => joined.push(outcome),
+            Err(error) => failures.push(format!("{error:#}")),
         }
-        None => toml::to_string(&args.gateway_config(&name, ports)),
-    };
-    files::replace(&file("toml"), &config?)?;
-    Ok(format!("{name} has joined. {}", args.start(role, &name, &file("toml"))?))
+    }
+    if !failures.is_empty() {
+        joined.iter().for_each(note);
+        bail!(failures.join("\n"));
+    }
+    Ok(joined.join("\n"))
 }
 
 fn hostname() -> io::Result<String> {
@@ -99,13 +95,124 @@ fn hostname() -> io::Result<String> {
 }
 
 impl JoinArgs {
+    fn disks(&self) -> anyhow::Result<Vec<PathBuf>> {
+        if !self.all_disks {
+            return Ok(self.disks.clone());
+        }
+        let mut disks = drive::unpartitioned("/".as_ref());
+        disks.retain(|disk| {
+            let vet = || {
+                self.name_for(Some(disk))
+                    .and_then(|name| self.open(disk, self.begun(&name).as_ref()))
+            };
+            self.node_on(disk).is_some()
+                || vet().inspect_err(|why| note(format!("left alone: {why:#}"))).is_ok()
+        });
+        ensure!(!disks.is_empty(), "this machine has no blank drive; name one with --disk");
+        Ok(disks)
+    }
+
+    fn join_one(&self, role: Role, disk: Option<&Path>) -> anyhow::Result<String> {
+        let known = disk.and_then(|disk| self.node_on(disk));
+        let name = known.clone().map_or_else(|| self.name_for(disk), Ok)?;
+        let config = self.file(&name, "toml");
+        let is_finished = config.exists();
+        if is_finished {
+            let is_same = self.begun(&name).is_some() && (known.is_some() || disk.is_none());
+            ensure!(is_same, "{} already exists, for another disk or cluster", config.display());
+        } else {
+            self.enrol(role, &name, disk)?;
+        }
+        let on_disk = disk.map(|disk| format!(", on {}", disk.display())).unwrap_or_default();
+        let outcome = match (is_finished, self.dry_run) {
+            (true, _) => "had already joined",
+            (false, true) => "would join",
+            (false, false) => "has joined",
+        };
+        let start = if self.dry_run { String::new() } else { self.start(role, &name, &config)? };
+        Ok(format!("{name} {outcome}{on_disk}. {start}"))
+    }
+
+    fn enrol(&self, role: Role, name: &str, path: Option<&Path>) -> anyhow::Result<()> {
+        // Whatever can fail here fails before the token is spent and the name taken.
+        let (ports, begun) = (self.free_ports()?, self.begun(name));
+        let disk = path.map(|path| self.open(path, begun.as_ref())).transpose()?;
+        if self.dry_run {
+            return Ok(());
+        }
+        let ask = || obtain(&self.token.client()?, &["join", &self.token.secret], role, name);
+        let credential = begun.map_or_else(ask, Ok)?;
+        files::replace_secret(&self.file(name, "pem"), credential.to_pem())?;
+        let Some((mut disk, path)) = disk.zip(path) else {
+            let config = toml::to_string(&self.gateway_config(name, ports))?;
+            return files::replace(&self.file(name, "toml"), config);
+        };
+        let node = NodeId(credential.identity().number.try_into()?);
+        let sizes = ballast_store::Config::for_disk(disk.size());
+        ballast_daemon::claim(&mut disk, self.token.cluster, node, &sizes, self.force)?;
+        let (target, link) = (path::absolute(path)?, path::absolute(self.file(name, "disk"))?);
+        if target != link {
+            if link.is_symlink() {
+                fs::remove_file(&link)?;
+            }
+            symlink(target, &link).with_context(|| format!("cannot make {}", link.display()))?;
+        }
+        files::replace(&self.file(name, "toml"), toml::to_string(&self.node_config(name, ports)?)?)
+    }
+
+    fn open(
+        &self,
+        disk: &Path,
+        begun: Option<&Credential>,
+    ) -> anyhow::Result<ballast_runtime::Disk> {
+        let node = begun.and_then(|it| it.identity().number.try_into().ok()).map(NodeId);
+        let owner = node.map(|node| (self.token.cluster, node));
+        ballast_daemon::open_vetted(disk, self.sparse, owner, self.force)
+    }
+
+    fn file(&self, name: &str, extension: &str) -> PathBuf {
+        self.config_dir.join(format!("{name}.{extension}"))
+    }
+
+    /// The credential from an earlier join of this cluster under this name, finished or not.
+    fn begun(&self, name: &str) -> Option<Credential> {
+        Credential::load(self.file(name, "pem")).ok().filter(|credential| {
+            let holder = credential.identity();
+            (holder.cluster, holder.role.as_str(), holder.name.as_str())
+                == (self.token.cluster, self.token.role.as_str(), name)
+        })
+    }
+
+    fn configs(&self) -> impl Iterator<Item = PathBuf> {
+        let paths =
+            fs::read_dir(&self.config_dir).into_iter().flatten().flatten().map(|it| it.path());
+        paths.filter(|path| path.extension().is_some_and(|it| it == "toml"))
+    }
+
+    /// The name of the node here that has this disk, by whatever path.
+    fn node_on(&self, disk: &Path) -> Option<String> {
+        let disk = fs::canonicalize(disk).ok()?;
+        let has_it = |path: &PathBuf| {
+            let own = config::load::<NodeConfig>(path).map(|it| self.config_dir.join(it.disk));
+            own.is_ok_and(|own| fs::canonicalize(own).is_ok_and(|own| own == disk))
+        };
+        Some(self.configs().find(has_it)?.file_stem()?.display().to_string())
+    }
+
     /// The token's, if the other arguments suit it.
     fn role(&self) -> anyhow::Result<Role> {
         if self.token.role != admin::Role::Node {
-            ensure!(self.disk.is_none(), "this is a gateway's token, and a gateway has no disk");
+            ensure!(
+                self.disks.is_empty() && !self.all_disks,
+                "this is a gateway's token, and a gateway has no disk"
+            );
             return Ok(Role::Gateway);
         }
-        ensure!(self.disk.is_some(), "this is a node's token: name its disk with --disk");
+        ensure!(
+            !self.disks.is_empty() || self.all_disks,
+            "this is a node's token: name its disk with --disk, or pass --all-disks"
+        );
+        ensure!(self.name.is_none() || self.disks.len() == 1, "--name is for a single disk");
         // A default would count as one more rack, and let two copies share a real one.
         ensure!(
             self.token.failure_domain != FailureDomain::Rack || self.rack.is_some(),
@@ -114,9 +221,20 @@ impl JoinArgs {
         Ok(Role::Node)
     }
 
-    fn default_name(&self) -> anyhow::Result<String> {
-        let disk = self.disk.as_ref().and_then(|disk| disk.file_stem());
-        let name = hostname()? + &disk.map(|it| format!("-{}", it.display())).unwrap_or_default();
+    /// A drive is named by its serial number, as the kernel's name for it can change at a reboot.
+    fn name_for(&self, disk: Option<&Path>) -> anyhow::Result<String> {
+        if let Some(name) = &self.name {
+            return Ok(name.clone());
+        }
+        let mut name = self.host.clone().map_or_else(hostname, Ok)?;
+        if let Some(disk) = disk {
+            let serial = drive::own_serial(disk);
+            let word = if disk.is_file() { disk.file_stem() } else { disk.file_name() };
+            let word = word
+                .map(|it| it.display().to_string())
+                .ok_or(anyhow!("{} is not a disk", disk.display()));
+            name = format!("{name}-{}", serial.map_or(word, Ok)?);
+        }
         Ok(name.replace(|c: char| !c.is_ascii_alphanumeric() && c != '.', "-"))
     }
 
@@ -124,9 +242,7 @@ impl JoinArgs {
     fn free_ports(&self) -> anyhow::Result<Ports> {
         let address = self.address.map_or_else(|| self.route_to_monitors(), Ok)?;
         TcpListener::bind((address, 0)).with_context(|| format!("cannot listen on {address}"))?;
-        let paths = fs::read_dir(&self.config_dir)?.flatten().map(|entry| entry.path());
-        let configs = paths.filter(|path| path.extension().is_some_and(|it| it == "toml"));
-        let taken: String = configs.flat_map(fs::read_to_string).collect();
+        let taken: String = self.configs().flat_map(fs::read_to_string).collect();
         let is_free =
             |at: SocketAddr| !taken.contains(&at.to_string()) && TcpListener::bind(at).is_ok();
         let mut all =
@@ -178,7 +294,7 @@ impl JoinArgs {
 
     fn start(&self, role: Role, name: &str, config: &Path) -> anyhow::Result<String> {
         if !self.is_for_systemd() {
-            return Ok(format!("Start it with:\n\n    ballast daemon {role} {}", config.display()));
+            return Ok(format!("Start it with: ballast daemon {role} {}", config.display()));
         }
         let unit = format!("ballast-{role}@{name}");
         let status = Command::new("systemctl").args(["enable", "--now", &unit]).status()?;

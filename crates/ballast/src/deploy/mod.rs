@@ -8,7 +8,7 @@ mod token;
 pub use authority::{Step, replace_authority};
 pub use join::{JoinArgs, join};
 pub use monitors::{InitArgs, NewMonitor, add_monitor, init};
-pub use token::{Token, TokenArgs};
+pub use token::{Token, TokenCommand};
 
 use ballast_daemon::api::{Application, Certified, Client};
 use ballast_runtime::trust::{Credential, KeyRequest, Role};

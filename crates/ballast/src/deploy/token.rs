@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ballast_daemon::api::{Client, NewToken};
 use ballast_daemon::config::Monitors;
-use ballast_map::FailureDomain;
+use ballast_map::{ClusterId, FailureDomain};
 use ballast_monitor::admin::{Role, Settings};
 use ballast_runtime::trust::Credential;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
@@ -18,21 +18,30 @@ use serde::{Deserialize, Serialize};
 
 const PREFIX: &str = "ballast1.";
 
+#[derive(clap::Subcommand)]
+pub enum TokenCommand {
+    /// Print a token with which nodes can join
+    Node(TokenArgs),
+    /// Print a token with which gateways can join
+    Gateway(TokenArgs),
+    /// List the tokens that have not expired
+    #[command(visible_alias = "ls")]
+    List,
+}
+
 #[derive(clap::Args)]
 pub struct TokenArgs {
-    /// What may join with it
-    #[arg(value_parser = ["node", "gateway"])]
-    role: String,
     /// How long it works
-    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = crate::cli::parse_time)]
     expires: Duration,
     /// How many may join with it
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     uses: u32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Token {
+    pub cluster: ClusterId,
     pub role: Role,
     pub secret: String,
     pub monitors: Monitors,
@@ -42,12 +51,17 @@ pub struct Token {
 }
 
 impl Token {
-    pub fn create(client: &Client, admin: &Credential, args: &TokenArgs) -> anyhow::Result<Self> {
-        let role = if args.role == "node" { Role::Node } else { Role::Gateway };
+    pub fn create(
+        client: &Client,
+        admin: &Credential,
+        role: Role,
+        args: &TokenArgs,
+    ) -> anyhow::Result<Self> {
         let secret = format!("{:032x}", rand::random::<u128>());
         let (seconds, uses) = (args.expires.as_secs(), args.uses);
         client.order(&["tokens"], &NewToken { secret: secret.clone(), role, seconds, uses })?;
         Ok(Self {
+            cluster: admin.identity().cluster,
             role,
             secret,
             monitors: client.monitors()?,

@@ -211,6 +211,7 @@ impl Member<'_> {
     }
 
     fn node_config(&self) -> NodeConfig {
+        let host = self.index / self.plan.nodes_per_host.unwrap_or(1);
         NodeConfig {
             credential: self.credential(),
             listen: self.ports().cluster(),
@@ -218,8 +219,8 @@ impl Member<'_> {
             sparse: self.plan.sparse,
             never_poll: self.plan.never_poll,
             checksum_cache_bytes: self.plan.checksum_cache.map(|bytes| bytes.exact::<usize>()),
-            host: format!("host-{}", self.index),
-            rack: format!("rack-{}", self.index % self.plan.racks.unwrap_or(1)),
+            host: format!("host-{host}"),
+            rack: format!("rack-{}", host % self.plan.racks.unwrap_or(1)),
             faults: self.plan.faults.then(|| self.path("", "faults")),
             metrics: Some(self.ports().metrics()),
             monitors: self.plan.monitor_addresses(),

@@ -9,4 +9,4 @@ mod readiness;
 mod up;
 
 pub use plan::{DiskArgs, UpArgs};
-pub use up::{add_node, up};
+pub use up::{add_node, start_again, up};

@@ -36,6 +36,9 @@ pub struct UpArgs {
     /// Deal the nodes into this many racks, and keep each group's copies in different ones
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     racks: Option<u32>,
+    /// Label this many nodes as being on each host [default: 1]
+    #[arg(long, value_name = "NODES", value_parser = value_parser!(u32).range(1..))]
+    nodes_per_host: Option<u32>,
     /// The first gateway's NBD port [default: 10809]
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..=64_000))]
     nbd_port: Option<u16>,
@@ -58,7 +61,7 @@ pub struct UpArgs {
 
 #[derive(clap::Args)]
 pub struct DiskArgs {
-    /// The size of each disk file that is created [default: 4G]
+    /// The size of each disk file that is created [default: 4G, or what `up` was given]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     disk_size: Option<u64>,
     /// An existing file or block device, used at its present size; each makes one node
@@ -79,6 +82,7 @@ pub struct Plan {
     pub monitors: u32,
     pub gateways: u32,
     pub racks: Option<u32>,
+    pub nodes_per_host: Option<u32>,
     pub lanes: Option<u8>,
     pub checksum_cache: Option<u64>,
     #[serde(default)]
@@ -146,6 +150,7 @@ impl Plan {
             monitors: args.monitors.unwrap_or(3),
             gateways: args.gateways.unwrap_or(1),
             racks: args.racks,
+            nodes_per_host: args.nodes_per_host,
             lanes: None,
             checksum_cache: None,
             never_poll: false,
@@ -157,12 +162,19 @@ impl Plan {
         })
     }
 
-    /// Adds a node for each disk given, or else one on a new file.
-    pub fn add_nodes(&mut self, args: &DiskArgs) -> anyhow::Result<()> {
-        let (before, given) = (self.disks.len(), args.given()?);
-        self.disk_size = args.disk_size.unwrap_or(self.disk_size);
-        self.grow_to(before + given.len().max(1))?;
-        self.disks[before..before + given.len()].clone_from_slice(&given);
+    /// Each disk given, or else one new file.
+    pub fn disks_to_add(&self, args: &DiskArgs) -> anyhow::Result<Vec<Disk>> {
+        let mut disks = args.given()?;
+        if disks.is_empty() {
+            disks.push(Disk::Created { size: args.disk_size.unwrap_or(self.disk_size) });
+        }
+        Ok(disks)
+    }
+
+    pub fn add_node(&mut self, disk: Disk) -> anyhow::Result<()> {
+        self.grow_to(self.disks.len() + 1)?;
+        self.disks.pop();
+        self.disks.push(disk);
         Ok(())
     }
 
@@ -173,7 +185,8 @@ impl Plan {
     }
 
     fn check_failure_domains(&self) -> anyhow::Result<()> {
-        let domains = self.disks.len().min(self.racks.map_or(usize::MAX, |racks| racks as usize));
+        let hosts = self.disks.len().div_ceil(self.nodes_per_host.unwrap_or(1).try_into()?);
+        let domains = hosts.min(self.racks.map_or(usize::MAX, |racks| racks as usize));
         ensure!(
             domains >= ballast_map::COPIES,
             "too few failure domains: three copies need three, and this cluster would have {domains}"

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::path::Path;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use ballast_cast::Cast;
 use ballast_daemon::units::show_size;
 use ballast_daemon::{open_vetted, patiently};
@@ -30,7 +30,11 @@ pub fn check_disks<'a>(
 ) -> anyhow::Result<()> {
     // Each stays locked until all are checked, so that one named twice shows as in use.
     let mut held = Vec::new();
-    for node in nodes.filter(|node| node.disk_to_create().is_none()) {
+    for node in nodes {
+        if let Some(size) = node.disk_to_create() {
+            ballast_daemon::check_size(size).with_context(|| node.name())?;
+            continue;
+        }
         held.push(open_vetted(
             &node.disk(),
             false,

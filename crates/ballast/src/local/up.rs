@@ -21,12 +21,15 @@ use super::process::{self, Pids};
 use super::readiness::{self, Progress};
 use crate::output::{note, print};
 
+/// A daemon that cannot start has usually said so by then.
+const START_CHECK: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 
 enum News {
     Stop,
     ChildEnded,
-    Serving,
+    /// With so many nodes up.
+    Serving(usize),
 }
 
 pub fn up(args: &UpArgs) -> anyhow::Result<()> {
@@ -67,11 +70,11 @@ fn run(plan: &mut Plan, force: bool) -> anyhow::Result<()> {
     let (nodes, founded) = (plan.disks.len(), plan.founded);
     let gateways: Vec<_> = plan.all(Role::Gateway).map(|gateway| gateway.nbd()).collect();
     thread::spawn(move || {
-        wait_for_groups(&client, nodes, founded);
+        let nodes_up = wait_for_groups(&client, nodes, founded);
         while !gateways.iter().copied().all(readiness::greets) {
             thread::sleep(POLL);
         }
-        tell.send(News::Serving)
+        tell.send(News::Serving(nodes_up))
     });
     watch(plan, &pids, &news)
 }
@@ -109,7 +112,7 @@ fn forward_signals(tell: Sender<News>) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn wait_for_groups(client: &Client, nodes: usize, founded: bool) {
+fn wait_for_groups(client: &Client, nodes: usize, founded: bool) -> usize {
     let (mut last, mut changed, mut reported) =
         (Progress::default(), Instant::now(), Instant::now());
     while !last.is_enough(nodes, founded, changed.elapsed()) {
@@ -131,6 +134,7 @@ fn wait_for_groups(client: &Client, nodes: usize, founded: bool) {
             }
         }
     }
+    last.nodes_up
 }
 
 fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<()> {
@@ -138,12 +142,13 @@ fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<
     loop {
         match news.recv()? {
             News::Stop => return Ok(()),
-            News::Serving => {
+            News::Serving(nodes_up) => {
+                let welcome = welcome(plan, nodes_up);
                 (serving, plan.founded) = (true, true);
                 plan.save()?;
                 process::publish(plan, pids)?;
                 // A failure to print is no reason to stop a cluster.
-                _ = print(welcome(plan));
+                _ = print(welcome);
             }
             News::ChildEnded => {
                 while let Some((pid, status)) = process::reap() {
@@ -161,16 +166,23 @@ fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<
     }
 }
 
-fn welcome(plan: &Plan) -> String {
+fn welcome(plan: &Plan, nodes_up: usize) -> String {
     let program = env::args().next().unwrap_or_default();
     let (dir, nodes, nbd) = (plan.dir.display(), plan.disks.len(), plan.layout.nbd(0));
     let dashboard = plan.layout.ports(Role::Monitor, 0).dashboard();
+    let nodes = if nodes_up < nodes { format!("{nodes_up} of {nodes}") } else { nodes.to_string() };
+    let first_steps = match plan.founded {
+        true => format!("{program} volume list"),
+        false => format!(
+            "{program} volume create disk0 --size 1G
+    qemu-io -f raw nbd://{nbd}/disk0 -c 'write -P 7 0 1M' -c 'read -P 7 0 1M'"
+        ),
+    };
     format!(
         "Ballast is serving, on {nodes} nodes. Ctrl-C stops it. In another terminal, try:
 
     export BALLAST_CLUSTER={dir}
-    {program} volume create disk0 --size 1G
-    qemu-io -f raw nbd://{nbd}/disk0 -c 'write -P 7 0 1M' -c 'read -P 7 0 1M'
+    {first_steps}
     {program} status
     {program} bench
 
@@ -179,35 +191,74 @@ The dashboard is at http://{dashboard}/ and the logs are in {dir}/logs.
     )
 }
 
-/// Adds nodes to a running local cluster, and returns their names once they are up.
-pub fn add_node(dir: &Path, args: &DiskArgs) -> anyhow::Result<Vec<String>> {
+/// The plan of a local cluster, and a lock that keeps others from changing it meanwhile.
+fn take_plan(dir: &Path, elsewhere: &str) -> anyhow::Result<(Plan, File)> {
     let dir = path::absolute(dir)?;
     let turn = File::open(&dir)?;
     turn.lock()?;
-    let mut plan =
-        Plan::load(&dir)?.context("not a local cluster: elsewhere, use `ballast join`")?;
-    let client = plan.client()?;
-    client.status()?;
+    let plan = Plan::load(&dir)?;
+    Ok((plan.with_context(|| format!("not a local cluster: elsewhere, use `{elsewhere}`"))?, turn))
+}
 
-    let before = plan.disks.len();
-    plan.add_nodes(args)?;
-    let new: Vec<_> = plan.all(Role::Node).skip(before).collect();
-    prepare(&plan, &new, &new, args.force)?;
-    let pids = start(&new, args.force)?;
-    loop {
-        if let Some((pid, status)) = process::reap() {
-            let node =
-                new.iter().find(|node| pids[&node.name()] == pid).context("a stray child")?;
-            bail!("{}: {}", node.name(), process::last_words(*node, status));
+fn publish_running(plan: &Plan) -> anyhow::Result<()> {
+    let mut everyone = process::published(plan)?;
+    everyone.extend(process::running(plan));
+    process::publish(plan, &everyone)
+}
+
+/// Starts those of these members of a running local cluster that have ended.
+pub fn start_again(dir: &Path, names: &[String]) -> anyhow::Result<String> {
+    let (plan, _turn) = take_plan(dir, "systemctl start")?;
+    let is_up = File::open(plan.dir.join("up.lock")).is_ok_and(|lock| lock.try_lock().is_err());
+    ensure!(is_up, "the cluster is not running: `ballast up --dir {}` starts it", dir.display());
+    let find = |name: &String| {
+        let member = plan.members().find(|member| member.name() == *name);
+        member.with_context(|| format!("no such monitor, node or gateway: {name}"))
+    };
+    let mut members: Vec<_> = names.iter().map(find).collect::<Result<_, _>>()?;
+    let running: Pids = process::running(&plan).into_iter().collect();
+    members.retain(|member| !running.contains_key(&member.name()));
+    let pids = start(&members, false)?;
+    thread::sleep(START_CHECK);
+    check_alive(&members, &pids)?;
+    publish_running(&plan)?;
+    Ok(format!("Running: {}.", names.join(", ")))
+}
+
+fn check_alive(members: &[Member], pids: &Pids) -> anyhow::Result<()> {
+    let Some((pid, status)) = process::reap() else { return Ok(()) };
+    let member = members.iter().find(|it| pids[&it.name()] == pid).context("a stray child")?;
+    bail!("{}: {}", member.name(), process::last_words(*member, status))
+}
+
+/// Adds nodes to a running local cluster, and returns their names once they are up. One that cannot
+/// start leaves no trace.
+pub fn add_node(dir: &Path, args: &DiskArgs) -> anyhow::Result<Vec<String>> {
+    let (mut plan, _turn) = take_plan(dir, "ballast join")?;
+    let (client, mut names) = (plan.client()?, Vec::new());
+    client.status()?;
+    for disk in plan.disks_to_add(args)? {
+        plan.add_node(disk)?;
+        let node = plan.all(Role::Node).last().expect("one has just been added");
+        let new_file = node.disk_to_create().map(|_| node.disk());
+        let started =
+            prepare(&plan, &[node], &[node], args.force).and_then(|()| start(&[node], args.force));
+        let mut failure = started.as_ref().err().map(|error| format!("{error:#}"));
+        while failure.is_none() && client.status()?.nodes.iter().all(|it| it.name != node.name()) {
+            thread::sleep(POLL);
+            failure = started
+                .iter()
+                .find_map(|pids| check_alive(&[node], pids).err())
+                .map(|it| it.to_string());
         }
-        let status = client.status()?;
-        if status.nodes.iter().filter(|node| pids.contains_key(&node.name)).count() == new.len() {
-            break;
+        if let Some(failure) = failure {
+            new_file.iter().for_each(|path| _ = fs::remove_file(path));
+            plan.disks.pop();
+            plan.save()?;
+            bail!(failure);
         }
-        thread::sleep(POLL);
+        names.push(node.name());
+        publish_running(&plan)?;
     }
-    let mut everyone = process::published(&plan)?;
-    everyone.extend(process::running(&plan));
-    process::publish(&plan, &everyone)?;
-    Ok(new.iter().map(Member::name).collect())
+    Ok(names)
 }

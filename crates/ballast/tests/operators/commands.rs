@@ -14,7 +14,7 @@ fn a_volume_lives_and_dies() {
     let cluster = start();
     let uri = cluster.create_volume("disk", 1 << 30).unwrap();
     refused(&mut cluster.command("volume create disk --size 1G"), "already exists");
-    refused(&mut cluster.command("volume create odd --size 1.5G"), "not a size");
+    refused(&mut cluster.command("volume create odd --size 1.5X"), "not a size");
     refused(&mut cluster.command("volume info ../status"), "no such volume");
     cluster.run("volume resize disk --size 2G").unwrap();
     refused(&mut cluster.command("volume resize disk --size 1G"), "only grow");

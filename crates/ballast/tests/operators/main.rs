@@ -7,6 +7,7 @@ mod connections;
 mod deploy;
 mod flood;
 mod gray;
+mod hosts;
 mod joins;
 mod liar;
 mod licences;

@@ -34,7 +34,9 @@ fn every_operation() -> Vec<(String, String)> {
         let body = match operation["operationId"].as_str().unwrap() {
             "create_volumes" => r#"[{"name": "new", "size": 4096, "shared": false}]"#,
             "change_volume" | "change_snapshot" => r#""delete""#,
-            "change_node" => r#""drain""#,
+            "change_node" | "change_hosts" => r#""drain""#,
+            "raise_format" => r#"{"format": 9}"#,
+            "renew" => r#"{"public_key": ""}"#,
             "set" => r#"{"isolation": false}"#,
             "add_token" => {
                 r#"{"secret": "00000000000000000000000000000000", "role": "node", "seconds": 9, "uses": 9}"#
@@ -68,7 +70,9 @@ fn only_an_admin_changes_anything_and_only_people_read() {
         );
         assert_eq!(is_allowed(sh(&cluster, &plain).parse().unwrap()), reads, "{plain}");
         for other in [None, Some("node-0"), Some("gateway-0")] {
-            assert!(!is_allowed(curl(&cluster, other, &arguments, &path).0), "{other:?} at {path}");
+            let is_its_own_renewal = other.is_some() && path == "/v1/renewal";
+            let code = curl(&cluster, other, &arguments, &path).0;
+            assert_eq!(is_allowed(code), is_its_own_renewal, "{other:?} at {path}");
         }
     }
     assert_eq!(cluster.json::<Vec<Value>>("volume list").unwrap().len(), 1);

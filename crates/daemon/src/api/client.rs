@@ -58,6 +58,8 @@ enum Trouble {
     Silent,
     #[error("up, but without a quorum")]
     Alone,
+    #[error("nothing listens there")]
+    Absent,
     #[error("{0}")]
     Failed(String),
 }
@@ -144,7 +146,8 @@ impl Client {
             attempts.spawn(attempt(index, STAGGER * index.clamped::<u32>()));
         }
         loop {
-            let is_hopeless = troubles.iter().all(|it| matches!(it, Trouble::Failed(_)));
+            let is_hopeless =
+                troubles.iter().all(|it| matches!(it, Trouble::Absent | Trouble::Failed(_)));
             let deadline = start + if is_hopeless { HOPELESS_AFTER } else { GIVE_UP_AFTER };
             let (index, outcome) = tokio::select! {
                 Some(Ok(finished)) = attempts.join_next() => finished,
@@ -154,6 +157,7 @@ impl Client {
                 Ok((StatusCode::OK, body)) => return Ok(body),
                 Ok((StatusCode::SERVICE_UNAVAILABLE, _)) => Trouble::Alone,
                 Ok((status, body)) => return Err(refusal(status, &body)),
+                Err(error) if is_refused(&error) => Trouble::Absent,
                 Err(error) => Trouble::Failed(format!("{error:#}")),
             };
             attempts.spawn(attempt(index, RETRY_AFTER));
@@ -165,8 +169,16 @@ impl Client {
     }
 }
 
+fn is_refused(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::ConnectionRefused)
+}
+
 /// A majority that is up and still has no quorum is waiting for the rest.
 fn advise(troubles: &[Trouble]) -> &'static str {
+    if troubles.iter().all(|it| matches!(it, Trouble::Absent)) {
+        return "\nNo monitor is running. Start them, or for a cluster on this machine: \
+                `ballast up --dir DIR`";
+    }
     let up = troubles.iter().filter(|it| matches!(it, Trouble::Alone)).count();
     if up * 2 <= troubles.len() || up == troubles.len() {
         return "";

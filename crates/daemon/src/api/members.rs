@@ -9,7 +9,8 @@ use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::response::IntoResponse;
 use ballast_map::MonitorId;
 use ballast_monitor::admin::{
-    self, Certificate, Enrolled, Enrolment, Join, Key, MonitorInfo, Order, Query, Reply, Request,
+    self, Certificate, Enrolled, Enrolment, Join, Key, MonitorInfo, Order, Query, Renewal, Reply,
+    Request, TokenSummary,
 };
 use ballast_runtime::trust::{Authority, Identity, Role, random_serial};
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,9 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     let for_strangers = OpenApiRouter::new().routes(routes!(join));
     OpenApiRouter::new()
         .merge(for_strangers.layer(DefaultBodyLimit::max(MAX_JOIN_BYTES)))
-        .routes(routes!(add_token, withdraw_tokens))
+        .routes(routes!(list_tokens, add_token, withdraw_tokens))
+        .routes(routes!(renew))
+        .routes(routes!(renew_all))
         .routes(routes!(list_credentials, issue))
         .routes(routes!(revoke))
         .routes(routes!(revoke_holder))
@@ -65,6 +68,12 @@ async fn add_token(session: Session, Json(token): Json<NewToken>) -> Answer {
     }
     let lifetime = Duration::from_secs(seconds);
     session.order(Order::AddToken { hash: hash(&secret), role, lifetime, uses }).await
+}
+
+/// The tokens that have not expired
+#[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = Vec<TokenSummary>)))]
+async fn list_tokens(session: Session) -> Answer {
+    session.query(Query::Tokens).await
 }
 
 /// End every token. Members that have joined keep their credentials
@@ -134,7 +143,7 @@ async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -
         }
         None => {
             let (role, name) = (role.to_string(), name.clone());
-            Order::Certify(Certificate { serial, role, name, revoked: false })
+            Order::Certify(Certificate { serial, role, name, revoked: false, signed_ms: None })
         }
     };
     // Under a key that nobody else knows, or a stranger could collect the answer to another's order.
@@ -145,6 +154,38 @@ async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -
     let holder = Identity { cluster: authority.cluster(), role, number, name, serial };
     let certificates = authority.certify(&public_key, &holder, CREDENTIAL_LIFETIME)?;
     Ok(Json(Certified { certificates }).into_response())
+}
+
+/// A daemon's request for its next certificate.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct RenewalRequest {
+    /// As PEM.
+    pub public_key: String,
+}
+
+/// Sign a new key for the monitor, node or gateway that asks
+#[utoipa::path(post, path = "/v1/renewal", responses((status = OK, body = Certified)))]
+async fn renew(session: Session, Json(request): Json<RenewalRequest>) -> Answer {
+    let (api, old) = session.holder()?;
+    let role = member_role(old.role).ok_or(ApiError::Forbidden(old.role.as_str()))?;
+    Authority::vet(&request.public_key, &old.name)?;
+    let authority = api.authority().map_err(ApiError::NoAuthority)?;
+    let new = Identity { serial: random_serial(), ..old.clone() };
+    let (name, number) = (old.name.clone(), old.number);
+    let renewal = Renewal { role, name, number, old_serial: old.serial, serial: new.serial };
+    // Like a join, it takes its turn, so that a whole fleet's renewals leave room for admins.
+    let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
+    let asked = (api.ask)(Key(rand::random()), Request::Order(Order::Renew(renewal)));
+    let recorded = tokio::spawn(async move { (asked.await, turn).0 });
+    recorded.await.expect("a panic ends the process")?;
+    let certificates = authority.certify(&request.public_key, &new, CREDENTIAL_LIFETIME)?;
+    Ok(Json(Certified { certificates }).into_response())
+}
+
+/// Have every daemon renew its credential now, or as soon as it next runs
+#[utoipa::path(post, path = "/v1/renewal/all", responses((status = OK)))]
+async fn renew_all(session: Session) -> Answer {
+    session.order(Order::RenewAll).await
 }
 
 fn member_role(role: Role) -> Option<admin::Role> {

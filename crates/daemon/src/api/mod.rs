@@ -11,8 +11,8 @@ mod session;
 
 pub use client::{Client, ClientError};
 pub use line::Line;
-pub use members::{Application, Certified, NewMonitor, NewToken};
-pub use routes::{Report, ScrubRound, openapi};
+pub use members::{Application, Certified, NewMonitor, NewToken, RenewalRequest};
+pub use routes::{NewFormat, Report, ScrubRound, openapi};
 pub use server::{Api, Ask, serve};
 pub use session::Session;
 

@@ -41,7 +41,9 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(diff))
         .routes(routes!(usage))
         .routes(routes!(explain_node, change_node))
+        .routes(routes!(change_hosts))
         .routes(routes!(ok_to_stop))
+        .routes(routes!(raise_format))
         .routes(routes!(declare_monitor_lost))
         .routes(routes!(settings, set))
         .routes(routes!(scrub))
@@ -130,7 +132,7 @@ async fn volume(session: Session, Path(name): Path<String>) -> Answer {
     session.query(Query::Volume { name }).await
 }
 
-/// Delete, resize, share, limit, grant or flatten a volume
+/// Delete, resize, share, limit, grant, flatten or rename a volume
 #[utoipa::path(post, path = "/v1/volumes/{name}", responses((status = OK)))]
 async fn change_volume(
     session: Session,
@@ -193,7 +195,34 @@ async fn change_node(
     session.order(Order::Node { name, order }).await
 }
 
-/// Whether these nodes, named with commas between them, can stop together
+/// Drain, sideline or do maintenance on nodes, hosts or racks, named with commas between them
+#[utoipa::path(post, path = "/v1/hosts/{names}", responses((status = OK)))]
+async fn change_hosts(
+    session: Session,
+    Path(names): Path<String>,
+    Json(order): Json<HostOrder>,
+) -> Answer {
+    session.order(Order::Hosts { names: names.split(',').map(String::from).collect(), order }).await
+}
+
+/// The last step of an upgrade.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NewFormat {
+    /// Every daemon must know it.
+    pub format: u8,
+    /// Except these, if they are down.
+    #[serde(default)]
+    pub without: Vec<String>,
+}
+
+/// Begin to use a new format, for good
+#[utoipa::path(post, path = "/v1/format", responses((status = OK)))]
+async fn raise_format(session: Session, Json(new): Json<NewFormat>) -> Answer {
+    let format = ballast_map::Format(new.format);
+    session.order(Order::RaiseFormat { format, without: new.without }).await
+}
+
+/// Whether these nodes, hosts or racks, named with commas between them, can stop together
 #[utoipa::path(get, path = "/v1/ok-to-stop/{names}", responses((status = OK, body = StopAdvice)))]
 async fn ok_to_stop(session: Session, Path(names): Path<String>) -> Answer {
     session.query(Query::OkToStop { nodes: names.split(',').map(String::from).collect() }).await

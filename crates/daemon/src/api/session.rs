@@ -10,7 +10,7 @@ use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::response::{IntoResponse, Response};
 use ballast_monitor::admin::{self, Key, Order, Query, Reply, Request, Status};
-use ballast_runtime::trust::Role;
+use ballast_runtime::trust::{Identity, Role};
 use serde_json::json;
 
 use super::KEY_HEADER;
@@ -27,7 +27,7 @@ pub struct Session {
     api: Arc<Api>,
     role: Role,
     /// Absent on the plain port.
-    serial: Option<u64>,
+    identity: Option<Identity>,
     key: Key,
 }
 
@@ -35,20 +35,21 @@ impl FromRequestParts<Arc<Api>> for Session {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
-        let (role, serial) = identify(parts, api)?;
-        Ok(Self { api: api.clone(), role, serial, key: key_of(parts)? })
+        let identity = identify(parts, api)?;
+        let role = identity.as_ref().map_or(Role::ReadOnly, |it| it.role);
+        Ok(Self { api: api.clone(), role, identity, key: key_of(parts)? })
     }
 }
 
 /// Asked anew for each request, so that a revocation reaches open connections. The plain port is
 /// open only on loopback.
-fn identify(parts: &Parts, api: &Api) -> Result<(Role, Option<u64>), ApiError> {
+fn identify(parts: &Parts, api: &Api) -> Result<Option<Identity>, ApiError> {
     match parts.extensions.get().expect("every connection has a caller") {
         Caller::Tls(chain) => match api.keyring.identify(chain.as_deref()) {
-            Ok(identity) => Ok((identity.role, Some(identity.serial))),
+            Ok(identity) => Ok(Some(identity)),
             Err(error) => Err(ApiError::Unidentified(error.to_string())),
         },
-        Caller::Plain if names_loopback(parts) => Ok((Role::ReadOnly, None)),
+        Caller::Plain if names_loopback(parts) => Ok(None),
         Caller::Plain => Err(ApiError::Unidentified("use a loopback address".into())),
     }
 }
@@ -71,7 +72,7 @@ fn key_of(parts: &Parts) -> Result<Key, ApiError> {
 impl Session {
     /// This monitor may have been away during a revocation, so the leader is asked too.
     pub async fn as_admin(&self) -> Result<&Api, ApiError> {
-        let serial = self.serial.filter(|_| self.role == Role::Admin);
+        let serial = self.identity.as_ref().filter(|it| it.role == Role::Admin).map(|it| it.serial);
         let serial = serial.ok_or(ApiError::Forbidden(self.role.as_str()))?;
         match (self.api.ask)(Key(rand::random()), Request::Query(Query::IsRevoked { serial }))
             .await?
@@ -79,6 +80,11 @@ impl Session {
             Reply::IsRevoked(false) => Ok(&self.api),
             _ => Err(ApiError::Unidentified("this credential has been revoked".into())),
         }
+    }
+
+    /// Who has shown a credential. The monitors have not been asked whether it is revoked.
+    pub(super) fn holder(&self) -> Result<(&Api, &Identity), ApiError> {
+        Ok((&self.api, self.identity.as_ref().ok_or(ApiError::Forbidden(self.role.as_str()))?))
     }
 
     async fn ask(&self, key: Key, request: Request) -> Result<Reply, ApiError> {
@@ -126,6 +132,7 @@ fn respond(reply: Reply) -> Response {
         }
         Reply::Activity(activity) => Json(activity).into_response(),
         Reply::Certificates(certificates) => Json(certificates).into_response(),
+        Reply::Tokens(tokens) => Json(tokens).into_response(),
         Reply::IsRevoked(is_revoked) => Json(is_revoked).into_response(),
         Reply::Volumes(volumes) => Json(volumes).into_response(),
         Reply::Volume(volume) => Json(volume).into_response(),

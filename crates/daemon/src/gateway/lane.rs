@@ -105,7 +105,7 @@ impl Lane {
             let epoch = self.gateway.map().epoch;
             let now = self.reactor.wait(&mut self.gateway, deadline)?;
             if self.gateway.map().epoch != epoch {
-                keyring.revoke(&self.gateway.map().settings.revoked);
+                keyring.follow(self.gateway.map()).map_err(io::Error::other)?;
             }
             self.take_readiness(now);
             self.take_written(now);

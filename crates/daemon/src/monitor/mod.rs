@@ -54,7 +54,7 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     let (monitor, file) = recover(config, machine)
         .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
     marker_file.keep(monitor.marker());
-    keyring.revoke(&monitor.map().settings.revoked);
+    keyring.follow(monitor.map())?;
     let (done, saved) = reactor.mailbox();
     let (asker, questions) = reactor.mailbox();
     let (reloaded, configurations) = reactor.mailbox();
@@ -197,7 +197,7 @@ impl MonitorDaemon {
             }
         }
         if self.monitor.map().epoch != epoch {
-            self.keyring.revoke(&self.monitor.map().settings.revoked);
+            self.keyring.follow(self.monitor.map())?;
         }
         Ok(())
     }

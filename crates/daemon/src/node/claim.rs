@@ -34,8 +34,14 @@ pub fn open_vetted(
 ) -> anyhow::Result<Disk> {
     let mut disk = Disk::open(path, sparse)?;
     vet(&mut disk, owner, force)
+        .and_then(|is_ours| if is_ours { Ok(()) } else { check_size(disk.size()) })
         .with_context(|| format!("cannot use the disk {}", path.display()))?;
     Ok(disk)
+}
+
+/// Fails if a disk of this size could not be formatted.
+pub fn check_size(size: u64) -> anyhow::Result<()> {
+    if Config::for_disk(size).fits(size) { Ok(()) } else { Err(OpenError::TooSmall(size).into()) }
 }
 
 /// Says whether the disk holds its owner's store. Fails if it holds anything else of value.

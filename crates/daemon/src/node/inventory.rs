@@ -1,7 +1,7 @@
 //! What a stopped node holds, for a restore of the monitors.
 
 use anyhow::ensure;
-use ballast_map::{Lineage, NodeId};
+use ballast_map::{Lineage, NodeId, Version};
 use ballast_monitor::Inventory;
 use ballast_runtime::MarkerFile;
 use ballast_runtime::trust::Role;
@@ -45,6 +45,8 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         was_clean: false,
         latest_interval: store.latest_interval(),
         damaged: store.was_damaged(),
+        version: Version::THIS,
+        drive: crate::drive::describe(&config.disk).into(),
     };
     let copies = sound.map(|(group, log)| (group, log.last())).collect();
     let (group_bits, rewrites) = (store.group_bits(), store.rewrites().clone());

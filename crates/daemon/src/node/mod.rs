@@ -20,7 +20,7 @@ use ballast_wire::Machine;
 use ballast_wire::control::Rejection;
 use tokio::sync::oneshot;
 
-pub use self::claim::{claim, open_vetted};
+pub use self::claim::{check_size, claim, open_vetted};
 pub use self::inventory::inventory;
 use self::revival::Revival;
 use super::load_keyring;
@@ -72,6 +72,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         name: identity.name,
         host: config.host.clone(),
         rack: config.rack.clone(),
+        drive: crate::drive::describe(&config.disk),
         address: reactor.address().unwrap_or(config.listen),
         monitors: config.monitors.clone(),
         nonce: rand::random(),
@@ -221,7 +222,7 @@ impl NodeDaemon {
             self.node.handle_cpu_time(self.reactor.working_time());
         }
         if self.node.map().epoch != epoch {
-            self.keyring.revoke(&self.node.map().settings.revoked);
+            self.keyring.follow(self.node.map()).map_err(io::Error::other)?;
         }
         Ok(())
     }

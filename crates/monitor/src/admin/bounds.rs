@@ -65,6 +65,14 @@ fn check_list<'a>(
     names.try_for_each(|name| check_length(name))
 }
 
+fn check_places(names: &[String]) -> Result<(), Error> {
+    // There is room for `host=` before the longest name.
+    if names.len() <= MAX_MEMBERS && names.iter().all(|name| name.len() <= MAX_LOCATION + 5) {
+        return Ok(());
+    }
+    check_list(names.iter(), MAX_MEMBERS)
+}
+
 impl Request {
     /// Refuses a request with a string or a list that is too long. Every variant is named here, so
     /// that a new one cannot be forgotten.
@@ -85,13 +93,14 @@ impl Query {
             }
             Self::Snapshots { volume } | Self::Usage { volume } => check_length(volume),
             Self::Diff { volume, old, new, .. } => check_list([volume, old, new].into_iter(), 3),
-            Self::OkToStop { nodes } => check_list(nodes.iter(), MAX_MEMBERS),
+            Self::OkToStop { nodes } => check_places(nodes),
             Self::Status
             | Self::Volumes
             | Self::Settings
             | Self::Events { .. }
             | Self::Activity
             | Self::Certificates
+            | Self::Tokens
             | Self::IsRevoked { .. }
             | Self::Backup => Ok(()),
         }
@@ -111,6 +120,12 @@ impl Order {
                 name,
                 order: VolumeOrder::AllowHost(host) | VolumeOrder::DisallowHost(host),
             } => check_length(name).and(check_nqn(host)),
+            Self::Volume { name, order: VolumeOrder::Rename(new) } => {
+                check_length(name).and(check_name(new))
+            }
+            Self::Hosts { names, .. } => check_places(names),
+            Self::RaiseFormat { without, .. } => check_list(without.iter(), MAX_MEMBERS),
+            Self::Renew(renewal) => check_name(&renewal.name),
             Self::Volume { name, .. }
             | Self::Node { name, .. }
             | Self::RemoveMonitor { name, .. }
@@ -128,6 +143,7 @@ impl Order {
             | Self::Scrub
             | Self::AddToken { .. }
             | Self::WithdrawTokens
+            | Self::RenewAll
             | Self::Revoke { .. } => Ok(()),
         }
     }

@@ -11,7 +11,7 @@ mod view;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{FailureDomain, MonitorId};
+use ballast_map::{FailureDomain, Format, MonitorId};
 use ballast_wire::control::Limits;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -83,7 +83,7 @@ pub enum Query {
     },
     /// Whether every group would go on taking writes if some nodes stopped together.
     OkToStop {
-        /// The nodes' names.
+        /// Nodes, hosts or racks.
         nodes: Vec<String>,
     },
     /// Why a node is, or is not, thought to be slow.
@@ -102,6 +102,8 @@ pub enum Query {
     Activity,
     /// Every certificate that the cluster has signed.
     Certificates,
+    /// The join tokens that have not expired.
+    Tokens,
     /// Whether a certificate has been revoked.
     IsRevoked {
         /// Its serial number.
@@ -185,7 +187,60 @@ pub enum Order {
         /// The name in the certificates.
         name: String,
     },
+    /// For every node that has one of these as its name, its host or its rack.
+    Hosts {
+        /// Such as `h1`, or `host=h1`.
+        names: Vec<String>,
+        /// What to do with them.
+        order: HostOrder,
+    },
+    /// Notes a certificate that a member has asked for by itself. Answered by [`Reply::Done`].
+    Renew(Renewal),
+    /// Has every daemon renew its credential now.
+    RenewAll,
+    /// Begins to use a new format, for good. Refused unless every member knows it.
+    RaiseFormat {
+        /// The format to use.
+        format: Format,
+        /// Members that are down, and may be left behind.
+        without: Vec<String>,
+    },
 }
+
+/// What to do with all the nodes of some hosts or racks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HostOrder {
+    /// Refused unless the data fits on the rest.
+    Drain,
+    /// They take data again.
+    Undrain,
+    /// They stay out of acting sets until readmitted.
+    Sideline,
+    /// Ends a sidelining, whoever began it.
+    Readmit,
+    /// While it is on, they stay out of acting sets, and their copies are not rebuilt however long
+    /// they are down. It begins only if they could all stop.
+    Maintenance(bool),
+}
+
+/// A member's own request for its next certificate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Renewal {
+    /// As in the certificate that it has shown.
+    pub role: Role,
+    /// Likewise.
+    pub name: String,
+    /// Likewise.
+    pub number: u64,
+    /// Of that certificate.
+    pub old_serial: u64,
+    /// Of the next.
+    pub serial: u64,
+}
+
+/// How long a certificate lasts.
+pub const CREDENTIAL_LIFETIME: Duration = Duration::from_secs(5 * 365 * 24 * 3600);
 
 /// A member's request for a certificate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -264,6 +319,8 @@ pub enum VolumeOrder {
     AllowHost(String),
     /// Ends that, and disconnects the host as soon as its gateway hears of it.
     DisallowHost(String),
+    /// Its snapshots follow. Refused while it or one of them is open.
+    Rename(String),
 }
 
 /// What to do with one snapshot.
@@ -382,6 +439,8 @@ pub enum Reply {
     Activity(Activity),
     /// Answers [`Query::Certificates`].
     Certificates(Vec<Certificate>),
+    /// Answers [`Query::Tokens`].
+    Tokens(Vec<TokenSummary>),
     /// Answers [`Query::IsRevoked`].
     IsRevoked(bool),
     /// For [`Stored::restore`](crate::Stored::restore).

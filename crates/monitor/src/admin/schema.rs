@@ -25,6 +25,17 @@ pub struct Limits {
     pub weight: u16,
 }
 
+/// A node's disk, as its machine describes it. What the machine does not say is empty.
+#[derive(ToSchema)]
+pub struct Drive {
+    /// Of the block device or the file.
+    pub path: String,
+    /// Of the device, or of the one that holds the file.
+    pub model: String,
+    /// Likewise.
+    pub serial: String,
+}
+
 /// What no two copies of a group may share.
 #[derive(ToSchema)]
 #[schema(rename_all = "snake_case")]

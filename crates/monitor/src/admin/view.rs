@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::FailureDomain;
-use ballast_wire::control::Limits;
+use ballast_map::{FailureDomain, Version};
+use ballast_wire::control::{Drive, Limits};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -15,6 +15,8 @@ use super::schema;
 pub struct Status {
     /// The map's epoch.
     pub epoch: u64,
+    /// Of the messages, disks and records in use. It rises only on an operator's order.
+    pub format: u8,
     /// How many changes to the map the leader keeps, for those who are a little behind.
     pub map_history: u64,
     /// The leader's log since its last snapshot.
@@ -27,6 +29,8 @@ pub struct Status {
     pub monitors: Vec<MonitorStatus>,
     /// Every node.
     pub nodes: Vec<NodeStatus>,
+    /// Nodes that have joined, and have never started.
+    pub unstarted: Vec<String>,
     /// Every gateway that has booted.
     pub gateways: Vec<GatewayStatus>,
     /// How many volumes there are.
@@ -88,6 +92,23 @@ pub struct MonitorStatus {
     pub address: SocketAddr,
     /// What makes it much slower than the other monitors, if anything does. It then avoids leading.
     pub slow: Option<Bottleneck>,
+    /// Nothing while it is down.
+    pub version: Option<Program>,
+}
+
+/// The program that a daemon runs, or ran last.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Program {
+    /// Such as `0.2.0`.
+    pub release: String,
+    /// The newest format that it can use.
+    pub newest_format: u8,
+}
+
+impl From<Version> for Program {
+    fn from(version: Version) -> Self {
+        Self { release: version.release.to_string(), newest_format: version.newest.0 }
+    }
 }
 
 /// The part of its machine that holds a monitor up.
@@ -130,6 +151,12 @@ pub struct NodeStatus {
     pub state: NodeCondition,
     /// Whether an operator has ordered its copies moved off it.
     pub draining: bool,
+    /// It is kept out of acting sets, and is not rebuilt while it is down.
+    pub in_maintenance: bool,
+    /// An operator has sidelined it, so it stays out until it is readmitted.
+    pub sidelined_by_operator: bool,
+    /// No group relies on it, so it can be removed.
+    pub is_empty: bool,
     /// How often it has been sidelined.
     pub times_sidelined: u32,
     /// How often it has been left out for a moment. Healthy nodes have such moments too.
@@ -163,6 +190,11 @@ pub struct NodeStatus {
     pub primaries: u32,
     /// How quick its disk has been.
     pub disk: DiskFigures,
+    /// Which drive to pull.
+    #[schema(value_type = schema::Drive)]
+    pub drive: Drive,
+    /// Of its program.
+    pub version: Program,
     /// The few that have used its disk most in the last second, the busiest first.
     pub users: Vec<DiskUse>,
 }
@@ -246,6 +278,8 @@ pub struct GatewayStatus {
     pub up: bool,
     /// How many volumes it has open.
     pub open_volumes: u32,
+    /// Of its program.
+    pub version: Program,
 }
 
 impl GatewayStatus {
@@ -427,6 +461,11 @@ pub struct StopAdvice {
     pub ok: bool,
     /// Groups that would be left with fewer than two copies.
     pub groups_at_risk: u32,
+    /// The nodes that the names stand for.
+    pub nodes: Vec<String>,
+    /// The monitors that share an address with a host or rack that was named, if the rest would be
+    /// no quorum.
+    pub monitors_needed: Vec<String>,
 }
 
 /// The settings of the whole cluster.
@@ -504,6 +543,21 @@ pub struct Certificate {
     pub name: String,
     /// Whether every daemon now refuses it.
     pub revoked: bool,
+    /// In milliseconds since 1970. Nothing if it was signed before there were monitors to tell.
+    pub signed_ms: Option<u64>,
+}
+
+/// A join token that has not expired. Its secret is not kept.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TokenSummary {
+    /// What may join with it.
+    pub role: super::Role,
+    /// In milliseconds since 1970.
+    pub expires_ms: u64,
+    /// How many have joined with it.
+    pub used: usize,
+    /// How many more may.
+    pub uses_left: u32,
 }
 
 /// Latencies run from a gateway's taking a request to its answer.
@@ -513,10 +567,38 @@ pub struct Activity {
     pub now: Option<TenantSample>,
     /// The last few hundred busy seconds under this leader.
     pub history: Vec<TenantSample>,
+    /// Up to a day of it, under this leader. The last is the present.
+    pub space: Vec<SpaceSample>,
     /// The volumes with the most requests in the last second.
     pub busiest: Vec<VolumeActivity>,
     /// The volumes with the highest p99 in the last second.
     pub slowest: Vec<VolumeActivity>,
+}
+
+/// The nodes' disks at one moment, counting every copy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SpaceSample {
+    /// Milliseconds since 1970.
+    pub unix_ms: u64,
+    /// What holds data.
+    pub used_bytes: u64,
+    /// What could.
+    pub capacity_bytes: u64,
+}
+
+impl StopAdvice {
+    /// Why they may not stop, if they may not.
+    pub fn objection(&self) -> Option<String> {
+        match self.groups_at_risk {
+            _ if self.ok => None,
+            0 => Some(format!(
+                "there would be no quorum without {}",
+                self.monitors_needed.join(", ")
+            )),
+            1 => Some("1 group would be left with fewer than two copies".into()),
+            groups => Some(format!("{groups} groups would be left with fewer than two copies")),
+        }
+    }
 }
 
 /// One second, over all volumes.
@@ -526,6 +608,8 @@ pub struct TenantSample {
     pub unix_ms: u64,
     /// How many requests were answered.
     pub operations_per_second: u64,
+    /// Read and written.
+    pub bytes_per_second: u64,
     /// Their median latency, in microseconds.
     pub p50_us: u32,
     /// Their 99th percentile, in microseconds.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{MonitorId, Time};
+use ballast_map::{MonitorId, Time, Version};
 use raft::eraftpb::{ConfChange, ConfChangeType};
 use raft::{ProgressState, SnapshotStatus};
 
@@ -21,6 +21,7 @@ pub struct Contact {
     pub heard: Time,
     pub rejoining: bool,
     pub fitness: Fitness,
+    pub version: Version,
 }
 
 impl Consensus {
@@ -43,6 +44,14 @@ impl Consensus {
             Some(contact) if is_current && !contact.rejoining => MonitorState::Follower,
             Some(_) => MonitorState::CatchingUp,
         }
+    }
+
+    /// Nothing for a monitor that is down. Meaningful only on the leader.
+    pub fn version_of(&self, now: Time, id: MonitorId) -> Option<Version> {
+        if id == self.id {
+            return Some(Version::THIS);
+        }
+        self.contacts.get(&id).filter(|_| self.is_in_touch(now, id)).map(|it| it.version)
     }
 
     pub(super) fn is_in_touch(&self, now: Time, id: MonitorId) -> bool {

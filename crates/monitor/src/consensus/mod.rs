@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Lineage, MonitorId, Time, mix};
+use ballast_map::{Lineage, MonitorId, Time, Version, mix};
 use ballast_wire::{Mark, Marker};
 use bytes::Bytes;
 use protobuf::Message as _;
@@ -44,6 +44,7 @@ struct Envelope {
     /// Where the sender listens, for a monitor that has forgotten it.
     address: Option<SocketAddr>,
     fitness: handover::Fitness,
+    version: Version,
     body: Body,
 }
 
@@ -245,7 +246,7 @@ impl Consensus {
         from: MonitorId,
         bytes: &[u8],
     ) -> Option<AdminMessage> {
-        let Envelope { lives, address, fitness, body } = decode_record(bytes)
+        let Envelope { lives, address, fitness, version, body } = decode_record(bytes)
             .inspect_err(
                 |error| tracing::warn!(%from, %error, "cannot read another monitor's message"),
             )
@@ -258,7 +259,7 @@ impl Consensus {
         self.learn_lives(now, &lives);
         let is_current = |id| lives.get(&id).copied().unwrap_or(0) == self.life_of(id);
         let (knows_itself, knows_me) = (is_current(from), is_current(self.id));
-        let contact = |rejoining| membership::Contact { heard: now, rejoining, fitness };
+        let contact = |rejoining| membership::Contact { heard: now, rejoining, fitness, version };
         match body {
             Body::Raft(_) if self.rejoining.is_some() => {}
             Body::Raft(_) if !(knows_itself && knows_me) => self.send(from, Body::Hello),
@@ -455,7 +456,13 @@ impl Consensus {
 
     fn envelop(&self, body: Body) -> Bytes {
         let (lives, address) = (self.lives().clone(), self.address_of(self.id));
-        encode_record(&Envelope { lives, address, fitness: self.handover.fitness, body })
+        encode_record(&Envelope {
+            lives,
+            address,
+            fitness: self.handover.fitness,
+            version: Version::THIS,
+            body,
+        })
     }
 
     fn last_entry(&self) -> (u64, u64) {

@@ -6,17 +6,21 @@ use std::mem::take;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{GatewayId, Time, VolumeId};
+use ballast_map::{GatewayId, SEGMENT_SIZE, Time, VolumeId};
 use ballast_wire::{Histogram, Traffic, VolumeTraffic};
 
 use super::World;
-use crate::admin::{Activity, TenantSample, VolumeActivity};
+use crate::admin::{Activity, SpaceSample, TenantSample, VolumeActivity};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 const SAMPLES_KEPT: usize = 600;
 /// A lane reports each second while it is busy, so one that has been quiet this long is idle.
 const FRESH: Duration = Duration::from_millis(1500);
 const VOLUMES_SHOWN: usize = 50;
+/// Space is sampled this often at first, and then half as often each time the samples fill their room.
+const SPACE_EVERY: Duration = Duration::from_secs(5);
+/// Until they are this far apart, when they cover about a day.
+const MAX_SPACE_EVERY: Duration = Duration::from_secs(160);
 
 #[derive(Default)]
 pub struct Tenants {
@@ -24,6 +28,9 @@ pub struct Tenants {
     unsampled: Histogram,
     next_sample: Time,
     history: VecDeque<TenantSample>,
+    space: VecDeque<SpaceSample>,
+    space_every: Duration,
+    next_space: Time,
 }
 
 impl Tenants {
@@ -37,6 +44,7 @@ impl Tenants {
             return;
         }
         self.next_sample = world.now + SAMPLE_EVERY;
+        self.sample_space(world);
         self.latest.retain(|_, (heard, ..)| world.now - *heard < FRESH);
         let latency = take(&mut self.unsampled);
         if latency.count() == 0 {
@@ -51,10 +59,26 @@ impl Tenants {
             // The middle of what it covers: reports tell of the second before they arrive.
             unix_ms: world.unix_ms.saturating_sub(SAMPLE_EVERY.as_millis().clamped::<u64>()),
             operations_per_second: counts.fold(0, u64::saturating_add),
+            bytes_per_second: self.volumes().map(|it| it.bytes).fold(0, u64::saturating_add),
             p50_us: micros(0.5),
             p99_us: micros(0.99),
             p999_us: micros(0.999),
         });
+    }
+
+    fn sample_space(&mut self, world: &World) {
+        if world.now < self.next_space {
+            return;
+        }
+        self.space_every = self.space_every.max(SPACE_EVERY);
+        if self.space.len() == SAMPLES_KEPT && self.space_every < MAX_SPACE_EVERY {
+            self.space = self.space.iter().copied().step_by(2).collect();
+            self.space_every *= 2;
+        } else if self.space.len() == SAMPLES_KEPT {
+            self.space.pop_front();
+        }
+        self.next_space = world.now + self.space_every;
+        self.space.push_back(space(world));
     }
 
     fn volumes(&self) -> impl Iterator<Item = &VolumeTraffic> {
@@ -78,9 +102,20 @@ impl Tenants {
         Activity {
             now: self.history.back().copied().filter(|_| !self.latest.is_empty()),
             history: self.history.iter().copied().collect(),
+            space: self.space.iter().copied().chain([space(world)]).collect(),
             busiest: first_by(requests),
             slowest: first_by(|it| it.p99_us.into()),
         }
+    }
+}
+
+fn space(world: &World) -> SpaceSample {
+    let nodes = || world.state.nodes.values();
+    let bytes = |segments: u32| u64::from(segments) * SEGMENT_SIZE;
+    SpaceSample {
+        unix_ms: world.unix_ms,
+        used_bytes: nodes().map(|node| bytes(node.progress.used_segments)).sum(),
+        capacity_bytes: nodes().map(|node| bytes(node.capacity_segments)).sum(),
     }
 }
 

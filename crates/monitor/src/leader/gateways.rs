@@ -9,7 +9,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
+use ballast_map::{GatewayId, Incarnation, Peer, Time, UnknownFormat, Version, VolumeId};
 use ballast_wire::control::{AttachError, FromGateway, Listing, ToGateway};
 
 use super::World;
@@ -32,8 +32,8 @@ type Life = (GatewayId, Incarnation);
 pub struct Gateways {
     renewed: BTreeMap<Life, Time>,
     ending: BTreeSet<Life>,
-    /// Each with its nonce, its name and the incarnation that it would end.
-    boots: BTreeMap<GatewayId, (u64, String, Option<Incarnation>)>,
+    /// Each with its nonce, its name, the incarnation that it would end, and its version.
+    boots: BTreeMap<GatewayId, (u64, String, Option<Incarnation>, Version)>,
     /// By token.
     waiting: BTreeMap<(Life, u64), (Time, AttachOrDetach)>,
     /// How many of those each gateway has, by its number.
@@ -133,8 +133,8 @@ impl Gateways {
             FromGateway::Detach { incarnation, token, volume } => {
                 (incarnation, token, AttachOrDetach::Detach(volume))
             }
-            FromGateway::Boot { nonce, name, replaces } if name.len() <= MAX_NAME => {
-                self.boots.insert(gateway, (nonce, name, replaces));
+            FromGateway::Boot { nonce, name, replaces, version } if name.len() <= MAX_NAME => {
+                self.boots.insert(gateway, (nonce, name, replaces, version));
                 return;
             }
             FromGateway::Heeded { incarnation, volume, revision } => {
@@ -159,9 +159,10 @@ impl Gateways {
     pub fn decide(&mut self, world: &mut World, commands: &mut Vec<Command>) {
         let state = world.state;
         self.ending.clear();
-        self.boots.retain(|&gateway, (nonce, name, replaces)| {
-            let nonce = *nonce;
+        self.boots.retain(|&gateway, (nonce, name, replaces, version)| {
+            let (nonce, version, format) = (*nonce, *version, state.map.settings.format);
             let reply = match state.map.gateways.get(&gateway).copied() {
+                _ if !version.knows(format) => ToGateway::Rejected(UnknownFormat(format)),
                 Some(incarnation) if state.gateways[&gateway].nonce == nonce => {
                     ToGateway::Welcome { nonce, incarnation }
                 }
@@ -169,7 +170,12 @@ impl Gateways {
                     ToGateway::Occupied { nonce, incarnation }
                 }
                 _ => {
-                    commands.push(Command::BootGateway { gateway, nonce, name: name.clone() });
+                    commands.push(Command::BootGateway {
+                        gateway,
+                        nonce,
+                        name: name.clone(),
+                        version,
+                    });
                     return true;
                 }
             };

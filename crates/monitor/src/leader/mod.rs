@@ -28,6 +28,7 @@ mod rebuild;
 mod roll_call;
 mod status;
 mod strain;
+mod upgrade;
 
 use std::time::Duration;
 

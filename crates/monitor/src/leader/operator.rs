@@ -8,7 +8,7 @@ use postcard::experimental::serialized_size;
 
 use super::layers::{MAX_SNAPSHOT_WAIT, UNSPREAD};
 use super::{Leader, World, outdated};
-use crate::admin::{Answer, Error, Key, MonitorState, Order, Query, Reply, Request};
+use crate::admin::{Answer, Error, HostOrder, Key, MonitorState, Order, Query, Reply, Request};
 use crate::forward::AdminMessage;
 use crate::state::{ANSWERS_KEPT, Command};
 
@@ -43,6 +43,7 @@ impl Leader {
         }
         self.answer_waiting(world, |leader, world, key, since, request| match request {
             Request::Query(Query::Status | Query::OkToStop { .. })
+            | Request::Order(Order::Hosts { order: HostOrder::Maintenance(true), .. })
                 if leader.awaits_reports(world, REPORTS_WAIT) =>
             {
                 None
@@ -146,17 +147,11 @@ impl Leader {
         if !holders.is_empty() && (user.is_none() || !all_answer) {
             return None;
         }
-        if let Order::RemoveMonitor { name, leave_one } = order {
-            // Each is judged by the state that the one before has left.
-            if commands
-                .iter()
-                .any(|it| matches!(it, Command::Order(_, Order::RemoveMonitor { .. })))
-            {
-                return None;
-            }
-            if let Err(error) = check_removal(world, name, *leave_one) {
-                return Some(Err(error));
-            }
+        if commands.iter().any(|command| must_follow(order, command)) {
+            return None;
+        }
+        if let Err(error) = self.check_order(world, order) {
+            return Some(Err(error));
         }
         if self.operator.order_bytes < MAX_ORDER_BYTES {
             self.operator.order_bytes += serialized_size(order).expect("orders serialize");
@@ -164,6 +159,30 @@ impl Leader {
         }
         None
     }
+
+    /// The reasons to refuse an order that only the leader can know.
+    fn check_order(&self, world: &World, order: &Order) -> Result<(), Error> {
+        match order {
+            Order::RemoveMonitor { name, leave_one } => check_removal(world, name, *leave_one),
+            Order::RaiseFormat { format, without } => self.check_raise(world, *format, without),
+            Order::Renew(renewal) => world.state.check_renewal(world.unix_ms, renewal),
+            Order::Hosts { names, order: HostOrder::Maintenance(true) } => {
+                let objection = self.advise_on_stopping(world, names)?.objection();
+                objection.map_or(Ok(()), |why| Err(Error::Refused(why)))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Whether `order` is to be judged by the state that `command` leaves, and so waits for that.
+fn must_follow(order: &Order, command: &Command) -> bool {
+    matches!(
+        (order, command),
+        (Order::RemoveMonitor { .. }, Command::Order(_, Order::RemoveMonitor { .. }))
+            | (Order::Hosts { .. }, Command::Order(_, Order::Hosts { .. }))
+            | (Order::RaiseFormat { .. }, Command::Boot(..) | Command::BootGateway { .. })
+    )
 }
 
 fn check_removal(world: &World, name: &str, leave_one: bool) -> Result<(), Error> {

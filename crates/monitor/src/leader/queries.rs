@@ -7,8 +7,8 @@ use ballast_map::{ChunkKey, NodeId, Peer, VolumeId};
 
 use super::{Leader, World};
 use crate::admin::{
-    Answer, Error, Flattening, Location, Query, Reply, Settings, SnapshotSummary, StopAdvice,
-    VolumeDetail, VolumeSummary,
+    Answer, Error, Flattening, Location, MonitorState, Query, Reply, Settings, SnapshotSummary,
+    StopAdvice, VolumeDetail, VolumeSummary,
 };
 use crate::durable::encode_record;
 use crate::state::{State, Volume};
@@ -31,7 +31,7 @@ impl Leader {
             Query::Diff { .. } | Query::Usage { .. } => unreachable!("the nodes are asked for it"),
             Query::Activity => Reply::Activity(self.tenants.activity(world)),
             Query::Locate { name, offset } => Reply::Locate(locate(state, name, *offset)?),
-            Query::OkToStop { nodes } => Reply::OkToStop(self.advise_on_stopping(state, nodes)?),
+            Query::OkToStop { nodes } => Reply::OkToStop(self.advise_on_stopping(world, nodes)?),
             Query::Explain { name } => {
                 let id = state.find_node(name)?;
                 let status = self.status(world).nodes.into_iter().find(|node| node.id == id.0);
@@ -48,6 +48,7 @@ impl Leader {
                 state.events.iter().filter(|it| it.number > *after).cloned().collect(),
             ),
             Query::Certificates => Reply::Certificates(state.certificates()),
+            Query::Tokens => Reply::Tokens(state.tokens(world.unix_ms)),
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
             Query::Backup => Reply::Backup(encode_record(state)),
         })
@@ -63,9 +64,12 @@ impl Leader {
         })
     }
 
-    fn advise_on_stopping(&self, state: &State, names: &[String]) -> Result<StopAdvice, Error> {
-        let nodes: BTreeSet<NodeId> =
-            names.iter().map(|name| state.find_node(name)).collect::<Result<_, _>>()?;
+    pub(super) fn advise_on_stopping(
+        &self,
+        world: &World,
+        names: &[String],
+    ) -> Result<StopAdvice, Error> {
+        let (state, nodes) = (world.state, world.state.find_nodes(names)?);
         let at_risk = state.map.all_groups().filter(|(id, group)| {
             let stays = |node: &&NodeId| !nodes.contains(node) && state.map.is_alive(**node);
             let is_safe =
@@ -73,8 +77,30 @@ impl Leader {
             !is_safe && group.acting.iter().any(|node| nodes.contains(node))
         });
         let groups_at_risk = at_risk.count().clamped::<u32>();
-        Ok(StopAdvice { ok: groups_at_risk == 0, groups_at_risk })
+        let is_node = |name: &str| state.find_node(name.trim_start_matches("node=")).is_ok();
+        let machines: Vec<_> = names.iter().filter(|name| !is_node(name)).cloned().collect();
+        let monitors_needed = monitors_needed(world, &state.find_nodes(&machines)?);
+        Ok(StopAdvice {
+            ok: groups_at_risk == 0 && monitors_needed.is_empty(),
+            groups_at_risk,
+            nodes: nodes.iter().map(|node| state.nodes[node].name.clone()).collect(),
+            monitors_needed,
+        })
     }
+}
+
+/// The monitors on these nodes' machines, if the quorum would go with them.
+fn monitors_needed(world: &World, nodes: &BTreeSet<NodeId>) -> Vec<String> {
+    let state = world.state;
+    let machines: BTreeSet<_> = nodes.iter().map(|id| state.map.nodes[id].address.ip()).collect();
+    let voters = state.monitors.iter().filter(|(id, _)| {
+        let condition = world.consensus.state_of(world.real_now, **id);
+        matches!(condition, MonitorState::Leader | MonitorState::Follower)
+    });
+    let (going, staying): (Vec<_>, Vec<_>) =
+        voters.map(|(_, it)| it).partition(|it| machines.contains(&it.address.ip()));
+    let has_quorum = 2 * staying.len() > state.monitors.len();
+    going.into_iter().filter(|_| !has_quorum).map(|it| it.name.clone()).collect()
 }
 
 fn summary(state: &State, volume: &Volume) -> VolumeSummary {

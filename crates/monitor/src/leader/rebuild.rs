@@ -28,7 +28,7 @@ pub struct Rebuild {
 }
 
 fn is_away(node: &Node) -> bool {
-    node.state() != NodeState::Up && node.takes_data()
+    node.state() != NodeState::Up && node.takes_data() && !node.in_maintenance
 }
 
 impl Rebuild {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_cast::Cast;
-use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE};
+use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE, Version};
 use ballast_wire::control::DiskAge;
 use ballast_wire::share::DiskUser;
 use rustc_hash::FxHashMap;
@@ -21,6 +21,8 @@ struct Holdings {
     homes: u32,
     acting: u32,
     primaries: u32,
+    /// As a learner, or as a member that was dropped and may be needed.
+    others: u32,
 }
 
 impl Leader {
@@ -39,12 +41,15 @@ impl Leader {
             id: id.0,
             address: monitor.address,
             slow: world.consensus.bottleneck_of(world.real_now, id),
+            version: world.consensus.version_of(world.real_now, id).map(Into::into),
         });
         let alive =
             nodes.iter().filter(|node| node.state != NodeCondition::Down).map(|it| NodeId(it.id));
         let alive = alive.filter(|node| state.map.is_alive(*node)).collect();
         Status {
             epoch: state.map.epoch.0,
+            format: state.map.settings.format.0,
+            unstarted: state.unstarted_nodes(),
             map_history: world.history.weight() as u64,
             log_bytes: world.consensus.log_bytes() as u64,
             groups: self.groups.count(state, &alive),
@@ -87,6 +92,7 @@ impl Leader {
             Presence::Lost => Some("an operator has declared it lost"),
             _ if lacks_space => Some(NodeStatus::LACKS_SPACE),
             _ if node.faulty => Some("its disk has failed"),
+            _ if node.in_maintenance => Some("it is in maintenance"),
             _ if state == NodeCondition::Down => Some("the monitors cannot reach it"),
             Presence::Leaving => Some("it is about to stop"),
             _ if state == NodeCondition::Lagging => Some("it is behind the others just now"),
@@ -98,6 +104,11 @@ impl Leader {
             name: node.name.clone(),
             state,
             draining: node.draining,
+            in_maintenance: node.in_maintenance,
+            sidelined_by_operator: node.sideline.as_ref().is_some_and(|it| it.by_operator),
+            is_empty: holdings.homes + holdings.acting + holdings.others == 0,
+            drive: node.drive.clone(),
+            version: node.version.into(),
             times_sidelined: node.times_sidelined,
             times_lagging: node.times_lagging,
             lagged_lately: node.lagged_lately,
@@ -129,11 +140,28 @@ impl Leader {
         users.take(DiskUser::MAX_REPORTED).map(describe).collect()
     }
 
+    /// Of each gateway that is up or has volumes open, with whether it is up.
+    pub(super) fn gateway_versions(&self, world: &World) -> BTreeSet<(String, Version, bool)> {
+        let state = world.state;
+        let lanes = state.map.gateways.iter().filter_map(|(&id, &life)| {
+            let (lane, is_up) = (&state.gateways[&id], self.gateways.is_up(world.now, (id, life)));
+            let is_held = |volume: &_| state.holder(id, life, *volume).is_some();
+            let is_at_work = is_up || lane.volumes.iter().any(is_held);
+            is_at_work.then(|| (lane.name.clone(), lane.version, is_up))
+        });
+        lanes.collect()
+    }
+
     /// One for each process, however many lanes it has.
     fn gateway_statuses(&self, world: &World) -> Vec<GatewayStatus> {
         let (state, mut processes) = (world.state, BTreeMap::new());
         for (&id, lane) in &state.gateways {
-            let fresh = || GatewayStatus { name: lane.name.clone(), up: false, open_volumes: 0 };
+            let fresh = || GatewayStatus {
+                name: lane.name.clone(),
+                up: false,
+                open_volumes: 0,
+                version: lane.version.into(),
+            };
             let process = processes.entry(id.number).or_insert_with(fresh);
             let Some(&life) = state.map.gateways.get(&id) else { continue };
             let open =
@@ -203,6 +231,10 @@ fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {
         group.home.iter().for_each(|node| holdings.entry(*node).or_default().homes += 1);
         group.acting.iter().for_each(|node| holdings.entry(*node).or_default().acting += 1);
         holdings.entry(group.primary()).or_default().primaries += 1;
+        group.learners.iter().for_each(|it| holdings.entry(it.node).or_default().others += 1);
+    }
+    for former in state.doubts.iter().filter_map(|doubts| doubts.former) {
+        holdings.entry(former.node).or_default().others += 1;
     }
     holdings
 }

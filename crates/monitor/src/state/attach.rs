@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{Change, GatewayId, Incarnation, Peer, VolumeId};
+use ballast_map::{Change, GatewayId, Incarnation, Peer, Version, VolumeId};
 use ballast_wire::control::Grant;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,7 @@ pub struct Gateway {
     pub name: String,
     /// Of the latest boot.
     pub nonce: u64,
+    pub version: Version,
     pub volumes: BTreeSet<VolumeId>,
     /// The token of each volume's last detach, and the highest such token that has been forgotten.
     detached: BTreeMap<VolumeId, u64>,
@@ -119,7 +120,16 @@ impl State {
         }
     }
 
-    pub(super) fn boot_gateway(&mut self, id: GatewayId, nonce: u64, name: String) {
+    pub(super) fn boot_gateway(
+        &mut self,
+        id: GatewayId,
+        nonce: u64,
+        name: String,
+        version: Version,
+    ) {
+        if !version.knows(self.map.settings.format) {
+            return;
+        }
         let previous = self.map.gateways.get(&id).copied();
         if let Some(previous) = previous {
             if self.gateways[&id].nonce == nonce {
@@ -129,7 +139,7 @@ impl State {
         }
         let gateway = self.gateways.entry(id).or_default();
         let volumes = std::mem::take(&mut gateway.volumes);
-        *gateway = Gateway { name, nonce, volumes, ..Gateway::default() };
+        *gateway = Gateway { name, nonce, version, volumes, ..Gateway::default() };
         let incarnation = self.next_incarnation();
         self.change(Change::Gateway(id, Some(incarnation)));
     }

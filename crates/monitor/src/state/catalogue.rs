@@ -152,6 +152,25 @@ impl Catalogue {
         Ok(())
     }
 
+    /// Its snapshots are named after it, and follow.
+    pub(super) fn rename(&mut self, id: VolumeId, new: &str) -> Result<(), Error> {
+        check_name(new)?;
+        if self.ids.contains_key(new) {
+            return Err(Error::Exists(format!("volume {new}")));
+        }
+        let old = self.volumes[&id].name.clone();
+        let first_snapshot = format!("{old}@");
+        let later = self.ids.range(first_snapshot.clone()..).map(|(name, _)| name);
+        let snapshots = later.take_while(|name| name.starts_with(&first_snapshot));
+        for name in snapshots.chain([&old]).cloned().collect::<Vec<_>>() {
+            let id = self.ids.remove(&name).expect("it is listed");
+            let renamed = format!("{new}{}", &name[old.len()..]);
+            self.ids.insert(renamed.clone(), id);
+            self.volumes.get_mut(&id).expect("it is listed").name = renamed;
+        }
+        Ok(())
+    }
+
     pub(super) fn remove(&mut self, id: VolumeId) {
         if let Some(volume) = self.volumes.remove(&id) {
             self.ids.remove(&volume.name);

@@ -3,7 +3,9 @@
 //! A command is judged against the state when it is applied, and one that has been overtaken does
 //! nothing. So the leader may propose from an outdated view, or twice, and do no harm.
 
-use ballast_map::{Epoch, GatewayId, GroupId, Incarnation, Members, NodeId, Peer, VolumeId};
+use ballast_map::{
+    Epoch, GatewayId, GroupId, Incarnation, Members, NodeId, Peer, Version, VolumeId,
+};
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, Promotion};
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,7 @@ pub enum Command {
         gateway: GatewayId,
         nonce: u64,
         name: String,
+        version: Version,
     },
     Gateway(GatewayId, Incarnation, GatewayCommand),
     Layers(LayerCommand),

@@ -311,7 +311,7 @@ fn isolated(cuts: &BTreeSet<(NodeId, NodeId)>) -> FxHashSet<NodeId> {
 
 fn fitness(node: &Node, isolated: bool) -> Fitness {
     match node.presence {
-        Presence::Here if isolated || node.sideline.is_some() => Fitness::Sick,
+        Presence::Here if isolated || node.is_kept_out() => Fitness::Sick,
         Presence::Here => Fitness::Good,
         Presence::Leaving => Fitness::Leaving,
         Presence::Missing => Fitness::Missing,

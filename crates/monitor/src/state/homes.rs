@@ -39,8 +39,13 @@ impl State {
 
     /// Whether the data would fit on the nodes that take it, less `without`; and if not, why not.
     pub fn check_room(&self, without: Option<NodeId>) -> Result<(), String> {
+        self.check_room_on(|node| Some(node) != without)
+    }
+
+    /// Likewise, on those of them for which `stays` holds.
+    pub(super) fn check_room_on(&self, stays: impl Fn(NodeId) -> bool) -> Result<(), String> {
         let mut sites = self.sites();
-        sites.retain(|site| Some(site.node) != without);
+        sites.retain(|site| stays(site.node));
         let groups = self.map.groups.len().max(1);
         let shares = placement::shares(groups, &sites).map_err(|error| error.to_string())?;
         let holders = self.nodes.values().filter(|node| !node.out || node.state().is_alive());

@@ -7,19 +7,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Change, MonitorId};
+use ballast_map::{Change, MonitorId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::admin::{
-    Certificate, Enrolled, Enrolment, Error, EventKind, FIRST_ADMIN, MonitorInfo, Role, check_name,
-    first_serial,
+    Certificate, Enrolled, Enrolment, Error, EventKind, FIRST_ADMIN, MonitorInfo, Renewal, Role,
+    TokenSummary, check_name, first_serial,
 };
 
 /// Numbers up to here are left to whoever makes certificates without asking, as `up` does.
 const RESERVED: u32 = 100_000;
 /// More members than can have joined between a backup and its use.
 const LOST_NUMBERS: u32 = 1 << 20;
+/// How many certificates a member may ask for in a day, unless it is told to. Each stays on record.
+const MAX_RENEWALS: usize = 8;
+const DAY_MS: u64 = 24 * 3600 * 1000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Members {
@@ -47,7 +50,13 @@ fn is_founder(number: u64) -> bool {
 }
 
 fn first_certificate(role: &str, name: &str) -> Certificate {
-    Certificate { serial: first_serial(name), role: role.into(), name: name.into(), revoked: false }
+    Certificate {
+        serial: first_serial(name),
+        role: role.into(),
+        name: name.into(),
+        revoked: false,
+        signed_ms: None,
+    }
 }
 
 impl Members {
@@ -70,7 +79,67 @@ impl State {
     }
 
     pub(super) fn certify(&mut self, certificate: Certificate) {
-        self.members.certificates.push(certificate);
+        let signed_ms = Some(self.step.unix_ms);
+        self.members.certificates.push(Certificate { signed_ms, ..certificate });
+    }
+
+    /// Only a present member may renew, and only on the strength of a certificate that still holds.
+    pub fn check_renewal(&self, unix_ms: u64, renewal: &Renewal) -> Result<(), Error> {
+        let Renewal { role, name, number, old_serial, .. } = renewal;
+        let is_member = self.number_of(*role, name).map(u64::from) == Some(*number);
+        if !is_member || self.is_revoked(*old_serial) {
+            return Err(Error::Refused(format!("{name} is not a member, or has been revoked")));
+        }
+        let since = unix_ms.saturating_sub(DAY_MS).max(self.map.settings.renew_before_ms);
+        let all = self.members.certificates.iter().rev();
+        let recent = all.take_while(|it| it.signed_ms.is_none_or(|signed| signed >= since));
+        if recent.filter(|it| it.name == *name).count() >= MAX_RENEWALS {
+            return Err(Error::Refused(format!("{name} has been renewed too often today")));
+        }
+        Ok(())
+    }
+
+    pub(super) fn renew(&mut self, renewal: Renewal) -> Result<(), Error> {
+        self.check_renewal(self.step.unix_ms, &renewal)?;
+        let Renewal { role, name, serial, .. } = renewal;
+        self.certify(Certificate { serial, ..first_certificate(role.as_str(), &name) });
+        Ok(())
+    }
+
+    pub(super) fn renew_all(&mut self) {
+        let now = self.step.unix_ms;
+        self.change_settings(|it| it.renew_before_ms = now.max(it.renew_before_ms + 1));
+        self.record(EventKind::Ordered, String::new(), "every daemon is to renew its credential");
+    }
+
+    /// The tokens that have not expired.
+    pub fn tokens(&self, unix_ms: u64) -> Vec<TokenSummary> {
+        let live = self.members.tokens.values().filter(|token| token.expires_ms > unix_ms);
+        let summary = |token: &Token| TokenSummary {
+            role: token.role,
+            expires_ms: token.expires_ms,
+            used: token.joined.len(),
+            uses_left: token.uses,
+        };
+        live.map(summary).collect()
+    }
+
+    /// The nodes that have joined, and have never booted.
+    pub fn unstarted_nodes(&self) -> Vec<String> {
+        let unstarted = self.members.enrolled.iter().filter(|((role, _), number)| {
+            *role == Role::Node && !self.nodes.contains_key(&NodeId(**number))
+        });
+        unstarted.map(|((_, name), _)| name.clone()).collect()
+    }
+
+    pub(super) fn is_unstarted(&self, name: &str) -> bool {
+        self.find_node(name).is_err() && self.number_of(Role::Node, name).is_some()
+    }
+
+    pub(super) fn forget_unstarted(&mut self, name: String) {
+        let number = self.members.enrolled.remove(&(Role::Node, name.clone()));
+        self.removed.extend(number.map(NodeId));
+        self.record(EventKind::Ordered, name, "removed");
     }
 
     /// The certificates that were signed without the monitors, for the admin and present members.
@@ -176,7 +245,7 @@ impl State {
             token.uses -= 1;
             token.joined.insert(join.fingerprint, enrolled);
         }
-        self.certify(Certificate { serial, role: role.as_str().into(), name, revoked: false });
+        self.certify(Certificate { serial, ..first_certificate(role.as_str(), &name) });
         Ok(enrolled)
     }
 
@@ -184,7 +253,7 @@ impl State {
     pub(super) fn forget_member(&mut self, role: Role, number: u64, name: &str) {
         self.members.enrolled.remove(&(role, name.to_owned()));
         if is_founder(number) {
-            self.certify(first_certificate(role.as_str(), name));
+            self.members.certificates.push(first_certificate(role.as_str(), name));
         }
     }
 

@@ -10,6 +10,7 @@ mod command;
 mod former;
 mod groups;
 mod homes;
+mod hosts;
 mod index;
 mod lagging;
 mod members;
@@ -29,8 +30,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_map::{
-    Change, Delta, Epoch, FailureDomain, GatewayId, GroupId, Incarnation, Map, MonitorId, NodeId,
-    Peer, Settings,
+    Change, Delta, Epoch, FailureDomain, Format, GatewayId, GroupId, Incarnation, Map, MonitorId,
+    NodeId, Peer, Settings,
 };
 use ballast_wire::client::PassKey;
 use serde::{Deserialize, Serialize};
@@ -143,6 +144,7 @@ impl State {
         let key = PassKey(*config.seed.first_chunk().expect("the seed is longer than a key"));
         let mut state = Self { policy, key, ..Self::default() };
         state.start_at(Epoch(1), config);
+        Arc::make_mut(&mut state.map).settings.format = Format::NEWEST;
         state
     }
 
@@ -189,8 +191,8 @@ impl State {
             Command::Detour { from, to, reason } => self.detour(from, to, reason),
             Command::Found => self.found(),
             Command::Split { groups } => self.split(groups),
-            Command::BootGateway { gateway, nonce, name } => {
-                self.boot_gateway(gateway, nonce, name)
+            Command::BootGateway { gateway, nonce, name, version } => {
+                self.boot_gateway(gateway, nonce, name, version)
             }
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
             Command::Layers(command) => self.command_layers(command),

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use ballast_map::{
     Change, DiskId, Epoch, GroupId, Incarnation, Lineage, NodeId, NodeInfo, NodeState, Peer,
+    UnknownFormat, Version,
 };
 use ballast_wire::Mark;
-use ballast_wire::control::{Boot, DiskAge, Rejection};
+use ballast_wire::control::{Boot, DiskAge, Drive, Rejection};
 use serde::{Deserialize, Serialize};
 
 use super::{NodeCommand, Progress, State};
-use crate::admin::{EventKind, MAX_LOCATION, MAX_NAME};
+use crate::admin::{EventKind, MAX_LOCATION, MAX_NAME, abridge};
 use crate::health::judgement;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +19,8 @@ pub struct Node {
     pub name: String,
     pub host: String,
     pub rack: String,
+    pub drive: Drive,
+    pub version: Version,
     pub capacity_segments: u32,
     pub weight_percent: u32,
     pub(super) disk: DiskId,
@@ -46,6 +49,8 @@ pub struct Node {
     /// When its state in the map last changed.
     pub since_ms: u64,
     pub draining: bool,
+    /// An operator is working on its machine. It counts as sidelined, but is never rebuilt.
+    pub in_maintenance: bool,
     /// It was away for too long, and is home to nothing until it is back.
     pub out: bool,
     /// The groups that it was home to before it drained or went out, and may still have copies of.
@@ -80,6 +85,8 @@ impl Node {
             name: boot.name.clone(),
             host: String::new(),
             rack: String::new(),
+            drive: Drive::default(),
+            version: boot.version,
             capacity_segments: 0,
             weight_percent: 100,
             disk: boot.disk,
@@ -100,6 +107,7 @@ impl Node {
             offended_ms: 0,
             since_ms: 0,
             draining: false,
+            in_maintenance: false,
             out: false,
             vacated: Vec::new(),
         }
@@ -107,16 +115,21 @@ impl Node {
 
     pub fn state(&self) -> NodeState {
         match self.presence {
-            Presence::Here | Presence::Leaving if self.sideline.is_some() => NodeState::Sidelined,
+            Presence::Here | Presence::Leaving if self.is_kept_out() => NodeState::Sidelined,
             Presence::Here | Presence::Leaving => NodeState::Up,
             Presence::Missing => NodeState::Down,
             Presence::Lost => NodeState::Lost,
         }
     }
 
+    /// Whether it is to stay out of acting sets while it is alive.
+    pub fn is_kept_out(&self) -> bool {
+        self.sideline.is_some() || self.in_maintenance
+    }
+
     /// Even if it is down just now: a host that cannot keep up has nodes that come and go.
     pub fn may_be_sidelined(&self) -> bool {
-        self.sideline.is_none() && self.presence != Presence::Lost
+        !self.is_kept_out() && self.presence != Presence::Lost
     }
 
     /// Whether groups may have their home on it.
@@ -169,6 +182,10 @@ impl State {
         if self.removed.contains(&id) {
             return Some(Rejection::Removed);
         }
+        let format = self.map.settings.format;
+        if !boot.version.knows(format) {
+            return Some(Rejection::Format(UnknownFormat(format)));
+        }
         if boot.name.len() > MAX_NAME || boot.host.len().max(boot.rack.len()) > MAX_LOCATION {
             return Some(Rejection::NameTooLong);
         }
@@ -197,6 +214,9 @@ impl State {
         (node.host, node.rack, node.capacity_segments) =
             (boot.host, boot.rack, boot.capacity_segments);
         (node.disk, node.nonce, node.faulty) = (boot.disk, boot.nonce, false);
+        let Drive { path, model, serial } = *boot.drive;
+        let [path, model, serial] = [path, model, serial].map(|it| abridge(&it, MAX_LOCATION));
+        (node.drive, node.version) = (Drive { path, model, serial }, boot.version);
         (node.presence, node.since_ms) = (Presence::Here, self.step.unix_ms);
         let detail = match node.age {
             DiskAge::Current => "",
@@ -253,7 +273,9 @@ impl State {
             NodeCommand::Readmit if node.sideline.as_ref().is_some_and(|it| !it.by_operator) => {
                 self.readmit(id, "its probation is over");
             }
-            NodeCommand::Rebuild if node.state() != NodeState::Up => self.rebuild(id),
+            NodeCommand::Rebuild if node.state() != NodeState::Up && !node.in_maintenance => {
+                self.rebuild(id)
+            }
             _ => {}
         }
     }

@@ -30,8 +30,23 @@ impl State {
             Order::Snapshot { volume, name, order } => {
                 self.order_snapshot(&volume, &name, order)?
             }
-            Order::CreateVolumes(volumes) => self.catalogue.create(volumes)?,
+            Order::CreateVolumes(volumes) => {
+                let names: Vec<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
+                self.catalogue.create(volumes)?;
+                self.record_volumes(&names, "created");
+            }
             Order::Volume { name, order } => self.order_volume(&name, order)?,
+            Order::Node { name, order: NodeOrder::Remove } if self.is_unstarted(&name) => {
+                self.forget_unstarted(name);
+            }
+            Order::Hosts { names, order } => self.order_hosts(&names, order)?,
+            Order::Renew(renewal) => self.renew(renewal)?,
+            Order::RenewAll => self.renew_all(),
+            Order::RaiseFormat { format, .. } if format <= self.map.settings.format => {}
+            Order::RaiseFormat { format, .. } => {
+                self.change_settings(|settings| settings.format = format);
+                self.record(EventKind::Ordered, String::new(), format!("format {format} in use"));
+            }
             Order::Node { name, order } => self.order_node(self.find_node(&name)?, order)?,
             Order::Set(setting) => self.set(setting)?,
             Order::Scrub => {
@@ -66,7 +81,9 @@ impl State {
         order: &VolumeOrder,
     ) -> Vec<(GatewayId, Incarnation)> {
         let holders = volume.holders.iter().filter(|(id, holder)| match order {
-            VolumeOrder::Delete => self.is_current(**id, holder.incarnation),
+            VolumeOrder::Delete | VolumeOrder::Rename(_) => {
+                self.is_current(**id, holder.incarnation)
+            }
             VolumeOrder::Share(false) => volume.is_shared() && volume.holders.len() > 1,
             VolumeOrder::Grant(Some(names)) => !names.contains(&self.gateways[id].name),
             _ => false,
@@ -88,10 +105,17 @@ impl State {
         let (id, _) = self.catalogue.find(name)?;
         let snapshots = self.snapshots_changed_by(id, &order);
         let volume = self.catalogue.get_mut(id).expect("just found");
+        let old_size = volume.size;
         match order {
             VolumeOrder::Delete => {
                 self.note_rewrite(Rewrite::Deleted(id));
                 self.delete_volume(id);
+                self.record(EventKind::Ordered, name.into(), "volume deleted");
+                return Ok(());
+            }
+            VolumeOrder::Rename(new) => {
+                self.catalogue.rename(id, &new)?;
+                self.record(EventKind::Ordered, name.into(), format!("volume renamed to {new}"));
                 return Ok(());
             }
             VolumeOrder::Flatten => return self.begin_flattening(id),
@@ -108,12 +132,26 @@ impl State {
             VolumeOrder::DisallowHost(host) => volume.hosts.retain(|other| *other != host),
         }
         volume.revision += 1;
+        let size = volume.size;
         if volume.is_shared() {
             self.forest.pause(id);
+        }
+        if size != old_size {
+            self.record(EventKind::Ordered, name.into(), format!("volume resized to {size} bytes"));
         }
         self.pass_on_grant(id);
         snapshots.into_iter().for_each(|snapshot| self.revise(snapshot));
         Ok(())
+    }
+
+    /// One event however many they are, or a large batch would push every other event out.
+    pub(super) fn record_volumes(&mut self, names: &[String], what: &str) {
+        let Some((first, rest)) = names.split_first() else { return };
+        let detail = match rest.len() {
+            0 => format!("volume {what}"),
+            more => format!("volume {what}, with {more} more"),
+        };
+        self.record(EventKind::Ordered, first.clone(), detail);
     }
 
     pub fn find_node(&self, name: &str) -> Result<NodeId, Error> {
@@ -121,7 +159,7 @@ impl State {
         found.map(|(id, _)| *id).ok_or_else(|| Error::NotFound(format!("node: {name}")))
     }
 
-    fn order_node(&mut self, id: NodeId, order: NodeOrder) -> Result<(), Error> {
+    pub(super) fn order_node(&mut self, id: NodeId, order: NodeOrder) -> Result<(), Error> {
         let name = self.nodes[&id].name.clone();
         let refusal =
             |verb: &str, why: String| Error::Refused(format!("cannot {verb} {name}: {why}"));
@@ -129,9 +167,7 @@ impl State {
             NodeOrder::Drain if self.nodes[&id].draining => {}
             NodeOrder::Drain => {
                 self.check_room(Some(id)).map_err(|why| refusal("drain", why))?;
-                self.vacate(id);
-                self.node_mut(id).draining = true;
-                self.touch(id, EventKind::Ordered, "draining");
+                self.drain(id);
             }
             NodeOrder::Undrain => {
                 self.step.homes_outdated |= std::mem::take(&mut self.node_mut(id).draining);
@@ -162,12 +198,29 @@ impl State {
                     Sideline { reason: "an operator's order".into(), by_operator: true },
                 );
             }
-            NodeOrder::Readmit if self.nodes[&id].faulty => {
-                return Err(refusal("readmit", "its disk has failed, so it must restart".into()));
+            NodeOrder::Readmit => {
+                self.check_readmission(id)?;
+                self.readmit(id, "an operator's order");
             }
-            NodeOrder::Readmit => self.readmit(id, "an operator's order"),
         }
         Ok(())
+    }
+
+    pub(super) fn drain(&mut self, id: NodeId) {
+        if !self.nodes[&id].draining {
+            self.vacate(id);
+            self.node_mut(id).draining = true;
+            self.touch(id, EventKind::Ordered, "draining");
+        }
+    }
+
+    pub(super) fn check_readmission(&self, id: NodeId) -> Result<(), Error> {
+        let node = &self.nodes[&id];
+        if !node.faulty {
+            return Ok(());
+        }
+        let why = format!("cannot readmit {}: its disk has failed, so it must restart", node.name);
+        Err(Error::Refused(why))
     }
 
     fn salvage(&mut self, id: NodeId) -> Result<(), &'static str> {

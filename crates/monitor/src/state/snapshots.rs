@@ -62,7 +62,10 @@ impl State {
             Order::Volume { name, order } => {
                 let Ok((id, volume)) = self.catalogue.find(name) else { return Vec::new() };
                 let snapshots = self.snapshots_of(id).filter_map(|(id, ..)| {
-                    let is_affected = matches!(order, VolumeOrder::Delete | VolumeOrder::Grant(_));
+                    let is_affected = matches!(
+                        order,
+                        VolumeOrder::Delete | VolumeOrder::Grant(_) | VolumeOrder::Rename(_)
+                    );
                     self.catalogue.get(id).filter(|_| is_affected).map(|export| (id, export))
                 });
                 let of = |(id, it)| self.in_the_way(it, order).into_iter().map(move |it| (id, it));
@@ -172,8 +175,9 @@ impl State {
             return Err(Error::Refused(why));
         }
         let last_before = self.catalogue.last_id();
-        let new = names.into_iter().map(|name| NewVolume { name, size, shared: false });
+        let new = names.iter().map(|name| NewVolume { name: name.clone(), size, shared: false });
         self.catalogue.create(new.collect())?;
+        self.record_volumes(&names, "created as a clone");
         let ids = (last_before.0..self.catalogue.last_id().0).map(|id| VolumeId(id + 1));
         self.forest.trees.extend(ids.clone().map(|id| (id, Tree::cloned_from(parent))));
         let snapshot = self.forest.tree_mut(parent.volume).snapshots.get_mut(&parent.snapshot);

@@ -58,6 +58,8 @@ impl Script {
         let (host, rack, nonce) = (name.clone(), String::new(), self.nonce);
         let (disk, capacity_segments) = (DiskId(1), 1000);
         let boot = Boot {
+            version: Default::default(),
+            drive: Default::default(),
             nonce,
             inquiry: 0,
             name,

@@ -18,7 +18,17 @@ fn say(quorum: &mut Quorum, number: u32, lane: u8, message: FromGateway) {
 }
 
 fn boot(quorum: &mut Quorum, number: u32, lane: u8) -> Incarnation {
-    say(quorum, number, lane, FromGateway::Boot { nonce: 1, name: "g".into(), replaces: None });
+    say(
+        quorum,
+        number,
+        lane,
+        FromGateway::Boot {
+            nonce: 1,
+            name: "g".into(),
+            replaces: None,
+            version: Default::default(),
+        },
+    );
     quorum.run(MOMENT);
     match quorum.sent.pop() {
         Some((_, Message::ToGateway(ToGateway::Welcome { incarnation, .. }))) => incarnation,
@@ -80,7 +90,12 @@ fn long_names_and_lists_are_refused_before_they_reach_the_log() {
         let answer = quorum.ask(1, request);
         assert!(matches!(answer, Err(Error::Invalid(why)) if why.len() < 1000));
     }
-    say(&mut quorum, 1, 0, FromGateway::Boot { nonce: 1, name: long, replaces: None });
+    say(
+        &mut quorum,
+        1,
+        0,
+        FromGateway::Boot { nonce: 1, name: long, replaces: None, version: Default::default() },
+    );
     quorum.run(MOMENT);
     assert_eq!(stored_bytes(&mut quorum), before);
 }

@@ -30,7 +30,12 @@ impl Gateway {
         quorum.sent.clear();
         let gateway = Self(GatewayId { number, lane: 0 }, Incarnation(0));
         let nonce = quorum.random();
-        let boot = |replaces| FromGateway::Boot { nonce, name: format!("g{number}"), replaces };
+        let boot = |replaces| FromGateway::Boot {
+            nonce,
+            name: format!("g{number}"),
+            replaces,
+            version: Default::default(),
+        };
         gateway.say(quorum, boot(None));
         let occupied = gateway.heard(quorum).find(|it| matches!(it, ToGateway::Occupied { .. }));
         if let Some(ToGateway::Occupied { incarnation, .. }) = occupied {
@@ -162,7 +167,15 @@ fn a_stray_boot_of_a_dead_gateway_does_not_end_its_successor() {
     let first = Gateway::boot(&mut quorum, 0);
     let live = Gateway::boot(&mut quorum, 0);
     for replaces in [None, Some(first.1)] {
-        live.say(&mut quorum, FromGateway::Boot { nonce: 1, name: "g0".into(), replaces });
+        live.say(
+            &mut quorum,
+            FromGateway::Boot {
+                nonce: 1,
+                name: "g0".into(),
+                replaces,
+                version: Default::default(),
+            },
+        );
         live.say(&mut quorum, FromGateway::Renew { incarnation: live.1, sent: 0 });
         assert!(matches!(live.last_heard(&quorum), Some(ToGateway::Renewed { .. })));
     }

@@ -5,8 +5,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use ballast_map::Peer;
-use ballast_wire::frame::VERSION;
+use ballast_map::{Format, Peer, UnknownFormat};
 use mio::net::TcpStream;
 use rustls::{ClientConnection, Connection, ServerConnection};
 
@@ -26,14 +25,21 @@ pub enum HandshakeError {
     NotAMember(Identity),
     #[error("the peer does not speak Ballast's protocol")]
     NotBallast,
-    #[error("the peer speaks version {0} of the protocol, and this program version {VERSION}")]
-    Version(u16),
+    #[error(
+        "the peer's program knows formats up to {theirs}, and this one from {ours} to {newest}",
+        newest = Format::NEWEST
+    )]
+    Version { theirs: Format, ours: Format },
+    #[error(transparent)]
+    Format(#[from] UnknownFormat),
 }
 
 /// The same in every version, so that any two can tell that they differ.
 #[derive(Debug, PartialEq)]
 struct Hello {
-    version: u16,
+    newest: Format,
+    /// By the cluster, as far as the sender knows. Zero before it has had a map.
+    in_use: Format,
     lane: u8,
 }
 
@@ -41,18 +47,22 @@ impl Hello {
     const LEN: usize = 7;
 
     fn encode(&self) -> [u8; Self::LEN] {
-        let [low, high] = self.version.to_le_bytes();
-        [b'B', b'L', b'S', b'T', low, high, self.lane]
+        [b'B', b'L', b'S', b'T', self.newest.0, self.in_use.0, self.lane]
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, HandshakeError> {
-        let [b'B', b'L', b'S', b'T', low, high, lane] = *bytes else {
+    /// Fails unless both ends know the format that either has seen in use.
+    fn decode(bytes: &[u8], seen: Format) -> Result<Self, HandshakeError> {
+        let [b'B', b'L', b'S', b'T', newest, in_use, lane] = *bytes else {
             return Err(HandshakeError::NotBallast);
         };
-        match u16::from_le_bytes([low, high]) {
-            VERSION => Ok(Self { version: VERSION, lane }),
-            other => Err(HandshakeError::Version(other)),
+        let (newest, in_use) = (Format(newest), Format(in_use));
+        if in_use > Format::NEWEST {
+            return Err(UnknownFormat(in_use).into());
         }
+        if newest < seen || !newest.is_neighbour() {
+            return Err(HandshakeError::Version { theirs: newest, ours: seen.max(Format::OLDEST) });
+        }
+        Ok(Self { newest, in_use, lane })
     }
 }
 
@@ -94,7 +104,7 @@ impl Handshake {
         loop {
             self.flush()?;
             if let Some(identity) = self.identity.take_if(|_| self.hello.len() == Hello::LEN) {
-                let peer = member(&identity, Hello::decode(&self.hello)?.lane)?;
+                let peer = member(&identity, Hello::decode(&self.hello, keyring.format())?.lane)?;
                 return Ok(Some(Greeting { peer, identity }));
             }
             match self.tls.read_tls(&mut self.stream) {
@@ -125,7 +135,8 @@ impl Handshake {
         if self.identity.is_none() {
             let identity = self.identity.insert(keyring.identify(self.tls.peer_certificates())?);
             member(identity, 0)?;
-            self.tls.writer().write_all(&Hello { version: VERSION, lane: self.lane }.encode())?;
+            let hello = Hello { newest: Format::NEWEST, in_use: keyring.format(), lane: self.lane };
+            self.tls.writer().write_all(&hello.encode())?;
         }
         // Whatever follows the hello is left for the link.
         let missing = (Hello::LEN - self.hello.len()).try_into().expect("a hello is short");
@@ -156,10 +167,17 @@ mod tests {
 
     #[test]
     fn another_version_is_refused_by_number() {
-        let ours = Hello { version: VERSION, lane: 3 };
-        assert_eq!(Hello::decode(&ours.encode()).unwrap(), ours);
-        let theirs = Hello { version: 999, lane: 0 }.encode();
-        assert!(Hello::decode(&theirs).unwrap_err().to_string().contains("version 999"));
-        assert!(matches!(Hello::decode(b"GET / H"), Err(HandshakeError::NotBallast)));
+        let (ours, next) = (Format::NEWEST, Format(Format::NEWEST.0 + 1));
+        let hello = |newest, in_use| Hello { newest, in_use, lane: 3 };
+        let refusal =
+            |theirs: Hello, seen| Hello::decode(&theirs.encode(), seen).unwrap_err().to_string();
+        for theirs in [hello(ours, Format(0)), hello(next, ours)] {
+            assert_eq!(Hello::decode(&theirs.encode(), ours).unwrap(), theirs);
+        }
+        assert!(refusal(hello(Format(99), ours), ours).contains("up to 99"));
+        assert!(refusal(hello(Format(3), Format(0)), Format(0)).contains("up to 3"));
+        assert!(refusal(hello(next, next), ours).contains(&format!("uses format {next}")));
+        assert!(refusal(hello(ours, ours), next).contains(&format!("from {next}")));
+        assert!(matches!(Hello::decode(b"GET / H", ours), Err(HandshakeError::NotBallast)));
     }
 }

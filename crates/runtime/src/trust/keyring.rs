@@ -1,9 +1,11 @@
 //! A running process's credential, and the credentials that it no longer accepts.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use ballast_map::{Format, Map, UnknownFormat};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::CertificateDer;
@@ -22,6 +24,18 @@ struct Shared {
     revoked: Mutex<BTreeSet<u64>>,
     /// Counts changes to `revoked`, which reactors can then check for without a lock.
     revocations: AtomicU64,
+    orders: Mutex<Option<Orders>>,
+    /// The latest format that a map has named, or zero.
+    format: AtomicU8,
+}
+
+/// What the map says about renewing this credential.
+#[derive(Clone, Debug)]
+pub struct Orders {
+    /// See [`Settings::renew_before_ms`](ballast_map::Settings::renew_before_ms).
+    pub renew_before_ms: u64,
+    /// Whom to ask.
+    pub monitors: Vec<SocketAddr>,
 }
 
 struct Configs {
@@ -35,7 +49,13 @@ impl Keyring {
     /// Makes a keyring in which nothing is revoked.
     pub fn new(credential: Credential) -> Result<Self, TrustError> {
         let configs = Mutex::new(Configs::new(&credential)?);
-        Ok(Self(Arc::new(Shared { configs, revoked: Mutex::default(), revocations: 0.into() })))
+        Ok(Self(Arc::new(Shared {
+            configs,
+            revoked: Mutex::default(),
+            revocations: 0.into(),
+            orders: Mutex::default(),
+            format: 0.into(),
+        })))
     }
 
     /// Who this process is.
@@ -66,6 +86,31 @@ impl Keyring {
             revoked.extend(serials);
             self.0.revocations.fetch_add(1, Ordering::Release);
         }
+    }
+
+    /// Takes in what a new map says about credentials. Fails if this program does not know the format
+    /// that the cluster now uses, in which case the daemon must stop.
+    pub fn follow(&self, map: &Map) -> Result<(), UnknownFormat> {
+        self.revoke(&map.settings.revoked);
+        if !map.monitors.is_empty() {
+            self.0.format.fetch_max(map.settings.format.0, Ordering::Relaxed);
+            let monitors = map.monitors.values().copied().collect();
+            let mut orders = lock(&self.0.orders);
+            let known = orders.as_ref().map_or(0, |it| it.renew_before_ms);
+            let renew_before_ms = known.max(map.settings.renew_before_ms);
+            *orders = Some(Orders { renew_before_ms, monitors });
+        }
+        map.settings.format.check()
+    }
+
+    /// The format that the cluster uses, or zero until the process has had a map.
+    pub(crate) fn format(&self) -> Format {
+        Format(self.0.format.load(Ordering::Relaxed))
+    }
+
+    /// Nothing until the process has had a map.
+    pub fn orders(&self) -> Option<Orders> {
+        lock(&self.0.orders).clone()
     }
 
     /// Whether the certificate with this serial number is refused.

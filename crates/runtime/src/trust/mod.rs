@@ -12,7 +12,7 @@ pub use authority::{Authority, KeyRequest, random_serial};
 pub use credential::Credential;
 pub(crate) use identity::server_name_of;
 pub use identity::{ANY_MONITOR, Identity, Role};
-pub use keyring::Keyring;
+pub use keyring::{Keyring, Orders};
 
 /// Why a credential cannot be made, used or believed.
 #[derive(Debug, thiserror::Error)]

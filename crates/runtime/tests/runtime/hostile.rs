@@ -23,7 +23,7 @@ fn leave_unfinished(keyring: &Keyring, address: SocketAddr, lane: u8, len: u32) 
     let name = "monitor-1.ballast".try_into().unwrap();
     let tls = ClientConnection::new(keyring.client_config(), name).unwrap();
     let mut link = StreamOwned::new(tls, TcpStream::connect(address).unwrap());
-    let [low, high] = frame::VERSION.to_le_bytes();
+    let [low, high] = [ballast_map::Format::NEWEST.0, 0];
     link.write_all(&[b'B', b'L', b'S', b'T', low, high, lane]).unwrap();
     link.read_exact(&mut [0; 7]).unwrap();
     let mut bytes = [0, len].map(u32::to_le_bytes).concat();

@@ -140,7 +140,12 @@ fn a_gateway_cannot_boot_under_another_name() {
     let authority = authority();
     let [mut gateway, mut monitor] =
         [Role::Gateway, Role::Monitor].map(|role| holder(&authority, role, 0));
-    let boot = FromGateway::Boot { nonce: 1, name: "gateway-6".into(), replaces: None };
+    let boot = FromGateway::Boot {
+        nonce: 1,
+        name: "gateway-6".into(),
+        replaces: None,
+        version: Default::default(),
+    };
     gateway.send(&monitor, Message::FromGateway(boot));
     assert_refused(&mut gateway, &mut monitor);
 }

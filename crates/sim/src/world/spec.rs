@@ -94,6 +94,7 @@ impl Spec {
             name: name_of(id),
             host: format!("host-{id}"),
             rack: format!("rack-{}", id.0.checked_rem(self.racks).unwrap_or(0)),
+            drive: Default::default(),
             address: address_of(id.into()),
             monitors: monitor_addresses(monitors),
             nonce: dice.any(),

@@ -86,6 +86,8 @@ struct Next {
 pub struct Checkpoints {
     /// The last that is durable.
     root: Root,
+    /// Of the roots to come.
+    format: ballast_map::Format,
     /// Those of its image.
     frames: VecDeque<Header>,
     /// One for each closed generation.
@@ -110,6 +112,7 @@ impl Checkpoints {
     pub fn new(root: Root, frames: VecDeque<Header>, opened: u64) -> Self {
         Self {
             root,
+            format: root.format,
             frames,
             boundaries: VecDeque::new(),
             opened,
@@ -156,6 +159,14 @@ impl Checkpoints {
     /// Asks for a checkpoint of everything so far, whether or not there is traffic to pace it.
     pub fn ask(&mut self, core: &Core) {
         self.asked = core.state.dirty.open_number() + 1;
+    }
+
+    /// Likewise, if the disk is not yet in this format. It is from that checkpoint on.
+    pub fn use_format(&mut self, format: ballast_map::Format, core: &Core) {
+        if format > self.format && format.is_known() {
+            self.format = format;
+            self.ask(core);
+        }
     }
 
     /// Likewise, but only of the records up to `ticket`.
@@ -342,7 +353,14 @@ impl Checkpoints {
             Step::Wrote(cost) => self.count_frame(cost),
             Step::Done => {
                 let (image, frames) = (image.root(&self.frames), image.into_frames());
-                let root = Root { number, point, image, logs: logs.root, ..self.root };
+                let root = Root {
+                    format: self.format,
+                    number,
+                    point,
+                    image,
+                    logs: logs.root,
+                    ..self.root
+                };
                 return Ok(Phase::Written(Next { root, frames }));
             }
             Step::Overflow => return Err(Overflow),

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::slice::from_ref;
 
 use ballast_cast::Cast;
-use ballast_map::BLOCK_SIZE;
+use ballast_map::{BLOCK_SIZE, Format};
 use ballast_wire::Mark;
 use bytes::Bytes;
 
@@ -27,7 +27,7 @@ use crate::layout::{BLOCK, HEAD_BYTES, Layout, ROOTS, Shape};
 use crate::ops::Ops;
 use crate::reclaim::Reclaim;
 use crate::record::Record;
-use crate::root::{FORMAT_VERSION, Root};
+use crate::root::Root;
 use crate::{Config, Contents, Core, Label, Stats, Store};
 
 /// Why a store cannot be opened or made.
@@ -41,9 +41,10 @@ pub enum OpenError {
     NotFormatted,
     /// It is in this earlier format.
     #[error(
-        "the disk is in format {0}, which an older Ballast made, and this one knows only format \
-         {FORMAT_VERSION}. Nothing has been changed. Run the older program on it, and copy the \
-         volumes to a new cluster"
+        "the disk is in format {0}, which an older Ballast made, and this one knows none before \
+         format {oldest}. Nothing has been changed. Run the older program on it, and upgrade one \
+         release at a time. From a format before 4, copy the volumes to a new cluster",
+        oldest = Format::OLDEST
     )]
     OlderVersion(u32),
     /// The disk's sectors are larger than those that the store was laid out for.
@@ -55,7 +56,7 @@ pub enum OpenError {
         found: usize,
     },
     /// It is in this later format.
-    #[error("the disk is in format {0}, and this program knows only format {FORMAT_VERSION}")]
+    #[error("the disk is in format {0}, and this program knows none after format {newest}. Nothing has been changed", newest = Format::NEWEST)]
     UnknownVersion(u32),
     /// No copy of the root can be read.
     #[error("the disk held a Ballast store, but every copy of its label is damaged")]
@@ -74,6 +75,13 @@ pub enum OpenError {
     /// The logs that were recovered could not be checkpointed.
     #[error("the store's logs do not fit the room that it has for them")]
     Overflow,
+}
+
+impl Config {
+    /// Whether a disk of this size has room for the journal and some data.
+    pub fn fits(&self, size: u64) -> bool {
+        Shape::filling(size, BLOCK_SIZE, self.journal_bytes).is_some()
+    }
 }
 
 impl Store {
@@ -101,7 +109,8 @@ impl Store {
         let salt = crc(&[&first[..], &second, &label.disk.0.to_le_bytes()].concat());
         device.prepare(shape.journal().start, shape.journal().end - shape.journal().start)?;
         let (point, image, logs) = Default::default();
-        let root = Root { label, shape, salt, number: 0, point, image, logs };
+        let root =
+            Root { format: Format::OLDEST, label, shape, salt, number: 0, point, image, logs };
         ROOTS.into_iter().try_for_each(|at| root.write(device, at))
     }
 

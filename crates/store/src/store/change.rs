@@ -40,6 +40,11 @@ impl Store {
         &self.core.state.rewrites
     }
 
+    /// Moves the disk on to a later format, in the background. An older program then refuses it.
+    pub fn use_format(&mut self, format: ballast_map::Format) {
+        self.checkpoints.use_format(format, &self.core);
+    }
+
     /// Raises `group_bits`, atomically. Each child gets its parent's log, with entries for its
     /// siblings' chunks turned into no-ops.
     pub fn split(&mut self, group_bits: u8) -> Ticket {

@@ -1,0 +1,111 @@
+//! Which programs can work together.
+//!
+//! One number, the [`Format`], covers all that outlives a process or passes between two: messages,
+//! disks, the monitors' records, and what applying a command does. The map names the format in use,
+//! and nobody writes anything that belongs to a later one. It rises only on an operator's order, and
+//! only once every member can read the next. Until then any member can go back to the older program.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The number of one way to encode messages, disks and the monitors' state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Format(pub u8);
+
+impl Format {
+    /// The oldest that this program reads and writes. A release keeps its predecessor's newest.
+    pub const OLDEST: Self = Self(4);
+    /// The newest that it does. A new cluster begins with this one.
+    pub const NEWEST: Self = Self(4);
+
+    /// Whether this program can read and write it.
+    pub fn is_known(self) -> bool {
+        Version::THIS.knows(self)
+    }
+
+    /// Whether a program whose newest format is this one has a format in common with ours.
+    pub fn is_neighbour(self) -> bool {
+        (Self::OLDEST.0..=Self::NEWEST.0 + 1).contains(&self.0)
+    }
+
+    /// A daemon that finds this format in use must stop if this fails.
+    pub fn check(self) -> Result<(), UnknownFormat> {
+        if self.is_known() { Ok(()) } else { Err(UnknownFormat(self)) }
+    }
+}
+
+/// What is safe to write before the map has said otherwise.
+impl Default for Format {
+    fn default() -> Self {
+        Self::OLDEST
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The cluster uses a format that this program cannot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "the cluster uses format {0}, which Ballast {release} does not know. Install the release that \
+     `ballast upgrade status` shows for the other daemons",
+    release = Version::THIS.release
+)]
+pub struct UnknownFormat(pub Format);
+
+/// A release's major, minor and patch numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Release(pub [u16; 3]);
+
+impl fmt::Display for Release {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [major, minor, patch] = self.0;
+        write!(f, "{major}.{minor}.{patch}")
+    }
+}
+
+/// What a daemon tells the monitors of its program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    /// It is only shown. The formats decide who can work together.
+    pub release: Release,
+    /// The first of the formats that it knows.
+    pub oldest: Format,
+    /// The last of them.
+    pub newest: Format,
+}
+
+impl Version {
+    /// This program's.
+    pub const THIS: Self = Self {
+        release: Release([
+            number(env!("CARGO_PKG_VERSION_MAJOR")),
+            number(env!("CARGO_PKG_VERSION_MINOR")),
+            number(env!("CARGO_PKG_VERSION_PATCH")),
+        ]),
+        oldest: Format::OLDEST,
+        newest: Format::NEWEST,
+    };
+
+    /// Whether the program can read and write `format`.
+    pub fn knows(self, format: Format) -> bool {
+        (self.oldest..=self.newest).contains(&format)
+    }
+}
+
+impl Default for Version {
+    fn default() -> Self {
+        Self::THIS
+    }
+}
+
+const fn number(digits: &str) -> u16 {
+    match u16::from_str_radix(digits, 10) {
+        Ok(number) => number,
+        Err(_) => panic!("a part of the package's version is too large"),
+    }
+}
