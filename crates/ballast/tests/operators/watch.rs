@@ -96,5 +96,14 @@ fn the_dashboard_shows_an_incident_in_a_browser() {
     shows("", &["Sidelined: node-1", "class=\"event sidelined\"", "node-1 on host-1: sidelined"]);
     shows("node/node-1", &["node-1: sidelined for", "Median peer"]);
     shows("volume/bench-0", &["Volume bench-0", "gateway-0", "32 MiB"]);
+    shows("", &["monitors voting", "Bytes a second", ">capacity</text>", "to 2 ms"]);
+    shows("volumes", &["#/volume/bench-1", "32 MiB"]);
+    shows("hosts", &["#/host/host-1", "0 of 1"]);
+    shows(
+        "host/host-1",
+        &["#/node/node-1", cluster.process("node-1").unwrap().disk.unwrap().to_str().unwrap()],
+    );
+    shows("monitors", &["monitor-2", "leader"]);
+    shows("gateways", &["gateway-0", env!("CARGO_PKG_VERSION")]);
     shows("node/%3Cimg%20src=x%3E", &["no node named &lt;img"]);
 }

@@ -1,11 +1,12 @@
-// The overview, and a page for each node and volume. Each is drawn anew every second.
+// The overview, the lists, and a page for each host, node and volume. Each is drawn anew every second.
 
-import {
-  card, chart, clock, diskTail, duration, figures, heatMap, html, latency, link, number, size, soft, table,
-} from './parts.js';
+import {BYTES, LATENCY, REQUESTS, SPACE, chart} from './chart.js';
+import {gatewayList, hostList, isUp, monitorList, nodeList, volumeList} from './lists.js';
+import {card, clock, diskTail, duration, figures, heatMap, html, latency, link, number, size, soft, table} from './parts.js';
 
 const MARKED = ['sidelined', 'readmitted', 'down', 'up', 'leaving', 'cut', 'rebuilding', 'takeover'];
 const MAX_KEPT = 600;
+const NARROW = 440;
 
 let status, events = [];
 // The monitors keep the whole cluster's history. One node's or volume's starts when its page opens.
@@ -36,17 +37,20 @@ const volumeTable = volumes => table(['Volume', 'Requests/s', 'p50', 'p99'], vol
   link('volume', volume.name), number(volume.reads + volume.writes), latency(volume.p50_us), latency(volume.p99_us),
 ]), 'No volume is busy.');
 
-function health({findings, nodes, groups, volumes, snapshots, provisioned_bytes, used_bytes, capacity_bytes}, now) {
+function health({findings, nodes, monitors, gateways, groups, volumes, snapshots, provisioned_bytes, used_bytes, capacity_bytes}, now) {
   const [kind, title] = !findings.length ? ['good', `Healthy: all data is served${groups.degraded ? ', while a node lags for a moment' : ', and has three copies'}`]
     : findings[0].urgent ? ['bad', 'Needs attention now'] : ['warn', 'Serving, but not whole'];
+  const share = (page, all, test) => html('a', {href: `#/${page}`}, `${number(all.filter(test).length)} of ${number(all.length)}`);
   return card(kind, title,
     findings.map(it => html('p', {}, it.what, ' ', html('span', {class: 'soft'}, withCode(`${it.effect} ${it.advice}`)))),
     figures([
       ['requests a second', number(now?.operations_per_second ?? 0)],
       ['tenants’ p99', latency(now?.p99_us)],
-      ['nodes up', `${number(nodes.filter(node => ['up', 'lagging'].includes(node.state)).length)} of ${number(nodes.length)}`],
+      ['nodes up', share('hosts', nodes, isUp)],
+      ['monitors voting', share('monitors', monitors, it => ['leader', 'follower'].includes(it.state))],
+      ['gateways up', share('gateways', gateways, it => it.up)],
       ['groups clean', `${number(groups.clean)} of ${number(groups.total)}`],
-      ['volumes', number(volumes)],
+      ['volumes', html('a', {href: '#/volumes'}, number(volumes))],
       ['snapshots', number(snapshots)],
       ['provisioned', size(provisioned_bytes)],
       ['used', `${size(used_bytes)} of ${size(capacity_bytes)}`],
@@ -69,11 +73,14 @@ async function overview() {
   return [
     health(status, activity.now),
     card('', 'Disk latency by rack (p99)', heatMap(status.nodes)),
-    card('wide', 'Tenant latency', chart(activity.history, {p50: 'p50_us', p99: 'p99_us', 'p99.9': 'p999_us'}, marked(events))),
+    card('wide', 'Tenant latency', chart(LATENCY, activity.history, {p50: 'p50_us', p99: 'p99_us', 'p99.9': 'p999_us'}, marked(events))),
     card('third', 'Slowest disks',
       table(['Node', 'Rack', 'State', 'p99'],
         slowest.slice(0, 5).map(node => [link('node', node.name), node.rack, node.state, latency(diskTail(node))]), 'No node is up.'),
       html('br', {}), html('h2', {}, 'Repair'), repair(status)),
+    card('third', 'Requests a second', chart(REQUESTS, activity.history, {requests: 'operations_per_second'}, [], NARROW)),
+    card('third', 'Bytes a second', chart(BYTES, activity.history, {bytes: 'bytes_per_second'}, [], NARROW)),
+    card('third', 'Space, counting every copy', chart(SPACE, activity.space, {used: 'used_bytes', capacity: 'capacity_bytes'}, [], NARROW)),
     card('third', 'Slowest volumes', volumeTable(activity.slowest)),
     card('wide', 'Events', eventTable(events, 6)),
   ];
@@ -90,13 +97,14 @@ async function node(name) {
       node.reason && html('p', {}, `Why: ${node.reason}.`),
       accusers.length > 0 && html('p', {}, `Accused by ${accusers.map(it => it.name).join(', ')}.`),
       seconds_to_return !== null && html('p', {}, `It returns after ${duration(seconds_to_return)} more without a fault.`),
-      soft(`On ${node.host} in ${node.rack}, at ${node.address}.`),
+      html('p', {class: 'soft'}, 'On ', link('host', node.host), ` in ${node.rack}, at ${node.address}, running ${node.version.release}. `,
+        `Its disk is ${[node.drive.path, node.drive.model, node.drive.serial].filter(Boolean).join(', ')}.`),
       figures([
         ['groups acting', node.acting], ['as primary', node.primaries], ['at home here', node.homes],
         ['used', `${size(node.used_bytes)} of ${size(node.capacity_bytes)}`],
         ['times lagging', node.times_lagging], ['times sidelined', node.times_sidelined],
       ])),
-    card('wide', 'Disk p99, since this page was opened', chart(history, {peers: 'peers', write: 'write', read: 'read'}, marked(own))),
+    card('wide', 'Disk p99, since this page was opened', chart(LATENCY, history, {write: 'write', read: 'read', peers: 'peers'}, marked(own))),
     card('third', 'Beside its peers', table(['', 'This disk', 'Median peer'], [
       row('read p50', 'read_p50_us'), row('read p99', 'read_p99_us'), row('write p50', 'write_p50_us'), row('write p99', 'write_p99_us'),
     ])),
@@ -129,7 +137,7 @@ async function volume(name) {
       ['size', size(volume.size)], ['reads a second', number(reads)], ['writes a second', number(writes)],
       ['a second', size(bytes)], ['p99', latency(p99_us)],
     ])),
-    card('wide', 'Latency, since this page was opened', chart(remember({p50_us, p99_us}), {p50: 'p50_us', p99: 'p99_us'}, marked(events))),
+    card('wide', 'Latency, since this page was opened', chart(LATENCY, remember({p50_us, p99_us}), {p50: 'p50_us', p99: 'p99_us'}, marked(events))),
     card('third', 'Access', table([], [
       ['Open on', volume.open_on.join(', ') || 'no gateway'],
       ['Granted to', volume.granted_to ? volume.granted_to.join(', ') || 'no gateway' : 'any gateway'],
@@ -142,14 +150,33 @@ async function volume(name) {
   ];
 }
 
+// A catalogue of tens of thousands is megabytes, so a large one is fetched seldom.
+let catalogue = {stale: 0};
+async function volumes() {
+  if (Date.now() > catalogue.stale) {
+    const all = await get('volumes');
+    catalogue = {all, stale: Date.now() + all.length};
+  }
+  return [volumeList(catalogue.all, await get('activity'))];
+}
+
+const PAGES = new Map(Object.entries({
+  node, volume, volumes,
+  host: name => [nodeList(name, status)],
+  hosts: () => [hostList(status)],
+  monitors: () => [monitorList(status)],
+  gateways: () => [gatewayList(status)],
+}));
+
 async function draw() {
   const main = document.querySelector('main'), hash = location.hash, [, page, name] = hash.split('/');
   let trouble = '';
+  for (const tab of document.querySelectorAll('nav a')) tab.classList.toggle('current', tab.hash === `#/${page ?? ''}`);
   try {
     const [fresh, news] = await Promise.all([get('status'), get(`events/${events.at(-1)?.number ?? 0}`)]);
     status = fresh;
     events = [...events, ...news.filter(event => event.number > (events.at(-1)?.number ?? 0))].slice(-5000);
-    const cards = await ({node, volume}[page] ?? overview)(decodeURIComponent(name));
+    const cards = await (PAGES.get(page) ?? overview)(decodeURIComponent(name));
     // A link that is replaced in the middle of a click is not followed.
     if (hash === location.hash && !main.querySelector('a:active')) main.replaceChildren(...cards);
   } catch (error) {
@@ -160,11 +187,11 @@ async function draw() {
   document.querySelector('#trouble').textContent = trouble;
 }
 
-addEventListener('hashchange', () => { samples = []; draw(); });
+addEventListener('hashchange', () => { samples = []; document.querySelector('#find').reset(); draw(); });
 document.querySelector('#find').addEventListener('submit', event => {
   event.preventDefault();
   const name = new FormData(event.target).get('name').trim();
-  location.hash = link(isNode(name) ? 'node' : 'volume', name).hash;
+  location.hash = link(isNode(name) ? 'node' : status.nodes.some(node => node.host === name) ? 'host' : 'volume', name).hash;
 });
 for (;;) {
   await draw();
