@@ -198,7 +198,7 @@ fn unstarted(status: &Status) -> Option<Finding> {
 fn set_aside(status: &Status) -> Option<Finding> {
     let is_meant = |it: &NodeStatus| is_sidelined(it) && it.sidelined_by_operator;
     Some(finding(
-        format!("Sidelined by an operator: {}.", nodes_that(status, is_meant)?),
+        format!("Sidelined: {}.", nodes_that(status, is_meant)?),
         "Tenants do not wait for it. Its copies are rebuilt elsewhere after `rebuild-after`.",
         "It stays out until `ballast node readmit NAME`.",
     ))

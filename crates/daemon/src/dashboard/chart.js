@@ -76,7 +76,7 @@ function marks(events, x, width) {
   }
   const freeFrom = [-Infinity, -Infinity];
   return bunches.map(bunch => {
-    const [{unix_ms, subject, kind}] = bunch, at = x(unix_ms);
+    const {unix_ms, subject, kind} = bunch.find(it => ['down', 'sidelined'].includes(it.kind)) ?? bunch[0], at = x(unix_ms);
     const label = `${subject} ${kind}${bunch.length > 1 ? ` +${bunch.length - 1}` : ''}`, half = 3.4 * label.length + 4;
     const centre = Math.max(half, Math.min(at, width - half)), row = freeFrom.findIndex(free => free < centre - half);
     if (row >= 0) freeFrom[row] = centre + half;

@@ -403,6 +403,19 @@ impl Cluster {
         self.signal(name, Signal::CONT)
     }
 
+    /// Has a gateway become the program that it was started as, which may be a new one by now.
+    pub fn reload(&self, name: &str) -> Result<()> {
+        self.with_process(name, |_, handle| handle.signal(Signal::USR2))
+    }
+
+    /// Chooses the program that the next [`Cluster::restart`] of this process runs.
+    pub fn set_program(&self, name: &str, program: &Path) -> Result<()> {
+        self.with_process(name, |process, _| {
+            process.argv[0] = program.display().to_string();
+            Ok(())
+        })
+    }
+
     /// Confines a process to the first few of the processors that this one may use.
     pub fn confine(&self, name: &str, processors: usize) -> Result<()> {
         self.with_process(name, |_, handle| handle.confine(processors))
