@@ -78,7 +78,9 @@ impl Server {
         tls: Option<Keyring>,
     ) -> anyhow::Result<()> {
         let _entered = self.runtime.enter();
-        let listener = std::net::TcpListener::bind(address)
+        let inherited = crate::gateway::inherited_listener(|it| it.as_socket() == Some(address));
+        let listener = inherited
+            .map_or_else(|| std::net::TcpListener::bind(address), |socket| Ok(socket.into()))
             .with_context(|| format!("cannot listen on {address}"))?;
         listener.set_nonblocking(true)?;
         tokio::spawn(accept(TcpListener::from_std(listener)?, router, tls));

@@ -52,9 +52,20 @@ pub fn run_node(path: &Path, force: bool) -> anyhow::Result<()> {
 /// Runs the gateway that the file at `path` configures, until it is told to stop.
 pub fn run_gateway(path: &Path) -> anyhow::Result<()> {
     raise_descriptor_limit();
+    let (invocation, guests) = (gateway::Invocation::of_this_process(path)?, gateway::take_over()?);
     let config: GatewayConfig = load(path)?;
-    _ = patiently(|| config.nbd.map(TcpListener::bind).transpose());
-    logged(&config.log, || gateway::run(&config))
+    if guests.is_none() {
+        _ = patiently(|| config.nbd.map(TcpListener::bind).transpose());
+    }
+    logged(&config.log, || gateway::run(&config, &invocation, guests.unwrap_or_default()))
+}
+
+/// Fails if this program could not read a gateway's configuration or its credential, or does not know
+/// the cluster's `format`. A gateway asks this of its successor before it reloads.
+pub fn check_gateway(path: &Path, format: ballast_map::Format) -> anyhow::Result<()> {
+    let config: GatewayConfig = load(path)?;
+    load_keyring(&config.credential, Role::Gateway)?;
+    Ok(format.check()?)
 }
 
 /// Tries for a moment: the kernel frees a killed process's ports and locks after the signal is sent.

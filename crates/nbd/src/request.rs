@@ -121,7 +121,7 @@ impl Header {
 }
 
 /// A connection's transmission phase.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Session {
     size: u64,
     structured: bool,

@@ -57,7 +57,7 @@ pub enum ControlError {
 
 use ControlError::{Invalid, NoFile};
 
-enum Reply {
+pub(crate) enum Reply {
     /// An acknowledgement, if the front end asked for one.
     Done,
     Body(Vec<u8>),
@@ -105,7 +105,7 @@ impl Device {
         }
     }
 
-    fn obey(&mut self, message: Message) -> Result<Reply, ControlError> {
+    pub(crate) fn obey(&mut self, message: Message) -> Result<Reply, ControlError> {
         let (body, mut files) = (&mut &message.body[..], message.files.into_iter());
         let mut file = || files.next().ok_or(NoFile);
         match message.kind {

@@ -55,6 +55,11 @@ impl InFlight {
         Ok(Self { region: Some(memory::map(file, offset, len)?), queue_size })
     }
 
+    /// With the size of each queue.
+    pub fn region(&self) -> Option<(&MmapRegion, u16)> {
+        Some((self.region.as_ref()?, self.queue_size))
+    }
+
     pub fn of(&self, queue: usize) -> Record<'_> {
         Record { all: self, queue }
     }

@@ -17,7 +17,9 @@ mod memory;
 mod message;
 mod queue;
 mod ring;
+mod saved;
 mod shrink;
 
 pub use control::ControlError;
 pub use device::{Device, Taken, Watch};
+pub use saved::Step;

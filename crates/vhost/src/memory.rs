@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use ballast_cast::Cast;
 use vm_memory::{
     Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryError, GuestMemoryMmap,
-    GuestRegionMmap, MmapRegion, VolatileMemory,
+    GuestMemoryRegion, GuestRegionMmap, MmapRegion, VolatileMemory,
 };
 
 pub const MAX_REGIONS: usize = 256;
@@ -73,6 +73,17 @@ impl Memory {
         self.mapped = without.map_err(io::Error::other)?.0;
         self.regions.retain(|kept| kept.guest != region.guest);
         Ok(())
+    }
+
+    /// Each region, with the file that it is mapped from.
+    pub fn files(&self) -> impl Iterator<Item = (Region, &File)> {
+        self.regions.iter().map(|region| {
+            let mapping = self.mapped.find_region(GuestAddress(region.guest));
+            (
+                *region,
+                mapping.and_then(|it| it.file_offset()).expect("it is mapped from a file").file(),
+            )
+        })
     }
 
     pub fn clear(&mut self) {

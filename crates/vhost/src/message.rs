@@ -87,6 +87,11 @@ pub struct Inbox {
 }
 
 impl Inbox {
+    /// Whether no part of a message has been read.
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
     /// Returns nothing if the socket would block first.
     pub fn receive(&mut self, socket: impl AsFd) -> io::Result<Option<Message>> {
         loop {

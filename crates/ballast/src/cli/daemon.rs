@@ -14,7 +14,14 @@ pub enum Daemon {
         force: bool,
     },
     /// Serve volumes to the VMs of this machine
-    Gateway { config: PathBuf },
+    ///
+    /// On SIGUSR2 it becomes the program that is now installed, and keeps its guests.
+    Gateway {
+        config: PathBuf,
+        /// Only check that it could start, in a cluster that uses this format
+        #[arg(long, value_name = "FORMAT")]
+        check: Option<u8>,
+    },
 }
 
 impl Daemon {
@@ -22,7 +29,10 @@ impl Daemon {
         match self {
             Self::Monitor { config } => ballast_daemon::run_monitor(&config),
             Self::Node { config, force } => ballast_daemon::run_node(&config, force),
-            Self::Gateway { config } => ballast_daemon::run_gateway(&config),
+            Self::Gateway { config, check: Some(format) } => {
+                ballast_daemon::check_gateway(&config, ballast_map::Format(format))
+            }
+            Self::Gateway { config, check: None } => ballast_daemon::run_gateway(&config),
         }
     }
 }

@@ -17,6 +17,7 @@ mod nvme_linux;
 mod qemu;
 mod raw;
 mod reconnect;
+mod reload;
 mod snapshots;
 mod space;
 mod tls;

@@ -63,6 +63,19 @@ fn a_guest_on_vhost_user_blk_keeps_its_files_through_faults_and_sees_its_disk_gr
 }
 
 #[test]
+fn a_guest_that_cannot_reconnect_keeps_its_files_through_reloads() {
+    let cluster = cluster();
+    let device = vhost_device(&export(&cluster, 256 * MIB)).replace(",reconnect=1", "");
+    let mut machine = Machine::boot(&cluster, &device);
+    machine.begin_writing();
+    for _ in 0..3 {
+        crate::reload::reload(&cluster);
+        machine.run(AWAIT_PROGRESS);
+    }
+    machine.stop_and_reboot_and_check();
+}
+
+#[test]
 fn a_guest_on_vhost_user_blk_migrates_live_to_another_gateway() {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     let mut source = Machine::boot(&cluster, &vhost_device(&export(&cluster, 256 * MIB)));

@@ -1,6 +1,6 @@
 // Plots over time. Each line is labelled where it ends.
 
-import {clock, latency, number, size, soft, svg} from './parts.js';
+import {clock, latency, size, soft, svg} from './parts.js';
 
 const [HEIGHT, LEFT, MARGIN, TOP, BOTTOM, LINE] = [230, 62, 64, 32, 208, 13];
 const COLOURS = ['#2464b4', '#b46a00', '#66727f'];
@@ -23,7 +23,7 @@ const linear = base => values => {
 
 // A line is broken where nothing was measured for `gap` milliseconds.
 export const LATENCY = {scale: logarithmic, show: latency, gap: 3500};
-export const REQUESTS = {scale: linear(10), show: number, gap: 3500};
+export const REQUESTS = {scale: linear(10), show: new Intl.NumberFormat('en', {notation: 'compact'}).format, gap: 3500};
 export const BYTES = {scale: linear(1024), show: size, gap: 3500};
 export const SPACE = {...BYTES, gap: Infinity};
 
@@ -44,8 +44,9 @@ export function chart(kind, samples, series, events = [], width = 900) {
     svg('text', {x: LEFT - 6, y: y(value) + 4, 'text-anchor': 'end'}, kind.show(value)),
   ]);
   const spans = Math.round(width / 225);
+  const when = ms => end - start < 12 * 3600e3 ? clock(ms) : `${new Date(ms).toDateString().slice(0, 3)} ${clock(ms).slice(0, 5)}`;
   const times = Array.from({length: spans + 1}, (_, step) => start + (end - start) * step / spans)
-    .map(ms => svg('text', {x: x(ms), y: HEIGHT - 4, 'text-anchor': 'middle'}, clock(ms)));
+    .map(ms => svg('text', {x: x(ms), y: HEIGHT - 4, 'text-anchor': 'middle'}, when(ms)));
   const paths = lines.map(({colour, points}) => {
     const step = ([ms, value], at) => `${ms - points[at - 1]?.[0] < kind.gap ? 'L' : 'M'}${x(ms)},${y(value)}h0`;
     return svg('path', {class: 'series', stroke: colour, d: points.map(step).join('')});

@@ -42,7 +42,7 @@ function health({findings, nodes, monitors, gateways, groups, volumes, snapshots
     : findings[0].urgent ? ['bad', 'Needs attention now'] : ['warn', 'Serving, but not whole'];
   const share = (page, all, test) => html('a', {href: `#/${page}`}, `${number(all.filter(test).length)} of ${number(all.length)}`);
   return card(kind, title,
-    findings.map(it => html('p', {}, it.what, ' ', html('span', {class: 'soft'}, withCode(`${it.effect} ${it.advice}`)))),
+    findings.map(it => html('p', {}, withCode(it.what), ' ', html('span', {class: 'soft'}, withCode(`${it.effect} ${it.advice}`)))),
     figures([
       ['requests a second', number(now?.operations_per_second ?? 0)],
       ['tenants’ p99', latency(now?.p99_us)],

@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::lanes::Lanes;
 use super::lobby::{ACCEPT_RETRY, listen_unix};
+use super::reload;
 use super::vhost::Connection;
 
 const CONTROL: &str = "control";
@@ -78,7 +79,10 @@ impl Exports {
     pub async fn serve_if_any(exports: Option<Self>, lanes: &Arc<Lanes>) {
         match exports {
             Some(exports) => exports.serve(lanes).await,
-            None => std::future::pending().await,
+            None => {
+                reload::close_unclaimed_listeners();
+                std::future::pending().await
+            }
         }
     }
 
@@ -91,6 +95,7 @@ impl Exports {
                 tracing::warn!(volume, "{error:#}");
             }
         }
+        reload::close_unclaimed_listeners();
         loop {
             let socket = accept(&self.control).await;
             if let Ok(Err(error)) = timeout(ORDER_LIMIT, self.converse(socket, lanes)).await {

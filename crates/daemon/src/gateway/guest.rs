@@ -8,6 +8,7 @@ use ballast_runtime::{Reactor, Ready};
 
 use super::accounts::{Accounts, Holding};
 use super::budget::{Pressure, Verdict};
+use super::reload::SavedGuest;
 use super::writer::Writer;
 
 /// What a guest may read from or write to its socket in one turn, so that a small request never
@@ -52,6 +53,11 @@ pub trait Guest: Send {
 
     /// Whether every request that was taken has been answered.
     fn is_drained(&self) -> bool;
+
+    /// What another program needs to go on serving it, once it is drained. Without that it reconnects.
+    fn save(&mut self, _volume: String) -> anyhow::Result<Option<SavedGuest>> {
+        Ok(None)
+    }
 
     /// Whether the other end has said that it will send no more. Asks the kernel.
     fn has_hung_up(&self) -> bool;

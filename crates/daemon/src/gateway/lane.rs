@@ -14,12 +14,13 @@ use ballast_runtime::{Keyring, Mailbox, Reactor};
 use ballast_wire::Machine;
 use ballast_wire::control::{AttachError, Grant, Listing};
 use rustc_hash::FxHashMap;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::accounts::{Accounts, Holding, Pool};
 use super::budget::{self, Verdict};
 use super::guest::{Guest, Intake, Pulled, TOKENS};
 use super::probe;
+use super::reload::SavedGuest;
 use super::writer::{Writer, Written};
 
 /// Work that another thread wants done on the lane.
@@ -69,7 +70,17 @@ pub struct Lane {
     next_review: Time,
     /// The gateway has had input since it last advanced.
     stirred: bool,
-    stopping: Option<oneshot::Sender<()>>,
+    stage: Stage,
+}
+
+enum Stage {
+    Serving,
+    /// It takes no more requests, and drops this when every volume is drained and detached.
+    Stopping {
+        _stopped: oneshot::Sender<()>,
+    },
+    /// It takes no more requests, and sends each guest here once that is drained. Volumes stay attached.
+    Saving(mpsc::UnboundedSender<SavedGuest>),
 }
 
 impl Lane {
@@ -93,12 +104,12 @@ impl Lane {
             next_retry: Time::NEVER,
             next_review: Time::NEVER,
             stirred: true,
-            stopping: None,
+            stage: Stage::Serving,
         }
     }
 
     pub fn run(mut self, orders: &Mailbox<Order>, keyring: &Keyring) -> io::Result<()> {
-        while !(self.stopping.is_some() && self.seats.is_empty() && self.gateway.is_idle()) {
+        while !self.is_finished() {
             let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
             let due = self.next_review.min(self.next_probe).min(self.next_retry);
             let deadline = if busy { Time(0) } else { due };
@@ -130,6 +141,14 @@ impl Lane {
             self.wake_waiting(now);
         }
         Ok(())
+    }
+
+    fn is_finished(&self) -> bool {
+        match self.stage {
+            Stage::Serving => false,
+            Stage::Stopping { .. } => self.seats.is_empty() && self.gateway.is_idle(),
+            Stage::Saving(_) => self.seats.is_empty(),
+        }
     }
 
     pub fn guest_count(&self) -> usize {
@@ -257,11 +276,32 @@ impl Lane {
     /// Takes no more requests, and drops `stopped` when every volume is drained and detached.
     pub fn stop(&mut self, now: Time, stopped: oneshot::Sender<()>) {
         self.gateway.stop_flattening(now);
-        self.stopping = Some(stopped);
+        self.stage = Stage::Stopping { _stopped: stopped };
         for client in self.reservations.keys().copied().collect::<Vec<_>>() {
             self.close(now, client);
         }
         self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
+    }
+
+    /// Begins a [reload](super::reload). `saved` is dropped after the last guest.
+    pub fn save_guests(&mut self, saved: mpsc::UnboundedSender<SavedGuest>) {
+        self.stage = Stage::Saving(saved);
+        self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
+    }
+
+    /// The guest is drained, and will send this lane no more.
+    fn finish(&mut self, now: Time, client: ClientId) {
+        let (Stage::Saving(saved), Some(seat)) = (&self.stage, self.seats.get_mut(&client)) else {
+            return self.close(now, client);
+        };
+        match seat.guest.save(seat.volume.clone()) {
+            Ok(guest) => guest
+                .filter(|_| !seat.guest.has_hung_up())
+                .into_iter()
+                .for_each(|it| _ = saved.send(it)),
+            Err(error) => tracing::warn!(volume = seat.volume, "a guest must reconnect: {error:#}"),
+        }
+        self.forget(client);
     }
 
     fn take_readiness(&mut self, now: Time) {
@@ -316,7 +356,7 @@ impl Lane {
             is_behind,
             verdict: Verdict::Admit,
         };
-        let stopping = self.stopping.is_some();
+        let stopping = !matches!(self.stage, Stage::Serving);
         seat.pulled = if stopping {
             Pulled::Last
         } else if self.newcomers.contains_key(&client) {
@@ -353,7 +393,7 @@ impl Lane {
         let before = self.accounts.count(&mut seat.holding, held);
         match seat.pulled {
             Pulled::Blocked if held < before => self.wake(client),
-            Pulled::Last if seat.guest.is_drained() => self.close(now, client),
+            Pulled::Last if seat.guest.is_drained() => self.finish(now, client),
             _ => {}
         }
         Ok(())

@@ -27,6 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::Connection;
 use super::nvme::Target;
+use super::reload::inherited_listener;
 use super::stream::Stream;
 use crate::config::{GatewayConfig, NbdTls};
 
@@ -124,6 +125,9 @@ async fn accept_tcp(listener: &TcpListener) -> io::Result<TcpStream> {
 }
 
 fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+    if let Some(socket) = inherited_listener(|it| it.as_socket() == Some(address)) {
+        return TcpListener::from_std(socket.into());
+    }
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
@@ -133,6 +137,9 @@ fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
 /// Takes the place of a socket that a killed gateway left behind, but of nothing else.
 pub fn listen_unix(path: &Path) -> anyhow::Result<UnixListener> {
     use std::os::unix::fs::FileTypeExt;
+    if let Some(socket) = inherited_listener(|it| it.as_pathname() == Some(path) && path.exists()) {
+        return Ok(UnixListener::from_std(OwnedFd::from(socket).into())?);
+    }
     let is_socket = fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket());
     let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
     if is_socket && std::os::unix::net::UnixStream::connect(path).is_err_and(is_refused) {

@@ -16,6 +16,7 @@ mod lobby;
 mod nbd;
 mod nvme;
 mod probe;
+mod reload;
 mod stream;
 mod vhost;
 mod writer;
@@ -36,16 +37,26 @@ use crate::metrics::gateway::{LaneSnapshot, describe};
 use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
+pub(crate) use reload::{Invocation, SavedGuest, inherited_listener, take_over};
 
 /// Serves volumes until the process is told to stop.
-pub fn run(config: &GatewayConfig) -> anyhow::Result<()> {
+pub(crate) fn run(
+    config: &GatewayConfig,
+    invocation: &Invocation,
+    guests: Vec<SavedGuest>,
+) -> anyhow::Result<()> {
     ballast_runtime::tune_heap()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(serve(config))
+    runtime.block_on(serve(config, invocation, guests))
 }
 
-async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
+async fn serve(
+    config: &GatewayConfig,
+    invocation: &Invocation,
+    guests: Vec<SavedGuest>,
+) -> anyhow::Result<()> {
     let keyring = load_keyring(&config.credential, Role::Gateway)?;
+    let mut reload = signal(SignalKind::user_defined2())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     // Listen first. Lanes that boot end their predecessors, which must not happen to a gateway that
@@ -65,11 +76,16 @@ async fn serve(config: &GatewayConfig) -> anyhow::Result<()> {
             )
         }
     })?;
-    tokio::select! {
-        () = lobby.serve(&lanes) => {}
-        () = Exports::serve_if_any(exports, &lanes) => {}
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+    reload::restore(guests, &lanes).await;
+    let listeners = tokio::select! {
+        () = lobby.serve(&lanes) => None,
+        () = Exports::serve_if_any(exports, &lanes) => None,
+        listeners = invocation.wait_for_reload(&mut reload, &lanes) => Some(listeners),
+        _ = terminate.recv() => None,
+        _ = interrupt.recv() => None,
+    };
+    if let Some(listeners) = listeners {
+        return invocation.reload(listeners, &lanes).await;
     }
     tracing::info!("stopping");
     lanes.stop().await;

@@ -1,6 +1,7 @@
 //! An NBD connection on its lane: socket to gateway, and gateway to socket.
 
 use std::io::{self, ErrorKind, IoSlice};
+use std::sync::Arc;
 
 use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, Segment};
@@ -11,8 +12,19 @@ use slab::Slab;
 
 use super::channel::Channel;
 use super::guest::{Guest, Intake, Pulled};
+use super::reload::{SavedGuest, contents_of, file_of};
 use super::stream::{FarEnd, Stream, far_end};
 use super::writer::Writer;
+
+/// Its name in a [`SavedGuest`].
+pub const TRANSPORT: &str = "nbd";
+
+/// Beside it go the socket, and a file of what has been read from that but not yet taken.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Saved {
+    session: Session,
+    is_in_doubt: bool,
+}
 
 struct Pending {
     ticket: Ticket,
@@ -41,6 +53,20 @@ impl Connection {
             pending_bytes: 0,
             withheld: None,
         }
+    }
+
+    pub fn restore(guest: SavedGuest) -> anyhow::Result<Self> {
+        let Saved { session, is_in_doubt } = serde_json::from_value(guest.state)?;
+        let Ok([socket, input]) = <[_; 2]>::try_from(guest.files) else {
+            anyhow::bail!("files are missing")
+        };
+        let mut connection = Self::new(Stream::Plain(Arc::new(socket.into())), session);
+        connection.channel.input.extend_from_slice(&contents_of(input)?);
+        // Guests are restored in any order, so a dead one could otherwise pass for the newest.
+        if is_in_doubt {
+            connection.handle_arrival();
+        }
+        Ok(connection)
     }
 
     /// Starts the next request, if it is all in the buffer and there is room for it.
@@ -162,6 +188,20 @@ impl Guest for Connection {
 
     fn is_drained(&self) -> bool {
         self.pending.is_empty() && self.channel.is_drained(&self.replies)
+    }
+
+    fn save(&mut self, volume: String) -> anyhow::Result<Option<SavedGuest>> {
+        let Channel { stream, input, probe, finished, .. } = &self.channel;
+        // The keys of a TLS session stay in this program.
+        let Some(socket) = stream.share().filter(|_| !finished) else { return Ok(None) };
+        let saved = Saved { session: self.session.clone(), is_in_doubt: probe.is_in_doubt() };
+        let files = vec![socket.try_clone()?.into(), file_of(input)?];
+        Ok(Some(SavedGuest {
+            volume,
+            transport: TRANSPORT.into(),
+            state: serde_json::to_value(saved)?,
+            files,
+        }))
     }
 
     fn has_hung_up(&self) -> bool {

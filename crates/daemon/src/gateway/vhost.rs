@@ -4,17 +4,30 @@ use std::io;
 use std::os::fd::AsFd;
 use std::thread;
 
+use anyhow::Context;
 use ballast_gateway::{Answer, CommandError};
 use ballast_runtime::{Interest, Reactor, Ready};
-use ballast_vhost::{ControlError, Device, Taken, Watch};
+use ballast_vhost::{ControlError, Device, Step, Taken, Watch};
 
 use super::guest::{Guest, Intake, Pulled, TOKENS, TURN_BYTES, TURN_REQUESTS};
+use super::reload::SavedGuest;
 use super::stream::{FarEnd, far_end};
 
 /// Control messages map and unmap memory, so fewer of them make a turn.
 const TURN_MESSAGES: usize = 8;
 /// The guest's first token is for its socket, and this one for all its queues.
 const KICKS: u64 = 1;
+
+/// Its name in a [`SavedGuest`].
+pub const TRANSPORT: &str = "vhost-user-blk";
+
+/// The guest's first file is its socket, and the rest go with these in order.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct SavedStep {
+    kind: u32,
+    body: Vec<u8>,
+    has_file: bool,
+}
 
 pub struct Connection {
     device: Device,
@@ -25,6 +38,19 @@ pub struct Connection {
 impl Connection {
     pub fn new(device: Device) -> Self {
         Self { device, readable: true }
+    }
+
+    pub fn restore(guest: SavedGuest, size: u64) -> anyhow::Result<Self> {
+        let mut files = guest.files.into_iter();
+        let mut device = Device::new(files.next().context("no socket")?, guest.volume, size);
+        let steps = serde_json::from_value::<Vec<_>>(guest.state)?.into_iter();
+        let step = |SavedStep { kind, body, has_file }| Step {
+            kind,
+            body,
+            file: has_file.then(|| files.next()).flatten(),
+        };
+        device.restore(steps.map(step).collect())?;
+        Ok(Self::new(device))
     }
 
     fn handle_messages(&mut self) -> io::Result<()> {
@@ -111,6 +137,18 @@ impl Guest for Connection {
 
     fn is_drained(&self) -> bool {
         self.device.is_drained()
+    }
+
+    fn save(&mut self, volume: String) -> anyhow::Result<Option<SavedGuest>> {
+        let mut files = vec![self.device.as_fd().try_clone_to_owned()?];
+        let step = |Step { kind, body, file }| {
+            let has_file = file.is_some();
+            files.extend(file);
+            SavedStep { kind, body, has_file }
+        };
+        let state =
+            serde_json::to_value(Vec::from_iter(self.device.save()?.into_iter().map(step)))?;
+        Ok(Some(SavedGuest { volume, transport: TRANSPORT.into(), state, files }))
     }
 
     fn has_hung_up(&self) -> bool {

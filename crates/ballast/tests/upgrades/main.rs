@@ -1,0 +1,8 @@
+//! This build beside its neighbours: the releases before it, and a stand-in for the next.
+
+#[path = "../common/mod.rs"]
+#[allow(dead_code, reason = "other tests use the rest")]
+mod common;
+mod releases;
+
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

@@ -1,0 +1,55 @@
+//! Every build opens the disks and monitors' state that each release has left in `releases/`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use ballast_map::ClusterId;
+use ballast_runtime::trust::Authority;
+use ballast_verify::cluster::{has_namespaces, output_of};
+
+use crate::REPOSITORY;
+use crate::common::PROGRAM;
+
+/// No key is kept with a record. It is opened with a new authority for the same cluster.
+const CLUSTER: ClusterId = ClusterId(0x0ba1_1a57);
+
+fn run(verb: &str, record: &Path) {
+    if !has_namespaces() {
+        return eprintln!("skipped: making a network namespace needs root");
+    }
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let authority = Authority::generate(CLUSTER).unwrap().to_pem();
+    ballast_daemon::files::replace(
+        &dir.path().join("cluster/credentials/authority.pem"),
+        authority,
+    )
+    .unwrap();
+    let mut script = Command::new("unshare");
+    script
+        .args(["--net", "bash", "-exc", include_str!("releases.sh"), "releases.sh", verb])
+        .arg(record);
+    output_of(script.env("PROGRAM", PROGRAM).current_dir(&dir)).unwrap();
+}
+
+/// `scripts/record-release` keeps what this makes.
+#[test]
+fn this_build_opens_its_own_record() {
+    let dir = tempfile::tempdir().unwrap();
+    let kept = std::env::var_os("RECORD_RELEASE").map(Into::into);
+    let record = kept.unwrap_or(dir.path().join("record.tar.xz"));
+    run("record", &record);
+    run("open", &record);
+}
+
+#[test]
+fn this_build_opens_what_every_release_wrote() {
+    for entry in
+        fs::read_dir(format!("{REPOSITORY}/crates/ballast/tests/upgrades/releases")).unwrap()
+    {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|it| it == "xz") {
+            run("open", &path);
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! On SIGUSR2 a gateway becomes the program that is now installed, and keeps its guests.
+//!
+//! It stops taking requests, and answers those that it has. A connection with nothing in flight is only
+//! its descriptors and a few facts, which pass through `exec` with the listening sockets. To the cluster
+//! this is a crash and a restart: the volumes are never let go, and the new incarnation fences the old.
+//!
+//! A guest that cannot be saved is disconnected. It finds the listening socket still open, so its first
+//! attempt to reconnect succeeds.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::path::{self, Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{env, fs};
+
+use anyhow::{Context, bail, ensure};
+use ballast_wire::control::AttachError;
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{FdFlags, fcntl_setfd};
+use serde::{Deserialize, Serialize};
+use socket2::{SockAddr, Socket};
+use tokio::signal::unix::Signal;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::timeout;
+
+use super::lanes::Lanes;
+use super::{nbd, vhost};
+
+/// Names the descriptor from which the new program reads its [`Manifest`].
+const MANIFEST: &str = "BALLAST_RELOAD";
+/// How long the other guests wait for one whose requests are slow, or that does not read its replies.
+const DRAIN_LIMIT: Duration = Duration::from_millis(500);
+
+/// Listening sockets from the last program that nobody has asked for yet.
+static LISTENERS: Mutex<Vec<Socket>> = Mutex::new(Vec::new());
+
+/// A guest's connection between two programs.
+#[derive(Serialize, Deserialize)]
+pub struct SavedGuest<F = OwnedFd> {
+    pub volume: String,
+    /// Which of the transports saved it.
+    pub transport: String,
+    /// The releases on either side must be able to read this, or the guest has to reconnect.
+    pub state: serde_json::Value,
+    pub files: Vec<F>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    listeners: Vec<RawFd>,
+    guests: Vec<SavedGuest<RawFd>>,
+}
+
+impl<F> SavedGuest<F> {
+    fn map_files<G>(self, each: impl FnMut(F) -> io::Result<G>) -> io::Result<SavedGuest<G>> {
+        let files = self.files.into_iter().map(each).collect::<io::Result<_>>()?;
+        Ok(SavedGuest { volume: self.volume, transport: self.transport, state: self.state, files })
+    }
+}
+
+/// How to start this gateway again.
+#[derive(Clone)]
+pub struct Invocation {
+    program: PathBuf,
+    config: PathBuf,
+}
+
+impl Invocation {
+    /// To be called before the process changes its directory. A link to the program is not resolved,
+    /// since it may be pointed at another.
+    pub fn of_this_process(config: &Path) -> io::Result<Self> {
+        let called =
+            env::args_os().next().map(PathBuf::from).filter(|it| it.components().count() > 1);
+        let program = called.map_or_else(env::current_exe, path::absolute)?;
+        Ok(Self { program, config: path::absolute(config)? })
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(["daemon", "gateway"]).arg(&self.config).env_remove(MANIFEST);
+        command
+    }
+
+    /// Returns the listening sockets once a reload has been asked for that is likely to work.
+    pub async fn wait_for_reload(&self, signal: &mut Signal, lanes: &Lanes) -> Vec<OwnedFd> {
+        loop {
+            signal.recv().await;
+            match self.check(lanes).await.and_then(|()| Ok(listening_sockets()?)) {
+                Ok(listeners) => return listeners,
+                Err(error) => tracing::error!("not reloading: {error:#}"),
+            }
+        }
+    }
+
+    async fn check(&self, lanes: &Lanes) -> anyhow::Result<()> {
+        let formats = lanes.ask_all(|lane, _| lane.gateway.map().settings.format).await;
+        let mut trial = self.command();
+        trial.arg("--check").arg(formats.into_iter().max().unwrap_or_default().to_string());
+        let outcome = spawn_blocking(move || trial.output()).await?;
+        let outcome = outcome.with_context(|| format!("cannot run {}", self.program.display()))?;
+        ensure!(outcome.status.success(), "{}", String::from_utf8_lossy(&outcome.stderr).trim());
+        // Without the monitors this program can go on serving, and the next could open nothing.
+        let answer = lanes.describe(String::new(), None).await;
+        ensure!(answer != Err(AttachError::NoQuorum), "the monitors have no quorum");
+        Ok(())
+    }
+
+    /// Returns only if it fails.
+    pub async fn reload(&self, listeners: Vec<OwnedFd>, lanes: &Lanes) -> anyhow::Result<()> {
+        let (sender, mut saved) = tokio::sync::mpsc::unbounded_channel();
+        lanes.ask_all(move |lane, _| lane.save_guests(sender)).await;
+        let mut guests = Vec::new();
+        let gather = async {
+            while let Some(guest) = saved.recv().await {
+                guests.push(guest);
+            }
+        };
+        if timeout(DRAIN_LIMIT, gather).await.is_err() {
+            tracing::warn!("some guests still have requests in flight, and will have to reconnect");
+        }
+        tracing::info!(guests = guests.len(), program = %self.program.display(), "reloading");
+        let guests = guests.into_iter().map(|guest| guest.map_files(bequeath));
+        let manifest = Manifest {
+            listeners: listeners.into_iter().map(bequeath).collect::<io::Result<_>>()?,
+            guests: guests.collect::<io::Result<_>>()?,
+        };
+        let manifest = bequeath(file_of(&serde_json::to_vec(&manifest)?)?)?;
+        let error = self.command().env(MANIFEST, manifest.to_string()).exec();
+        Err(error).with_context(|| format!("cannot run {}", self.program.display()))
+    }
+}
+
+/// Every one that the process has, whichever part of it listens there.
+fn listening_sockets() -> io::Result<Vec<OwnedFd>> {
+    let numbers = fs::read_dir("/proc/self/fd")?.flatten().filter_map(|it| number(it.file_name()));
+    let copy = |number: RawFd| {
+        // SAFETY: this fails if another thread has closed the descriptor, and touches no memory.
+        let copy = unsafe { libc::fcntl(number, libc::F_DUPFD_CLOEXEC, 0) };
+        // SAFETY: the copy is new, and so nobody else's.
+        (copy >= 0).then(|| unsafe { OwnedFd::from_raw_fd(copy) })
+    };
+    let is_listening = |it: &OwnedFd| rustix::net::sockopt::socket_acceptconn(it) == Ok(true);
+    Ok(numbers.collect::<Vec<_>>().into_iter().filter_map(copy).filter(is_listening).collect())
+}
+
+fn number(text: OsString) -> Option<RawFd> {
+    text.to_str()?.parse().ok()
+}
+
+/// A file in memory that holds these bytes.
+pub fn file_of(bytes: &[u8]) -> io::Result<OwnedFd> {
+    let mut file = File::from(memfd_create("ballast-reload", MemfdFlags::CLOEXEC)?);
+    file.write_all(bytes)?;
+    Ok(file.into())
+}
+
+/// The bytes that [`file_of`] was given.
+pub fn contents_of(file: OwnedFd) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::from(file), Vec::new());
+    file.rewind()?;
+    file.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Leaves it open for the next program.
+fn bequeath(file: OwnedFd) -> io::Result<RawFd> {
+    fcntl_setfd(&file, FdFlags::empty())?;
+    let number = file.as_raw_fd();
+    std::mem::forget(file);
+    Ok(number)
+}
+
+fn inherit(number: RawFd) -> io::Result<OwnedFd> {
+    // SAFETY: this fails if there is no such descriptor, and touches no memory.
+    if unsafe { libc::fcntl(number, libc::F_SETFD, libc::FD_CLOEXEC) } < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // SAFETY: the last program left it open for this purpose, and its manifest names it once.
+    Ok(unsafe { OwnedFd::from_raw_fd(number) })
+}
+
+/// What the last program has left, if this one was started by a reload. To be called once.
+pub fn take_over() -> anyhow::Result<Option<Vec<SavedGuest>>> {
+    let Some(manifest) = env::var_os(MANIFEST).and_then(number) else { return Ok(None) };
+    let Manifest { listeners, guests } = serde_json::from_slice(&contents_of(inherit(manifest)?)?)?;
+    let listeners = listeners.into_iter().map(|number| inherit(number).map(Socket::from));
+    *unclaimed() = listeners.collect::<io::Result<_>>()?;
+    Ok(Some(guests.into_iter().map(|guest| guest.map_files(inherit)).collect::<io::Result<_>>()?))
+}
+
+fn unclaimed() -> std::sync::MutexGuard<'static, Vec<Socket>> {
+    LISTENERS.lock().expect("nothing panics while it holds the list")
+}
+
+/// The last program's socket at this address, with the connections that wait in it.
+pub fn inherited_listener(is_it: impl Fn(&SockAddr) -> bool) -> Option<Socket> {
+    let mut all = unclaimed();
+    let at = all.iter().position(|socket| socket.local_addr().is_ok_and(|it| is_it(&it)))?;
+    Some(all.swap_remove(at))
+}
+
+/// Closes those that the configuration no longer names.
+pub fn close_unclaimed_listeners() {
+    unclaimed().clear();
+}
+
+/// Returns once each has its place on a lane, so that a later connection counts as its successor.
+pub async fn restore(guests: Vec<SavedGuest>, lanes: &Arc<Lanes>) {
+    let mut tasks = JoinSet::new();
+    for guest in guests {
+        let (lanes, volume) = (lanes.clone(), guest.volume.clone());
+        tasks.spawn(async move {
+            if let Err(error) = restore_one(guest, &lanes).await {
+                tracing::warn!(volume, "a guest was lost in the reload: {error:#}");
+            }
+        });
+    }
+    tasks.join_all().await;
+}
+
+async fn restore_one(guest: SavedGuest, lanes: &Lanes) -> anyhow::Result<()> {
+    let claim = lanes.open(guest.volume.clone()).await?;
+    match guest.transport.as_str() {
+        nbd::TRANSPORT => claim.seat(nbd::Connection::restore(guest)?),
+        vhost::TRANSPORT => {
+            let connection = vhost::Connection::restore(guest, claim.size)?;
+            claim.seat(connection);
+        }
+        other => bail!("this program cannot take over a connection of the kind {other:?}"),
+    }
+    Ok(())
+}
