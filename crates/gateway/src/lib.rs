@@ -330,6 +330,7 @@ impl Gateway {
         let writes = self.pieces.values().filter(|piece| !piece.is_read()).map(Piece::latest);
         if let Some(delays) = self.overdue.advance(now, self.feed.map(), writes, &mut self.out) {
             self.tell_monitor(FromGateway::Delays(delays));
+            self.feed.check_leader(now, &mut self.out);
         }
         if now >= self.sweep_due {
             if now - self.sweep_due > OWN_PAUSE {

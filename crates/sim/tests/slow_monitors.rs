@@ -60,8 +60,7 @@ fn a_node_that_fails_under_a_sick_leader_is_dropped_in_half_a_second() {
         ("hung disk", HUNG_DISK, &at_any_time[..]),
         ("slow disk", SLOW_DISK, &at_any_time),
         ("starved", STARVED, &at_any_time),
-        // An election takes 400 ms, so a node that fails in the same instant waits for longer.
-        ("paused", PAUSED, &at_any_time[1..]),
+        ("paused", PAUSED, &at_any_time),
     ];
     for (name, fault, moments) in cases {
         for (seed, &after) in (0..).zip(moments) {

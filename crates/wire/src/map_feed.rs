@@ -291,6 +291,13 @@ impl MapFeed {
         }
     }
 
+    /// The leader is being asked to act, so if it has gone, that must be found out soon.
+    pub fn check_leader(&mut self, now: Time, out: &mut Outbox) {
+        if self.asked.is_none() && self.last_poll.is_some_and(|last| now - last >= OVERDUE * 2) {
+            self.poll(now, out);
+        }
+    }
+
     fn poll(&mut self, now: Time, out: &mut Outbox) {
         if self.asked.is_some_and(|asked| now - asked >= PATIENCE) {
             self.try_next();

@@ -13,8 +13,10 @@ use crate::state::Node;
 /// A node is sidelined when it has lately lagged for this long, plus three times the median node's.
 const LIMIT: Duration = Duration::from_secs(2);
 const MEMORY: Duration = Duration::from_secs(60);
-/// Each lag counts for at least this long, since tenants feel its beginning.
-const MIN_LAG: Duration = Duration::from_millis(200);
+/// A stall that tenants feel counts for so many times its length, up to a limit. So it takes many
+/// hiccups to make a verdict, about ten real stalls, and as many slow answers that nobody was spared.
+const FELT_WEIGHT: u32 = 4;
+const MAX_FELT: Duration = Duration::from_millis(200);
 /// A node that is down for less was only slow to answer.
 const MIN_ABSENCE: Duration = Duration::from_millis(500);
 /// A busy node's lagging counts for so many times less. Lagging sheds load, so load cannot account
@@ -48,7 +50,9 @@ pub struct Conduct {
 struct Lag {
     /// The time for which the node was there and had no excuse.
     length: Duration,
-    /// It has had one, and so counts only for `length`.
+    /// What its stalls that tenants felt count for.
+    felt: Duration,
+    /// It has had an excuse, and so counts only for `length`.
     was_excused: bool,
     /// How long it has been down or cut off, until it returns; and whether it has before.
     absence: Duration,
@@ -69,6 +73,7 @@ pub enum Circumstance {
 impl Lag {
     const EXCUSED: Self = Self {
         length: Duration::ZERO,
+        felt: Duration::ZERO,
         was_excused: true,
         absence: Duration::ZERO,
         has_been_absent: false,
@@ -81,6 +86,13 @@ impl Conduct {
             self.present.get_or_insert_default();
         } else {
             (self.past, self.present) = (self.total(), None);
+        }
+    }
+
+    /// Tenants have waited for a stall of this `length`, or for its beginning.
+    pub fn feel(&mut self, length: Duration) {
+        if let Some(lag) = &mut self.present {
+            lag.felt += (length * FELT_WEIGHT).min(MAX_FELT);
         }
     }
 
@@ -116,7 +128,8 @@ impl Conduct {
     }
 
     pub fn total(&self) -> Duration {
-        let counted = |lag: Lag| if lag.was_excused { lag.length } else { lag.length.max(MIN_LAG) };
+        let counted =
+            |lag: Lag| if lag.was_excused { lag.length } else { lag.length.max(lag.felt) };
         self.past + self.present.map(counted).unwrap_or_default()
     }
 

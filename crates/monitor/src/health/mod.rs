@@ -90,11 +90,23 @@ impl Health {
                 self.accusers.charge(accuser, charged);
                 self.blame(now, state, delay.node);
             }
-            if !self.probes.is_probing(delay.node) && self.accusers.may_start_probe(accuser) {
-                self.probes.start(now, state, delay.node, out);
-            }
-            self.probes.mark_awaited(delay.node);
+            self.suspect(now, state, (accuser, delay.node), out);
         }
+    }
+
+    /// `accuser` is waiting for `node` now.
+    pub fn suspect(
+        &mut self,
+        now: Time,
+        state: &State,
+        (accuser, node): (Peer, NodeId),
+        out: &mut Outbox,
+    ) {
+        let is_new = state.map.settings.isolation && !self.probes.is_probing(node);
+        if is_new && self.accusers.may_start_probe(accuser) {
+            self.probes.start(now, state, node, out);
+        }
+        self.probes.mark_awaited(node);
     }
 
     pub fn handle_probed(
@@ -110,6 +122,9 @@ impl Health {
         let excess = record.reflex.excess(took, &self.norms);
         self.probes.compare(state, node, excess);
         record.reflex.handle_answer(now, took, probe.control, answer, &self.norms);
+        if record.reflex.has_just_stalled() || record.reflex.is_stuck() && acts(state, node) {
+            record.conduct.feel(took);
+        }
         if now >= record.reflex.next_probe(&self.norms) {
             self.probes.start(now, state, node, out);
         }
@@ -131,7 +146,7 @@ impl Health {
     }
 
     pub fn tick(&mut self, now: Time, state: &State, out: &mut Outbox) {
-        if now - self.last_review >= REVIEW {
+        if now - self.last_review >= REVIEW || self.records.is_empty() {
             self.review(now, state);
         }
         self.probes.repeat(now, state, out);
@@ -287,6 +302,12 @@ impl Health {
 /// Whether others may be compared with `node`. One that is given no data has it too easy.
 fn is_peer(state: &State, node: NodeId) -> bool {
     state.nodes.get(&node).is_some_and(|node| node.state().is_alive() && node.takes_data())
+}
+
+/// Whether some group cannot do without `node`, or has yet to.
+fn acts(state: &State, node: NodeId) -> bool {
+    let mut groups = state.groups_of(node).filter_map(|id| state.map.group(id));
+    groups.any(|group| group.acting.contains(&node))
 }
 
 /// The lower of the two middle values, so that it takes a majority to move it.

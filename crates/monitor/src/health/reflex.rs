@@ -126,6 +126,11 @@ impl Reflex {
         self.stuck.is_some() || self.is_trailing || now < self.suspended_until
     }
 
+    /// Whether the latest probe was the one that found it stuck.
+    pub fn has_just_stalled(&self) -> bool {
+        self.stuck.is_some_and(|since| self.answered - self.took <= since)
+    }
+
     pub fn is_stuck(&self) -> bool {
         self.stuck.is_some()
     }
@@ -167,11 +172,13 @@ impl Reflex {
     }
 
     pub fn next_probe(&self, norms: &Norms) -> Time {
-        match self.stuck {
-            // Its stall may just have ended.
-            Some(since) if self.answered - self.took <= since => self.answered,
-            _ if self.is_in_doubt() => self.answered + CLOSE_WATCH,
-            _ => self.answered + norms.routine,
+        if self.has_just_stalled() {
+            // Its stall may be over.
+            self.answered
+        } else if self.is_in_doubt() {
+            self.answered + CLOSE_WATCH
+        } else {
+            self.answered + norms.routine
         }
     }
 

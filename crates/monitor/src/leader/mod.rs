@@ -259,6 +259,7 @@ impl Leader {
                 Trouble::Disconnected | Trouble::Silent(_) => {
                     if !self.cuts.hear_complaint(world, from, node) {
                         self.liveness.suspect(world, node, trouble == Trouble::Disconnected);
+                        self.health.suspect(world.now, world.state, (from, node), world.outbox);
                     }
                 }
                 Trouble::Over(lasted) => {

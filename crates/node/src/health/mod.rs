@@ -141,5 +141,6 @@ pub(crate) fn advance(cx: &mut Context, groups: &Groups) {
     }
     for delays in reports.into_iter().flatten() {
         cx.tell_monitor(FromNode::Delays(delays));
+        cx.feed.check_leader(now, &mut cx.out);
     }
 }
