@@ -26,7 +26,7 @@ use self::detours::Detours;
 use self::explain::Timings;
 use self::judgement::{Circumstance, Conduct, Verdict};
 use self::ledger::{Account, Accusers, Culprit};
-use self::probes::Probes;
+use self::probes::{Control, Probes};
 use self::reflex::{Norms, Reflex};
 use crate::state::{Command, NodeCommand, State};
 
@@ -120,7 +120,7 @@ impl Health {
         let Some(probe) = self.probes.finish(node, answer.number) else { return };
         let took = now - probe.sent;
         let excess = record.reflex.excess(took, &self.norms);
-        self.probes.compare(state, node, excess);
+        self.probes.compare(state, node, Control { excess, hiccup: answer.hiccup });
         record.reflex.handle_answer(now, took, probe.control, answer, &self.norms);
         if record.reflex.has_just_stalled() || record.reflex.is_stuck() && acts(state, node) {
             record.conduct.feel(took);
@@ -140,7 +140,9 @@ impl Health {
     pub fn advance(&mut self, now: Time, state: &State) {
         let overdue = self.deadlines().filter(|(_, deadline)| now >= *deadline);
         for (node, _) in overdue.collect::<Vec<_>>() {
-            self.records.get_mut(&node).expect("it has a deadline").reflex.stick(now);
+            let reflex = &mut self.records.get_mut(&node).expect("it has a deadline").reflex;
+            tracing::debug!(%node, ?reflex, norms = ?self.norms, "stuck");
+            reflex.stick(now);
             self.note_change(now, state, node);
         }
     }

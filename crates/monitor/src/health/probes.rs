@@ -31,11 +31,20 @@ pub struct Probes {
 pub struct Probe {
     /// It is also the probe's number.
     pub sent: Time,
-    /// How much longer than usual the first control to answer took.
-    pub control: Option<Duration>,
+    /// The best of the controls that have answered.
+    pub control: Option<Control>,
     /// Somebody has named the node, and may be waiting for it now.
     pub is_awaited: bool,
     repeated: Time,
+}
+
+/// How things stand with another node at this moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Control {
+    /// How much longer than usual its probe took.
+    pub excess: Duration,
+    /// The longest wait that it keeps having.
+    pub hiccup: Duration,
 }
 
 impl Probes {
@@ -82,12 +91,13 @@ impl Probes {
         self.pending.remove(&node)
     }
 
-    /// `control` has answered, and took `excess` longer than usual.
-    pub fn compare(&mut self, state: &State, control: NodeId, excess: Duration) {
-        for (&node, probe) in &mut self.pending {
-            if probe.control.is_none() && may_control(state, control, node) {
-                probe.control = Some(excess);
-            }
+    /// The node `other` has answered.
+    pub fn compare(&mut self, state: &State, other: NodeId, control: Control) {
+        for (_, probe) in
+            self.pending.iter_mut().filter(|(node, _)| may_control(state, other, **node))
+        {
+            let best = probe.control.get_or_insert(control);
+            best.hiccup = best.hiccup.min(control.hiccup);
         }
     }
 

@@ -7,13 +7,16 @@
 //! | --- | --- | --- |
 //! | the floor plus three times that | *stuck* | at once, until a probe is not |
 //! | half a millisecond plus twice that | *late* | once probes have mostly been late for [`TRAIL`] |
+//!
+//! Under load every node has *hiccups*: waits far over its usual ones, many times a second. A probe
+//! that is no longer than the others' hiccups is not late, and must outlast several to be stuck.
 
 use std::time::Duration;
 
 use ballast_map::Time;
 use ballast_wire::vitals::ProbeAnswer;
 
-use super::probes::Probe;
+use super::probes::{Control, Probe};
 use super::{fade, median};
 
 /// The least that a stuck probe has taken. A stall begins just as a healthy hiccup does, so this
@@ -29,8 +32,10 @@ const DROP: Duration = Duration::from_millis(3);
 /// No healthy model of disk is more than so many times slower than the median. A past that is
 /// worse than that is of a disk that was sick from its first day.
 const SLOWEST_KIND: u32 = 6;
-/// A busy node is given longer by twice what its probes have lately taken, up to this.
-const MAX_LEEWAY: Duration = Duration::from_millis(25);
+/// A probe waits for a turn, for the append before its own, and for its own.
+const HICCUPS_IN_A_PROBE: u32 = 3;
+/// A busy node's own hiccups count in place of the others', up to this.
+const MAX_OWN_HICCUP: Duration = Duration::from_millis(10);
 const TRAIL: Duration = Duration::from_millis(240);
 /// For how long a node lags each time that its account in the ledger runs over.
 const SUSPENSION: Duration = Duration::from_millis(500);
@@ -42,12 +47,13 @@ const ROUTINE: (Duration, Duration) = (Duration::from_millis(250), Duration::fro
 const ROUTINE_SHARE: u32 = 100;
 
 /// How the fleet stands. Each figure is the median node's.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Norms {
     floor: Duration,
     past: Duration,
     /// How much longer than its past the latest probe took.
     excess: Duration,
+    hiccup: Duration,
     /// How long real entries take to be acknowledged.
     pub ack: Duration,
     load: u32,
@@ -63,6 +69,7 @@ impl Norms {
             floor: floor(nodes.map(|node| node.needless_lags), count),
             past: median(timed.clone().map(|(_, past)| past)),
             excess: median(timed.clone().map(|(node, past)| node.took.saturating_sub(past))),
+            hiccup: median(timed.clone().map(|(node, _)| node.hiccup)),
             ack: median(timed.clone().map(|(node, _)| node.usual_ack)),
             load: median(timed.map(|(node, _)| node.load)),
             routine: (took * ROUTINE_SHARE.max(count.saturating_mul(4)))
@@ -89,7 +96,7 @@ fn floor(needless_lags: impl Iterator<Item = Duration> + Clone, nodes: u32) -> D
 }
 
 /// One node's probes.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Reflex {
     /// What a probe takes when all is well. It follows a fall quickly and a rise slowly.
     past: Option<Duration>,
@@ -99,8 +106,7 @@ pub struct Reflex {
     load: u32,
     is_saturated: bool,
     usual_ack: Duration,
-    /// The longest that two probes in a row have lately taken. One alone may have met a stall.
-    recent: Duration,
+    hiccup: Duration,
     /// Its load when it was last not saturated.
     calm_load: u32,
     /// Since when it has been stuck.
@@ -199,14 +205,14 @@ impl Reflex {
         &mut self,
         now: Time,
         took: Duration,
-        control: Option<Duration>,
+        control: Option<Control>,
         answer: ProbeAnswer,
         norms: &Norms,
     ) {
         let step = (now - std::mem::replace(&mut self.answered, now)).min(CLOSE_WATCH);
-        self.recent = (self.recent * 3 / 4).max(took.min(self.took).min(MAX_LEEWAY));
         (self.took, self.load, self.is_saturated) = (took, answer.load, answer.is_saturated);
         self.usual_ack = answer.usual_ack.min(NEEDLESS_MEMORY);
+        self.hiccup = answer.hiccup.min(NEEDLESS_MEMORY);
         if !answer.is_saturated {
             self.calm_load = answer.load;
         }
@@ -241,21 +247,25 @@ impl Reflex {
         self.past.unwrap_or(Duration::MAX).min(norms.past * SLOWEST_KIND)
     }
 
-    fn expected(&self, control: Duration, norms: &Norms) -> Duration {
-        self.past(norms) + control.max(norms.excess)
+    fn expected(&self, control: Control, norms: &Norms) -> Duration {
+        self.past(norms) + control.excess.max(norms.excess)
     }
 
-    fn leeway(&self, norms: &Norms) -> Duration {
-        if self.is_busy(norms) { (self.recent * 2).min(MAX_LEEWAY) } else { Duration::ZERO }
+    /// How long a wait may be, and still be only a hiccup.
+    fn hiccup(&self, control: Control, norms: &Norms) -> Duration {
+        let own =
+            if self.is_busy(norms) { self.hiccup.min(MAX_OWN_HICCUP) } else { Duration::ZERO };
+        control.hiccup.min(NEEDLESS_MEMORY).max(norms.hiccup).max(own)
     }
 
-    fn stuck_after(&self, control: Duration, norms: &Norms) -> Duration {
+    fn stuck_after(&self, control: Control, norms: &Norms) -> Duration {
         // Where every write queues, a stall must stand out from that too.
         let queueing = norms.ack.saturating_sub(norms.past) * 4;
-        norms.floor + self.expected(control, norms) * 3 + self.leeway(norms) + queueing
+        let plain = norms.floor + self.expected(control, norms) * 3;
+        plain.max(self.hiccup(control, norms) * HICCUPS_IN_A_PROBE) + queueing
     }
 
-    fn late_after(&self, control: Duration, norms: &Norms) -> Duration {
-        FLOOR / 3 + self.expected(control, norms) * 2 + self.leeway(norms)
+    fn late_after(&self, control: Control, norms: &Norms) -> Duration {
+        (FLOOR / 3 + self.expected(control, norms) * 2).max(self.hiccup(control, norms))
     }
 }

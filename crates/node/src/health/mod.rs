@@ -4,6 +4,7 @@
 //! Nothing else here waits for the disk.
 
 mod disk;
+mod hiccups;
 mod load;
 mod probe;
 
@@ -16,6 +17,7 @@ use ballast_wire::vitals::{ProbeAnswer, Vitals};
 use ballast_wire::{Debt, Histogram, Stake, Waits};
 
 use self::disk::DiskTimes;
+use self::hiccups::Hiccups;
 use self::load::LoadMeter;
 use self::probe::Probe;
 use crate::context::Context;
@@ -34,6 +36,7 @@ pub(crate) struct Health {
     /// For the node's own disk, whose usual wait says nothing of its peers'.
     own: Waits,
     disk: DiskTimes,
+    hiccups: Hiccups,
     probe: Probe,
     load: LoadMeter,
     last_vitals: Time,
@@ -56,6 +59,7 @@ impl Health {
         if let Some(since) = self.disk.finished(now, id) {
             self.own.end(now, Debt { node, since, stake: Stake::Tenant });
             self.own.learn(now - since, None);
+            self.hiccups.record(now, now - since);
             if !succeeded {
                 self.own.accuse(now, node, FAILED_READ);
             }
@@ -136,7 +140,8 @@ pub(crate) fn advance(cx: &mut Context, groups: &Groups) {
     let reports = [health.acks.poll_report(now, map), health.own.poll_report(now, map)];
     if let Some(number) = health.probe.poll_done(&cx.store) {
         let (load, is_saturated) = health.load.read(now, health.disk.work);
-        let answer = ProbeAnswer { number, load, is_saturated, usual_ack: health.acks.usual() };
+        let (usual_ack, hiccup) = (health.acks.usual(), health.hiccups.recurring(now));
+        let answer = ProbeAnswer { number, load, is_saturated, usual_ack, hiccup };
         cx.tell_monitor(FromNode::DiskProbed(answer));
     }
     for delays in reports.into_iter().flatten() {
