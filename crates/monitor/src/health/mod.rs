@@ -203,7 +203,7 @@ impl Health {
         // A group may have to choose among sidelined nodes, and one that is stuck is the worst.
         let lags = match state.map.state_of(node) {
             _ if !state.map.settings.isolation => false,
-            NodeState::Sidelined => record.reflex.is_stuck(),
+            NodeState::Sidelined => record.reflex.is_unsteady(now),
             _ => record.reflex.lags(now),
         };
         (state.map.is_alive(node) && lags != state.map.is_lagging(node)).then_some(lags)

@@ -132,6 +132,11 @@ impl Reflex {
         self.stuck.is_some() || self.is_trailing || now < self.suspended_until
     }
 
+    /// Whether it is stuck, or has been so lately that it may well be again in a moment.
+    pub fn is_unsteady(&self, now: Time) -> bool {
+        self.stuck.is_some() || self.freed > Time(0) && now - self.freed < SUSPENSION
+    }
+
     /// Whether the latest probe was the one that found it stuck.
     pub fn has_just_stalled(&self) -> bool {
         self.stuck.is_some_and(|since| self.answered - self.took <= since)
