@@ -123,7 +123,7 @@ impl Health {
         self.probes.compare(state, node, Control { excess, hiccup: answer.hiccup });
         record.reflex.handle_answer(now, took, probe.control, answer, &self.norms);
         if record.reflex.has_just_stalled() || record.reflex.is_stuck() && acts(state, node) {
-            record.conduct.feel(took);
+            record.conduct.feel(record.reflex.stall());
         }
         if now >= record.reflex.next_probe(&self.norms) {
             self.probes.start(now, state, node, out);

@@ -111,6 +111,8 @@ pub struct Reflex {
     calm_load: u32,
     /// Since when it has been stuck.
     stuck: Option<Time>,
+    /// When it last turned stuck after a steady time.
+    unsteady_since: Time,
     /// When it last ceased to be stuck.
     freed: Time,
     /// The time for which probes have been late, less that for which they have been prompt.
@@ -197,7 +199,21 @@ impl Reflex {
         self.needless_lags = fade(self.needless_lags, elapsed, NEEDLESS_MEMORY);
     }
 
+    /// How long the stall that the latest probe met has lasted. One that follows closely on another
+    /// is part of it.
+    pub fn stall(&self) -> Duration {
+        let so_far = if self.has_just_stalled() {
+            self.answered - self.unsteady_since
+        } else {
+            Duration::ZERO
+        };
+        so_far.max(self.took)
+    }
+
     pub fn stick(&mut self, now: Time) {
+        if !self.is_unsteady(now) {
+            self.unsteady_since = now;
+        }
         (self.stuck, self.cause) = (Some(now), Cause::Stuck);
     }
 
