@@ -150,6 +150,11 @@ pub enum Follow {
     },
     /// From a node with a copy that the map does not mention.
     Stray,
+    /// A learner has no room for an entry that it missed, and needs a catch-up under a new feed.
+    Quit {
+        /// The one that it gives up.
+        feed: FeedId,
+    },
 }
 
 /// Orders what a primary tells a learner within one interval. Backups have number zero.

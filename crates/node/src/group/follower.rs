@@ -49,6 +49,8 @@ enum Stage {
     CatchingUp,
     /// Fed the log, and in need of nothing else. The primary may be told once the ticket is durable.
     Complete(Ticket),
+    /// We could not follow this feed, and wait for the next.
+    Quit,
     Released,
 }
 
@@ -86,7 +88,7 @@ impl Follower {
     }
 
     fn is_following(&self) -> bool {
-        !matches!(self.stage, Stage::Apart | Stage::Released)
+        !matches!(self.stage, Stage::Apart | Stage::Quit | Stage::Released)
     }
 
     pub fn handle(&mut self, cx: &mut Context, replica: &mut Replica, lead: Lead) {
@@ -116,6 +118,9 @@ impl Follower {
                 if last > replica.last(cx).sequence {
                     self.gap = Gap::Found;
                 }
+            }
+            Lead::Probe { .. } if self.stage == Stage::Quit => {
+                replica.tell_primary(cx, Follow::Quit { feed: self.feed });
             }
             Lead::Probe { .. } if cx.layout(replica.id).involves(cx.id) => {
                 replica.tell_primary(cx, Follow::Report(replica.report(cx)));
@@ -188,33 +193,41 @@ impl Follower {
             }
         } else if self.is_swamped(cx) {
             self.gap = Gap::Found;
-        } else if !self.has_room(cx, replica, &entry) {
+        } else if !has_room_in_tail(cx, replica, &entry) {
             self.gap = Gap::Deferred;
+        } else if self.must_leave_room(cx, &entry) {
+            self.lack_room(cx, replica, sequence <= commit);
         } else if replica.append(cx, entry).is_ok() {
             (self.gap, self.quiet_since) = (Gap::None, cx.now);
-        } else if sequence <= commit && !replica.is_member(cx) && replica.is_complete(cx) {
-            // The past may have needed more room than the present does. A catch-up goes straight
-            // there, and begins by freeing what the group no longer has.
-            replica.distrust(cx);
-            self.stage = Stage::Apart;
+            replica.work.note_room_for_log(true);
         } else {
-            self.gap = Gap::Deferred;
             cx.complain(cx.id, Trouble::Full(replica.id));
+            self.lack_room(cx, replica, sequence <= commit);
         }
+    }
+
+    /// The disk has no room for the next entry. If that `is_past`, it may have needed more room than
+    /// the present does, so a learner goes straight there with a new catch-up.
+    fn lack_room(&mut self, cx: &mut Context, replica: &mut Replica, is_past: bool) {
+        self.gap = Gap::Deferred;
+        replica.work.note_room_for_log(false);
+        if is_past && !replica.is_member(cx) && !replica.work.may_yet_free_room() {
+            replica.distrust(cx);
+            replica.work.put_off_scrub();
+            self.stage = Stage::Quit;
+            replica.tell_primary(cx, Follow::Quit { feed: self.feed });
+        }
+    }
+
+    /// A copy that is being caught up may not take the last of the disk.
+    fn must_leave_room(&self, cx: &Context, entry: &Entry) -> bool {
+        self.stage == Stage::CatchingUp
+            && !cx.space.can_repair(&cx.store)
+            && (entry.makes_chunk() || cx.store.segments_needed(entry.key, &entry.op).count() > 0)
     }
 
     fn is_swamped(&self, cx: &Context) -> bool {
         self.stage != Stage::Backup && cx.store.backlog() >= MAX_LEARNER_BACKLOG
-    }
-
-    fn has_room(&self, cx: &Context, replica: &Replica, entry: &Entry) -> bool {
-        // An inherited tail commits only whole, beneath the no-op, so waiting would free no room.
-        let is_peering = entry.position.interval < replica.interval || entry.op == Op::Noop;
-        let is_reserved = is_peering || replica.is_within_reserve(cx, entry.data_len());
-        let most = if is_reserved { cx.store.tail_limit() } else { cx.store.tail_budget() };
-        let allocates = || cx.store.segments_needed(entry.key, &entry.op).next().is_some();
-        cx.store.tail_bytes() + entry.data_len() <= most
-            && (self.stage != Stage::CatchingUp || !allocates() || cx.space.can_repair(&cx.store))
     }
 
     fn commit(&mut self, cx: &mut Context, replica: &mut Replica, sequence: u64) {
@@ -237,7 +250,7 @@ impl Follower {
             (self.stage, replica.witness) = (Stage::Complete(ticket), true);
         }
         let complete = match self.stage {
-            Stage::Apart | Stage::Released => return,
+            Stage::Apart | Stage::Quit | Stage::Released => return,
             Stage::Backup => replica.is_complete(cx),
             Stage::CatchingUp => false,
             Stage::Complete(ticket) => ticket <= cx.store.durable() && replica.is_complete(cx),
@@ -286,6 +299,14 @@ impl Follower {
         }
         self.owes_ack
     }
+}
+
+fn has_room_in_tail(cx: &Context, replica: &Replica, entry: &Entry) -> bool {
+    // An inherited tail commits only whole, beneath the no-op, so waiting would free no room.
+    let is_peering = entry.position.interval < replica.interval || entry.op == Op::Noop;
+    let is_reserved = is_peering || replica.is_within_reserve(cx, entry.data_len());
+    let limit = if is_reserved { cx.store.tail_limit() } else { cx.store.tail_budget() };
+    cx.store.tail_bytes() + entry.data_len() <= limit
 }
 
 /// The last sequence at which our log is the primary's, if following on from there is enough.

@@ -407,9 +407,21 @@ impl ChunkRepair {
                 && cx.store.set_version(self.key, version).is_ok())
     }
 
+    /// Whether a catch-up has compared the chunk, and so has freed the blocks that its source lacks.
+    pub fn has_been_compared(&self) -> bool {
+        self.purpose == Purpose::CatchUp && self.compared
+    }
+
+    /// Frees a chunk that the source did not have. That may be out of date, so it must be looked at again.
+    pub fn free_if_gone(&self, cx: &mut Context) {
+        if self.opinions.first().is_some_and(|opinion| opinion.version == Position::ZERO) {
+            self.relabel(cx, Position::ZERO);
+        }
+    }
+
     /// Whether fetching would be wasted, for want of space to put the blocks in.
     pub fn lacks_room(&self, cx: &Context) -> bool {
-        if self.purpose != Purpose::CatchUp || !self.compared || cx.space.can_repair(&cx.store) {
+        if !self.has_been_compared() || cx.space.can_repair(&cx.store) {
             return false;
         }
         let (missing, segments) = (self.needed.without(self.fresh), cx.store.segments(self.key));

@@ -12,7 +12,7 @@ use ballast_wire::{CopyState, Entry, Position};
 use super::Repairs;
 use super::chunk::{ChunkRepair, Purpose};
 use super::schedule::{CHUNKS_OF_A_GROUP, Load};
-use super::survey::Survey;
+use super::survey::{Page, Survey};
 use crate::context::Context;
 
 /// Every copy is verified this often, unasked: 17 MB/s on a full 10 TB disk.
@@ -34,6 +34,8 @@ pub(crate) struct Work {
     next_scrub: Time,
     /// A scrub has given way to a catch-up, which verifies no bytes, and begins again after it.
     is_scrub_put_off: bool,
+    /// The log stands still, since the disk has no room for its next entry.
+    log_lacks_room: bool,
 }
 
 /// A member is, and so is a learner that is about to be one again. Its scrub waits until then.
@@ -55,6 +57,7 @@ impl Work {
             is_emergency: false,
             next_scrub,
             is_scrub_put_off: false,
+            log_lacks_room: false,
         }
     }
 
@@ -86,7 +89,7 @@ impl Work {
     pub fn abandon(&mut self) {
         self.chunks.clear();
         (self.survey, self.horizon, self.slow_source) = (None, Position::ZERO, None);
-        self.is_scrub_put_off = false;
+        (self.is_scrub_put_off, self.log_lacks_room) = (false, false);
     }
 
     /// Abandons all else, but owes any scrub that is unfinished.
@@ -222,11 +225,31 @@ impl Work {
         true
     }
 
-    /// Sets aside the chunks that lack room, so that the survey goes on with the rest.
-    pub(super) fn set_aside_roomless(&mut self, cx: &Context) {
+    /// Says whether the disk had room for the log's next entry.
+    pub fn note_room_for_log(&mut self, has_room: bool) {
+        let goes_on_again = std::mem::replace(&mut self.log_lacks_room, !has_room) && has_room;
+        if let Some(survey) = self.survey.as_mut().filter(|_| goes_on_again) {
+            survey.todo.extend(std::mem::take(&mut survey.roomless));
+        }
+    }
+
+    /// Whether a catch-up has yet to look at some chunks, which may hold what the group has trimmed.
+    pub fn may_yet_free_room(&self) -> bool {
+        let has_more = |survey: &Survey| survey.page != Page::End || !survey.todo.is_empty();
+        self.is_catching_up() && (!self.chunks.is_empty() || self.survey.iter().any(has_more))
+    }
+
+    /// Sets aside the chunks that lack room, or wait for a log that does, so that the survey goes on
+    /// with the rest. Comparing those is what frees room.
+    pub(super) fn set_aside_roomless(&mut self, cx: &mut Context) {
         let Some(survey) = &mut self.survey else { return };
-        let lacks_room = |chunk: &mut ChunkRepair| chunk.lacks_room(cx);
-        survey.roomless.extend(self.chunks.extract_if(.., lacks_room).map(|chunk| chunk.key));
+        let is_log_stuck = self.log_lacks_room && !cx.space.can_repair(&cx.store);
+        let waits =
+            |it: &mut ChunkRepair| it.lacks_room(cx) || is_log_stuck && it.has_been_compared();
+        for chunk in self.chunks.extract_if(.., waits).collect::<Vec<_>>() {
+            chunk.free_if_gone(cx);
+            survey.roomless.insert(chunk.key);
+        }
     }
 
     pub(super) fn has_room_for_chunk(&self) -> bool {

@@ -45,6 +45,8 @@ pub(super) struct Feed {
     prompted: Time,
     /// How many feeds in a row had ended before this one.
     failures: u8,
+    /// Its node had no room to follow it, and may not have for long.
+    was_quit: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -87,6 +89,7 @@ impl Feed {
             live_from: None,
             began: cx.now,
             prompted: cx.now,
+            was_quit: false,
             failures: previous.map_or(0, |feed| (feed.failures + 1).min(MAX_DOUBLINGS)),
         };
         feed.stream.is_bystander = is_bystander;
@@ -116,8 +119,15 @@ impl Feed {
         matches!(self.state, State::Ended { .. })
     }
 
+    /// Its node can follow it no further.
+    pub fn quit(&mut self, now: Time) {
+        if !self.has_ended() {
+            (self.state, self.was_quit) = (State::Ended { at: now }, true);
+        }
+    }
+
     pub fn has_rested(&self, now: Time) -> bool {
-        let doublings = if self.stream.is_bystander { self.failures } else { 0 };
+        let doublings = if self.stream.is_bystander || self.was_quit { self.failures } else { 0 };
         matches!(self.state, State::Ended { at } if now - at >= REST * (1 << doublings))
     }
 

@@ -94,6 +94,7 @@ impl Primary {
             Follow::Reserved { key, segment, granted } => {
                 self.admission.rooms.handle(key, segment, from, granted)
             }
+            Follow::Quit { feed } => self.learners.handle_quit(cx.now, from, feed),
             Follow::Stray => self.handle_stray(cx, replica, from),
         }
     }

@@ -124,9 +124,6 @@ impl Primary {
             return;
         }
         if !replica.acting.contains(&from) {
-            if report.state != CopyState::Complete {
-                self.learners.handle_incomplete(cx.now, from);
-            }
             if self.peering.absentees(cx, replica).contains(&from) {
                 self.peering.testimony.push((from, Report { witness: false, ..report }));
             }

@@ -86,12 +86,12 @@ impl Learners {
         }
     }
 
-    /// A learner says that its copy is incomplete. If it was complete, it needs a new feed.
-    pub fn handle_incomplete(&mut self, now: Time, from: NodeId) {
-        let nominee = self.nominee();
-        let mut feeds = self.feeds.iter_mut().filter(|feed| Some(feed.node()) != nominee);
-        if let Some(feed) = feeds.find(|it| it.node() == from && it.state == State::Complete) {
-            feed.state = State::Ended { at: now };
+    /// The learner can follow the feed no further. A nominee has no reason to say so.
+    pub fn handle_quit(&mut self, now: Time, from: NodeId, id: FeedId) {
+        let may_end = self.nominee() != Some(from);
+        let feed = self.feeds.iter_mut().find(|feed| (feed.node(), feed.id) == (from, id));
+        if let Some(feed) = feed.filter(|_| may_end) {
+            feed.quit(now);
         }
     }
 
