@@ -25,6 +25,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{GatewayId, GroupId, Lineage, Map, MonitorId, NodeId, Peer, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
@@ -68,6 +69,11 @@ pub struct Config {
 
 /// Enough for seconds of small writes. None of it is used while every group is whole.
 pub const MAX_RETAINED_BYTES: usize = 64 << 20;
+
+/// What a node with a disk of this size retains. A small disk is soon caught up without entries.
+pub fn retained_bytes_for(disk_bytes: u64) -> usize {
+    (disk_bytes / 256).clamped::<usize>().clamp(MAX_RETAINED_BYTES / 4, MAX_RETAINED_BYTES)
+}
 
 /// One storage node: a store, and its part in every group that it holds a copy of.
 pub struct Node {

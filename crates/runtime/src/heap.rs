@@ -24,8 +24,9 @@ const MADV_COLLAPSE: libc::c_int = 25;
 const PERIOD: Duration = Duration::from_millis(500);
 /// A daemon is busy if it uses this much processor time in a period.
 const BUSY: Duration = Duration::from_millis(125);
-/// After so many periods in which it was not, the memory that it has freed goes back to the system.
-const CALM_PERIODS: u32 = 4;
+/// It is calm if it uses less than this. Once that has lasted so many periods, and again each time
+/// that it has lasted twice as long, the memory that it has freed goes back to the system.
+const CALM: (Duration, u32) = (Duration::from_millis(300), 4);
 /// The pause after each page, in which the daemon catches up.
 const PAUSE: Duration = Duration::from_millis(25);
 
@@ -44,16 +45,16 @@ pub fn tune_heap() -> io::Result<()> {
 }
 
 fn watch(has_huge_pages: bool) {
-    let (mut gathered, mut calm_periods) = (BTreeSet::new(), CALM_PERIODS);
+    let (mut gathered, mut calm_periods) = (BTreeSet::new(), 0_u32);
     loop {
         let before = process_time();
         thread::sleep(PERIOD);
-        let is_busy = process_time() - before >= BUSY;
-        calm_periods = if is_busy { 0 } else { calm_periods.saturating_add(1) };
-        if is_busy && has_huge_pages {
-            gather(&mut gathered);
-        } else if calm_periods == CALM_PERIODS {
+        let used = process_time() - before;
+        calm_periods = if used < CALM.0 { calm_periods.saturating_add(1) } else { 0 };
+        if calm_periods >= CALM.1 && calm_periods.is_power_of_two() {
             release_freed();
+        } else if used >= BUSY && has_huge_pages {
+            gather(&mut gathered);
         }
     }
 }

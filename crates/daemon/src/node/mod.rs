@@ -65,6 +65,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
 
     let injector = config.faults.as_ref().map(|socket| Injector::listen(socket, reactor.waker()));
     let injector = injector.transpose().context("cannot start the fault injector")?;
+    let max_retained_bytes = ballast_node::retained_bytes_for(disk.size());
     let revival = Revival::new(disk.try_clone()?, store.label(), sizes, &reactor);
     let disk = DiskQueue::new(disk, &reactor, injector);
     tracing::info!(disk = %config.disk.display(), engine = disk.engine(), "store opened");
@@ -77,7 +78,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         monitors: config.monitors.clone(),
         nonce: rand::random(),
         marker,
-        max_retained_bytes: ballast_node::MAX_RETAINED_BYTES,
+        max_retained_bytes,
     };
     let node = Node::new(node_config.clone(), store);
     marker_file.keep(node.marker());
