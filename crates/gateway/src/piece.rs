@@ -305,6 +305,9 @@ impl Gateway {
 
     pub(crate) fn finish(&mut self, now: Time, piece: Piece, result: Result<(), CommandError>) {
         self.repay(now, &piece);
+        if result.is_err() {
+            self.layering.handle_failure(&piece);
+        }
         if piece.is_older {
             self.retire_older(now, &piece);
         }

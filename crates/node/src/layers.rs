@@ -1,14 +1,14 @@
 //! Reading a chunk through its layers: each block comes from the highest that has it.
 //!
-//! The index says which layers have anything in the segments that are read, which is usually one.
-//! If there are many, their checksums are read first, all as of one moment, and then the bytes of
-//! only those that supply a block. A merge may move a block down between the two steps. It is then
+//! The store says from memory which layers may supply the blocks, which is usually one. If it is unsure
+//! of several, their checksums are read first, all as of one moment, and then the bytes of only those
+//! that supply a block. A merge may move a block down between the two steps. It is then
 //! missing from where it was, and the read begins again.
 
 use std::sync::Arc;
 
 use ballast_map::{ChunkKey, GroupId, LayerSet, Span};
-use ballast_store::{Layer, Segment, Store, Want};
+use ballast_store::{Layer, Segment, Store, Suppliers, Want};
 use ballast_wire::layers::Stack;
 use ballast_wire::{Blocks, Checksum, Position};
 use rustc_hash::FxHashMap;
@@ -17,8 +17,8 @@ use smallvec::{SmallVec, smallvec};
 use crate::context::Context;
 use crate::group::Reader;
 
-/// With no more layers than this to choose from, it is quicker to read the bytes of them all.
-const MAX_SPECULATIVE: usize = 2;
+/// With no more layers than this in doubt, it is quicker to read the bytes of them all.
+const MAX_SPECULATIVE: usize = 1;
 /// No chunk has this layer, so the store answers for it at once, with holes.
 const NO_LAYER: u32 = u32::MAX;
 
@@ -82,13 +82,9 @@ pub(crate) fn is_unsynced(store: &Store, key: ChunkKey) -> bool {
 impl LayeredRead {
     /// Its reader is given the blocks by [`handle_read`].
     pub fn begin(self, cx: &mut Context) {
-        let has_some = |layer: &Layer| {
-            self.span.segments().any(|(at, _)| layer.segments[usize::from(at)] != Segment::Absent)
-        };
-        let candidates = of(&cx.store, self.key, &self.stack.layers).filter(has_some);
-        let mut numbers: Numbers = candidates.map(|layer| layer.key.layer).collect();
-        numbers.reverse();
-        if self.want == Want::Sums || numbers.len() <= MAX_SPECULATIVE {
+        let Suppliers { layers: numbers, uncertain } =
+            cx.store.suppliers(self.key, &self.stack.layers, self.span);
+        if self.want == Want::Sums || uncertain <= MAX_SPECULATIVE || numbers.len() == 2 {
             self.begin_step(cx, &numbers, Step::Only);
         } else {
             self.begin_step(cx, &numbers.clone(), Step::Choosing(numbers));

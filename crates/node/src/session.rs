@@ -245,6 +245,11 @@ impl Session {
             scrub: cx.repairs.scrub.status(groups),
             lost_blocks: cx.repairs.lost.iter().take(LOST_BLOCKS_REPORTED).collect(),
             users: cx.scheduler.users(cx.now),
+            roomless_groups: groups
+                .iter()
+                .filter(|it| it.replica.work.lacks_room())
+                .count()
+                .clamped(),
             stuck: groups
                 .iter()
                 .filter(|it| it.replica.work.is_stuck())

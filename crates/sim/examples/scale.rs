@@ -8,10 +8,11 @@
 use std::time::Duration;
 
 use ballast_map::{NodeId, Peer};
-use ballast_monitor::admin::{Order, Setting};
+use ballast_monitor::admin::{Order, Request, Setting, SnapshotOrder};
+use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::world::{
-    Cluster, ConnectionState, Spec, Tally, Trace, Traffic, gateway, millis, seconds,
+    Cluster, ConnectionState, Spec, Tally, Trace, Traffic, gateway, micros, millis, seconds,
 };
 
 const DATA_PATH: [&str; 8] =
@@ -63,6 +64,10 @@ fn main() {
     fleet.load = load;
     fleet.measure("steady load", |_| {}, |_| true);
 
+    let mut snapshot = String::new();
+    fleet.measure("a snapshot of 1 TiB", |it| snapshot = time_a_snapshot(it), |_| true);
+    eprintln!("{snapshot}");
+
     let node = NodeId(7);
     fleet.measure("a node loses power", |it| it.power_off(node), is_active);
     let rebuild_after =
@@ -100,6 +105,43 @@ fn main() {
     println!(
         "\n{nodes} nodes, {racks} racks, {groups} groups, {gateways} gateways, {open} of {volumes} volumes open"
     );
+}
+
+/// Takes one while a guest writes 10,000 times a second, and says how long that and the writes took.
+fn time_a_snapshot(cluster: &mut Cluster) -> String {
+    cluster.create_volume("large", 1 << 40, false);
+    let guest = cluster.open(gateway(0), "large");
+    let (volume, name, order) = ("large".into(), "now".into(), SnapshotOrder::Create);
+    let mut request = Some(Request::Order(Order::Snapshot { volume, name, order }));
+    let (leader, mut order, mut took) = (cluster.leader().expect("there is one"), None, None);
+    let mut writes = Vec::new();
+    for step in 0..2000 {
+        let first = step % 8 * 32_000 * CHUNK_SECTORS + step / 8 % 16 * BLOCK_SECTORS;
+        writes.push((
+            cluster.now(),
+            cluster.submit(guest, Intent::Write, first..first + BLOCK_SECTORS),
+        ));
+        if let Some(request) = request.take_if(|_| step == 1000) {
+            order = Some((cluster.send_admin(leader, request), cluster.now()));
+        }
+        cluster.run_for(micros(100));
+        if let Some((key, began)) = order
+            && let Some(answer) = cluster.answer(key)
+        {
+            answer.expect("the snapshot is taken");
+            (order, took) = (None, Some(cluster.now() - began));
+        }
+    }
+    cluster.run_for(millis(100));
+    cluster.hang_up(guest);
+    let waits = writes
+        .iter()
+        .map(|(sent, it)| cluster.history.request(*it).done().expect("answered") - *sent);
+    let waits: Vec<_> = waits.collect();
+    let [before, after] = [&waits[500..1000], &waits[1000..]].map(|it| it.iter().max().copied());
+    format!(
+        "the snapshot took {took:?}; the longest write took {after:?}, and before it {before:?}"
+    )
 }
 
 /// Every group takes writes.

@@ -47,6 +47,7 @@ use serde::{Deserialize, Serialize};
 pub use recover::OpenError;
 use store::Core;
 pub use store::Store;
+pub use store::layers::Suppliers;
 
 /// Whose disk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

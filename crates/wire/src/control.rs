@@ -130,6 +130,8 @@ pub struct Heartbeat {
     pub lost_blocks: Vec<(ChunkKey, u16)>,
     /// Groups whose catch-up here needs a block that only a member that is down might have.
     pub stuck: Vec<GroupId>,
+    /// How many groups it cannot catch up in, for want of room.
+    pub roomless_groups: u32,
     /// The few that have used the disk most in the last second, the busiest first.
     pub users: Vec<DiskUser>,
 }

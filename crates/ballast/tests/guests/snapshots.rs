@@ -6,6 +6,7 @@ use ballast_cast::Cast;
 use ballast_verify::cluster::{Cluster, Options};
 use serde_json::{Value, json};
 
+use crate::common::path_of;
 use crate::{MIB, assert_replicas_agree, command, eventually, noise, options, refused, sh, start};
 
 const CEPH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/ceph.sh");
@@ -77,6 +78,16 @@ fn a_snapshot_is_read_only_and_is_compared_rolled_back_to_and_deleted() {
     assert!(!command(&cluster, &unknown).output().unwrap().status.success());
     let usage: Value = cluster.json("volume usage disk").unwrap();
     assert_eq!(usage["volume"]["shared"], 12 * MIB + MIB / 2);
+    let urls =
+        cluster.names("monitor").into_iter().map(|it| path_of(&cluster, &it, "metrics") + "/usage");
+    let page =
+        sh(&cluster, &format!("curl -sf --noproxy '*' {}", urls.collect::<Vec<_>>().join(" ")));
+    for (kind, name, bytes) in
+        [("shared", "", &usage["volume"]["shared"]), ("own", "1", &usage["snapshots"][0]["own"])]
+    {
+        let line = format!("usage_{kind}_bytes{{volume=\"disk\",snapshot=\"{name}\"}} {bytes}\n");
+        assert_eq!(page.matches(&line).count(), 1, "{page}");
+    }
     refused(&mut cluster.command("snapshot create disk@1"), "already exists");
     refused(&mut cluster.command("volume resize disk@1 --size 1G"), "no such volume");
 

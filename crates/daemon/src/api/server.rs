@@ -75,10 +75,16 @@ pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Resu
         );
         server.serve_plain(address, router)?;
     }
-    metrics::serve(&server, config.metrics, move || {
-        let api = api.clone();
+    let counts = Arc::new(metrics::usage::Counts::default());
+    metrics::serve_pages(&server, config.metrics, &[metrics::usage::PATH], move |uri| {
+        let (api, counts) = (api.clone(), counts.clone());
         async move {
-            metrics::monitor::scrape(&api.scrapes, &api.ask, api.keyring.identity().number).await
+            let id = api.keyring.identity().number;
+            if uri.path() == metrics::usage::PATH {
+                metrics::monitor::scrape_usage(&api.readers, &api.ask, id, &counts).await
+            } else {
+                metrics::monitor::scrape(&api.scrapes, &api.ask, id).await
+            }
         }
     })
 }

@@ -2,19 +2,21 @@
 //! only when someone scrapes.
 //!
 //! Cardinality is bounded: a node has a fixed set of series, a gateway a few for each of its busiest
-//! volumes, and the leading monitor a few for each node that is in trouble.
+//! volumes, and the leading monitor a few for each node that is in trouble. Only the page of
+//! [`usage`] grows with the catalogue.
 
 pub mod gateway;
 pub mod monitor;
 pub mod node;
+pub mod usage;
 
 use std::fmt::{Display, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use axum::{Extension, Router};
 use ballast_runtime::Counters;
@@ -23,6 +25,7 @@ use ballast_wire::Histogram;
 
 use crate::http::{Caller, Server};
 
+const PATH: &str = "/metrics";
 /// Bounds that [`Histogram`] has too, so that counts are exact: from 64 µs to 4 s.
 const BOUNDS_MICROS: [u64; 12] =
     [64, 128, 256, 512, 1024, 2048, 4096, 16_384, 65_536, 262_144, 1 << 20, 1 << 22];
@@ -34,19 +37,33 @@ pub fn serve<F: Future<Output = Page> + Send + 'static>(
     address: Option<SocketAddr>,
     scrape: impl Fn() -> F + Clone + Send + Sync + 'static,
 ) -> anyhow::Result<()> {
+    serve_pages(server, address, &[], move |_| scrape())
+}
+
+/// The same, with `further` paths beside `/metrics`.
+pub fn serve_pages<F: Future<Output = Page> + Send + 'static>(
+    server: &Server,
+    address: Option<SocketAddr>,
+    further: &[&str],
+    scrape: impl Fn(Uri) -> F + Clone + Send + Sync + 'static,
+) -> anyhow::Result<()> {
     let keyring = server.keyring.clone();
-    let handler = move |Extension(caller)| async move {
+    let handler = move |Extension(caller), uri: Uri| async move {
         if let Caller::Tls(chain) = caller {
             let role = keyring.identify(chain.as_deref()).map(|identity| identity.role);
             if !matches!(role, Ok(Role::Admin | Role::ReadOnly)) {
                 return Err((StatusCode::FORBIDDEN, "show a read-only credential\n"));
             }
         }
-        let mut page = scrape().await;
-        describe_daemon(&mut page, &keyring.credential());
+        let is_main = uri.path() == PATH;
+        let mut page = scrape(uri).await;
+        if is_main {
+            describe_daemon(&mut page, &keyring.credential());
+        }
         Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.text))
     };
-    let router = Router::new().route("/metrics", get(handler));
+    let paths = further.iter().chain([&PATH]);
+    let router = paths.fold(Router::new(), |router, path| router.route(path, get(handler.clone())));
     match address {
         Some(address) if address.ip().is_loopback() => server.serve_plain(address, router),
         Some(address) => server.serve_tls(address, router),

@@ -7,25 +7,39 @@ use ballast_monitor::admin::{MonitorState, NodeCondition, Query, Reply, Status};
 use tokio::time::timeout;
 
 use super::Page;
+use super::usage::Counts;
 use crate::api::{Ask, Line};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
-pub async fn scrape(line: &Line, ask: &Ask, id: u64) -> Page {
-    let status = match timeout(PATIENCE, line.ask(ask, Query::Status)).await {
+async fn status(line: &Line, ask: &Ask) -> Option<Box<Status>> {
+    match timeout(PATIENCE, line.ask(ask, Query::Status)).await {
         Ok(Ok(Reply::Status(status))) => Some(status),
         _ => None,
-    };
+    }
+}
+
+fn leads(status: &Status, id: u64) -> bool {
+    status.monitors.iter().any(|it| it.id == id && it.state == MonitorState::Leader)
+}
+
+/// The page of usage, which is empty unless monitor `id` leads.
+pub async fn scrape_usage(line: &Line, ask: &Ask, id: u64, counts: &Counts) -> Page {
+    match status(line, ask).await {
+        Some(status) if leads(&status, id) => counts.scrape(line, ask).await,
+        _ => Page::default(),
+    }
+}
+
+pub async fn scrape(line: &Line, ask: &Ask, id: u64) -> Page {
+    let status = status(line, ask).await;
     let mut page = Page::default();
     page.single(
         "monitor_quorum",
         "Whether this monitor reaches a quorum.",
         u8::from(status.is_some()),
     );
-    let leads = |status: &Status| {
-        status.monitors.iter().any(|it| it.id == id && it.state == MonitorState::Leader)
-    };
-    let status = status.filter(|status| leads(status));
+    let status = status.filter(|status| leads(status, id));
     page.single("monitor_leader", "Whether this monitor leads.", u8::from(status.is_some()));
     if let Some(status) = status {
         describe_data(&mut page, &status);

@@ -33,9 +33,14 @@ impl Cache {
         Some(Blocks { first: span.first, sums: found.iter().map(|(sum, _)| *sum).collect(), data })
     }
 
-    /// An absent block is not kept, since flattening the snapshot's volume would fill it.
-    pub fn insert(&mut self, snapshot: VolumeId, chunk: u32, blocks: &Blocks) {
-        for (block, sum, bytes) in blocks.iter().filter(|(_, sum, _)| *sum != Checksum::HOLE) {
+    /// An absent block is not kept if the snapshot `has_more` beneath it, since flattening would fill it.
+    pub fn insert(&mut self, snapshot: VolumeId, chunk: u32, blocks: &Blocks, has_more: bool) {
+        for (block, sum, bytes) in blocks.iter() {
+            let sum = match sum {
+                Checksum::HOLE if has_more => continue,
+                Checksum::HOLE => Checksum::ZEROED,
+                sum => sum,
+            };
             assert_eq!(bytes.len(), if sum.has_bytes() { BLOCK_SIZE } else { 0 });
             // A copy, or one block would keep the whole buffer that it arrived in.
             self.put((snapshot, chunk, block), (sum, Bytes::copy_from_slice(bytes)));

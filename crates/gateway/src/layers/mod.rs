@@ -7,10 +7,11 @@
 //! would land beneath it. No other request waits at all, unless the view says to pause.
 //!
 //! A clone's reads go on `through` its ancestors, past what is known to be `absent` and with the
-//! help of a `cache`. To `flatten` one is to read through it and write what comes back.
+//! help of a `cache` and of shared `fetches`. To `flatten` one is to read through it and write what comes back.
 
 mod absent;
 mod cache;
+mod fetches;
 mod flatten;
 mod through;
 
@@ -25,6 +26,7 @@ use ballast_wire::layers::{Level, View};
 
 use self::absent::Absences;
 use self::cache::Cache;
+use self::fetches::Fetches;
 use self::flatten::Flattening;
 use crate::attach::VolumeSlot;
 use crate::piece::{Piece, Work};
@@ -36,8 +38,11 @@ pub struct Layering {
     /// Of snapshots that lie beneath clones. They never change, so this never goes stale.
     absences: Absences,
     cache: Cache,
-    /// Reads that the cache has answered, to be finished once their commands have been cut.
+    /// Reads that the cache or another's fetch has answered, to be finished once their commands have been cut.
     cached: VecDeque<(Piece, Blocks)>,
+    fetches: Fetches,
+    /// Reads that were waiting for one that has failed, and must ask for themselves.
+    orphans: Vec<Piece>,
     flattenings: Vec<Flattening>,
 }
 
@@ -101,12 +106,29 @@ impl Layers {
 impl Layering {
     pub fn poll_timeout(&self) -> Time {
         let flattening = self.flattenings.iter().map(Flattening::poll_timeout).min();
-        if self.cached.is_empty() { flattening.unwrap_or(Time::NEVER) } else { Time(0) }
+        if self.cached.is_empty() && self.orphans.is_empty() {
+            flattening.unwrap_or(Time::NEVER)
+        } else {
+            Time(0)
+        }
     }
 
     /// Drops the pieces of a volume that the cluster no longer honours.
     pub fn forget(&mut self, volume: VolumeSlot) {
         self.cached.retain(|(piece, _)| piece.volume != volume);
+        self.orphans.retain(|piece| piece.volume != volume);
+        self.orphans.extend(self.fetches.forget(volume));
+    }
+
+    /// A piece that was sent has failed.
+    pub fn handle_failure(&mut self, piece: &Piece) {
+        self.orphans.extend(self.fetches.end(piece));
+    }
+
+    /// The reads that are under way, but are not at a node.
+    fn unsent(&mut self) -> impl Iterator<Item = &mut Piece> {
+        let cached = self.cached.iter_mut().map(|(piece, _)| piece);
+        cached.chain(self.fetches.waiting()).chain(&mut self.orphans)
     }
 }
 
@@ -120,8 +142,7 @@ impl Gateway {
         layers.absences.doubt();
         if layers.view != view {
             layers.view = view;
-            let cached = self.layering.cached.iter_mut().map(|(piece, _)| piece);
-            let pieces = self.pieces.values_mut().chain(cached);
+            let pieces = self.pieces.values_mut().chain(self.layering.unsent());
             for piece in pieces.filter(|piece| piece.volume == slot && !piece.is_older) {
                 piece.is_older = true;
                 layers.older += 1;
@@ -197,6 +218,10 @@ impl Gateway {
 
     /// Called last in each turn.
     pub(crate) fn advance_layers(&mut self, now: Time) {
+        for mut piece in std::mem::take(&mut self.layering.orphans) {
+            let path = piece.path.take().expect("it is layered");
+            self.read_from(now, piece, path);
+        }
         while let Some((piece, blocks)) = self.layering.cached.pop_front() {
             self.pass_through(now, piece, &blocks);
         }

@@ -27,7 +27,10 @@ impl Gateway {
                 self.counters.cached_reads += 1;
                 self.layering.cached.push_back((piece, blocks));
             }
-            None => self.launch(now, piece),
+            None => match self.layering.fetches.join(piece) {
+                Some(piece) => self.launch(now, piece),
+                None => self.counters.cached_reads += 1,
+            },
         }
     }
 
@@ -74,7 +77,9 @@ impl Gateway {
         if let Some(snapshot) = path.level().snapshot.filter(|_| path.is_in_ancestor())
             && matches!(piece.work, Work::Read { sums_only: false, .. })
         {
-            self.layering.cache.insert(snapshot, piece.key.index, &blocks);
+            self.layering.cache.insert(snapshot, piece.key.index, &blocks, path.has_more());
+            let waiting = self.layering.fetches.end(&piece).into_iter();
+            self.layering.cached.extend(waiting.map(|piece| (piece, blocks.clone())));
         }
         self.pass_through(now, piece, &blocks);
     }

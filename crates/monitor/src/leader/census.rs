@@ -1,6 +1,7 @@
 //! Diffs and usage, which only the nodes know. Each group's primary is asked, and the answers added.
 //!
-//! A primary looks only at the chunks that the layers in question have, so a diff costs what changed.
+//! A primary looks only at the chunks that the layers in question have, and says where the next of
+//! them lies. So a diff costs what changed, however large the volume is.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -125,10 +126,10 @@ impl Censuses {
         let map = &world.state.map;
         let answers = match topic {
             _ if map.groups.is_empty() => BTreeMap::new(),
-            CensusTopic::Changes { first, last, .. } => {
+            CensusTopic::Changes { first, last, .. } if last - first + 1 < PAGE_CHUNKS => {
                 (first..=last).map(|it| (map.group_of(ChunkKey::new(volume, it)), None)).collect()
             }
-            CensusTopic::Usage => map.all_groups().map(|(id, _)| (id, None)).collect(),
+            _ => map.all_groups().map(|(id, _)| (id, None)).collect(),
         };
         self.last_token += 1;
         let (token, groups) = (self.last_token, Vec::new());
@@ -194,16 +195,17 @@ fn conclude(state: &State, query: &Query, census: UnderWay) -> Result<Reply, Err
     let mut found: Vec<_> = census.answers.into_values().flatten().flatten().collect();
     Ok(match (query, census.question.topic) {
         (Query::Diff { volume, new, .. }, CensusTopic::Changes { first, last, .. }) => {
+            let next = found.iter().map(|(index, _)| *index).filter(|index| *index > last).min();
             found.retain(|(index, _)| (first..=last).contains(index));
             found.sort_unstable();
-            Reply::Diff(diff(&found, last, state.find_snapshot(volume, new)?.2.size))
+            Reply::Diff(diff(&found, next, state.find_snapshot(volume, new)?.2.size))
         }
         _ => Reply::Usage(usage(state, census.question.volume, &found)),
     })
 }
 
-/// Joins the changed grains of `chunks`, up to the `last` that was asked about, into extents.
-fn diff(chunks: &[(u32, u64)], last: u32, size: u64) -> Diff {
+/// Joins the changed grains of `chunks`, into extents. The `next` that has changed is on a later page.
+fn diff(chunks: &[(u32, u64)], next: Option<u32>, size: u64) -> Diff {
     let mut extents = Vec::<Extent>::new();
     for &(index, grains) in chunks {
         let start = u64::from(index) * CHUNK_SIZE;
@@ -219,7 +221,10 @@ fn diff(chunks: &[(u32, u64)], last: u32, size: u64) -> Diff {
             }
         }
     }
-    Diff { extents, next: Some((u64::from(last) + 1) * CHUNK_SIZE).filter(|next| *next < size) }
+    Diff {
+        extents,
+        next: next.map(|index| u64::from(index) * CHUNK_SIZE).filter(|next| *next < size),
+    }
 }
 
 fn usage(state: &State, id: VolumeId, found: &[(u32, u64)]) -> VolumeUsage {
@@ -260,7 +265,8 @@ mod tests {
 
     #[test]
     fn grains_join_across_chunks_and_stop_at_the_end_of_the_volume() {
-        let Diff { extents, next } = diff(&[(0, 1 | 1 << 63), (1, 0b11)], 1, CHUNK_SIZE + 512);
+        let Diff { extents, next } =
+            diff(&[(0, 1 | 1 << 63), (1, 0b11)], Some(2), CHUNK_SIZE + 512);
         let across = Extent { offset: CHUNK_SIZE - CHANGE_GRAIN, length: CHANGE_GRAIN + 512 };
         assert_eq!(extents, [Extent { offset: 0, length: CHANGE_GRAIN }, across]);
         assert_eq!(next, None);

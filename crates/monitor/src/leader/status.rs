@@ -68,8 +68,25 @@ impl Leader {
             last_copies: names(state, self.last_copies(state)),
             salvageable: names(state, salvageable(state)),
             lost_blocks: self.lost_blocks(state),
-            warnings: warnings(state).chain(self.rebuild.warning.clone()).collect(),
+            warnings: warnings(state)
+                .chain(self.roomless(state))
+                .chain(self.rebuild.warning.clone())
+                .collect(),
         }
+    }
+
+    fn roomless(&self, state: &State) -> impl Iterator<Item = String> {
+        let live = state.nodes.iter().filter(|(id, _)| state.map.is_alive(**id));
+        let counts = live.filter_map(|(id, node)| {
+            let groups = self.progress.heartbeat(state, *id)?.roomless_groups;
+            (groups > 0).then_some((&node.name, groups))
+        });
+        counts.take(8).map(|(name, groups)| {
+            format!(
+                "{name} has no room to catch up in {groups} of its groups, which lack that copy \
+                 until space is freed or a node is added"
+            )
+        })
     }
 
     fn node_status(

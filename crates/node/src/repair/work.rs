@@ -154,8 +154,12 @@ impl Work {
 
     /// Whether an operator's scrub should wait for this copy. One that is held up may be so for long.
     pub fn owes_scrub(&self) -> bool {
-        let lacks_room = self.survey.as_ref().is_some_and(|survey| !survey.roomless.is_empty());
-        self.is_scrubbing() || self.is_scrub_put_off && !self.is_stuck() && !lacks_room
+        self.is_scrubbing() || self.is_scrub_put_off && !self.is_stuck() && !self.lacks_room()
+    }
+
+    /// Whether a catch-up has had to set chunks aside until there is room for them.
+    pub fn lacks_room(&self) -> bool {
+        self.survey.as_ref().is_some_and(|survey| !survey.roomless.is_empty())
     }
 
     pub fn is_scrubbing(&self) -> bool {

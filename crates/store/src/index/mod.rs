@@ -160,11 +160,15 @@ impl Index {
 
     /// Every layer of the chunk, lowest first. They lie side by side in one shard.
     pub fn layers(&self, key: ChunkKey) -> impl Iterator<Item = (ChunkKey, Chunk)> {
+        self.packed_layers(key).map(|(key, body)| (key, unpack(body)))
+    }
+
+    /// The same, as packed bodies.
+    pub fn packed_layers(&self, key: ChunkKey) -> impl Iterator<Item = (ChunkKey, &[u8])> {
         let first = key.in_layer(0);
         let shard = self.shard_of(key.group(self.group_bits)).into_iter();
         let records = shard.flat_map(move |shard| shard.from(first));
-        let own = records.take_while(move |(key, _)| key.in_layer(0) == first);
-        own.map(|(key, body)| (key, unpack(body)))
+        records.take_while(move |(key, _)| key.in_layer(0) == first)
     }
 
     pub fn latest_volume(&self) -> VolumeId {

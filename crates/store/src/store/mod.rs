@@ -2,6 +2,7 @@
 
 mod change;
 mod drive;
+pub mod layers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

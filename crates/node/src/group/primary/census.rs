@@ -84,10 +84,13 @@ impl Count {
             return true;
         };
         let (stack, unread) = self.unread.get_or_insert_with(|| {
-            let keys = chunks_from(first).take_while(|key| key.index <= last);
+            let keys = chunks_from(first).filter(|key| layers.contains(key.layer));
+            let mut changed = keys.map(|key| key.index).peekable();
             let mut touched: Vec<_> =
-                keys.filter(|it| layers.contains(it.layer)).map(|it| it.index).collect();
+                std::iter::from_fn(|| changed.next_if(|it| *it <= last)).collect();
             touched.dedup();
+            // The next page need not begin before the first change that some group has in it.
+            self.found.extend(changed.next().map(|index| (index, 0)));
             (Arc::new(Stack { layers: layers.clone(), ..Stack::default() }), touched)
         });
         while self.reading < MAX_READING

@@ -1,0 +1,69 @@
+//! Finding, without I/O, which of a chunk's layers a read has to ask.
+//!
+//! A layer is mostly a few blocks in each segment, and their checksums are mostly in memory, where a
+//! hole shows as one. So a read beneath a hundred layers usually comes down to one read of one.
+
+use ballast_map::{ChunkKey, LayerSet, Span};
+use ballast_wire::Checksum;
+use smallvec::{SmallVec, smallvec};
+
+use crate::Store;
+use crate::dirty::Block;
+use crate::index::{Chunk, Mapping, unpack};
+use crate::read::{Source, recall};
+
+/// The layers that may be the highest to have one of a read's blocks.
+#[derive(Debug, Default)]
+pub struct Suppliers {
+    /// Highest first.
+    pub layers: SmallVec<[u32; 4]>,
+    /// For how many of them only the disk can say.
+    pub uncertain: usize,
+}
+
+impl Store {
+    /// Which of `layers` supply `span` of the chunk. That holds until the store next changes.
+    pub fn suppliers(&self, key: ChunkKey, layers: &LayerSet, span: Span) -> Suppliers {
+        let all = self.core.state.index.packed_layers(key);
+        let stack: SmallVec<[_; 8]> = all.filter(|(key, _)| layers.contains(key.layer)).collect();
+        let mut suppliers = Suppliers::default();
+        let mut is_missing: SmallVec<[bool; 64]> = smallvec![true; span.count.into()];
+        for (key, body) in stack.iter().rev() {
+            let (mut is_supplier, mut may_be_supplier) = (false, false);
+            for (is_missing, block) in is_missing.iter_mut().zip(self.recall(&unpack(body), span)) {
+                match block {
+                    Some(Block { sum: Checksum::HOLE, .. }) => {}
+                    Some(_) => is_supplier |= std::mem::take(is_missing),
+                    None => may_be_supplier |= *is_missing,
+                }
+            }
+            if is_supplier || may_be_supplier {
+                suppliers.layers.push(key.layer);
+                suppliers.uncertain += usize::from(!is_supplier);
+                if !is_missing.contains(&true) {
+                    break;
+                }
+            }
+        }
+        suppliers
+    }
+
+    /// What memory knows of each block. Empty if all their segments are absent.
+    fn recall(&self, chunk: &Chunk, span: Span) -> SmallVec<[Option<Block>; 1]> {
+        let mapping = |segment: u8| chunk.segments[usize::from(segment)];
+        if span.segments().all(|(segment, _)| mapping(segment) == Mapping::Absent) {
+            return SmallVec::new();
+        }
+        let mut blocks: SmallVec<_> = smallvec![None; span.count.into()];
+        for (segment, part) in span.segments() {
+            let own = &mut blocks[(part.first - span.first).into()..][..part.count.into()];
+            match mapping(segment) {
+                Mapping::Stored(extent) => {
+                    recall(own, extent.place(part.first), Source::Cache, &self.core);
+                }
+                uniform => own.fill(Some(Block::stored(uniform.background()))),
+            }
+        }
+        blocks
+    }
+}
