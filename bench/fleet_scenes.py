@@ -78,7 +78,8 @@ class Scene:
             return {"error": done.stderr[-500:]}
         keys = ("count", "p50_ms", "p99_ms", "max_ms")
         report["timeline"] = [[round(window["all"][key], 1) for key in keys] for window in report["timeline"]]
-        del report["volumes"]
+        for part in (report, report["incident"] or {}, (report["incident"] or {}).get("healthy", {})):
+            part.pop("volumes", None)
         return {**report, "ended": time.time()}
 
     def tenants(self):
@@ -125,7 +126,7 @@ class Scene:
                     "out": [f"{it['name']} {it['state']}" for it in nodes if it["state"] != "up"][:30],
                     "leader": next((it["name"] for it in monitors if it["state"] == "leader"), None),
                 })
-            time.sleep(random.uniform(0.3, 0.7))
+            time.sleep(random.uniform(0.5, 1.5))
         return polls
 
     def tenth_of_gateways(self):

@@ -6,6 +6,8 @@
 //!
 //! A try names the interval that this lane's map shows, and that map is at least as new as every
 //! write that the lane has seen acknowledged. So under the lease one member's answer is enough.
+//! A try may also name a later epoch that every node has, since the node then judges it by that map.
+//! No later try names an earlier one.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -129,6 +131,13 @@ impl Piece {
         *self.asked.last().expect("a piece is sent as it is launched")
     }
 
+    /// Whether `map` has brought news that the latest try will not be answered.
+    pub fn is_overtaken(&self, map: &Map) -> bool {
+        let (group, node) = (self.group(map), self.latest().0);
+        let may_read = self.is_read() && group.acting.contains(&node) && !map.is_passed_over(node);
+        self.interval != group.interval || !(may_read || node == map.contact(group))
+    }
+
     pub fn sent_to(&self, node: NodeId) -> Option<Time> {
         self.asked.iter().find(|(asked, _)| *asked == node).map(|(_, sent)| *sent)
     }
@@ -192,16 +201,18 @@ impl Gateway {
             (piece.interval, piece.tries) = (group.interval, 0);
             piece.asked.clear();
         }
+        let member = piece.is_read().then(|| self.steering.choose(now, map, piece));
         let node =
-            if piece.is_read() { self.steering.choose(now, map, piece) } else { group.primary() };
-        piece.asked.retain(|(asked, _)| *asked != node && group.acting.contains(asked));
+            member.filter(|it| !map.is_passed_over(*it)).unwrap_or_else(|| map.contact(group));
+        let may_answer = |node: &NodeId| group.acting.contains(node) && !map.is_passed_over(*node);
+        piece.asked.retain(|(asked, _)| *asked != node && may_answer(asked));
         piece.asked.push((node, now));
         if !piece.is_read() {
             self.overdue.handle_write_sent(now);
         }
         piece.tries = piece.tries.saturating_add(1);
         piece.alarm = None;
-        piece.latest_epoch = group.interval.max(grant.epoch);
+        piece.latest_epoch = group.interval.max(grant.epoch).max(self.feed.common_epoch());
 
         let level = piece.path.as_ref().map(Path::level);
         // Nobody else can have written it since the grant's map.

@@ -115,7 +115,7 @@ impl Gateway {
     /// Follows the map with the pieces that it has overtaken.
     pub(crate) fn retry_overtaken(&mut self, now: Time) {
         let map = self.feed.map();
-        for number in self.pieces_where(|piece| piece.interval != piece.group(map).interval) {
+        for number in self.pieces_where(|piece| piece.is_overtaken(map)) {
             self.retry(now, number);
         }
     }

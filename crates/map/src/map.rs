@@ -119,7 +119,7 @@ pub struct Learner {
     pub wanted: bool,
 }
 
-/// Which of a group's nodes act, and since when. This is all that a lag or a return changes.
+/// Which of a group's nodes act, and since when. This is all that a lag, a death or a return changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
     /// The group.
@@ -136,7 +136,7 @@ pub struct Settings {
     /// Whether slow nodes are sidelined and reads steered round them. Off only to show the difference.
     pub isolation: bool,
     /// The cluster is too large to tell everyone of every lag. A process is sent summaries, and its
-    /// map may be out of date about the [`Roles`] in any group of which it holds no copy.
+    /// map may be out of date about the [`Roles`] in any group that does not [inform](Group::informs) it.
     pub summaries: bool,
     /// Raised to ask for every copy to be verified now.
     pub scrub_round: u64,
@@ -208,15 +208,27 @@ impl Map {
         let known = self.group(roles.group)?;
         let acting = roles.acting.clone();
         let is_news = known.interval < roles.interval && roles.interval <= self.epoch;
-        let actors = known.nodes().filter(|node| acting.contains(node)).count();
+        let is_possible =
+            |(at, node): (usize, &NodeId)| known.informs(*node) && !acting[..at].contains(node);
+        let is_possible = acting.len() >= 2 && acting.iter().enumerate().all(is_possible);
         let rest = known.nodes().filter(|node| !acting.contains(node)).take(COPIES);
         let learners = rest.map(|node| Learner { node, wanted: false }).collect();
-        (is_news && actors == acting.len() && actors >= 2).then(|| Group {
+        (is_news && is_possible).then(|| Group {
             acting,
             learners,
             interval: roles.interval,
             ..known.clone()
         })
+    }
+
+    /// Whether `node` has died, and this map may not say who has taken over its roles.
+    pub fn is_passed_over(&self, node: NodeId) -> bool {
+        self.settings.summaries && !self.is_alive(node)
+    }
+
+    /// Whom to ask about `group` first: its primary, or else a live node that knows who that is.
+    pub fn contact(&self, group: &Group) -> NodeId {
+        group.informed().find(|node| !self.is_passed_over(*node)).unwrap_or(group.primary())
     }
 
     /// The nodes outside a group that has an empty place, which may hold the only good copy of a
@@ -258,11 +270,22 @@ impl Group {
         self.acting.iter().copied().chain(self.learners.iter().map(|learner| learner.node))
     }
 
-    /// Whether the two differ at most in which of the same nodes act.
+    /// The nodes that are told of every change to the group: its members, its learners and its
+    /// home. One may come up twice.
+    pub fn informed(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().chain(self.home.iter().copied())
+    }
+
+    /// Whether `node` is one of [`Group::informed`].
+    pub fn informs(&self, node: NodeId) -> bool {
+        self.involves(node) || self.home.contains(&node)
+    }
+
+    /// Whether the two differ at most in the roles of the same informed nodes.
     pub fn has_same_nodes(&self, other: &Self) -> bool {
         self.home == other.home
-            && self.nodes().all(|node| other.involves(node))
-            && other.nodes().all(|node| self.involves(node))
+            && self.nodes().all(|node| other.informs(node))
+            && other.nodes().all(|node| self.informs(node))
     }
 
     /// Whether the node is a member or a learner.

@@ -69,6 +69,13 @@ impl History {
         Some(Delta { epoch: map.epoch, changes: shared.chain(own).collect() })
     }
 
+    /// Whether all that follows `have` is kept, and is less than [`LARGE_NEWS`].
+    pub fn is_little_after(&self, have: Epoch) -> bool {
+        let add =
+            |sum, delta: &Arc<Delta>| Some(sum + weight(delta)).filter(|sum| *sum < LARGE_NEWS);
+        self.after(have).is_some_and(|mut deltas| deltas.try_fold(0, add).is_some())
+    }
+
     pub fn weight(&self) -> usize {
         self.weight
     }

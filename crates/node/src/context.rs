@@ -177,8 +177,12 @@ impl Context {
     }
 
     pub fn refuse_as_stale(&mut self, receipt: Receipt) {
-        self.tell_roles(Peer::Gateway(receipt.gateway), self.map().group_of(receipt.key));
-        self.refuse(receipt, Refusal::Stale(self.map().epoch));
+        let (map, id) = (self.map(), self.map().group_of(receipt.key));
+        // Among so many epochs a gateway always lacks the latest, and would ask the leader for it.
+        let group = map.group(id).filter(|_| map.settings.summaries);
+        let needed = group.map_or(map.epoch, |group| group.interval);
+        self.tell_roles(Peer::Gateway(receipt.gateway), id);
+        self.refuse(receipt, Refusal::Stale(needed));
     }
 
     /// `to` has shown that it is behind about `group`, and the monitor may never tell it.

@@ -200,7 +200,7 @@ impl Node {
                 let cx = &mut self.cx;
                 // Of its own groups a node hears from the monitor alone.
                 if let MapMessage::Roles(roles) = &mut message {
-                    let is_foreign = |id| cx.map().group(id).is_some_and(|it| !it.involves(cx.id));
+                    let is_foreign = |id| cx.map().group(id).is_some_and(|it| !it.informs(cx.id));
                     roles.retain(|it| is_foreign(it.group) && it.interval <= cx.map().epoch);
                 }
                 if let Some(news) = cx.feed.handle(cx.now, from, message, &mut cx.out) {
@@ -222,6 +222,10 @@ impl Node {
         let receipt = Receipt::new(gateway, &request, Turn::new(cx.now, &request));
         cx.tempo.handle_request(cx.now, gateway, &request);
         let Some(key) = self.session.key().filter(|_| request.epoch <= cx.map().epoch) else {
+            if !self.session.is_serving() {
+                // The gateway may not know that others have taken over meanwhile.
+                cx.tell_roles(Peer::Gateway(gateway), cx.map().group_of(request.key));
+            }
             return self.held.push(
                 cx,
                 Peer::Gateway(gateway),

@@ -1,7 +1,7 @@
 //! How a node or gateway finds the leading monitor and keeps its map current.
 //!
-//! In a large cluster the leader sends *summaries*, which leave out changes of role in groups where
-//! the subscriber holds no copy. A gateway then learns a group's roles from the node that refuses it.
+//! In a large cluster the leader sends *summaries*, which leave out changes of role in groups that
+//! are not the subscriber's own. A gateway then learns a group's roles from the node that refuses it.
 //! Old roles are safe: a node judges a request by the epoch that it names, and knows its own groups.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -54,6 +54,8 @@ pub enum MapMessage {
         term: u64,
         /// As far as the leader has sent the map to this subscriber.
         epoch: Epoch,
+        /// See [`MapFeed::common_epoch`].
+        common: Epoch,
     },
     /// From a monitor that does not lead, in answer to anything meant for the leader.
     Redirect {
@@ -125,6 +127,7 @@ pub struct MapFeed {
     must_ask: bool,
     /// How far the leader has said that it sent.
     sent: Epoch,
+    common: Epoch,
     next_whole: Time,
 }
 
@@ -149,6 +152,7 @@ impl MapFeed {
             wanted,
             must_ask: false,
             sent,
+            common: Epoch(0),
             next_whole: Time(0),
         }
     }
@@ -167,6 +171,12 @@ impl MapFeed {
     /// was said before.
     pub fn term(&self) -> Option<u64> {
         self.term
+    }
+
+    /// An epoch that every live node is known to have, and that never falls. A request that names it
+    /// is neither held for want of a map, nor refused for changes of role that have since been undone.
+    pub fn common_epoch(&self) -> Epoch {
+        self.common.min(self.map.epoch)
     }
 
     /// Where a monitor or a node listens, as far as is known.
@@ -244,9 +254,11 @@ impl MapFeed {
                     Message::Map(MapMessage::Edition(self.shelf.hand_over(digest))),
                 ));
             }
-            (Peer::Monitor(id), MapMessage::Leading { term, epoch }) if Some(term) >= self.term => {
+            (Peer::Monitor(id), MapMessage::Leading { term, epoch, common })
+                if Some(term) >= self.term =>
+            {
                 (self.monitor, self.term, self.asked) = (id, Some(term), None);
-                self.leader = Some(id);
+                (self.leader, self.common) = (Some(id), self.common.max(common));
                 (self.wanted.0, self.sent) = (epoch, epoch);
             }
             (Peer::Monitor(id), MapMessage::Redirect { leader }) => {
@@ -436,7 +448,7 @@ impl MapFeed {
     fn recast(&mut self, from: Peer, roles: &Roles) -> Option<Change> {
         let may_know = |group: &Group| match from {
             Peer::Monitor(_) => true,
-            Peer::Node(node) => group.involves(node),
+            Peer::Node(node) => group.informs(node),
             Peer::Gateway(_) => false,
         };
         let change = Change::Group(roles.group, self.map.recast(roles).filter(may_know)?);

@@ -32,7 +32,7 @@ mod upgrade;
 
 use std::time::Duration;
 
-use ballast_map::{Change, Delta, MonitorId, NodeId, Peer, Time};
+use ballast_map::{Change, Delta, Epoch, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::{Complaint, FromGateway, FromNode, ToGateway, ToNode, Trouble};
 use ballast_wire::{Complaints, Delay, MapMessage, Message, Outbox};
 
@@ -209,7 +209,11 @@ impl Leader {
             }
             FromNode::Heartbeat(mut heartbeat) if incarnation == Some(heartbeat.incarnation) => {
                 self.lag.hear_from(node);
-                self.health.handle_heartbeat(world.now, node, heartbeat.vitals.take());
+                let vitals = heartbeat.vitals.take();
+                // Until it has a map, it is the node that waits for the leader.
+                if heartbeat.epoch > Epoch(0) {
+                    self.health.handle_heartbeat(world.now, node, vitals);
+                }
                 if self.liveness.hear(world, node, &heartbeat) {
                     self.cuts.hear_answer(world.now, node);
                     self.has_news |= self.liveness.is_calling_roll(world.now);
@@ -334,6 +338,9 @@ impl Leader {
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
         self.tenants.sample(world);
+        if world.state.map.settings.summaries {
+            self.publisher.common_epoch = self.progress.common_epoch(world.state);
+        }
     }
 
     /// When, by the monitor's clock, a probe runs out of time.

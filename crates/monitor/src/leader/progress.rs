@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{COPIES, NodeId, SEGMENT_SIZE, Time};
+use ballast_map::{COPIES, Epoch, NodeId, SEGMENT_SIZE, Time};
 use ballast_wire::control::Heartbeat;
 use rustc_hash::FxHashSet;
 
@@ -89,6 +89,14 @@ impl Progress {
             self.samples.pop_front();
         }
         self.samples.push_back((world.now, copied));
+    }
+
+    /// The oldest map that any live node has.
+    pub fn common_epoch(&self, state: &State) -> Epoch {
+        let live = state.map.nodes.iter().filter(|(_, info)| info.state.is_alive());
+        let epochs =
+            live.map(|(node, _)| self.heartbeats.get(node).map_or(Epoch(0), |it| it.epoch));
+        epochs.min().unwrap_or_default()
     }
 
     /// As of the last sample.

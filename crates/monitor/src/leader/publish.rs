@@ -2,7 +2,8 @@
 //! listen.
 //!
 //! A change goes at once to the members and learners of its groups, and to the gateways that are
-//! waiting for one of their nodes. Any other gateway asks when a node refuses it. The rest hear in rounds.
+//! waiting for one of their nodes. Any other gateway asks when a node refuses it. The rest hear when
+//! they check in, or in rounds. Large news waits for room on the wire, and small news passes it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -34,16 +35,18 @@ const LAPSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Publisher {
+    /// What every live node has, if the map travels in summaries.
+    pub common_epoch: Epoch,
     subscribers: BTreeMap<Peer, Subscriber>,
     concerned: VecDeque<Peer>,
     others: VecDeque<Peer>,
+    /// Those whose news is large, and has found no room in the window.
+    held_up: VecDeque<Peer>,
     /// The gateways that each node is keeping waiting, and when they last said so.
     waiting: BTreeMap<NodeId, BTreeMap<Peer, Time>>,
     editions: Editions,
     /// Large transfers that have not been acknowledged: when sent, to whom, up to what, how much.
     in_flight: VecDeque<(Time, Peer, Epoch, usize)>,
-    /// The next in line must wait for room in the window.
-    is_held_up: bool,
     owes_round: bool,
     next_round: Time,
 }
@@ -51,9 +54,11 @@ pub struct Publisher {
 #[derive(Default)]
 struct Subscriber {
     sent: Epoch,
+    last_served: Time,
     polled: Time,
     is_concerned: bool,
     is_queued: bool,
+    is_held_up: bool,
     /// An edition that is on its way. Nothing that follows it is sent until it has come.
     awaits: Option<EditionId>,
     /// A gateway is owed the roles in these nodes' groups, which summaries leave out.
@@ -78,12 +83,12 @@ impl Publisher {
             }
         }
         self.in_flight.retain(|&(_, to, epoch, _)| to != peer || epoch > have);
-        let leading = MapMessage::Leading { term, epoch: subscriber.sent };
+        let leading =
+            MapMessage::Leading { term, epoch: subscriber.sent, common: self.common_epoch };
         world.outbox.push_back((peer, Message::Map(leading)));
-        if subscriber.sent < world.state.map.epoch
-            && !std::mem::replace(&mut subscriber.is_queued, true)
-        {
-            self.others.push_back(peer);
+        // A packet is going there anyway, and a request may be waiting.
+        if subscriber.sent < world.state.map.epoch {
+            self.hurry(peer);
         }
     }
 
@@ -140,18 +145,22 @@ impl Publisher {
         }
     }
 
-    fn begin_round(&mut self, now: Time) {
+    /// Whoever has had news since the last round waits for the next.
+    fn begin_round(&mut self, now: Time, epoch: Epoch) {
         let rest = (REST_FOR_EACH * self.subscribers.len().clamped::<u32>()).saturating_sub(TICK);
         (self.owes_round, self.next_round) = (false, now + rest);
-        for (&peer, subscriber) in &mut self.subscribers {
-            if !std::mem::replace(&mut subscriber.is_queued, true) {
+        for (&peer, subscriber) in self.subscribers.iter_mut().filter(|(_, it)| it.sent < epoch) {
+            if now - subscriber.last_served < rest {
+                self.owes_round = true;
+            } else if !std::mem::replace(&mut subscriber.is_queued, true) {
                 self.others.push_back(peer);
             }
         }
     }
 
     pub fn has_work(&self) -> bool {
-        (!self.concerned.is_empty() || !self.others.is_empty()) && !self.is_held_up
+        let is_waiting = !self.concerned.is_empty() || !self.others.is_empty();
+        is_waiting || !self.held_up.is_empty() && self.has_room()
     }
 
     fn has_room(&self) -> bool {
@@ -160,23 +169,34 @@ impl Publisher {
 
     pub fn publish(&mut self, world: &mut World) {
         if self.owes_round && world.now >= self.next_round {
-            self.begin_round(world.now);
+            self.begin_round(world.now, world.state.map.epoch);
         }
         self.editions.expire(world.now);
         while self.in_flight.pop_front_if(|it| world.now - it.0 >= IN_FLIGHT_LIMIT).is_some() {}
         let mut spent = 0;
-        self.is_held_up = false;
         while spent < BUDGET
             && let Some(&peer) = self.concerned.front().or(self.others.front())
         {
-            let Some(size) = self.serve(world, peer) else {
-                self.is_held_up = true;
-                return;
-            };
-            spent += size + MESSAGE_COST * usize::from(size > 0);
             // What was sent may have stopped short of an edition, so a turn ends only with nothing to send.
-            if size == 0 {
-                self.end_turn(peer);
+            match self.serve(world, peer, self.held_up.is_empty()) {
+                Some(0) => self.end_turn(peer),
+                Some(size) => spent += size + MESSAGE_COST,
+                None => {
+                    self.end_turn(peer);
+                    self.hold_up(peer);
+                }
+            }
+        }
+        while spent < BUDGET
+            && let Some(&peer) = self.held_up.front()
+        {
+            match self.serve(world, peer, true) {
+                Some(0) => {
+                    self.held_up.pop_front();
+                    self.subscribers.entry(peer).and_modify(|it| it.is_held_up = false);
+                }
+                Some(size) => spent += size + MESSAGE_COST,
+                None => return,
             }
         }
     }
@@ -191,9 +211,17 @@ impl Publisher {
         }
     }
 
+    fn hold_up(&mut self, peer: Peer) {
+        if let Some(subscriber) = self.subscribers.get_mut(&peer)
+            && !std::mem::replace(&mut subscriber.is_held_up, true)
+        {
+            self.held_up.push_back(peer);
+        }
+    }
+
     /// Returns how many groups' worth it sent, or nothing if that must wait for room.
-    fn serve(&mut self, world: &mut World, peer: Peer) -> Option<usize> {
-        let has_room = self.has_room();
+    fn serve(&mut self, world: &mut World, peer: Peer, is_next: bool) -> Option<usize> {
+        let has_room = is_next && self.has_room();
         let is_due = |it: &&mut Subscriber| {
             it.sent < world.state.map.epoch && it.awaits.is_none() && world.now - it.polled < LAPSE
         };
@@ -204,9 +232,12 @@ impl Publisher {
         };
         let size = match next_edition(world, subscriber.sent, &mut self.editions) {
             Some(print) => subscriber.send_edition(world, peer, print, has_room)?,
-            None if has_room => subscriber.send_plainly(world, peer),
+            None if has_room || world.history.is_little_after(subscriber.sent) => {
+                subscriber.send_plainly(world, peer)
+            }
             None => return None,
         };
+        subscriber.last_served = world.now;
         if size >= LARGE_NEWS {
             self.in_flight.push_back((world.now, peer, subscriber.sent, size));
         }

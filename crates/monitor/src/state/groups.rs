@@ -246,7 +246,7 @@ impl State {
         for id in &self.step.lag_changed {
             let standing = fleet.standings.get_mut(id).expect("the fleet has every node");
             standing.lagging = self.map.is_lagging(*id);
-            standing.lagged_lately = self.nodes[id].lagged_lately;
+            standing.waits_to_lead = self.nodes[id].waits_to_lead;
             standing.lagged_long = self.nodes[id].lagged_long;
         }
         debug_assert_eq!(fleet, self.fleet());
@@ -277,11 +277,11 @@ impl State {
             let has_room = u64::from(node.progress.used_segments) * 100
                 < u64::from(node.capacity_segments) * FULLEST;
             let lagging = self.map.is_lagging(id);
-            let (lagged_lately, lagged_long) = (node.lagged_lately, node.lagged_long);
+            let (waits_to_lead, lagged_long) = (node.waits_to_lead, node.lagged_long);
             let standing = Standing {
                 fitness,
                 lagging,
-                lagged_lately,
+                waits_to_lead,
                 lagged_long,
                 domain,
                 shunned,

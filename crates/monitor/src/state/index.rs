@@ -1,4 +1,4 @@
-//! The groups that each node acts or learns in, so that news of one node need not visit them all.
+//! The groups that each node is informed of, so that news of one node need not visit them all.
 
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
@@ -20,7 +20,7 @@ impl Index {
         match (change, self.0.get_mut()) {
             (Change::Group(id, new), Some(index)) => {
                 let old = map.group(*id).expect("only groups on the map change");
-                for node in old.nodes().filter(|node| !new.involves(*node)) {
+                for node in old.informed().filter(|node| !new.informs(*node)) {
                     index.entry(node).or_default().remove(id);
                 }
                 add(index, *id, new);
@@ -32,7 +32,7 @@ impl Index {
 }
 
 impl State {
-    /// The groups in which `node` is a member or a learner, in order.
+    /// The groups in which `node` is a member, a learner or at home, in order.
     pub fn groups_of(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
         let index = self.index.0.get_or_init(|| {
             let mut index = GroupsByNode::default();
@@ -44,7 +44,7 @@ impl State {
 }
 
 fn add(index: &mut GroupsByNode, id: GroupId, group: &Group) {
-    for node in group.nodes() {
+    for node in group.informed() {
         index.entry(node).or_default().insert(id);
     }
 }

@@ -32,8 +32,11 @@ impl State {
             if processes > self.policy.max_broadcast as usize {
                 self.change_settings(|settings| settings.summaries = true);
             }
-            let unix_ms = self.step.unix_ms;
+            let (unix_ms, summaries) = (self.step.unix_ms, self.map.settings.summaries);
             let node = self.node_mut(id);
+            // Gateways that are not told of a new primary go on asking the old one, and are refused.
+            // So there, one lag alone does not keep a node from leading again.
+            node.waits_to_lead = node.lagged_lately || !summaries;
             node.times_lagging = node.times_lagging.saturating_add(1);
             (node.lagged_lately, node.lagging_since_ms) = (true, unix_ms);
         }
@@ -44,7 +47,7 @@ impl State {
     pub(super) fn calm(&mut self, nodes: &[NodeId]) {
         for &id in nodes.iter().filter(|id| !self.map.is_lagging(**id)) {
             if let Some(node) = self.nodes.get_mut(&id).filter(|node| node.lagged_lately) {
-                (node.lagged_lately, node.lagged_long) = (false, false);
+                (node.lagged_lately, node.lagged_long, node.waits_to_lead) = (false, false, false);
                 self.step.lag_changed.insert(id);
             }
         }

@@ -41,6 +41,8 @@ pub struct Node {
     pub lagging_since_ms: u64,
     /// It lags, or did so within the last few seconds, and is not made a primary without need.
     pub lagged_lately: bool,
+    /// Until it is calm again, it does not take the lead of a group back.
+    pub waits_to_lead: bool,
     /// One of those lags lasted for seconds.
     pub lagged_long: bool,
     /// The verdicts that still lengthen its probation, and when the last was.
@@ -102,6 +104,7 @@ impl Node {
             times_lagging: 0,
             lagging_since_ms: 0,
             lagged_lately: false,
+            waits_to_lead: false,
             lagged_long: false,
             offences: 0,
             offended_ms: 0,

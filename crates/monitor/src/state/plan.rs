@@ -74,7 +74,7 @@ const BEST: Grade = Grade::Prompt(Fitness::Good);
 pub struct Standing {
     pub fitness: Fitness,
     pub lagging: bool,
-    pub lagged_lately: bool,
+    pub waits_to_lead: bool,
     pub lagged_long: bool,
     pub domain: u32,
     /// Some gateway cannot reach it.
@@ -204,9 +204,9 @@ impl Draft<'_> {
         let cost = |&(_, node): &(usize, NodeId)| {
             let cuts =
                 self.members().filter(|&to| self.is_sound(to) && !self.fleet.reaches(node, to));
-            let Standing { shunned, lagged_lately, .. } = self.fleet.standing(node);
+            let Standing { shunned, waits_to_lead, .. } = self.fleet.standing(node);
             let grade = self.fleet.grade(node);
-            let is_too_soon = lagged_lately && node != self.group.primary();
+            let is_too_soon = waits_to_lead && node != self.group.primary();
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
             let slow_paths = self.fleet.slow_paths(node, &self.group.acting);
             (!self.is_sound(node), cuts.count(), shunned, grade, slow_paths, is_too_soon, rank)
