@@ -52,7 +52,7 @@ pub(crate) struct ProbeBudget {
 
 impl ProbeBudget {
     /// The trickle is one probe in this long.
-    const PRICE: Duration = Duration::from_millis(2);
+    const PRICE: Duration = Duration::from_millis(10);
     const BURST: u32 = 64;
     const PACKETS_FOR_EACH: u32 = 4;
 

@@ -10,7 +10,14 @@
 //! A receiver that knows of missing bytes watches too.
 //!
 //! No state makes a session deaf. A watcher probes until it is answered or gives up, any packet from
-//! the peer says where the peer stands, and a new message is sent whatever came before.
+//! the peer says where the peer stands.
+//!
+//! # When the path is full
+//!
+//! A process has hundreds of peers, and each session's window allows a thousand small packets. So a
+//! queue in the network can grow to seconds with no loss to stop it, and fill with the questions that
+//! its delay provokes. Therefore, once an acknowledgement is [long overdue](HOLD_AFTER), new messages
+//! wait for it, and then leave together. They could not have been delivered before those bytes anyway.
 
 use std::mem::take;
 use std::net::SocketAddr;
@@ -33,6 +40,8 @@ use crate::{Counters, Sink};
 const GIVE_UP: (Duration, u8) = (Duration::from_secs(20), 20);
 /// A new message may mean that a cut has healed, so a silent peer is then probed this soon.
 const FRESH_INTEREST: Duration = Duration::from_millis(50);
+/// New messages wait while earlier bytes have gone unacknowledged for this long.
+const HOLD_AFTER: Duration = Duration::from_millis(50);
 /// After so many losses in a row, with probes getting through, the path may be dropping long packets.
 const SUSPECT_LENGTH_AFTER: u8 = 6;
 const SHORT_PACKETS_FOR: Duration = Duration::from_secs(2);
@@ -134,7 +143,14 @@ impl Session {
         self.outgoing.push(head, payload);
         if self.is_silent() {
             self.probe_at = self.probe_at.min(now + FRESH_INTEREST.max(self.round_trip.timeout(0)));
+        } else if self.is_held(now) {
+            // The acknowledgement may only be waiting for an answer to ride on.
+            self.probe_at = now;
         }
+    }
+
+    fn is_held(&self, now: Time) -> bool {
+        self.timed.is_some_and(|(_, since)| now - since >= HOLD_AFTER)
     }
 
     /// The peer has begun another stream, as it does after a restart.
@@ -253,7 +269,7 @@ impl Session {
         shared: &mut Shared,
         sink: &mut impl Sink,
     ) {
-        if !self.outgoing.can_send() {
+        if !self.outgoing.can_send() || self.is_held(now) {
             return;
         }
         let ack = self.incoming.ack();

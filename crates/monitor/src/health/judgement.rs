@@ -155,7 +155,7 @@ impl Conduct {
         (has_served && !sideline.by_operator && self.present.is_none()).then_some(Verdict::Readmit)
     }
 
-    fn forget(&mut self) {
+    pub fn forget(&mut self) {
         self.past = Duration::ZERO;
         self.present = self.present.map(|_| Lag::EXCUSED);
     }

@@ -165,6 +165,11 @@ impl Health {
         }
     }
 
+    /// A load that all share accounts for whatever lagging there has been.
+    pub fn excuse_all(&mut self) {
+        self.records.values_mut().for_each(|record| record.conduct.forget());
+    }
+
     pub fn has_news(&self) -> bool {
         self.has_news
     }

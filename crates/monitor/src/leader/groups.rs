@@ -183,6 +183,12 @@ impl Groups {
         learners.count() + stale.iter().filter(|node| state.map.is_alive(**node)).count()
     }
 
+    /// The groups that are not known to be active, though all their members are alive.
+    pub fn count_peering(&self, state: &State, alive: &FxHashSet<NodeId>) -> u32 {
+        let idle = state.map.all_groups().filter(|(id, group)| !self.is_active(*id, group));
+        idle.filter(|(_, it)| it.acting.iter().all(|node| alive.contains(node))).count().exact()
+    }
+
     pub fn count(&self, state: &State, alive: &FxHashSet<NodeId>) -> GroupCounts {
         let mut counts = GroupCounts {
             total: state.map.groups.len().clamped::<u32>(),

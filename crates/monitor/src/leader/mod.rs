@@ -27,6 +27,7 @@ mod queries;
 mod rebuild;
 mod roll_call;
 mod status;
+mod steps;
 mod strain;
 mod upgrade;
 
@@ -112,6 +113,7 @@ pub struct Leader {
     progress: progress::Progress,
     publisher: publish::Publisher,
     rebuild: rebuild::Rebuild,
+    steps: steps::Steps,
     tenants: activity::Tenants,
 }
 
@@ -143,6 +145,7 @@ impl Leader {
             progress: Default::default(),
             publisher: Default::default(),
             rebuild: Default::default(),
+            steps: Default::default(),
             tenants: Default::default(),
         }
     }
@@ -337,6 +340,10 @@ impl Leader {
         self.gateways.remind(world);
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
+        self.steps.peering = self.progress.peering();
+        if self.steps.is_behind() {
+            self.health.excuse_all();
+        }
         self.tenants.sample(world);
         if world.state.map.settings.summaries {
             self.publisher.common_epoch = self.progress.common_epoch(world.state);
@@ -387,6 +394,8 @@ impl Leader {
         self.serve_operator(world, &mut commands);
         self.censuses.advance(world);
         self.overrule.decide(world.state, &mut commands);
+        self.steps
+            .hold_back(world.now, world.state, &mut commands, |it| self.publisher.has_map(it));
         self.lag_roll_call.hold_back(world, &mut commands);
         roll_call::hold_back_drops(world.state, &mut commands, |it| self.liveness.is_linked(it));
         commands

@@ -25,6 +25,7 @@ pub struct Progress {
     heartbeats: BTreeMap<NodeId, Heartbeat>,
     last_saved: Time,
     counts: GroupCounts,
+    peering: u32,
     /// Of the bytes copied.
     samples: VecDeque<(Time, u64)>,
     copied_when_idle: Option<u64>,
@@ -82,6 +83,7 @@ impl Progress {
             map.nodes.keys().copied().filter(|it| map.is_alive(*it)).collect();
         let copied = self.bytes_copied(world.state);
         self.counts = groups.count(world.state, &alive);
+        self.peering = groups.count_peering(world.state, &alive);
         if self.counts.moving == 0 || self.copied_when_idle.is_none() {
             self.copied_when_idle = Some(copied);
         }
@@ -97,6 +99,11 @@ impl Progress {
         let epochs =
             live.map(|(node, _)| self.heartbeats.get(node).map_or(Epoch(0), |it| it.epoch));
         epochs.min().unwrap_or_default()
+    }
+
+    /// How many groups were peering at the last sample.
+    pub fn peering(&self) -> u32 {
+        self.peering
     }
 
     /// As of the last sample.

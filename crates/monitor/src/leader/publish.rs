@@ -56,6 +56,7 @@ struct Subscriber {
     sent: Epoch,
     last_served: Time,
     polled: Time,
+    has_map: bool,
     is_concerned: bool,
     is_queued: bool,
     is_held_up: bool,
@@ -75,7 +76,7 @@ impl Publisher {
     pub fn subscribe(&mut self, world: &mut World, peer: Peer, have: Epoch, lost: bool, term: u64) {
         let subscriber = self.subscribers.entry(peer).or_default();
         subscriber.sent = if lost { have } else { subscriber.sent.max(have) };
-        subscriber.polled = world.now;
+        (subscriber.polled, subscriber.has_map) = (world.now, have > Epoch(0));
         if let Some(title) = subscriber.awaits.take_if(|it| lost || have >= it.epoch) {
             subscriber.was_let_down = have < title.epoch;
             if let (Peer::Node(node), false) = (peer, subscriber.was_let_down) {
@@ -94,6 +95,11 @@ impl Publisher {
 
     pub fn unsubscribe(&mut self, peer: Peer) {
         self.subscribers.remove(&peer);
+    }
+
+    /// Whether `node` has said that it holds a map, however old.
+    pub fn has_map(&self, node: NodeId) -> bool {
+        self.subscribers.get(&node.into()).is_some_and(|it| it.has_map)
     }
 
     pub fn subscriber_count(&self) -> usize {
@@ -173,7 +179,7 @@ impl Publisher {
         }
         self.editions.expire(world.now);
         while self.in_flight.pop_front_if(|it| world.now - it.0 >= IN_FLIGHT_LIMIT).is_some() {}
-        let mut spent = 0;
+        let mut spent = self.serve_held_up(world).min(BUDGET / 2);
         while spent < BUDGET
             && let Some(&peer) = self.concerned.front().or(self.others.front())
         {
@@ -187,7 +193,12 @@ impl Publisher {
                 }
             }
         }
-        while spent < BUDGET
+    }
+
+    /// Returns how much it has spent.
+    fn serve_held_up(&mut self, world: &mut World) -> usize {
+        let mut spent = 0;
+        while spent < BUDGET / 2
             && let Some(&peer) = self.held_up.front()
         {
             match self.serve(world, peer, true) {
@@ -196,9 +207,10 @@ impl Publisher {
                     self.subscribers.entry(peer).and_modify(|it| it.is_held_up = false);
                 }
                 Some(size) => spent += size + MESSAGE_COST,
-                None => return,
+                None => break,
             }
         }
+        spent
     }
 
     fn end_turn(&mut self, peer: Peer) {
