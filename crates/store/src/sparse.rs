@@ -76,9 +76,13 @@ impl<T> Sparse<T> {
         self.get_mut(at).expect("it is there now")
     }
 
+    /// Gives back memory too, so that a map which was once full does not stay large.
     pub fn remove(&mut self, at: u8) -> Option<T> {
         let value = self.has(at).then(|| self.values.remove(self.rank(at)))?;
         self.present &= !(1 << at);
+        if self.values.len() <= self.values.capacity() / 4 {
+            self.values.shrink_to_fit();
+        }
         Some(value)
     }
 
@@ -127,6 +131,14 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn a_map_that_is_emptied_holds_no_memory() {
+        let mut sparse = Sparse::default();
+        (0..POSITIONS).for_each(|at| _ = sparse.insert(at, 7));
+        (0..POSITIONS).for_each(|at| _ = sparse.remove(at));
+        assert!(!sparse.values.spilled());
+    }
 
     #[test]
     fn it_behaves_as_a_map_does() {
