@@ -8,7 +8,6 @@
 //! - When every tenant's requests stand in long queues, hurrying the next one there gains nothing.
 //!   The lane then spends that time on gathering work into fewer turns, and so may the nodes.
 
-use std::mem::take;
 use std::time::Duration;
 
 use ballast_cast::Cast;
@@ -23,6 +22,8 @@ const PROMPT: Duration = Duration::from_micros(300);
 const LOCKSTEP: u32 = 16;
 
 const WINDOW: Duration = Duration::from_millis(10);
+/// Answers are remembered for about this many windows.
+const MEMORY: u32 = 8;
 /// No request counts for longer than this, so that a few behind a sick disk do not pass for a queue.
 const MAX_COUNTED_WAIT: Duration = Duration::from_millis(25);
 /// More requests in flight than this are a queue.
@@ -60,12 +61,38 @@ pub(crate) struct BatchTimer {
     lockstep: u32,
     shallow_until: Time,
     window_start: Time,
-    /// Added up over this window's answers.
+    recent: Answers,
+    /// What they could afford, as of the last window.
+    period: Duration,
+}
+
+/// Sums over recent answers. A saturated disk answers in bursts, so one window would say little.
+#[derive(Default)]
+struct Answers {
+    elapsed: Duration,
     latency: Duration,
     unqueued: Duration,
     periods: u32,
-    /// What the last window could afford.
-    period: Duration,
+}
+
+impl Answers {
+    fn add(&mut self, latency: Duration, is_write: bool) {
+        self.latency += latency.min(MAX_COUNTED_WAIT);
+        self.unqueued += UNQUEUED;
+        self.periods += if is_write { WRITE_PERIODS } else { READ_PERIODS };
+    }
+
+    /// Ends a window that has had an answer. Returns the period that these answers could afford.
+    fn end_window(&mut self, length: Duration) -> Duration {
+        self.elapsed += length.min(MEMORY * WINDOW);
+        let has_queue = self.latency > self.elapsed * QUEUE;
+        let period = self.latency.saturating_sub(self.unqueued) / self.periods;
+        for sum in [&mut self.elapsed, &mut self.latency, &mut self.unqueued] {
+            *sum -= *sum / MEMORY;
+        }
+        self.periods -= self.periods / MEMORY;
+        if has_queue { period.min(Tempo::MAX_PERIOD) } else { Duration::ZERO }
+    }
 }
 
 impl BatchTimer {
@@ -84,15 +111,9 @@ impl BatchTimer {
         if latency > Tempo::MAX_POLL {
             self.lockstep = self.stumble();
         }
-        self.latency += latency.min(MAX_COUNTED_WAIT);
-        self.unqueued += UNQUEUED;
-        self.periods += if is_write { WRITE_PERIODS } else { READ_PERIODS };
-        let elapsed = now - self.window_start;
-        if elapsed >= WINDOW {
-            let has_queue = self.latency > elapsed * QUEUE;
-            let queued = take(&mut self.latency).saturating_sub(take(&mut self.unqueued));
-            let period = (queued / take(&mut self.periods)).min(Tempo::MAX_PERIOD);
-            self.period = if has_queue { period } else { Duration::ZERO };
+        self.recent.add(latency, is_write);
+        if now - self.window_start >= WINDOW {
+            self.period = self.recent.end_window(now - self.window_start);
             self.window_start = now;
         }
     }

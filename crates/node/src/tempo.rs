@@ -71,7 +71,7 @@ mod tests {
             advice.hear(at(millis), haste);
             advice.tempo(at(millis))
         };
-        assert_eq!(hear(0, Haste::Queued { period_us: u16::MAX }), batch(2000));
+        assert_eq!(hear(0, Haste::Queued { period_us: u16::MAX }), batch(1000));
         assert_eq!(hear(1, Haste::Queued { period_us: 300 }), batch(300));
         assert_eq!(hear(2, Haste::Queued { period_us: 600 }), batch(300));
         assert_eq!(hear(3, Haste::Ordinary), Tempo::Prompt);

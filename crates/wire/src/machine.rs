@@ -31,8 +31,8 @@ pub enum Tempo {
 impl Tempo {
     /// Beside a longer wait than this, a wake-up is not worth a core.
     pub const MAX_POLL: Duration = Duration::from_millis(1);
-    /// Turns that are further apart than this would save little more.
-    pub const MAX_PERIOD: Duration = Duration::from_millis(2);
+    /// Turns that are further apart than this would save little more, and would leave a disk idle.
+    pub const MAX_PERIOD: Duration = Duration::from_millis(1);
 }
 
 /// A role's logic. It does no I/O, reads no clock, and is deterministic.
