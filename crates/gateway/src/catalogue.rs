@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ballast_map::Time;
-use ballast_wire::control::{AttachError, FromGateway, Listing};
+use ballast_wire::control::{AttachError, FromGateway, Listing, Migration};
 
 use crate::session::ASK_AGAIN;
 use crate::{Event, Ticket};
@@ -38,6 +38,10 @@ pub enum Topic {
     Describe {
         name: String,
         host: Option<String>,
+    },
+    Migrate {
+        name: String,
+        step: Migration,
     },
     /// Holds the pages so far, and where the next begins.
     Diff {
@@ -138,6 +142,9 @@ impl Question {
             Topic::Describe { name, host } => {
                 FromGateway::Describe { token, name: name.clone(), host: host.clone() }
             }
+            Topic::Migrate { name, step } => {
+                FromGateway::Migrate { token, name: name.clone(), step: *step }
+            }
             Topic::Diff { name, old, from, .. } => {
                 FromGateway::Diff { token, name: name.clone(), old: old.clone(), from: *from }
             }
@@ -149,7 +156,7 @@ impl Question {
         match self.topic {
             Topic::List { .. } => Event::Listed { ticket, result: Err(AttachError::NoQuorum) },
             Topic::Diff { .. } => Event::Diffed { ticket, result: Err(AttachError::NoQuorum) },
-            Topic::Describe { .. } => {
+            Topic::Describe { .. } | Topic::Migrate { .. } => {
                 Event::Described { ticket, result: Err(AttachError::NoQuorum) }
             }
         }

@@ -37,7 +37,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_map::{Change, Map, MonitorId, NodeId, NodeState, Peer, Time};
-use ballast_wire::control::{FromGateway, Listing, ToGateway};
+use ballast_wire::control::{FromGateway, Listing, Migration, ToGateway};
 use ballast_wire::{Machine, MapFeed, MapMessage, MapNews, Message, Outbox, Tempo};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -202,6 +202,13 @@ impl Gateway {
             }
             None => self.catalogue.ask(now, ticket, Topic::Describe { name, host }),
         }
+        ticket
+    }
+
+    /// Has a volume shared for a live migration, or no longer. [`Event::Described`] answers.
+    pub fn migrate(&mut self, now: Time, name: String, step: Migration) -> Ticket {
+        let ticket = Ticket(self.next_number());
+        self.catalogue.ask(now, ticket, Topic::Migrate { name, step });
         ticket
     }
 

@@ -53,6 +53,7 @@ impl Kind {
                 | FromGateway::Heeded { .. }
                 | FromGateway::List { .. }
                 | FromGateway::Describe { .. }
+                | FromGateway::Migrate { .. }
                 | FromGateway::Diff { .. }
                 | FromGateway::Traffic(_),
             ) => Self::Request,

@@ -357,6 +357,15 @@ pub enum FromGateway {
         /// Refused unless the volume names this NVMe host.
         host: Option<String>,
     },
+    /// Repeated until answered, which it is once the step has been taken.
+    Migrate {
+        /// Echoed in [`ToGateway::Described`].
+        token: u64,
+        /// The volume whose VM moves to or from this gateway.
+        name: String,
+        /// How far it has come.
+        step: Migration,
+    },
     /// Where the snapshot `VOLUME@NAME` may differ from its sibling `old`, from byte `from` on.
     Diff {
         /// Echoed in [`ToGateway::Diffed`].
@@ -441,7 +450,7 @@ pub enum ToGateway {
         /// Whether another page follows.
         more: bool,
     },
-    /// Answers [`FromGateway::Describe`].
+    /// Answers [`FromGateway::Describe`] and [`FromGateway::Migrate`].
     Described {
         /// Echoes the request's.
         token: u64,
@@ -465,6 +474,15 @@ pub enum ToGateway {
     },
     /// Answers a boot: the gateway's program is too old for the cluster, or too new.
     Rejected(UnknownFormat),
+}
+
+/// A step of a VM's live migration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Migration {
+    /// The volume becomes shared, unless it is.
+    Begin,
+    /// Whether it has succeeded or not. Refused while both gateways have the volume open.
+    End,
 }
 
 /// How far a gateway has come with flattening a clone.
@@ -556,6 +574,9 @@ pub enum AttachError {
     /// The volume does not name the NVMe host on whose behalf the gateway asked.
     #[error("the volume does not allow this host")]
     HostNotAllowed,
+    /// A migration cannot end yet.
+    #[error("the volume is still open on both sides of its migration")]
+    Migrating,
     /// The monitors could not be reached in time.
     #[error("no monitor with a quorum answered")]
     NoQuorum,

@@ -5,6 +5,7 @@ mod credential;
 mod daemon;
 mod demo;
 mod hosts;
+mod libvirt;
 mod manual;
 mod monitor;
 mod node;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use ballast_daemon::gateway::exports::{self, Export, Order};
 
-use super::{Options, output};
+use super::{Options, libvirt, output};
 
 const PACKAGED_DIRECTORY: &str = "/run/ballast/vhost";
 
@@ -26,15 +26,16 @@ enum Action {
     Remove { volume: String },
     /// List the volumes that have sockets
     List,
+    /// Serve the disks of a libvirt domain, and share them while it migrates; libvirt runs this
+    Hook(libvirt::Hook),
 }
 
 impl Vhost {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         let under_up = options.cluster.as_ref().map(|cluster| cluster.join("gateway-0.vhost"));
         let directory = self.dir.or(under_up.filter(|directory| directory.exists()));
-        let order = |order| {
-            exports::order(directory.as_deref().unwrap_or(PACKAGED_DIRECTORY.as_ref()), &order)
-        };
+        let directory = directory.unwrap_or(PACKAGED_DIRECTORY.into());
+        let order = |order| exports::order(&directory, &order);
         match self.action {
             Action::Add { volume } => {
                 let mut exports = order(Order::Add(volume.clone()))?;
@@ -45,6 +46,7 @@ impl Vhost {
                 order(Order::Remove(volume.clone()))?;
                 options.done(format!("{volume} no longer has a socket"))
             }
+            Action::Hook(hook) => hook.run(&directory),
             Action::List => options.show(&order(Order::List)?, |exports| {
                 let row = |it: &Export| [it.volume.clone(), it.socket.display().to_string()];
                 output::table(["VOLUME", "SOCKET"], exports.iter().map(row))

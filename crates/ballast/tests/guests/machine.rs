@@ -110,6 +110,14 @@ impl Machine {
         self.run(AWAIT_PROGRESS);
     }
 
+    /// It is reads that change the guest's memory behind QEMU's back.
+    pub fn begin_reading(&mut self) {
+        self.run(
+            "cp /bin/busybox /mnt; sync; (until [ -e /enough ]; do echo 3 >/proc/sys/vm/drop_caches; \
+            cmp /mnt/busybox /bin/busybox || touch /failed; done) &",
+        );
+    }
+
     pub fn stop_and_reboot_and_check(&mut self) {
         self.run(STOP_WRITING);
         self.run(NO_ERRORS);

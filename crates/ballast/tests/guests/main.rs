@@ -3,6 +3,7 @@
 mod bad_input;
 mod bad_setup;
 mod blkio;
+mod cinder;
 mod clients;
 #[path = "../common/mod.rs"]
 mod common;
@@ -11,6 +12,7 @@ mod initiator;
 mod isolation;
 mod large;
 mod late;
+mod libvirt;
 mod machine;
 mod nvme;
 mod nvme_linux;

@@ -80,11 +80,7 @@ fn a_guest_on_vhost_user_blk_migrates_live_to_another_gateway() {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     let mut source = Machine::boot(&cluster, &vhost_device(&export(&cluster, 256 * MIB)));
     source.begin_writing();
-    // A reader too, since it is reads that change the guest's memory behind QEMU's back.
-    source.run(
-        "cp /bin/busybox /mnt; sync; (until [ -e /enough ]; do echo 3 >/proc/sys/vm/drop_caches; \
-        cmp /mnt/busybox /bin/busybox || touch /failed; done) &",
-    );
+    source.begin_reading();
 
     cluster.run("volume share disk").unwrap();
     let there = crate::path_of(&cluster, "gateway-1", "vhost");

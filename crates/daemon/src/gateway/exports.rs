@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use ballast_vhost::Device;
+use ballast_wire::control::Migration;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -26,7 +27,8 @@ use super::reload;
 use super::vhost::Connection;
 
 const CONTROL: &str = "control";
-const SUFFIX: &str = ".sock";
+/// What follows a volume's name in that of its socket.
+pub const SUFFIX: &str = ".sock";
 const MAX_ORDER_BYTES: u64 = 4096;
 const ORDER_LIMIT: Duration = Duration::from_secs(15);
 
@@ -37,6 +39,8 @@ pub enum Order {
     Add(String),
     /// Stops serving it.
     Remove(String),
+    /// Shares it for a live migration, or ends that.
+    Migrate(String, Migration),
     /// Changes nothing.
     List,
 }
@@ -125,6 +129,10 @@ impl Exports {
                 let task = self.listening.remove(&volume);
                 task.with_context(|| format!("{volume:?} is not exported"))?.abort();
                 Ok(fs::remove_file(self.path(&volume))?)
+            }
+            Order::Migrate(volume, step) => {
+                let taken = lanes.migrate(&volume, step).await;
+                taken.with_context(|| format!("cannot change the sharing of {volume:?}"))
             }
             Order::Add(_) | Order::List => Ok(()),
         }

@@ -12,7 +12,7 @@ use ballast_gateway::{ClientId, Event, Gateway, Opened, Ticket};
 use ballast_map::Time;
 use ballast_runtime::{Keyring, Mailbox, Reactor};
 use ballast_wire::Machine;
-use ballast_wire::control::{AttachError, Grant, Listing};
+use ballast_wire::control::{AttachError, Grant, Listing, Migration};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -174,6 +174,10 @@ impl Lane {
         reply: Reply<Listing>,
     ) {
         self.descriptions.insert(self.gateway.describe(now, volume, host), reply);
+    }
+
+    pub fn migrate(&mut self, now: Time, volume: String, step: Migration, reply: Reply<Listing>) {
+        self.descriptions.insert(self.gateway.migrate(now, volume, step), reply);
     }
 
     pub fn diff(&mut self, now: Time, name: String, old: String, reply: Reply<Vec<Range<u64>>>) {

@@ -12,9 +12,9 @@ use ballast_gateway::{ClientId, Gateway};
 use ballast_map::Time;
 use ballast_runtime::trust::Keyring;
 use ballast_runtime::{Reactor, ReactorConfig, Sender};
-use ballast_wire::control::{AttachError, Grant, Listing};
+use ballast_wire::control::{AttachError, Grant, Listing, Migration};
 use tokio::sync::{Mutex, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::accounts::Pool;
 use super::guest::Guest;
@@ -24,6 +24,8 @@ use crate::config::GatewayConfig;
 
 const BOOT_LIMIT: Duration = Duration::from_secs(8);
 const BOOT_POLL: Duration = Duration::from_millis(5);
+const CLOSE_LIMIT: Duration = Duration::from_secs(5);
+const CLOSE_POLL: Duration = Duration::from_millis(50);
 /// How long a stop waits for writes that a stalled group holds up.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
 /// Each guest has a reserve of memory, so their number needs a bound too. A volume's own count
@@ -83,6 +85,19 @@ impl Lanes {
         let (reply, described) = oneshot::channel();
         self.lane_handles[0].tell(move |lane, now| lane.describe(now, &volume, host, reply));
         answered(described).await
+    }
+
+    /// Waits for a moment for the side that has left to close the volume.
+    pub async fn migrate(&self, volume: &str, step: Migration) -> Result<(), AttachError> {
+        let deadline = Instant::now() + CLOSE_LIMIT;
+        loop {
+            let (volume, (reply, taken)) = (volume.to_owned(), oneshot::channel());
+            self.lane_handles[0].tell(move |lane, now| lane.migrate(now, volume, step, reply));
+            match answered(taken).await {
+                Err(AttachError::Migrating) if Instant::now() < deadline => sleep(CLOSE_POLL).await,
+                result => return result.map(drop),
+            }
+        }
     }
 
     pub async fn diff(&self, name: String, old: String) -> Result<Vec<Range<u64>>, AttachError> {

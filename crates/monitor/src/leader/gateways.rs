@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{GatewayId, Incarnation, Peer, Time, UnknownFormat, Version, VolumeId};
-use ballast_wire::control::{AttachError, FromGateway, Listing, ToGateway};
+use ballast_wire::control::{AttachError, FromGateway, Listing, Migration, ToGateway};
 
 use super::World;
 use crate::admin::MAX_NAME;
@@ -39,6 +39,8 @@ pub struct Gateways {
     /// How many of those each gateway has, by its number.
     waiting_counts: BTreeMap<u32, usize>,
     heeded: BTreeMap<(Life, VolumeId), u64>,
+    /// Steps that have been asked for, and not yet taken.
+    migrations: BTreeMap<VolumeId, Migration>,
     /// Volumes whose holders may not have heeded a change. At first, any.
     changed: Option<BTreeSet<VolumeId>>,
     last_reminder: Time,
@@ -116,6 +118,18 @@ impl Gateways {
                 });
                 ToGateway::Described { token, result }
             }
+            FromGateway::Migrate { token, name, step } => {
+                let result = match find(state, gateway, &name) {
+                    Ok((_, volume)) if volume.has_reached(step) => Ok(listing(volume)),
+                    Ok((id, volume)) if volume.can_take(step) => {
+                        self.migrations.insert(id, step);
+                        return true;
+                    }
+                    Ok(_) => Err(AttachError::Migrating),
+                    Err(error) => Err(error),
+                };
+                ToGateway::Described { token, result }
+            }
             request => {
                 self.queue(world.now, gateway, request);
                 return true;
@@ -190,6 +204,14 @@ impl Gateways {
             {
                 let heeded = GatewayCommand::Heeded { volume, revision };
                 commands.push(Command::Gateway(gateway, life, heeded));
+            }
+        }
+        for (id, step) in std::mem::take(&mut self.migrations) {
+            if state.catalogue.get(id).is_some_and(|volume| volume.can_take(step)) {
+                commands.push(Command::Migrate(id, step));
+                self.migrations.insert(id, step);
+            } else {
+                self.volume_changed(id);
             }
         }
         let mut waiting = std::mem::take(&mut self.waiting);

@@ -37,6 +37,8 @@ pub struct Volume {
     pub revision: u64,
     /// The revision at which it became shared. A holder that has heeded that one holds no lease.
     pub shared_since: Option<u64>,
+    /// It is shared only until a live migration ends.
+    pub is_migrating: bool,
     /// See [`Grant::fence`](ballast_wire::control::Grant::fence).
     pub fence: Epoch,
     pub holders: BTreeMap<GatewayId, Holder>,

@@ -7,7 +7,7 @@ use ballast_map::{
     Epoch, GatewayId, GroupId, Incarnation, Members, NodeId, Peer, Version, VolumeId,
 };
 use ballast_wire::Mark;
-use ballast_wire::control::{Boot, Promotion};
+use ballast_wire::control::{Boot, Migration, Promotion};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{Key, Order};
@@ -59,6 +59,8 @@ pub enum Command {
         version: Version,
     },
     Gateway(GatewayId, Incarnation, GatewayCommand),
+    /// From a gateway that may open the volume.
+    Migrate(VolumeId, Migration),
     Layers(LayerCommand),
     Order(Key, Order),
 }

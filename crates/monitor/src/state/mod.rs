@@ -14,6 +14,7 @@ mod hosts;
 mod index;
 mod lagging;
 mod members;
+mod migration;
 mod nodes;
 mod orders;
 mod plan;
@@ -195,6 +196,7 @@ impl State {
                 self.boot_gateway(gateway, nonce, name, version)
             }
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
+            Command::Migrate(volume, step) => self.migrate(volume, step),
             Command::Layers(command) => self.command_layers(command),
             Command::Order(key, order) => {
                 if self.answer_to(key).is_none()

@@ -124,24 +124,32 @@ impl State {
                 return Err(Error::Refused(why));
             }
             VolumeOrder::Resize(size) => volume.size = check_size(size).map(|()| size)?,
-            VolumeOrder::Share(true) => _ = volume.shared_since.get_or_insert(volume.revision + 1),
-            VolumeOrder::Share(false) => volume.shared_since = None,
+            VolumeOrder::Share(is_shared) => {
+                let since = volume.shared_since.unwrap_or(volume.revision + 1);
+                (volume.shared_since, volume.is_migrating) = (is_shared.then_some(since), false);
+            }
             VolumeOrder::Limit(limits) => volume.limits = limits,
             VolumeOrder::Grant(names) => volume.granted_to = names,
             VolumeOrder::AllowHost(host) => volume.allow_host(host)?,
             VolumeOrder::DisallowHost(host) => volume.hosts.retain(|other| *other != host),
         }
-        volume.revision += 1;
         let size = volume.size;
-        if volume.is_shared() {
-            self.forest.pause(id);
-        }
+        self.revise_terms(id);
         if size != old_size {
             self.record(EventKind::Ordered, name.into(), format!("volume resized to {size} bytes"));
         }
         self.pass_on_grant(id);
         snapshots.into_iter().for_each(|snapshot| self.revise(snapshot));
         Ok(())
+    }
+
+    /// Its holders must hear that its size, limits, hosts or sharing have changed.
+    pub(super) fn revise_terms(&mut self, id: VolumeId) {
+        let volume = self.catalogue.get_mut(id).expect("it has just been changed");
+        volume.revision += 1;
+        if volume.is_shared() {
+            self.forest.pause(id);
+        }
     }
 
     /// One event however many they are, or a large batch would push every other event out.

@@ -159,10 +159,10 @@ fn allows(grant: &Option<Grant>, host: &str) -> bool {
 
 /// A host that is reconnecting gives up, and fails its requests, unless it is told to try again.
 fn refusal(error: OpenError) -> anyhow::Error {
-    use AttachError::{Forbidden, HostNotAllowed, InUse, NoQuorum, Unknown};
+    use AttachError::{Forbidden, HostNotAllowed, InUse, Migrating, NoQuorum, Unknown};
     let status = match error {
         OpenError::Attach(Unknown | Forbidden | HostNotAllowed) => Status::InvalidHost,
-        OpenError::Attach(InUse(_) | NoQuorum) | OpenError::Crowded => Status::Busy,
+        OpenError::Attach(InUse(_) | Migrating | NoQuorum) | OpenError::Crowded => Status::Busy,
     };
     anyhow::Error::new(error).context(status)
 }

@@ -1,0 +1,121 @@
+//! `ballast vhost hook`: what libvirt's hook does for a domain's disks.
+//!
+//! It speaks only to this machine's gateway, so a hypervisor needs no admin credential.
+
+use std::io;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use ballast_daemon::gateway::exports::{self, Order};
+use ballast_wire::control::Migration;
+use roxmltree::{Document, Node};
+
+/// The gateway's socket for NBD, which lies beside its directory of vhost sockets.
+const NBD_SOCKET: &str = "nbd.sock";
+
+/// What libvirt passes to a hook. The domain's XML comes on standard input.
+#[derive(clap::Args)]
+pub struct Hook {
+    domain: String,
+    operation: String,
+    /// Ignored
+    rest: Vec<String>,
+}
+
+/// A disk that this machine's gateway serves.
+#[derive(Debug, PartialEq)]
+enum Disk<'a> {
+    Vhost(&'a str),
+    Nbd(&'a str),
+}
+
+impl Hook {
+    /// An error keeps the domain from starting, or from migrating here. Nothing may be printed,
+    /// since libvirt would take it for the domain's new XML.
+    pub fn run(&self, directory: &Path) -> anyhow::Result<()> {
+        let xml = io::read_to_string(io::stdin())?;
+        if !["prepare", "migrate", "release"].contains(&&*self.operation) {
+            return Ok(());
+        }
+        let domain = Document::parse(&xml).context("libvirt's XML makes no sense")?;
+        let disks = domain.descendants().filter(|node| node.has_tag_name("disk"));
+        let results =
+            disks.filter_map(|node| Some((node, find(node, directory)?))).map(|(node, disk)| {
+                self.serve(node, &disk, directory)
+                    .with_context(|| format!("{}'s Ballast disk", self.domain))
+            });
+        // One volume's trouble must not leave the others shared.
+        results.collect::<Vec<_>>().into_iter().collect()
+    }
+
+    /// Sockets are never removed: another domain may have the same snapshot, and need to reconnect.
+    fn serve(&self, node: Node, disk: &Disk, directory: &Path) -> anyhow::Result<()> {
+        let (Disk::Vhost(volume) | Disk::Nbd(volume)) = *disk;
+        let order = |order| exports::order(directory, &order).map(drop);
+        match (&*self.operation, disk) {
+            // Only the target is told of a migration, before it prepares.
+            ("migrate", _) => order(Order::Migrate(volume.into(), Migration::Begin)),
+            // Its source releases the domain if it succeeds, and its target if it fails.
+            ("release", _) => order(Order::Migrate(volume.into(), Migration::End)),
+            (_, Disk::Vhost(_)) => {
+                check(node, disk).and_then(|()| order(Order::Add(volume.into())))
+            }
+            (_, Disk::Nbd(_)) => check(node, disk),
+        }
+    }
+}
+
+fn find<'a>(disk: Node<'a, '_>, directory: &Path) -> Option<Disk<'a>> {
+    let source = child(disk, "source")?;
+    if disk.attribute("type") == Some("vhostuser") {
+        let name = Path::new(source.attribute("path")?).strip_prefix(directory).ok()?;
+        return name.to_str()?.strip_suffix(exports::SUFFIX).map(Disk::Vhost);
+    }
+    let socket = child(source, "host")?.attribute("socket")?;
+    let is_ours = source.attribute("protocol")? == "nbd"
+        && directory.with_file_name(NBD_SOCKET) == Path::new(socket);
+    source.attribute("name").filter(|_| is_ours).map(Disk::Nbd)
+}
+
+/// Refuses a disk that would not survive a restart of the gateway. libvirt drops what it does not
+/// know without a word, so only here can it be seen what is left of the operator's XML.
+fn check(node: Node, disk: &Disk) -> anyhow::Result<()> {
+    let reconnect = child(node, "source").and_then(|source| child(source, "reconnect"));
+    let policy = child(node, "driver").and_then(|driver| driver.attribute("error_policy"));
+    match disk {
+        Disk::Vhost(volume) => ensure!(
+            reconnect.and_then(|it| it.attribute("enabled")) == Some("yes"),
+            "{volume} would hang if the gateway restarted: \
+             put <reconnect enabled='yes' timeout='1'/> in its <source>"
+        ),
+        Disk::Nbd(volume) => ensure!(
+            reconnect.is_some() || policy == Some("stop"),
+            "{volume} would give I/O errors if the gateway restarted, and libvirt before 9.2 drops \
+             <reconnect>: use vhost-user-blk, or put error_policy='stop' in its <driver>"
+        ),
+    }
+    Ok(())
+}
+
+fn child<'a, 'b>(node: Node<'a, 'b>, name: &str) -> Option<Node<'a, 'b>> {
+    node.children().find(|child| child.has_tag_name(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_this_gateways_disks_are_found() {
+        let xml = "<devices>
+            <disk type='vhostuser'><source path='/run/ballast/vhost/a@1.sock'/></disk>
+            <disk type='vhostuser'><source path='/run/other/b.sock'/></disk>
+            <disk><source protocol='nbd' name='c'><host socket='/run/ballast/nbd.sock'/></source></disk>
+            <disk><source protocol='nbd' name='d'><host name='elsewhere'/></source></disk>
+            <disk type='file'/>
+        </devices>";
+        let devices = Document::parse(xml).unwrap();
+        let found = devices.descendants().filter_map(|it| find(it, "/run/ballast/vhost".as_ref()));
+        assert!(found.eq([Disk::Vhost("a@1"), Disk::Nbd("c")]));
+    }
+}

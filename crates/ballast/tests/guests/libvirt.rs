@@ -1,0 +1,192 @@
+//! Two real libvirt daemons, each with the hook and a gateway of its own. The disks' XML is taken
+//! from the page that operators copy it from.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use ballast_verify::cluster::{Cluster, Options, output_of};
+use serde_json::Value;
+
+use crate::machine::{AWAIT_PROGRESS, GUEST, Machine, initrd};
+use crate::{MIB, PROGRAM, command, eventually, options, refused};
+
+const PAGE: &str = include_str!("../../../../docs/operating/libvirt.md");
+const HOOK: &str = include_str!("../../../../packaging/libvirt/hook");
+
+/// A libvirt daemon, in namespaces in which it has its own `/etc/libvirt` and host name, and
+/// believes that it is not root. Its guests end with it.
+struct Hypervisor {
+    daemon: Child,
+    /// Stands for `/run/ballast` too.
+    dir: PathBuf,
+}
+
+impl Hypervisor {
+    fn start(cluster: &Cluster, gateway: &str) -> Self {
+        let dir = cluster.scratch(gateway);
+        let script = |name: &str, text: &str| {
+            fs::create_dir_all(dir.join(name).parent().unwrap()).unwrap();
+            fs::write(dir.join(name), text).unwrap();
+            fs::set_permissions(dir.join(name), fs::Permissions::from_mode(0o755)).unwrap();
+        };
+        let (home, vhost) = (dir.display(), crate::path_of(cluster, gateway, "vhost"));
+        let hook = HOOK.replace("hook --", &format!("hook --dir {home}/vhost --"));
+        script("etc/hooks/qemu.d/ballast", &hook);
+        script(
+            "libvirt/libvirtd.conf",
+            &format!("host_uuid = \"{:032x}\"\n", rand::random::<u128>()),
+        );
+        script("libvirt/qemu.conf", "stdio_handler = \"file\"\n");
+        script(
+            "../qemu",
+            &format!(
+                "#!/bin/sh\nQEMU_MODULE_DIR={GUEST}/qemu exec {GUEST}/qemu/qemu-system-x86_64 -L {GUEST}/qemu \"$@\""
+            ),
+        );
+        let line = format!(
+            "cd {home}; ln -s {vhost} vhost; PATH=$(dirname {PROGRAM}):$PATH:/usr/sbin
+            export HOME=$PWD XDG_{{CONFIG,CACHE}}_HOME=$PWD XDG_RUNTIME_DIR=$PWD
+            exec setpriv --pdeathsig KILL unshare --map-root-user --mount --uts --pid --kill-child --mount-proc \
+                sh -ec 'hostname {gateway}; mount --bind etc /etc/libvirt
+                    unshare --map-user=nobody --map-group=nogroup libvirtd'"
+        );
+        let hypervisor = Self { daemon: command(cluster, &line).spawn().unwrap(), dir };
+        eventually("libvirt", || output_of(&mut hypervisor.virsh("list")).ok());
+        hypervisor
+    }
+
+    fn uri(&self) -> String {
+        format!("qemu+unix:///session?socket={}/libvirt/libvirt-sock", self.dir.display())
+    }
+
+    fn virsh(&self, line: &str) -> Command {
+        let mut command = Command::new("virsh");
+        command.args(["--connect", &self.uri(), line]);
+        command
+    }
+
+    /// Writes the XML of a domain with this disk, and returns its path.
+    fn domain(&self, cluster: &Cluster, disk: &str) -> String {
+        let (home, initrd) = (self.dir.display(), initrd(cluster));
+        let xml = format!(
+            "<domain type='qemu'>
+              <name>vm1</name>
+              <uuid>00000000-0000-4000-8000-000000000001</uuid>
+              <memory unit='MiB'>256</memory>
+              <vcpu>2</vcpu>
+              {}
+              <os>
+                <type arch='x86_64' machine='pc'>hvm</type>
+                <kernel>{GUEST}/kernel</kernel>
+                <initrd>{}</initrd>
+                <cmdline>console=ttyS0 quiet no_timer_check</cmdline>
+              </os>
+              <features><acpi/></features>
+              <devices>
+                <emulator>{}</emulator>
+                {}
+                <serial type='unix'><source mode='bind' path='{home}/console'/></serial>
+                <controller type='usb' model='none'/>
+                <memballoon model='none'/>
+              </devices>
+            </domain>",
+            example("<memoryBacking>"),
+            initrd.display(),
+            cluster.scratch("qemu").display(),
+            disk.replace("/run/ballast", &home.to_string()),
+        );
+        fs::write(self.dir.join("vm1.xml"), xml).unwrap();
+        format!("{home}/vm1.xml")
+    }
+
+    /// The command that moves the domain from here to `target`.
+    fn migrate(&self, cluster: &Cluster, target: &Self, disk: &str) -> Command {
+        let (xml, socket) = (target.domain(cluster, disk), target.dir.join("migration"));
+        let pause = "migrate-setmaxdowntime vm1 2000";
+        let (uri, socket) = (target.uri(), socket.display());
+        self.virsh(&format!("{pause}; migrate --live vm1 {uri} unix://{socket} --xml {xml}"))
+    }
+
+    fn console(&self) -> Machine {
+        Machine::at_console(&self.dir.join("console"))
+    }
+}
+
+impl Drop for Hypervisor {
+    fn drop(&mut self) {
+        let _ = self.daemon.kill().and_then(|()| self.daemon.wait());
+    }
+}
+
+/// The page's block of XML that has this in it.
+fn example(words: &str) -> &'static str {
+    let mut blocks = PAGE.split("```").filter_map(|block| block.strip_prefix("xml\n"));
+    blocks.find(|block| block.contains(words)).unwrap()
+}
+
+#[track_caller]
+fn assert_open_only_on(cluster: &Cluster, gateway: &str) {
+    let volume: Value = cluster.json("volume info vm1").unwrap();
+    let open_on = volume["open_on"].as_array().unwrap();
+    assert!(volume["shared"] == false && open_on.len() == 1, "{volume}");
+    assert!(open_on[0].as_str().unwrap().starts_with(gateway), "{volume}");
+}
+
+#[test]
+fn a_writing_guest_migrates_there_and_back_with_only_the_hook_to_help() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.create_volume("vm1", 256 * MIB).unwrap();
+    let [here, there] = ["gateway-0", "gateway-1"].map(|name| Hypervisor::start(&cluster, name));
+    let disk = example("vhostuser");
+    output_of(
+        &mut here.virsh(&format!("create --validate --paused {}", here.domain(&cluster, disk))),
+    )
+    .unwrap();
+    let mut machine = here.console();
+    output_of(&mut here.virsh("resume vm1")).unwrap();
+    machine.await_success();
+    machine.begin_writing();
+    machine.begin_reading();
+
+    // The target gives up after it has shared the volume.
+    let fragile = disk.replace("enabled='yes' timeout='1'", "enabled='no'");
+    refused(&mut here.migrate(&cluster, &there, &fragile), "would hang if the gateway restarted");
+    assert_open_only_on(&cluster, "gateway-0");
+
+    for (source, target, gateway) in [(&here, &there, "gateway-1"), (&there, &here, "gateway-0")] {
+        output_of(&mut source.migrate(&cluster, target, disk)).unwrap();
+        assert_open_only_on(&cluster, gateway);
+        machine = target.console();
+        machine.run(AWAIT_PROGRESS);
+    }
+    cluster.restart("gateway-0").unwrap();
+    machine.run(AWAIT_PROGRESS);
+    machine.stop_and_reboot_and_check();
+}
+
+#[test]
+fn an_nbd_disk_that_libvirt_has_weakened_is_refused_and_the_one_on_the_page_is_not() {
+    let cluster = crate::start();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let host = Hypervisor::start(&cluster, "gateway-0");
+    std::os::unix::fs::symlink(
+        crate::path_of(&cluster, "gateway-0", "nbd_socket"),
+        host.dir.join("nbd.sock"),
+    )
+    .unwrap();
+    let disk = example("protocol='nbd'");
+    let weakened = disk
+        .replace(" error_policy='stop'", "")
+        .replace("</source>", "<reconnect delay='600'/></source>");
+    let create =
+        |options, disk| host.virsh(&format!("create {options} {}", host.domain(&cluster, disk)));
+    refused(&mut create("", &weakened), "libvirt before 9.2 drops <reconnect>");
+
+    // The end of a domain undoes no sharing but a migration's.
+    cluster.run("volume share vm1").unwrap();
+    output_of(&mut create("--validate --paused", disk)).unwrap();
+    output_of(&mut host.virsh("destroy vm1")).unwrap();
+    assert_eq!(cluster.json::<Value>("volume info vm1").unwrap()["shared"], true);
+}

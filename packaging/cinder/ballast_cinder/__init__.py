@@ -1,0 +1,1 @@
+"""The OpenStack Cinder driver for Ballast. docs/operating/openstack.md says how to use it."""

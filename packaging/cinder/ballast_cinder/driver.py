@@ -1,0 +1,286 @@
+"""Cinder's volumes and snapshots as Ballast's, attached over NVMe/TCP.
+
+The driver keeps no state. A volume's NVMe hosts are those of its attachments, and it is shared for
+as long as it has more than one, as during a live migration.
+"""
+
+import contextlib
+import functools
+import time
+
+from cinder import coordination, exception, interface
+from cinder.common import constants
+from cinder.volume import configuration, driver, volume_types, volume_utils
+from oslo_config import cfg
+from oslo_log import log
+from oslo_utils import units
+
+from ballast_cinder import client
+
+LOG = log.getLogger(__name__)
+
+OPTIONS = [
+    cfg.StrOpt(
+        "ballast_cluster",
+        default="/etc/cinder/ballast",
+        help="A directory that holds the cluster's client.toml.",
+    ),
+    cfg.StrOpt(
+        "ballast_credential",
+        default="credentials/admin.pem",
+        help="An admin credential. A relative path starts from ballast_cluster.",
+    ),
+    cfg.HostAddressOpt(
+        "ballast_gateway_address",
+        default="127.0.0.1",
+        help="Where a host finds its gateway. By default each host has its own.",
+    ),
+    cfg.PortOpt("ballast_gateway_port", default=4420, help="The gateways' port for NVMe/TCP."),
+]
+cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
+
+NQN_PREFIX = "nqn.2027-01.local.ballast:"
+COPIES = 3
+# In seconds: how long a gateway may take to close a volume, or be found dead.
+CLOSE_LIMIT = 15
+POLL = 0.2
+
+
+def _translated(method):
+    """Turns the client's errors into the one that Cinder expects of a driver."""
+
+    @functools.wraps(method)
+    def translated(*args, **kwargs):
+        try:
+            return method(*args, **kwargs)
+        except client.Error as error:
+            raise exception.VolumeBackendAPIException(data=str(error)) from error
+
+    return translated
+
+
+@interface.volumedriver
+class BallastDriver(driver.VolumeDriver):
+    """Volumes in a Ballast cluster."""
+
+    VERSION = "0.2.0"
+    SUPPORTS_ACTIVE_ACTIVE = True
+
+    def __init__(self, *args, **kwargs):
+        super().__init__(*args, **kwargs)
+        self.configuration.append_config_values(OPTIONS)
+        self._client = client.Client(self.configuration.ballast_cluster, self.configuration.ballast_credential)
+
+    @staticmethod
+    def get_driver_options():
+        return OPTIONS
+
+    @_translated
+    def check_for_setup_error(self):
+        self._client.get("status")
+
+    @_translated
+    def _update_volume_stats(self):
+        status = self._client.get("status")
+        capacity, used = status["capacity_bytes"], status["used_bytes"]
+        self._stats = {
+            "volume_backend_name": self.configuration.safe_get("volume_backend_name") or "ballast",
+            "vendor_name": "Ballast",
+            "driver_version": self.VERSION,
+            "storage_protocol": constants.NVMEOF_TCP,
+            "backend_state": "up",
+            "total_capacity_gb": round(capacity / COPIES / units.Gi, 2),
+            "free_capacity_gb": round(max(capacity - used, 0) / COPIES / units.Gi, 2),
+            "provisioned_capacity_gb": round(status["provisioned_bytes"] / units.Gi, 2),
+            "total_volumes": status["volumes"],
+            "reserved_percentage": self.configuration.reserved_percentage,
+            "max_over_subscription_ratio": self.configuration.max_over_subscription_ratio,
+            "thin_provisioning_support": True,
+            "thick_provisioning_support": False,
+            "QoS_support": True,
+            "multiattach": True,
+            "sparse_copy_volume": True,
+            # Each volume is a subsystem of its own.
+            "shared_targets": False,
+        }
+
+    # Volumes
+
+    @_translated
+    def create_volume(self, volume):
+        limits = _limits(volume.volume_type_id)
+        new = {"name": volume.name, "size": volume.size * units.Gi, "shared": False}
+        self._client.post("volumes", body=[new])
+        self._order(volume, {"limit": limits})
+
+    @_translated
+    def delete_volume(self, volume):
+        with contextlib.suppress(client.NotFound):
+            _once_closed(self._order, volume, "delete")
+
+    @_translated
+    def extend_volume(self, volume, new_size):
+        self._order(volume, {"resize": new_size * units.Gi})
+
+    @_translated
+    def retype(self, context, volume, new_type, diff, host):
+        # A move to another backend is a migration, which Cinder does by copying.
+        backend = volume_utils.extract_host(host.get("cluster_name") or host["host"])
+        if backend != volume_utils.extract_host(volume.service_topic_queue):
+            return False
+        self._order(volume, {"limit": _limits(new_type["id"])})
+        return True
+
+    # Snapshots and clones
+
+    @_translated
+    def create_snapshot(self, snapshot):
+        self._order_snapshot(snapshot.volume, snapshot.name, "create")
+
+    @_translated
+    def delete_snapshot(self, snapshot):
+        with contextlib.suppress(client.NotFound):
+            _once_closed(self._order_snapshot, snapshot.volume, snapshot.name, "delete")
+
+    def snapshot_revert_use_temp_snapshot(self):
+        # A rollback happens whole or not at all.
+        return False
+
+    @_translated
+    def revert_to_snapshot(self, context, volume, snapshot):
+        _once_closed(self._order_snapshot, volume, snapshot.name, "rollback")
+        # It now has the snapshot's size.
+        self.extend_volume(volume, volume.size)
+
+    @_translated
+    def create_volume_from_snapshot(self, volume, snapshot):
+        self._clone(snapshot.volume, snapshot.name, volume)
+
+    @_translated
+    def create_cloned_volume(self, volume, src_vref):
+        # A clone reads as before when its snapshot has been deleted.
+        snapshot = f"for-{volume.name}"
+        try:
+            self._order_snapshot(src_vref, snapshot, "create")
+            self._clone(src_vref, snapshot, volume)
+        finally:
+            with contextlib.suppress(client.NotFound):
+                self._order_snapshot(src_vref, snapshot, "delete")
+
+    def _clone(self, source, snapshot, volume):
+        limits, order = _limits(volume.volume_type_id), {"clone": [volume.name]}
+        try:
+            self._order_snapshot(source, snapshot, order)
+        except client.Conflict as error:
+            # The source is a clone of a clone, as deep as they go.
+            if "flatten" not in str(error):
+                raise
+            self._flatten(source)
+            self._order_snapshot(source, snapshot, order)
+        self.extend_volume(volume, volume.size)
+        self._order(volume, {"limit": limits})
+
+    def _flatten(self, volume):
+        LOG.info("Flattening %s, so that it can be cloned.", volume.name)
+        self._order(volume, "flatten")
+        while (detail := self._client.get("volumes", volume.name))["parent"]:
+            if obstacle := (detail["flattening"] or {}).get("obstacle"):
+                raise client.Conflict(f"cannot flatten {volume.name}: {obstacle}")
+            time.sleep(POLL)
+
+    # Attachments
+
+    def validate_connector(self, connector):
+        if "nqn" not in connector:
+            raise exception.InvalidConnectorException(missing="nqn")
+
+    def create_export(self, context, volume, connector):
+        """Every gateway serves every volume."""
+
+    def ensure_export(self, context, volume):
+        """The monitors remember a volume's hosts."""
+
+    def remove_export(self, context, volume):
+        """There is none but the hosts, which terminate_connection removes."""
+
+    @_translated
+    @coordination.synchronized("ballast-{volume.id}")
+    def initialize_connection(self, volume, connector, **kwargs):
+        host = connector["nqn"]
+        if self._hosts(volume) - {host}:
+            self._order(volume, {"share": True})
+        self._order(volume, {"allow_host": host})
+        portal = (self.configuration.ballast_gateway_address, self.configuration.ballast_gateway_port, "tcp")
+        data = {
+            "target_nqn": NQN_PREFIX + volume.name,
+            "portals": [portal],
+            "ns_id": "1",
+            "host_nqn": host,
+            "discard": True,
+        }
+        return {"driver_volume_type": constants.NVMEOF_VARIANT_2, "data": data}
+
+    @_translated
+    @coordination.synchronized("ballast-{volume.id}")
+    def terminate_connection(self, volume, connector, **kwargs):
+        """Without a connector, every host is cut off."""
+        with contextlib.suppress(client.NotFound):
+            hosts = self._hosts(volume)
+            leaving = hosts & {connector.get("nqn")} if connector else hosts
+            # Two of a host's instances share one connection, which the last to leave ends.
+            if connector and _attachments_on(volume, connector.get("nqn")) > 1:
+                return
+            for host in leaving:
+                self._order(volume, {"disallow_host": host})
+            if len(hosts - leaving) <= 1:
+                self._unshare(volume)
+
+    def _unshare(self, volume):
+        try:
+            _once_closed(self._order, volume, {"share": False})
+        except client.Conflict as error:
+            LOG.warning("%s stays shared, which makes its reads slower: %s", volume.name, error)
+
+    def _hosts(self, volume):
+        return set(self._client.get("volumes", volume.name)["nvme_hosts"])
+
+    def _order(self, volume, order):
+        self._client.post("volumes", volume.name, body=order)
+
+    def _order_snapshot(self, volume, name, order):
+        self._client.post("snapshots", volume.name, name, body=order)
+
+
+def _once_closed(order, *arguments):
+    """A gateway takes a moment to close a volume whose last host has just left."""
+    deadline = time.monotonic() + CLOSE_LIMIT
+    while True:
+        try:
+            return order(*arguments)
+        except client.Conflict:
+            if time.monotonic() > deadline:
+                raise
+        time.sleep(POLL)
+
+
+def _attachments_on(volume, host):
+    return sum((it.connector or {}).get("nqn") == host for it in volume.volume_attachment)
+
+
+def _limits(volume_type_id):
+    """What a volume type's QoS specs ask of the back end. Zero is no limit, or the usual weight."""
+    qos = volume_type_id and volume_types.get_volume_type_qos_specs(volume_type_id)["qos_specs"]
+    specs = qos["specs"] if qos and qos["consumer"] != "front-end" else {}
+
+    def number(key, default=0):
+        text = str(specs.get(key, default))
+        if not text.isdecimal():
+            raise exception.InvalidQoSSpecs(reason=f"{key} must be a whole number, and is {text!r}")
+        return int(text)
+
+    return {
+        "operations_per_second": number("total_iops_sec"),
+        "bytes_per_second": number("total_bytes_sec"),
+        "burst": {"secs": number("burst_seconds", 1), "nanos": 0},
+        "weight": number("weight"),
+    }
