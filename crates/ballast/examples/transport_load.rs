@@ -6,6 +6,7 @@ mod blkio;
 #[path = "../tests/guests/initiator.rs"]
 mod initiator;
 
+use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
@@ -26,6 +27,9 @@ struct Options {
     /// Of each request, in bytes
     #[arg(long)]
     block: usize,
+    /// The gateway's process, whose processor time is measured
+    #[arg(long)]
+    gateway: u32,
     /// Ask for NVMe's digests
     #[arg(long)]
     digests: bool,
@@ -188,9 +192,19 @@ fn connect(options: &Options, places: usize) -> anyhow::Result<Box<dyn Transport
     Ok(Box::new((disk, *block)))
 }
 
+fn processor_time(process: u32) -> anyhow::Result<Duration> {
+    let mut total = 0;
+    for thread in fs::read_dir(format!("/proc/{process}/task"))? {
+        let figures = fs::read_to_string(thread?.path().join("schedstat")).unwrap_or_default();
+        total += figures.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0);
+    }
+    Ok(Duration::from_nanos(total))
+}
+
+/// Prints requests a second, the median and p99 in microseconds, and the gateway's microseconds for each.
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
-    let Options { size, block, depth, writes, duration, .. } = options;
+    let Options { size, block, depth, writes, duration, gateway, .. } = options;
     let (blocks, prefill_depth) = (size / block, ((256 << 10) / block).max(1));
     let mut load = Load {
         transport: connect(&options, depth.max(prefill_depth))?,
@@ -202,6 +216,7 @@ fn main() -> anyhow::Result<()> {
     let mut unwritten = 0..blocks;
     load.run(prefill_depth, |_| unwritten.next().map(|block| (block, false)))?;
 
+    let spent_before = processor_time(gateway)?;
     let (mut random, began) = (SmallRng::from_os_rng(), Instant::now());
     let mut latencies = load.run(depth, |place| {
         let block = random.random_range(0..blocks / depth) * depth + place;
@@ -209,8 +224,9 @@ fn main() -> anyhow::Result<()> {
     })?;
     let achieved = latencies.len() as f64 / began.elapsed().as_secs_f64();
     latencies.sort_unstable();
-    let percentile = |at: usize| latencies[latencies.len() * at / 100].as_secs_f64() * 1e3;
-    let all = serde_json::json!({ "p50_ms": percentile(50), "p99_ms": percentile(99) });
-    println!("{}", serde_json::json!({ "achieved": achieved, "all": all }));
+    let percentile = |at: usize| latencies[latencies.len() * at / 100].as_micros();
+    let cost =
+        (processor_time(gateway)? - spent_before).as_secs_f64() * 1e6 / latencies.len() as f64;
+    println!("{achieved} {} {} {cost}", percentile(50), percentile(99));
     Ok(())
 }

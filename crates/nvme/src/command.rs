@@ -2,6 +2,7 @@
 
 use ballast_gateway::Segment;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::fields::Fields;
@@ -17,7 +18,7 @@ pub struct Capsule {
 }
 
 /// What the answer to a command needs to know of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
     pub(crate) id: u16,
     /// How many bytes the host expects back.

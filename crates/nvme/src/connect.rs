@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::command::{Capsule, Reply, Status};
 use crate::controller::{CONTROLLER_ID, MAX_QUEUES};
 use crate::fields::Fields;
@@ -23,7 +25,7 @@ pub fn subsystem_nqn(volume: &str) -> String {
 }
 
 /// What a host asks for when it opens a queue.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Connect {
     /// The name that the host gives itself.
     pub host: String,

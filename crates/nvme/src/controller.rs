@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Connect;
 use crate::command::{Capsule, Entry, Reply, Status, Ticket};
 use crate::discovery::DiscoveryLog;
@@ -53,10 +55,12 @@ mod log {
 }
 
 /// One host's use of one volume, or of discovery, for as long as its admin queue is connected.
+#[derive(Serialize, Deserialize)]
 pub struct Controller {
     subsystem: String,
     /// Nothing for discovery.
     namespace: Option<Namespace>,
+    #[serde(skip)]
     discovery: DiscoveryLog,
     configuration: u32,
     keep_alive: Duration,

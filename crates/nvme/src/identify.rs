@@ -1,5 +1,7 @@
 //! How a controller and its namespace describe themselves.
 
+use serde::{Deserialize, Serialize};
+
 use crate::command::{ENTRY_LEN, Entry, Status};
 use crate::controller::{CONTROLLER_ID, NAMESPACE_NOTICES};
 use crate::fields::FieldsMut;
@@ -25,7 +27,7 @@ mod structure {
 }
 
 /// A volume or snapshot, as a host sees it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Namespace {
     /// Its first 20 bytes are the serial number.
     pub name: String,

@@ -4,6 +4,7 @@ use ballast_gateway::Segment;
 use ballast_wire::send_queue::{self, SendQueue};
 use bytes::{Buf, Bytes, BytesMut};
 use crc_fast::{CrcAlgorithm, Digest};
+use serde::{Deserialize, Serialize};
 
 use crate::command::ENTRY_LEN;
 use crate::fields::{Fields, FieldsMut};
@@ -58,7 +59,7 @@ pub enum StreamError {
 }
 
 /// What the greeting has settled. Before it there are no digests.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Framing {
     /// The two digests' flags.
     digests: u8,

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use ballast_gateway::Segment;
 use ballast_wire::send_queue::SendQueue;
 use bytes::{Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
 
 use crate::Connect;
 use crate::command::{Capsule, Direction, Entry, Reply, Status, Ticket};
@@ -29,8 +30,9 @@ const MAX_ASKED: usize = 8;
 const IN_CAPSULE: u8 = 0x01;
 const IN_PDUS: u8 = 0x5a;
 
-/// A connection's state, from its first byte on.
-#[derive(Debug)]
+/// A connection's state, from its first byte on. It can be saved unless it [awaits
+/// data](Self::awaits_data).
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Queue {
     /// Nothing until the host's greeting.
     framing: Option<Framing>,
@@ -40,8 +42,10 @@ pub struct Queue {
     head: Option<u16>,
     entries: u16,
     /// Commands whose data has yet to come. The first [`MAX_ASKED`] have been asked for.
+    #[serde(skip)]
     transfers: VecDeque<Transfer>,
     /// The size of the buffers of those whose data has begun to come.
+    #[serde(skip)]
     held: usize,
 }
 
@@ -88,6 +92,11 @@ impl Queue {
     /// From now on a command may bring up to [`MAX_BYTES`].
     pub fn begin_io(&mut self) {
         self.max_from_host = MAX_BYTES;
+    }
+
+    /// Whether some command's data has yet to come in PDUs of its own.
+    pub fn awaits_data(&self) -> bool {
+        !self.transfers.is_empty()
     }
 
     /// Bytes of data that wait here for the rest of their commands' data.

@@ -39,7 +39,7 @@ fn cinder_and_os_brick_take_a_volume_through_its_whole_life() {
     machine
         .run("mkfifo /run/brick-request /run/brick-answer && tr -d '\\0' </dev/vdb >/run/brick.py");
     machine.run(
-        "(PATH=/sbin PYTHONPATH=/packages /bin/chroot /mnt /usr/bin/python3 -W ignore /run/brick.py; \
+        "(PATH=/sbin:/bin PYTHONPATH=/packages /bin/chroot /mnt /usr/bin/python3 -W ignore /run/brick.py; \
         poweroff -f) &",
     );
 

@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut};
 
 use crate::initiator::{Entry, Host, Queue, READ, WRITE};
 use crate::raw::Raw;
+use crate::reload::reload;
 use crate::{MIB, config_of, eventually, late, noise, options, path_of, refused, start, twin};
 
 pub const HOST: &str = "nqn.2014-08.org.nvmexpress:uuid:00000000-0000-4000-8000-000000000001";
@@ -101,6 +102,28 @@ fn a_host_that_reconnects_stays_behind_its_writes_that_are_under_way() {
     new.completion().unwrap().1.unwrap();
     // A read of the whole range waits for the zeroes, if they are still being written.
     assert_holds(&mut new, 11 * MIB, &[noise(1, 4096), vec![0; (1 << 20) - 4096]].concat());
+}
+
+#[test]
+fn a_reload_keeps_a_host_in_mid_request_and_can_still_end_its_controller() {
+    let cluster = start();
+    let host = Host { has_digests: true, ..export(&cluster, SIZE) };
+    let (mut admin, mut queue) = host.open().unwrap();
+    admin.ask(Entry::new(0x09, 0).with(40, &[0x0b]).with(45, &[1]), &[]).unwrap();
+    admin.submit(Entry::new(0x0c, 0).numbered(7), &[]);
+    queue.submit(Entry::io(WRITE, 0, 1 << 20), &noise(1, MIB));
+    let rest = queue.output.split_off(100_000);
+    admin.flush().and(queue.flush()).unwrap();
+    reload(&cluster);
+    queue.output = rest;
+    queue.completion().unwrap().1.unwrap();
+    cluster.run("volume resize disk --size 65M").unwrap();
+    assert_eq!(admin.completion().unwrap().0, 7);
+
+    reload(&cluster);
+    assert_holds(&mut queue, 0, &noise(1, MIB));
+    let _successor = host.open().unwrap();
+    [admin, queue].into_iter().for_each(assert_closed);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use ballast_verify::cluster::Cluster;
 use crate::machine::{GUEST, Machine, NETWORK, NO_ERRORS};
 use crate::nvme::{HOST, export, require_secrets};
 use crate::raw::Raw;
+use crate::reload::reload;
 use crate::{MIB, path_of, qemu, sh, start};
 
 const DISK: &str = "nqn.2027-01.local.ballast:disk";
@@ -69,9 +70,11 @@ fn linux_discovers_authenticates_zeroes_resizes_reads_a_snapshot_and_encrypts() 
     let map = sh(&cluster, &format!("nbdinfo --map {}", cluster.uri(0, "disk")));
     assert!(map.split_whitespace().take(4).eq(["0", "4194304", "3", "hole,zero"]), "{map}");
 
+    reload(&cluster);
     cluster.run("volume resize disk --size 100M").unwrap();
     machine.run(&until(&format!("[ $(blockdev --getsize64 /dev/nvme0n1) = {} ]", 100 * MIB)));
     machine.run("yes | dd of=/dev/nvme0n1 bs=1M seek=99 count=1 iflag=fullblock oflag=direct");
+    machine.run("! dmesg | grep -i reconnect");
     nbd = Raw::open(&cluster.uri(0, "disk")).unwrap();
     nbd.assert_holds(100 * MIB - 2, b"y\n");
 

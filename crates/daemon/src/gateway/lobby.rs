@@ -76,6 +76,11 @@ impl Lobby {
         Ok(Self { tcp, unix, tls, nvme: nvme.transpose()? })
     }
 
+    /// What serves NVMe, if anything does.
+    pub fn nvme(&self) -> Option<Arc<Target>> {
+        self.nvme.as_ref().map(|(_, target)| target.clone())
+    }
+
     pub async fn serve(self, lanes: &Arc<Lanes>) {
         let mut handshakes = VecDeque::new();
         loop {

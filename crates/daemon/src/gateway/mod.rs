@@ -76,7 +76,8 @@ async fn serve(
             )
         }
     })?;
-    reload::restore(guests, &lanes).await;
+    let nvme = lobby.nvme();
+    reload::restore(guests, &lanes, nvme.as_ref()).await;
     let listeners = tokio::select! {
         () = lobby.serve(&lanes) => None,
         () = Exports::serve_if_any(exports, &lanes) => None,
@@ -85,7 +86,7 @@ async fn serve(
         _ = interrupt.recv() => None,
     };
     if let Some(listeners) = listeners {
-        return invocation.reload(listeners, &lanes).await;
+        return invocation.reload(listeners, &lanes, nvme.as_deref()).await;
     }
     tracing::info!("stopping");
     lanes.stop().await;

@@ -29,6 +29,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use super::lanes::Lanes;
+use super::nvme::{self, Target};
 use super::{nbd, vhost};
 
 /// Names the descriptor from which the new program reads its [`Manifest`].
@@ -111,8 +112,14 @@ impl Invocation {
     }
 
     /// Returns only if it fails.
-    pub async fn reload(&self, listeners: Vec<OwnedFd>, lanes: &Lanes) -> anyhow::Result<()> {
+    pub async fn reload(
+        &self,
+        listeners: Vec<OwnedFd>,
+        lanes: &Lanes,
+        nvme: Option<&Target>,
+    ) -> anyhow::Result<()> {
         let (sender, mut saved) = tokio::sync::mpsc::unbounded_channel();
+        nvme.into_iter().for_each(|target| target.save(&sender));
         lanes.ask_all(move |lane, _| lane.save_guests(sender)).await;
         let mut guests = Vec::new();
         let gather = async {
@@ -210,20 +217,31 @@ pub fn close_unclaimed_listeners() {
 }
 
 /// Returns once each has its place on a lane, so that a later connection counts as its successor.
-pub async fn restore(guests: Vec<SavedGuest>, lanes: &Arc<Lanes>) {
-    let mut tasks = JoinSet::new();
-    for guest in guests {
-        let (lanes, volume) = (lanes.clone(), guest.volume.clone());
-        tasks.spawn(async move {
-            if let Err(error) = restore_one(guest, &lanes).await {
-                tracing::warn!(volume, "a guest was lost in the reload: {error:#}");
-            }
-        });
+pub async fn restore(guests: Vec<SavedGuest>, lanes: &Arc<Lanes>, nvme: Option<&Arc<Target>>) {
+    // An NVMe I/O queue needs its controller.
+    let (last, first): (Vec<_>, _) = guests.into_iter().partition(|it| it.transport == nvme::IO);
+    for guests in [first, last] {
+        let mut tasks = JoinSet::new();
+        for guest in guests {
+            let (lanes, nvme, volume) = (lanes.clone(), nvme.cloned(), guest.volume.clone());
+            tasks.spawn(async move {
+                if let Err(error) = restore_one(guest, &lanes, nvme.as_deref()).await {
+                    tracing::warn!(volume, "a guest was lost in the reload: {error:#}");
+                }
+            });
+        }
+        tasks.join_all().await;
     }
-    tasks.join_all().await;
 }
 
-async fn restore_one(guest: SavedGuest, lanes: &Lanes) -> anyhow::Result<()> {
+async fn restore_one(
+    guest: SavedGuest,
+    lanes: &Lanes,
+    nvme: Option<&Target>,
+) -> anyhow::Result<()> {
+    if let nvme::ADMIN | nvme::IO = guest.transport.as_str() {
+        return nvme.context("NVMe is no longer served")?.restore(guest, lanes).await;
+    }
     let claim = lanes.open(guest.volume.clone()).await?;
     match guest.transport.as_str() {
         nbd::TRANSPORT => claim.seat(nbd::Connection::restore(guest)?),

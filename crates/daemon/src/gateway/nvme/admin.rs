@@ -21,14 +21,24 @@ pub async fn serve(
     mut link: Link,
     mut controller: Controller,
     mut claim: Claim,
-    registration: Registration,
+    mut registration: Registration,
 ) -> anyhow::Result<()> {
-    let (host, subsystem) = registration.names();
+    let connect = registration.connect.clone();
+    let Connect { host, subsystem, .. } = &connect;
     let mut heard = Instant::now();
     loop {
+        if let Some((ticket, event)) = controller.poll_event() {
+            link.answer(ticket, Ok(event));
+        }
         let deadline = controller.keep_alive().map(|promised| heard + promised + GRACE);
         tokio::select! {
             biased;
+            saved = &mut registration.reload => {
+                // A newer controller has replaced it.
+                let Ok(saved) = saved else { return Ok(()) };
+                link.save(connect, controller).await?.into_iter().for_each(|it| _ = saved.send(it));
+                return Ok(());
+            }
             changed = claim.grant.changed() => {
                 // The lane is stopping, or the cluster has ended it.
                 let Ok(()) = changed else { return Ok(()) };
@@ -47,9 +57,6 @@ pub async fn serve(
             () = sleep_until(deadline.unwrap_or(heard)), if deadline.is_some() => {
                 bail!("{host} has sent no keep-alive for {subsystem}");
             }
-        }
-        if let Some((ticket, event)) = controller.poll_event() {
-            link.answer(ticket, Ok(event));
         }
     }
 }

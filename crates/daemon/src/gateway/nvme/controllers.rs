@@ -11,37 +11,64 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use ballast_nvme::{Connect, Status};
 use rustc_hash::FxHashMap;
 use socket2::Socket;
+use tokio::sync::{mpsc, oneshot};
+
+use super::super::reload::SavedGuest;
 
 /// A host's NQN, and a subsystem's.
 type Names = (String, String);
 
+/// Where a reload gathers the queues.
+type Saving = mpsc::UnboundedSender<SavedGuest>;
+
 /// The gateway's controllers. Only the lobby's thread uses it.
 #[derive(Default)]
-pub struct Controllers(Mutex<FxHashMap<Names, Sockets>>);
+pub struct Controllers(Mutex<Table>);
 
-/// One controller's connections, which are shut down when this is dropped.
-struct Sockets {
-    admin: Arc<Socket>,
-    /// Their lane owns them.
-    io: Vec<Weak<Socket>>,
+#[derive(Default)]
+struct Table {
+    entries: FxHashMap<Names, Entry>,
+    last_serial: u64,
+    /// No controller may be added, as it could not end the one that it replaces.
+    is_reloading: bool,
+}
+
+/// One controller. Its task and its I/O queues end when this is dropped.
+struct Entry {
+    /// Tells it from its successor.
+    serial: u64,
+    reload: oneshot::Sender<Saving>,
+    io: Sockets,
     is_ready: bool,
 }
 
+/// They are shut down when this is dropped. Their lane owns them.
+#[derive(Default)]
+struct Sockets(Vec<Weak<Socket>>);
+
 /// A controller's place among the others, until it is dropped or the controller is replaced.
 pub struct Registration {
+    pub connect: Connect,
+    /// Says where to save the controller, or closes when it has been replaced.
+    pub reload: oneshot::Receiver<Saving>,
     controllers: Arc<Controllers>,
-    names: Names,
-    admin: Arc<Socket>,
+    serial: u64,
 }
 
 impl Controllers {
     /// Adds a controller, and ends the one that it replaces.
-    pub fn register(self: &Arc<Self>, connect: &Connect, admin: Arc<Socket>) -> Registration {
-        let sockets = Sockets { admin: admin.clone(), io: Vec::new(), is_ready: false };
-        if self.all().insert(names(connect), sockets).is_some() {
+    pub fn register(self: &Arc<Self>, connect: Connect) -> Result<Registration, Status> {
+        let mut table = self.table();
+        if table.is_reloading {
+            return Err(Status::Busy);
+        }
+        table.last_serial += 1;
+        let (serial, (sender, reload)) = (table.last_serial, oneshot::channel());
+        let entry = Entry { serial, reload: sender, io: Sockets::default(), is_ready: false };
+        if table.entries.insert(names(&connect), entry).is_some() {
             tracing::info!(connect.host, connect.subsystem, "a host has replaced its controller");
         }
-        Registration { controllers: self.clone(), names: names(connect), admin }
+        Ok(Registration { connect, reload, controllers: self.clone(), serial })
     }
 
     /// Whether an I/O queue has a controller to join.
@@ -52,67 +79,64 @@ impl Controllers {
     /// Ties an I/O queue's fate to its controller's. Its host must not yet have been told that the
     /// queue is open, so that it cannot hold a write that was meant for an earlier controller.
     pub fn adopt(&self, connect: &Connect, socket: &Arc<Socket>) -> Result<(), Status> {
-        self.with_ready(connect, |sockets| {
-            sockets.io.retain(|socket| socket.strong_count() > 0);
-            sockets.io.push(Arc::downgrade(socket));
+        self.with_ready(connect, |Entry { io: Sockets(all), .. }| {
+            all.retain(|socket| socket.strong_count() > 0);
+            all.push(Arc::downgrade(socket));
         })
     }
 
-    fn with_ready(&self, connect: &Connect, act: impl FnOnce(&mut Sockets)) -> Result<(), Status> {
-        let mut all = self.all();
-        all.get_mut(&names(connect)).filter(|it| it.is_ready).map(act).ok_or(Status::InvalidQueue)
+    /// Has every controller send itself to `saved`, and leaves its I/O queues to their lanes.
+    pub fn save(&self, saved: &Saving) {
+        let mut table = self.table();
+        table.is_reloading = true;
+        for (_, mut entry) in table.entries.drain() {
+            entry.io.0.clear();
+            let _ = entry.reload.send(saved.clone());
+        }
     }
 
-    fn all(&self) -> MutexGuard<'_, FxHashMap<Names, Sockets>> {
+    fn with_ready(&self, connect: &Connect, act: impl FnOnce(&mut Entry)) -> Result<(), Status> {
+        let mut table = self.table();
+        let entry = table.entries.get_mut(&names(connect)).filter(|entry| entry.is_ready);
+        entry.map(act).ok_or(Status::InvalidQueue)
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
         self.0.lock().expect("nothing panics while it is locked")
     }
 }
 
 impl Registration {
-    pub fn names(&self) -> &Names {
-        &self.names
-    }
-
     /// A controller that has been reset or shut down loses its I/O queues.
     pub fn set_ready(&self, is_ready: bool) {
-        if let Some(sockets) =
-            self.controllers.all().get_mut(&self.names).filter(|it| self.owns(it))
+        let mut table = self.controllers.table();
+        if let Some(entry) = table.entries.get_mut(&names(&self.connect)).filter(|it| self.owns(it))
         {
-            sockets.is_ready = is_ready;
+            entry.is_ready = is_ready;
             if !is_ready {
-                sockets.shut_down_io();
+                entry.io = Sockets::default();
             }
         }
     }
 
-    fn owns(&self, sockets: &Sockets) -> bool {
-        Arc::ptr_eq(&sockets.admin, &self.admin)
+    fn owns(&self, entry: &Entry) -> bool {
+        entry.serial == self.serial
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        let mut all = self.controllers.all();
-        if all.get(&self.names).is_some_and(|sockets| self.owns(sockets)) {
-            all.remove(&self.names);
+        let (mut table, names) = (self.controllers.table(), names(&self.connect));
+        if table.entries.get(&names).is_some_and(|entry| self.owns(entry)) {
+            table.entries.remove(&names);
         }
-    }
-}
-
-impl Sockets {
-    fn shut_down_io(&mut self) {
-        // It fails only for a connection that has been reset, which the lane sees as well.
-        self.io
-            .drain(..)
-            .filter_map(|it| it.upgrade())
-            .for_each(|it| _ = it.shutdown(Shutdown::Both));
     }
 }
 
 impl Drop for Sockets {
     fn drop(&mut self) {
-        self.shut_down_io();
-        let _ = self.admin.shutdown(Shutdown::Both);
+        // It fails only for a connection that has been reset, which the lane sees as well.
+        self.0.iter().filter_map(Weak::upgrade).for_each(|it| _ = it.shutdown(Shutdown::Both));
     }
 }
 

@@ -1,16 +1,21 @@
 //! An I/O queue on its lane: socket to gateway, and gateway to socket.
 
 use std::io::{self, ErrorKind};
+use std::mem;
 
 use ballast_gateway::{Answer, CommandError};
-use ballast_nvme::{self as nvme, Capsule, Queue, Reply, Status, StreamError, Taken, Ticket};
+use ballast_nvme::{
+    self as nvme, Capsule, Connect, Queue, Reply, Status, StreamError, Taken, Ticket,
+};
 use ballast_runtime::{Reactor, Ready};
 use ballast_wire::send_queue::SendQueue;
 use slab::Slab;
 
 use super::super::channel::Channel;
 use super::super::guest::{Guest, Intake, Pulled};
+use super::super::reload::SavedGuest;
 use super::super::writer::Writer;
+use super::saved::Saved;
 
 struct Pending {
     ticket: Ticket,
@@ -22,6 +27,7 @@ struct Pending {
 
 pub struct Connection {
     channel: Channel,
+    connect: Connect,
     queue: Queue,
     output: SendQueue,
     pending: Slab<Pending>,
@@ -29,9 +35,9 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(channel: Channel, mut queue: Queue, output: SendQueue) -> Self {
+    pub fn new(channel: Channel, connect: Connect, mut queue: Queue, output: SendQueue) -> Self {
         queue.begin_io();
-        Self { channel, queue, output, pending: Slab::new(), pending_bytes: 0 }
+        Self { channel, connect, queue, output, pending: Slab::new(), pending_bytes: 0 }
     }
 
     /// Takes the next PDU, if it is all in the buffer and there is room for it.
@@ -130,6 +136,12 @@ impl Guest for Connection {
 
     fn is_drained(&self) -> bool {
         self.pending.is_empty() && self.channel.is_drained(&self.output)
+    }
+
+    fn save(&mut self, _volume: String) -> anyhow::Result<Option<SavedGuest>> {
+        let Some(socket) = self.channel.stream.share() else { return Ok(None) };
+        let (connect, queue) = (self.connect.clone(), mem::take(&mut self.queue));
+        Ok(Saved { connect, queue, controller: None }.pack(&socket, &self.channel.input)?)
     }
 
     fn has_hung_up(&self) -> bool {

@@ -1,10 +1,10 @@
 //! A queue's connection while it is in the lobby.
 
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
-use ballast_nvme::{Capsule, Queue, Reply, Status, Taken, Ticket};
+use ballast_nvme::{Capsule, Connect, Controller, Queue, Reply, Status, Taken, Ticket};
 use ballast_wire::send_queue::SendQueue;
 use bytes::BytesMut;
 use socket2::Socket;
@@ -14,8 +14,10 @@ use tokio::time::timeout;
 
 use super::super::channel::Channel;
 use super::super::lobby::STEP_LIMIT;
+use super::super::reload::SavedGuest;
 use super::super::stream::Stream;
 use super::io::Connection;
+use super::saved::Saved;
 
 const READ_BYTES: usize = 2048;
 
@@ -31,6 +33,23 @@ impl Link {
     pub fn new(socket: TcpStream) -> Self {
         let (queue, input, output) = Default::default();
         Self { socket, queue, input, output }
+    }
+
+    /// Goes on where the last program stopped.
+    pub fn restore(socket: OwnedFd, queue: Queue, input: BytesMut) -> io::Result<Self> {
+        Ok(Self { queue, input, ..Self::new(TcpStream::from_std(socket.into())?) })
+    }
+
+    /// Sends its last answers, and packs it up for the next program.
+    pub async fn save(
+        mut self,
+        connect: Connect,
+        controller: Controller,
+    ) -> io::Result<Option<SavedGuest>> {
+        self.flush().await?;
+        let socket = self.share()?;
+        Saved { connect, queue: self.queue, controller: Some(controller) }
+            .pack(&socket, &self.input)
     }
 
     /// The next command of a handshake.
@@ -88,8 +107,13 @@ impl Link {
     }
 
     /// Goes on as an I/O queue, over a socket from [`Self::share`].
-    pub fn into_io(self, socket: Arc<Socket>) -> Connection {
-        Connection::new(Channel::new(Stream::Plain(socket), self.input), self.queue, self.output)
+    pub fn into_io(self, connect: Connect, socket: Arc<Socket>) -> Connection {
+        Connection::new(
+            Channel::new(Stream::Plain(socket), self.input),
+            connect,
+            self.queue,
+            self.output,
+        )
     }
 
     async fn receive(&mut self) -> io::Result<()> {

@@ -5,6 +5,7 @@ mod admin;
 mod controllers;
 mod io;
 mod link;
+mod saved;
 mod secrets;
 
 use std::net::SocketAddr;
@@ -17,14 +18,19 @@ use ballast_nvme::{
     Authentication, Connect, Controller, Namespace, Progress, Reply, Status, Ticket,
 };
 use ballast_wire::control::{AttachError, Grant};
+use socket2::Socket;
 use tokio::net::TcpStream;
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::lanes::{Claim, Lanes, OpenError};
 use super::lobby::spawn_logged;
+use super::reload::SavedGuest;
 use crate::config::GatewayConfig;
-use controllers::Controllers;
+use controllers::{Controllers, Registration};
 use link::Link;
+use saved::Saved;
+pub use saved::{ADMIN, IO};
 use secrets::SecretsFile;
 
 /// How long a volume that is open here may take to hear of a host that the monitors know it names.
@@ -76,31 +82,48 @@ impl Target {
         lanes: &Lanes,
     ) -> anyhow::Result<()> {
         let (ticket, reply) = self.authenticate(&mut link, ticket, &connect).await?;
-        let Some(volume) = connect.volume() else {
+        if connect.volume().is_none() {
             link.answer(ticket, Ok(reply));
             return admin::discover(link, &connect, lanes).await;
-        };
-        if connect.queue == 0 {
-            let opened = self.open_controller(&connect, volume, lanes).await;
-            let (claim, controller) = link.check(ticket, opened).await?;
-            let registration = self.controllers.register(&connect, link.share()?);
-            link.answer(ticket, Ok(reply));
-            spawn_logged("an NVMe controller", admin::serve(link, controller, claim, registration));
-        } else {
-            let socket = link.share()?;
-            let opened = async {
-                self.controllers.check(&connect)?;
-                let claim = lanes.open(volume.to_owned()).await.map_err(refusal)?;
-                self.controllers.adopt(&connect, &socket)?;
-                anyhow::Ok(claim)
-            };
-            let claim = link.check(ticket, opened.await).await?;
-            // The queue is seated before anything else runs here, so the lane has it before any
-            // queue that would replace it.
-            link.answer(ticket, Ok(reply));
-            claim.seat(link.into_io(socket));
         }
+        let socket = link.share()?;
+        let place = link.check(ticket, self.enter(&connect, &socket, lanes).await).await?;
+        link.answer(ticket, Ok(reply));
+        place.start(link, connect, socket, None);
         Ok(())
+    }
+
+    /// Has every controller send itself to `saved`. From now on no queue is admitted.
+    pub fn save(&self, saved: &mpsc::UnboundedSender<SavedGuest>) {
+        self.controllers.save(saved);
+    }
+
+    /// Takes over a queue that the last program had authenticated.
+    pub async fn restore(&self, guest: SavedGuest, lanes: &Lanes) -> anyhow::Result<()> {
+        let (Saved { connect, queue, controller }, socket, input) = Saved::unpack(guest)?;
+        let link = Link::restore(socket, queue, input)?;
+        let socket = link.share()?;
+        self.enter(&connect, &socket, lanes).await?.start(link, connect, socket, controller);
+        Ok(())
+    }
+
+    /// The caller starts the queue without yielding, so that its lane has it before any queue that
+    /// would replace it.
+    async fn enter(
+        &self,
+        connect: &Connect,
+        socket: &Arc<Socket>,
+        lanes: &Lanes,
+    ) -> anyhow::Result<Place> {
+        let volume = connect.volume().context("discovery has no volume")?;
+        if connect.queue == 0 {
+            let (claim, namespace) = self.open_namespace(&connect.host, volume, lanes).await?;
+            return Ok(Place::Admin(claim, namespace, self.controllers.register(connect.clone())?));
+        }
+        self.controllers.check(connect)?;
+        let claim = lanes.open(volume.to_owned()).await.map_err(refusal)?;
+        self.controllers.adopt(connect, socket)?;
+        Ok(Place::Io(claim))
     }
 
     /// Returns the handshake's last command, and its answer if the queue is then admitted.
@@ -133,14 +156,14 @@ impl Target {
     }
 
     /// The monitors are asked first, so that a stranger cannot have a volume attached.
-    async fn open_controller(
+    async fn open_namespace(
         &self,
-        connect: &Connect,
+        host: &str,
         volume: &str,
         lanes: &Lanes,
-    ) -> anyhow::Result<(Claim, Controller)> {
-        let (name, host) = (volume.to_owned(), &connect.host);
-        let described = lanes.describe(name.clone(), Some(host.clone())).await;
+    ) -> anyhow::Result<(Claim, Namespace)> {
+        let name = volume.to_owned();
+        let described = lanes.describe(name.clone(), Some(host.to_owned())).await;
         described.map_err(|error| refusal(error.into()))?;
         let mut claim = lanes.open(name.clone()).await.map_err(refusal)?;
         let named = timeout(NEWS_LIMIT, claim.grant.wait_for(|grant| allows(grant, host))).await;
@@ -148,8 +171,33 @@ impl Target {
         // Only a snapshot's name has one.
         let is_read_only = name.contains('@');
         let (cluster, volume) = (self.cluster.0, grant.volume.0);
-        let namespace = Namespace { name, size: grant.size, is_read_only, cluster, volume };
-        Ok((claim, Controller::new(connect, Some(namespace))))
+        Ok((claim, Namespace { name, size: grant.size, is_read_only, cluster, volume }))
+    }
+}
+
+/// What a queue is given when it is admitted.
+enum Place {
+    Admin(Claim, Namespace, Registration),
+    Io(Claim),
+}
+
+impl Place {
+    /// `socket` is from [`Link::share`]. An admin queue may have a controller from the last program.
+    fn start(self, link: Link, connect: Connect, socket: Arc<Socket>, saved: Option<Controller>) {
+        match self {
+            Self::Admin(claim, namespace, registration) => {
+                let size = namespace.size;
+                let mut controller =
+                    saved.unwrap_or_else(|| Controller::new(&connect, Some(namespace)));
+                controller.resize(size);
+                registration.set_ready(controller.is_ready());
+                spawn_logged(
+                    "an NVMe controller",
+                    admin::serve(link, controller, claim, registration),
+                );
+            }
+            Self::Io(claim) => claim.seat(link.into_io(connect, socket)),
+        }
     }
 }
 

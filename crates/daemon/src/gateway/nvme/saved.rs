@@ -1,0 +1,52 @@
+//! A queue between two programs, when the gateway [reloads](super::super::reload).
+//!
+//! Controllers are saved first and restored first. A queue that is lost on the way closes, and its
+//! host then replaces the whole controller.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use anyhow::bail;
+use ballast_nvme::{Connect, Controller, Queue};
+use bytes::BytesMut;
+use serde::{Deserialize, Serialize};
+use socket2::Socket;
+
+use super::super::reload::{SavedGuest, contents_of, file_of};
+
+/// An admin queue's name in a [`SavedGuest`].
+pub const ADMIN: &str = "nvme-admin";
+/// An I/O queue's.
+pub const IO: &str = "nvme-io";
+
+/// Beside it go the socket, and a file of what has been read from that but not yet taken.
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    pub connect: Connect,
+    pub queue: Queue,
+    /// Nothing for an I/O queue.
+    pub controller: Option<Controller>,
+}
+
+impl Saved {
+    /// Nothing if the queue waits for a command's data.
+    pub fn pack(self, socket: &Socket, input: &[u8]) -> io::Result<Option<SavedGuest>> {
+        let Some(volume) = self.connect.volume().filter(|_| !self.queue.awaits_data()) else {
+            return Ok(None);
+        };
+        Ok(Some(SavedGuest {
+            volume: volume.to_owned(),
+            transport: if self.controller.is_some() { ADMIN } else { IO }.into(),
+            state: serde_json::to_value(&self)?,
+            files: vec![socket.try_clone()?.into(), file_of(input)?],
+        }))
+    }
+
+    /// With the socket and the input.
+    pub fn unpack(guest: SavedGuest) -> anyhow::Result<(Self, OwnedFd, BytesMut)> {
+        let Ok([socket, input]) = <[_; 2]>::try_from(guest.files) else {
+            bail!("files are missing")
+        };
+        Ok((serde_json::from_value(guest.state)?, socket, contents_of(input)?[..].into()))
+    }
+}
