@@ -120,6 +120,11 @@ impl Outgoing {
         self.sent < self.end || !self.lost.is_empty()
     }
 
+    /// Whether packets are on their way, and none is known to need repeating.
+    pub fn only_awaits_news(&self) -> bool {
+        !self.flight.is_empty() && self.lost.is_empty()
+    }
+
     /// Whether so much is unacknowledged that the window could soon run out.
     pub fn is_half_full(&self) -> bool {
         length(self.sent - self.acked) >= self.congestion.window() / 2

@@ -149,8 +149,10 @@ impl Session {
         }
     }
 
+    /// Any answer to a probe ends this, since it settles all that was in flight.
     fn is_held(&self, now: Time) -> bool {
-        self.timed.is_some_and(|(_, since)| now - since >= HOLD_AFTER)
+        self.outgoing.only_awaits_news()
+            && self.timed.is_some_and(|(_, since)| now - since >= HOLD_AFTER)
     }
 
     /// The peer has begun another stream, as it does after a restart.

@@ -1,7 +1,7 @@
 //! What arrives, how soon, and at what cost.
 
 use ballast_map::Peer;
-use ballast_transport::{MAX_DATAGRAM, budget};
+use ballast_transport::{Counters, MAX_DATAGRAM, budget};
 use ballast_wire::Message;
 use rand::Rng;
 
@@ -72,6 +72,41 @@ fn a_peer_that_is_only_slow_is_sent_nothing_twice() {
     assert_eq!(rig.received(A).len(), 200);
     let counters = rig.counters(LANE);
     assert!(counters.resent == 0 && counters.probes < 40, "{counters:?}");
+}
+
+#[test]
+fn messages_behind_a_long_queue_leave_together() {
+    let mut rig = acquainted();
+    rig.host(A).is_paused = true;
+    for fill in 0..100 {
+        rig.send(LANE, A, bulk(fill, 9));
+        rig.run_for(millis(20));
+    }
+    rig.host(A).is_paused = false;
+    rig.run_for(millis(1));
+    assert_eq!(rig.received(A).len(), 100);
+    let Counters { sent, probes, .. } = rig.counters(LANE);
+    assert!(sent - probes < 30 + 10, "{sent} packets, of which {probes} were probes");
+}
+
+#[test]
+fn a_long_queue_that_also_loses_packets_leaves_nobody_deaf() {
+    for seed in 0..200 {
+        let mut rig = Rig::new(seed, &[A, B]);
+        rig.ping(A, B);
+        rig.received(B);
+        (rig.mtu, rig.conditions.lost) = (8972, 0.3);
+        for fill in 0..20 {
+            rig.send(A, B, bulk(fill, 70_000));
+            rig.host(B).is_paused = true;
+            rig.run_for(millis(60));
+            rig.host(B).is_paused = false;
+            rig.run_for(crate::rig::ONE_WAY);
+        }
+        rig.conditions = Conditions::default();
+        rig.run_for(millis(600));
+        assert_eq!(rig.received(B).len(), 20, "seed {seed}");
+    }
 }
 
 #[test]
