@@ -31,6 +31,9 @@ mod steps;
 mod strain;
 mod upgrade;
 
+#[cfg(test)]
+pub use roll_call::absentees;
+
 use std::time::Duration;
 
 use ballast_map::{Change, Delta, Epoch, MonitorId, NodeId, Peer, Time};

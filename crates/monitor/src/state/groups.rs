@@ -6,9 +6,8 @@ use ballast_map::{Change, Group, GroupId, Members, NodeId, NodeState, Peer};
 use ballast_wire::control::Promotion;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::former::Former;
 use super::homes::FULLEST;
-use super::nodes::{Continuity, nodes_of};
+use super::nodes::nodes_of;
 use super::plan::{self, Fitness, Fleet, Standing};
 use super::{Doubts, GroupCommand, Node, Presence, State};
 
@@ -92,12 +91,10 @@ impl State {
         }
         let members = group.acting.clone();
         group = plan::plan(id, &group, &doubts, is_witnessed, fleet);
-        self.note_drop(&members, &group, &mut doubts);
+        doubts.note_members(&members, &group.acting, self.step.epoch);
         if new_interval || group.acting != old_acting {
             group.interval = self.step.epoch;
         }
-        doubts.stale.retain(|node| group.acting.contains(node));
-        doubts.unproved.retain(|node| group.acting.contains(node));
         group.emergency = self.is_emergency(&group, &doubts);
         self.doubts[id.0 as usize] = doubts;
         if group != self.map.groups[id.0 as usize] {
@@ -108,29 +105,12 @@ impl State {
         }
     }
 
-    fn note_drop(&self, members: &Members, group: &Group, doubts: &mut Doubts) {
-        if group.acting.is_full() {
-            doubts.former = None;
-        } else if let Some(&node) = members.iter().find(|node| !group.acting.contains(node)) {
-            let may_be_needed = group.acting.iter().any(|node| doubts.unproved.contains(node));
-            let former = Former { node, dropped_in: self.step.epoch, may_be_needed };
-            doubts.former = (!doubts.stale.contains(&node)).then_some(former);
-        }
-    }
-
     fn note_restarts(&self, group: &Group, doubts: &mut Doubts) -> bool {
         let mut restarted = false;
         for &node in &group.acting {
             let Some(&continuity) = self.step.booted.get(&node) else { continue };
             restarted = true;
-            if continuity != Continuity::Proved {
-                add(&mut doubts.unproved, node);
-                let marked_in = self.nodes[&node].progress.marked_in;
-                doubts.former.iter_mut().for_each(|former| former.note_unproved(marked_in));
-            }
-            if continuity == Continuity::Stale {
-                add(&mut doubts.stale, node);
-            }
+            doubts.note_restart(node, continuity, self.nodes[&node].progress.marked_in);
         }
         restarted
     }
@@ -148,7 +128,7 @@ impl State {
             GroupCommand::HeldUp => {}
             GroupCommand::Stale(nodes) => {
                 let members = nodes.into_iter().filter(|node| group.acting.contains(node));
-                members.for_each(|node| add(&mut doubts.stale, node));
+                members.for_each(|node| doubts.note_stale(node));
             }
             GroupCommand::Sound(nodes) => {
                 if self.is_sound(group.primary(), doubts) {
@@ -316,11 +296,5 @@ fn fitness(node: &Node, isolated: bool) -> Fitness {
         Presence::Leaving => Fitness::Leaving,
         Presence::Missing => Fitness::Missing,
         Presence::Lost => Fitness::Lost,
-    }
-}
-
-fn add(members: &mut Members, node: NodeId) {
-    if !members.contains(&node) {
-        members.push(node);
     }
 }

@@ -7,7 +7,6 @@
 mod attach;
 mod catalogue;
 mod command;
-mod former;
 mod groups;
 mod homes;
 mod hosts;
@@ -15,6 +14,8 @@ mod index;
 mod lagging;
 mod members;
 mod migration;
+#[cfg(test)]
+mod model;
 mod nodes;
 mod orders;
 mod plan;
@@ -35,6 +36,8 @@ use ballast_map::{
     NodeId, Peer, Settings,
 };
 use ballast_wire::client::PassKey;
+use ballast_wire::old_disks::Continuity;
+pub use ballast_wire::old_disks::Doubts;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
@@ -45,7 +48,6 @@ pub use command::{
     Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,
 };
 pub use nodes::{Node, Presence};
-pub use plan::Doubts;
 pub use restore::{Inventory, RestoreError, RestoreOptions};
 pub use settle::MAX_PLANS;
 
@@ -125,7 +127,7 @@ struct Step {
     nodes: BTreeSet<NodeId>,
     /// Nodes whose lagging has changed, which concerns no groups but their own.
     lag_changed: BTreeSet<NodeId>,
-    booted: BTreeMap<NodeId, nodes::Continuity>,
+    booted: BTreeMap<NodeId, Continuity>,
     groups: Vec<(GroupId, Epoch, GroupCommand)>,
     homes_outdated: bool,
     cuts_changed: bool,

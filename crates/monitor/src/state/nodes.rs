@@ -8,6 +8,7 @@ use ballast_map::{
 };
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, DiskAge, Drive, Rejection};
+use ballast_wire::old_disks::{Continuity, LastSeen, judge};
 use serde::{Deserialize, Serialize};
 
 use super::{NodeCommand, Progress, State};
@@ -65,14 +66,6 @@ pub enum Presence {
     Leaving,
     Missing,
     Lost,
-}
-
-/// What a boot showed of a node's disk, from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Continuity {
-    Proved,
-    Unproved,
-    Stale,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,34 +133,23 @@ impl Node {
         !self.draining && !self.out
     }
 
-    fn age_of(&self, boot: &Boot) -> DiskAge {
-        let is_current =
-            boot.disk == self.disk && boot.mark >= self.progress.mark && !boot.behind_marker;
-        match is_current {
-            true if !boot.damaged => DiskAge::Current,
-            _ if boot.mark.incarnation == Incarnation(0) => DiskAge::Blank,
-            _ => DiskAge::Old,
-        }
-    }
-
     fn judge_disk(
         &mut self,
         boot: &Boot,
         [last, incarnation]: [Incarnation; 2],
         epoch: Epoch,
     ) -> Continuity {
-        self.age = self.age_of(boot);
-        let is_stale = self.age != DiskAge::Current;
+        let Self { disk, lineage, progress: Progress { mark, .. }, .. } = *self;
+        let (age, continuity) = judge(LastSeen { disk, mark, lineage, incarnation: last }, boot);
+        (self.age, self.lineage) = (age, Some(boot.lineage));
         // A stale disk stays stale, however often it restarts, until it has written in this
         // incarnation; and it does that only after marking its copies incomplete.
+        let is_stale = continuity == Continuity::Stale;
         self.progress.mark = if is_stale { Mark { incarnation, records: 0 } } else { boot.mark };
-        let is_vouched_for = self.lineage.replace(boot.lineage) == Some(boot.lineage);
-        let is_as_it_was_left = boot.was_clean && boot.mark.incarnation == last;
-        if (is_vouched_for || is_as_it_was_left) && !is_stale {
-            return Continuity::Proved;
+        if continuity != Continuity::Proved {
+            self.unbroken_since = epoch;
         }
-        self.unbroken_since = epoch;
-        if is_stale { Continuity::Stale } else { Continuity::Unproved }
+        continuity
     }
 }
 

@@ -14,38 +14,10 @@ use std::collections::BTreeSet;
 
 use arrayvec::ArrayVec;
 use ballast_cast::Cast;
-use ballast_map::{COPIES, Epoch, Group, GroupId, Learner, Members, NodeId, Peer, mix};
+use ballast_map::{COPIES, Group, GroupId, Learner, Members, NodeId, Peer, mix};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-use super::former::Former;
-
-/// What the monitor durably knows against a group's acting members.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Doubts {
-    /// Their copies are old or blank.
-    pub stale: Members,
-    /// They have restarted with no proof that their disks had not gone back, and the group has not
-    /// been active since, so they are no witnesses.
-    pub unproved: Members,
-    /// The interval in which an operator has said to go on from the primary's stale copy.
-    pub salvage_in: Epoch,
-    pub former: Option<Former>,
-}
-
-impl Doubts {
-    /// What is left of them once the group has been active.
-    pub fn settled(&self) -> Self {
-        let former = self.former.map(|former| Former { may_be_needed: false, ..former });
-        Self { former, ..Self::default() }
-    }
-
-    /// The former member, if it may hold writes that no member of `acting` does.
-    pub fn needed_former(&self, acting: &Members) -> Option<NodeId> {
-        let has_no_witness = acting.iter().all(|node| self.unproved.contains(node));
-        self.former.filter(|former| former.may_be_needed && has_no_witness).map(|it| it.node)
-    }
-}
+use super::Doubts;
 
 /// From most to least welcome in an acting set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -16,6 +16,31 @@ struct Script {
     has_markers: bool,
 }
 
+/// A boot on the same disk as ever, for which its marker vouches.
+pub(super) fn boot_of(node: NodeId, mark: Mark, nonce: u64) -> Boot {
+    let (name, address) = (format!("n{node}"), ([127, 0, 0, 1], 1).into());
+    let (host, rack) = (name.clone(), String::new());
+    let (disk, capacity_segments) = (DiskId(1), 1000);
+    Boot {
+        version: Default::default(),
+        drive: Default::default(),
+        nonce,
+        inquiry: 0,
+        name,
+        host,
+        rack,
+        address,
+        disk,
+        capacity_segments,
+        mark,
+        lineage: Lineage(0),
+        behind_marker: false,
+        was_clean: false,
+        latest_interval: Epoch(0),
+        damaged: false,
+    }
+}
+
 impl Script {
     fn new(nodes: u32) -> Self {
         let mut script =
@@ -54,27 +79,8 @@ impl Script {
 
     fn boot(&mut self, node: NodeId, mark: Mark) {
         self.nonce += 1;
-        let (name, address) = (format!("n{node}"), ([127, 0, 0, 1], 1).into());
-        let (host, rack, nonce) = (name.clone(), String::new(), self.nonce);
-        let (disk, capacity_segments) = (DiskId(1), 1000);
-        let boot = Boot {
-            version: Default::default(),
-            drive: Default::default(),
-            nonce,
-            inquiry: 0,
-            name,
-            host,
-            rack,
-            address,
-            disk,
-            capacity_segments,
-            mark,
-            lineage: Lineage(if self.has_markers { 0 } else { nonce }),
-            behind_marker: false,
-            was_clean: false,
-            latest_interval: Epoch(0),
-            damaged: false,
-        };
+        let lineage = Lineage(if self.has_markers { 0 } else { self.nonce });
+        let boot = Boot { lineage, ..boot_of(node, mark, self.nonce) };
         self.apply([Command::Boot(node, Box::new(boot))]);
     }
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
 use ballast_store::{Log, NoSpace, Ticket};
+use ballast_wire::old_disks::is_witness;
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Outline, Report};
 use ballast_wire::{
     Blocks, Checksum, CopyState, Entry, MAX_BLOCKS, Message, Op, Position, Requests,
@@ -31,12 +32,6 @@ pub(crate) struct Replica {
     journalling: VecDeque<(Ticket, u64)>,
 }
 
-/// Whether a copy is a witness from the start. An entry comes only after all that its primary held,
-/// so this log has every write from before the disk was last in doubt, and has lost none since.
-fn is_proved(log: &Log, unbroken_since: Epoch) -> bool {
-    log.state == CopyState::Complete && log.last().interval >= unbroken_since
-}
-
 /// Whether the blocks stand for a write whose bytes have rotted on the copy that sends it.
 fn is_lost(blocks: &Blocks) -> bool {
     let span = blocks.span();
@@ -57,7 +52,10 @@ impl Replica {
             id,
             interval: layout.interval,
             acting: layout.acting.clone(),
-            witness: cx.store.log(id).is_some_and(|log| is_proved(log, cx.unbroken_since)),
+            witness: cx
+                .store
+                .log(id)
+                .is_some_and(|log| is_witness(log.state, log.last(), cx.unbroken_since)),
             has_been_active: false,
             resumed: None,
             work: Work::new(cx.now, id),

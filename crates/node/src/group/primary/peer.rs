@@ -15,8 +15,9 @@
 
 use std::time::Duration;
 
-use ballast_map::{Members, NodeId, NodeState, Time};
+use ballast_map::{Members, NodeId, Time};
 use ballast_wire::control::Trouble;
+use ballast_wire::old_disks::suffices;
 use ballast_wire::replica::{Lead, Report};
 use ballast_wire::{CopyState, Entry, Op, Position};
 
@@ -264,14 +265,6 @@ impl Primary {
     }
 }
 
-/// Whether one of `reports` must hold every acknowledged write, given the members yet to report.
-///
-/// Any number of unproved disks may all be old, so only an operator can end the wait for the rest.
-fn suffices(reports: &[(NodeId, Report)], absent: &[NodeState]) -> bool {
-    reports.iter().any(|(_, report)| report.witness && report.rotten.is_empty())
-        || absent.iter().all(|state| *state == NodeState::Lost)
-}
-
 /// The log that the interval starts from, of some `sound` ones that all hold `commit`.
 fn choose(mut sound: Vec<(NodeId, Report)>, commit: Position) -> (NodeId, Report) {
     sound.iter_mut().for_each(|(_, report)| report.rotten.retain(|it| *it > commit.sequence));
@@ -303,7 +296,7 @@ fn agreed(ours: &Report, other: &Report) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use ballast_map::Epoch;
+    use ballast_map::{Epoch, NodeState};
 
     use super::*;
 

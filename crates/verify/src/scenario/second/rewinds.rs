@@ -94,14 +94,27 @@ fn two_rewound(trial: &Trial) -> Result {
     Ok(())
 }
 
+/// Copies every node's disk, lets tenants write, and pauses all but the monitors with writes in flight.
+/// If a node lagged meanwhile, its disk is not current, and to salvage it would lose writes rightly.
+/// Then everything runs on, and there is no answer.
+fn stop_amid_writes(trial: &Trial) -> Result<Option<Vec<Backup>>> {
+    let old = copy_disks(trial, &trial.nodes(), Signal::STOP)?;
+    let (epoch, others) = (trial.wait_healthy()?.epoch, [trial.gateways(), trial.nodes()].concat());
+    trial.go()?;
+    sleep(trial.pick(&[0.02, 0.1, 0.3]));
+    trial.signal(&others, Signal::STOP)?;
+    if trial.cluster.status().is_ok_and(|status| status.epoch == epoch) {
+        return Ok(Some(old));
+    }
+    trial.signal(&others, Signal::CONT).map(|()| None)
+}
+
 /// Only the markers know that the disks are old.
 fn all_rewound(trial: &Trial) -> Result {
     trial.admit_three(12)?;
     let nodes = trial.nodes();
     for _ in 0..3 {
-        let old = copy_disks(trial, &nodes, Signal::STOP)?;
-        trial.go()?;
-        sleep(trial.pick(&[0.02, 0.1, 0.3]));
+        let old = wait_for("a moment without a lag", HEALING_LIMIT, || stop_amid_writes(trial))?;
         trial.kill(&trial.everyone())?;
         for disks in [old, back_up_all(trial, &nodes)?] {
             trial.kill(&nodes)?;

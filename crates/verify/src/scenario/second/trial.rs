@@ -256,7 +256,7 @@ impl Trial {
 
     pub fn signal(&self, names: &[impl AsRef<str>], signal: Signal) -> Result {
         names.iter().map(AsRef::as_ref).try_for_each(|name| {
-            self.note(format!("{signal:?} {name}"));
+            self.note(format!("signal {} to {name}", signal.as_raw()));
             Ok(self.cluster.signal(name, signal)?)
         })
     }

@@ -1,0 +1,510 @@
+//! Every order in which one group's three nodes can crash, be dropped, and return on old disks.
+//!
+//! The monitors' [`State`], their roll call and the rules in [`ballast_wire::old_disks`] are the real
+//! ones. A node is reduced to whether its disk has one write, which may be made at any moment. Any
+//! verdict may be wrong, and anything may happen between a roll call and its verdict. What is checked
+//! is that no primary settles on a log without the write, while a disk that took it has not gone back.
+//!
+//! Left out: messages are never late, the monitors forget nothing, and peering here does without the
+//! commit points and the gateways' positions, by which a real one convicts more disks.
+
+use std::collections::VecDeque;
+
+use ballast_map::{Group, Lineage, Members, NodeState};
+use ballast_wire::control::{DiskAge, Promotion};
+use ballast_wire::old_disks::{self, Marker};
+use ballast_wire::replica::Report;
+use ballast_wire::{CopyState, Mark, Position};
+use rustc_hash::FxHashSet;
+
+use super::tests::boot_of;
+use super::*;
+use crate::leader::absentees;
+
+const GROUP: GroupId = GroupId(0);
+const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+/// A rule to leave out, which shows that the model can tell.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Without {
+    /// Every marker vouches for whatever disk it finds.
+    CheckingMarkers,
+    /// The monitors forget the marks that they have saved.
+    Marks,
+    /// Two unproved members go on without the third.
+    WaitingForEveryone,
+    TheFormerMember,
+}
+
+/// How many faults and promotions may still come.
+#[derive(Clone, Copy)]
+struct Faults {
+    crashes: u8,
+    verdicts: u8,
+    promotions: u8,
+    /// Whether nodes may also stop before the write, and in good order. That multiplies the states.
+    stop_at_any_time: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Disk {
+    mark: Mark,
+    state: CopyState,
+    /// Of the last entry in its log.
+    interval: Epoch,
+    has_write: bool,
+    was_stopped_cleanly: bool,
+}
+
+#[derive(Clone)]
+struct Host {
+    disk: Disk,
+    /// What the disk can go back to: the last of its earlier states that lacks the write.
+    images: Vec<Disk>,
+    marker: Marker,
+    is_up: bool,
+    is_witness: bool,
+    /// It acknowledged the write, and has not gone back since.
+    is_keeper: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Verdict {
+    Down,
+    Lagging,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Write,
+    Crash(NodeId),
+    StopCleanly(NodeId),
+    Boot {
+        node: NodeId,
+        image: Option<usize>,
+        has_marker: bool,
+    },
+    SaveMark(NodeId),
+    CallRoll(NodeId, Verdict),
+    PassVerdict,
+    LiftVerdict(NodeId),
+    /// The primary decides on its log, having heard from the nodes that have a bit here.
+    Settle(u8),
+    Activate,
+    /// The primary tells the monitors how the group stands.
+    TellMonitors,
+    /// A learner or a stale member is caught up, and promoted.
+    Promote(NodeId),
+}
+
+#[derive(Clone)]
+struct World {
+    state: State,
+    hosts: [Host; 3],
+    without: Option<Without>,
+    left: Faults,
+    /// One that has passed its roll call, with the incarnation that it is about.
+    verdict: Option<(NodeId, Incarnation, Verdict)>,
+    /// The last intervals in which the primary settled its log, and in which the group was active.
+    settled_in: Epoch,
+    active_in: Epoch,
+    is_written: bool,
+    has_lost_write: bool,
+}
+
+impl Host {
+    /// The marker follows each durable change.
+    fn record(&mut self, change: impl FnOnce(&mut Disk)) {
+        if !self.disk.has_write {
+            self.images.clear();
+            self.images.push(self.disk);
+        }
+        change(&mut self.disk);
+        self.disk.mark.records += 1;
+        self.marker.mark = self.disk.mark;
+    }
+
+    fn is_complete(&self) -> bool {
+        self.disk.state == CopyState::Complete
+    }
+
+    fn last(&self) -> Position {
+        Position { interval: self.disk.interval, sequence: self.disk.has_write.into() }
+    }
+
+    fn report(&self, is_member: bool) -> Report {
+        let (witness, tail, rotten) = (self.is_witness && is_member, Vec::new(), Vec::new());
+        Report { state: self.disk.state, witness, commit: self.last(), tail, rotten }
+    }
+}
+
+impl World {
+    /// A new cluster, whose one group is active.
+    fn new(left: Faults, without: Option<Without>) -> Self {
+        let mut state = State::default();
+        state.policy.max_copies_per_node = 1;
+        state.policy.trust_disks = without == Some(Without::WaitingForEveryone);
+        let boot = |node| Command::Boot(node, Box::new(boot_of(node, Mark::default(), 0)));
+        state.apply(Proposal { unix_ms: 0, commands: NODES.map(boot).into() });
+        state.apply(Proposal { unix_ms: 0, commands: vec![Command::Found] });
+        let interval = state.map.groups[0].interval;
+        let host = |node| {
+            let mark = Mark { incarnation: state.incarnation_of(node).unwrap(), records: 0 };
+            let (state, has_write, was_stopped_cleanly) = (CopyState::Complete, false, false);
+            Host {
+                disk: Disk { mark, state, interval, has_write, was_stopped_cleanly },
+                images: Vec::new(),
+                marker: Marker { lineage: Lineage(0), mark },
+                is_up: true,
+                is_witness: true,
+                is_keeper: false,
+            }
+        };
+        let mut world = Self {
+            hosts: NODES.map(host),
+            state,
+            without,
+            left,
+            verdict: None,
+            settled_in: interval,
+            active_in: interval,
+            is_written: false,
+            has_lost_write: false,
+        };
+        NODES.into_iter().for_each(|node| world.take(Step::SaveMark(node)));
+        world
+    }
+
+    fn group(&self) -> &Group {
+        &self.state.map.groups[0]
+    }
+
+    fn host(&self, node: NodeId) -> &Host {
+        &self.hosts[node.0 as usize]
+    }
+
+    fn host_mut(&mut self, node: NodeId) -> &mut Host {
+        &mut self.hosts[node.0 as usize]
+    }
+
+    fn incarnation(&self, node: NodeId) -> Incarnation {
+        self.state.incarnation_of(node).unwrap()
+    }
+
+    fn all_members(&self, test: impl Fn(&Host) -> bool) -> bool {
+        self.group().acting.iter().all(|node| test(self.host(*node)))
+    }
+
+    fn steps(&self) -> Vec<Step> {
+        let mut steps = Vec::from_iter(NODES.into_iter().flat_map(|node| self.steps_of(node)));
+        steps.extend(self.verdict.map(|_| Step::PassVerdict));
+        let (group, primary) = (self.group(), self.host(self.group().primary()));
+        if !primary.is_up {
+            return steps;
+        }
+        steps.push(Step::TellMonitors);
+        if self.settled_in != group.interval {
+            steps.extend((0..8).filter(|heard| self.may_settle(*heard)).map(Step::Settle));
+            return steps;
+        }
+        let is_active = self.active_in == group.interval;
+        if self.all_members(|host| host.is_up && host.is_complete()) {
+            steps.extend((!is_active).then_some(Step::Activate));
+            steps.extend((is_active && !self.is_written).then_some(Step::Write));
+        }
+        let is_fed = |node: &NodeId| match group.learner(*node) {
+            Some(learner) => learner.wanted,
+            None => group.acting.contains(node) && !self.host(*node).is_complete(),
+        };
+        let fed = NODES.into_iter().filter(|node| is_fed(node) && self.host(*node).is_up);
+        steps.extend(fed.filter(|_| self.left.promotions > 0).map(Step::Promote));
+        steps
+    }
+
+    fn steps_of(&self, node: NodeId) -> Vec<Step> {
+        let (host, mut steps) = (self.host(node), Vec::new());
+        let is_out = !self.state.map.is_alive(node) || self.state.map.lagging.contains(&node);
+        if host.is_up {
+            steps.push(Step::SaveMark(node));
+            steps.extend(is_out.then_some(Step::LiftVerdict(node)));
+            if self.left.crashes > 0 && self.left.stop_at_any_time {
+                steps.extend([Step::Crash(node), Step::StopCleanly(node)]);
+            } else if self.left.crashes > 0 && self.is_written {
+                steps.push(Step::Crash(node));
+            }
+        } else {
+            for image in (0..host.images.len()).map(Some).chain([None]) {
+                steps.extend([true, false].map(|has_marker| Step::Boot {
+                    node,
+                    image,
+                    has_marker,
+                }));
+            }
+        }
+        let has_passed =
+            || absentees(&self.state, [node].into_iter(), |it| self.host(it).is_up).is_empty();
+        if self.left.verdicts > 0 && self.verdict.is_none() && !is_out && has_passed() {
+            steps.extend([Verdict::Down, Verdict::Lagging].map(|it| Step::CallRoll(node, it)));
+        }
+        steps
+    }
+
+    fn reports(&self, heard: u8) -> Vec<(NodeId, Report)> {
+        let report = |node| (node, self.host(node).report(self.group().acting.contains(&node)));
+        NODES.into_iter().filter(|node| heard >> node.0 & 1 == 1).map(report).collect()
+    }
+
+    fn may_settle(&self, heard: u8) -> bool {
+        let (group, reports) = (self.group(), self.reports(heard));
+        let has_reported = |node| reports.iter().any(|(from, _)| *from == node);
+        let absent = NODES.into_iter().filter(|node| group.involves(*node) && !has_reported(*node));
+        let absent = Vec::from_iter(absent.map(|node| self.state.map.state_of(node)));
+        let primary = self.host(group.primary());
+        has_reported(group.primary())
+            && primary.is_complete()
+            && (!primary.is_witness || reports.len() == 1)
+            && reports.iter().all(|(node, _)| group.involves(*node) && self.host(*node).is_up)
+            && old_disks::suffices(&reports, &absent)
+    }
+
+    fn take(&mut self, step: Step) {
+        let Group { interval, acting, .. } = self.group().clone();
+        let has_write = self.host(acting[0]).disk.has_write;
+        match step {
+            Step::Write => {
+                self.is_written = true;
+                for node in acting {
+                    self.host_mut(node).record(|disk| disk.has_write = true);
+                    self.host_mut(node).is_keeper = true;
+                }
+            }
+            Step::Crash(node) => {
+                self.left.crashes -= 1;
+                (self.host_mut(node).is_up, self.host_mut(node).is_witness) = (false, false);
+            }
+            Step::StopCleanly(node) => {
+                self.host_mut(node).record(|disk| disk.was_stopped_cleanly = true);
+                self.take(Step::Crash(node));
+            }
+            Step::Boot { node, image, has_marker } => self.boot(node, image, has_marker),
+            Step::SaveMark(node) => {
+                let (saved, mark) = (self.state.nodes[&node].progress, self.host(node).disk.mark);
+                if mark > saved.mark {
+                    let progress = Progress { mark, marked_in: self.state.map.epoch, ..saved };
+                    self.command(node, NodeCommand::Progress(progress));
+                }
+            }
+            Step::CallRoll(node, verdict) => {
+                self.left.verdicts -= 1;
+                self.verdict = Some((node, self.incarnation(node), verdict));
+            }
+            Step::PassVerdict => match self.verdict.take().unwrap() {
+                (node, life, Verdict::Down) => {
+                    self.apply(Command::Node(node, life, NodeCommand::Down { reason: "".into() }));
+                }
+                (node, life, Verdict::Lagging) => {
+                    self.apply(Command::Lag { lagging: vec![(node, life)], keeping_up: vec![] });
+                }
+            },
+            Step::LiftVerdict(node) if self.state.map.state_of(node) == NodeState::Down => {
+                self.command(node, NodeCommand::Up);
+            }
+            Step::LiftVerdict(node) => {
+                let keeping_up = vec![(node, self.incarnation(node))];
+                self.apply(Command::Lag { lagging: vec![], keeping_up });
+            }
+            Step::Settle(heard) => self.settle(heard),
+            Step::Activate => {
+                self.active_in = interval;
+                acting.into_iter().for_each(|node| self.give_log(node, interval, has_write));
+            }
+            Step::TellMonitors => self.tell_monitors(),
+            Step::Promote(learner) => {
+                self.left.promotions -= 1;
+                self.give_log(learner, self.host(acting[0]).disk.interval, has_write);
+                let (group, incarnation) = (GROUP, self.incarnation(learner));
+                let asked = Promotion { group, interval, learner, incarnation, bytes_copied: 0 };
+                self.apply(Command::Group(GROUP, interval, GroupCommand::Promote(asked)));
+            }
+        }
+    }
+
+    fn boot(&mut self, node: NodeId, image: Option<usize>, has_marker: bool) {
+        let (nonce, without) = (self.state.map.epoch.0, self.without);
+        let host = self.host_mut(node);
+        if let Some(image) = image {
+            (host.disk, host.is_keeper) = (host.images[image], false);
+        }
+        let marker = Some(host.marker).filter(|_| has_marker);
+        let lineage = marker.and_then(|marker| match without {
+            Some(Without::CheckingMarkers) => Some(marker.lineage),
+            _ => marker.vouches_for(host.disk.mark),
+        });
+        let mut boot = boot_of(node, host.disk.mark, nonce);
+        boot.lineage = lineage.unwrap_or(Lineage(nonce));
+        (boot.behind_marker, boot.was_clean) =
+            (has_marker && lineage.is_none(), host.disk.was_stopped_cleanly);
+        (host.is_up, host.marker.lineage) = (true, boot.lineage);
+        if without == Some(Without::Marks) {
+            self.state.node_mut(node).progress.mark = Mark::default();
+        }
+        self.apply(Command::Boot(node, Box::new(boot)));
+
+        let (incarnation, record) = (self.incarnation(node), &self.state.nodes[&node]);
+        let (age, unbroken_since) = (record.age, record.unbroken_since);
+        let host = self.host_mut(node);
+        host.record(|disk| {
+            (disk.mark.incarnation, disk.was_stopped_cleanly) = (incarnation, false);
+            if age != DiskAge::Current {
+                disk.state = CopyState::Incomplete;
+            }
+        });
+        host.is_witness = old_disks::is_witness(host.disk.state, host.last(), unbroken_since);
+    }
+
+    fn settle(&mut self, heard: u8) {
+        let sound = self.reports(heard).into_iter().filter(|it| it.1.state == CopyState::Complete);
+        let best = sound.map(|(_, report)| report.commit).max().expect("the primary is sound");
+        let primary = self.group().primary();
+        if self.host(primary).last() != best {
+            let log = (best.interval, best.sequence == 1);
+            self.host_mut(primary).record(|disk| (disk.interval, disk.has_write) = log);
+        }
+        self.settled_in = self.group().interval;
+        self.has_lost_write = best.sequence == 0 && self.hosts.iter().any(|host| host.is_keeper);
+    }
+
+    /// The node follows a primary that has settled, and so is a witness from now on.
+    fn give_log(&mut self, node: NodeId, interval: Epoch, has_write: bool) {
+        let (host, log) = (self.host_mut(node), (CopyState::Complete, interval, has_write));
+        if (host.disk.state, host.disk.interval, host.disk.has_write) != log {
+            host.record(|disk| (disk.state, disk.interval, disk.has_write) = log);
+        }
+        host.is_witness = true;
+    }
+
+    fn tell_monitors(&mut self) {
+        let Group { interval, acting, .. } = self.group().clone();
+        let heard = acting.into_iter().filter(|node| self.host(*node).is_up);
+        let (sound, stale): (Members, Members) = heard.partition(|it| self.host(*it).is_complete());
+        let news = if stale.iter().any(|node| !self.state.doubts[0].stale.contains(node)) {
+            GroupCommand::Stale(stale)
+        } else if self.active_in == interval {
+            GroupCommand::Active
+        } else if self.settled_in == interval && sound.len() >= 2 {
+            GroupCommand::HeldUp
+        } else {
+            return;
+        };
+        self.apply(Command::Group(GROUP, interval, news));
+    }
+
+    fn command(&mut self, node: NodeId, command: NodeCommand) {
+        self.apply(Command::Node(node, self.incarnation(node), command));
+    }
+
+    fn apply(&mut self, command: Command) {
+        self.state.apply(Proposal { unix_ms: 0, commands: vec![command] });
+        self.state.events.clear();
+        if self.without == Some(Without::TheFormerMember) {
+            self.state.doubts[0].former = None;
+        }
+    }
+
+    /// All that can affect what happens next. Epochs and marks are only ever compared, so each
+    /// stands as its rank.
+    fn key(&self) -> Vec<u8> {
+        let (group, doubts, map) = (self.group(), &self.state.doubts[0], &self.state.map);
+        let disks = |host: &Host| Vec::from_iter(host.images.iter().copied().chain([host.disk]));
+        let former = doubts.former.map(|it| (it.node, it.may_be_needed));
+        let verdict =
+            self.verdict.map(|(node, life, it)| (node, life == self.incarnation(node), it as u8));
+        let stage = [self.settled_in, self.active_in].map(|it| it == group.interval);
+        let facts = (
+            self.left.crashes,
+            self.left.verdicts,
+            self.left.promotions,
+            self.is_written,
+            stage,
+            former,
+            verdict,
+        );
+        let layout = (&group.acting, &group.learners, &doubts.stale, &doubts.unproved);
+        let mut key = postcard::to_stdvec(&(facts, layout)).unwrap();
+        let mut epochs = vec![group.interval];
+        for (node, host) in NODES.iter().zip(&self.hosts) {
+            let (record, disks) = (&self.state.nodes[node], disks(host));
+            let is_marked =
+                doubts.former.is_some_and(|it| record.progress.marked_in >= it.dropped_in);
+            let standing = (map.is_alive(*node), map.lagging.contains(node), record.lagged_lately);
+            let own =
+                (host.is_up, host.is_witness, host.is_keeper, is_marked, standing, disks.len());
+            key = postcard::to_extend(&own, key).unwrap();
+            for disk in &disks {
+                let is_clean =
+                    disk.was_stopped_cleanly && disk.mark.incarnation == self.incarnation(*node);
+                key.extend([disk.state as u8, disk.has_write.into(), is_clean.into()]);
+            }
+            let marks = disks.iter().map(|disk| disk.mark);
+            key.extend(ranks(&Vec::from_iter(marks.chain([record.progress.mark]))));
+            epochs.extend(disks.iter().map(|disk| disk.interval).chain([record.unbroken_since]));
+        }
+        key.extend(ranks(&epochs));
+        key
+    }
+}
+
+/// For each value, how many of the others are below it.
+fn ranks<T: Ord>(values: &[T]) -> impl Iterator<Item = u8> {
+    values.iter().map(|value| values.iter().map(|other| u8::from(other < value)).sum())
+}
+
+/// Returns how many states there are, or else the shortest way to lose the write.
+fn search(faults: Faults, without: Option<Without>) -> Result<usize, Vec<Step>> {
+    let start = World::new(faults, without);
+    let mut seen = FxHashSet::from_iter([start.key()]);
+    let mut queue = VecDeque::from([(start, Vec::new())]);
+    while let Some((world, path)) = queue.pop_front() {
+        for step in world.steps() {
+            let mut next = world.clone();
+            next.take(step);
+            let path = || [&path[..], &[step]].concat();
+            if next.has_lost_write {
+                return Err(path());
+            }
+            let is_moot = next.is_written && !next.hosts.iter().any(|host| host.is_keeper);
+            if !is_moot && seen.insert(next.key()) {
+                if seen.len() % 100000 == 0 {
+                    println!("TMP {} depth {}", seen.len(), path().len());
+                }
+                queue.push_back((next, path()));
+            }
+        }
+    }
+    Ok(seen.len())
+}
+
+const FAULTS: Faults = Faults { crashes: 2, verdicts: 1, promotions: 1, stop_at_any_time: false };
+
+#[test]
+fn a_write_outlives_two_old_disks_and_a_wrong_verdict() {
+    let states = search(
+        {
+            let v: Vec<u8> = std::env::var("F").unwrap().bytes().map(|b| b - 48).collect();
+            Faults { crashes: v[0], verdicts: v[1], promotions: v[2], stop_at_any_time: v[3] == 1 }
+        },
+        None,
+    )
+    .unwrap();
+    assert!(states > 10_000, "only {states} states were reached");
+    println!("{states} states");
+}
+
+#[test]
+fn each_rule_is_needed() {
+    use Without::{CheckingMarkers, Marks, TheFormerMember, WaitingForEveryone};
+    for rule in [CheckingMarkers, Marks, WaitingForEveryone, TheFormerMember] {
+        let path = search(FAULTS, Some(rule)).expect_err("the write is lost without it");
+        println!("without {rule:?}: {path:?}");
+    }
+}

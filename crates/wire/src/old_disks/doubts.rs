@@ -1,0 +1,87 @@
+//! What the monitors hold against a group's members, and the member that it last dropped.
+
+use ballast_map::{Epoch, Members, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::Continuity;
+
+/// What the monitors durably know against a group's acting members.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Doubts {
+    /// Their copies are old or blank.
+    pub stale: Members,
+    /// They have restarted with no proof that their disks had not gone back, and the group has not
+    /// been active since, so they are no witnesses.
+    pub unproved: Members,
+    /// The interval in which an operator has said to go on from the primary's stale copy.
+    pub salvage_in: Epoch,
+    /// Remembered for as long as the group has only two members.
+    pub former: Option<Former>,
+}
+
+/// The member that a group of two last dropped.
+///
+/// It holds writes that three members acknowledged, and that two old disks could otherwise take with
+/// them. A disk that goes back so far is convicted by its mark, but only once the monitors have a mark
+/// from after the drop. A member that restarts unproved before that has the group wait for the former
+/// one. That is done by naming it a learner, alive or not: without a witness, peering hears them all.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Former {
+    /// The node that was dropped.
+    pub node: NodeId,
+    /// The epoch at which that happened.
+    pub dropped_in: Epoch,
+    /// A member may have gone back to before the drop unseen, and the group has not been active since.
+    pub may_be_needed: bool,
+}
+
+impl Doubts {
+    /// A member has restarted. Its last saved mark was sent under the map of `marked_in`.
+    pub fn note_restart(&mut self, node: NodeId, continuity: Continuity, marked_in: Epoch) {
+        if continuity != Continuity::Proved {
+            add(&mut self.unproved, node);
+            if let Some(former) = &mut self.former {
+                former.may_be_needed |= marked_in < former.dropped_in;
+            }
+        }
+        if continuity == Continuity::Stale {
+            self.note_stale(node);
+        }
+    }
+
+    /// A member's copy has been found old or blank.
+    pub fn note_stale(&mut self, node: NodeId) {
+        add(&mut self.stale, node);
+    }
+
+    /// In `epoch` the acting set goes from `before` to `acting`, which may be the same.
+    pub fn note_members(&mut self, before: &Members, acting: &Members, epoch: Epoch) {
+        if acting.is_full() {
+            self.former = None;
+        } else if let Some(&node) = before.iter().find(|node| !acting.contains(node)) {
+            let may_be_needed = acting.iter().any(|node| self.unproved.contains(node));
+            let former = Former { node, dropped_in: epoch, may_be_needed };
+            self.former = (!self.stale.contains(&node)).then_some(former);
+        }
+        self.stale.retain(|node| acting.contains(node));
+        self.unproved.retain(|node| acting.contains(node));
+    }
+
+    /// What is left of them once the group has been active.
+    pub fn settled(&self) -> Self {
+        let former = self.former.map(|former| Former { may_be_needed: false, ..former });
+        Self { former, ..Self::default() }
+    }
+
+    /// The former member, if it may hold writes that no member of `acting` does.
+    pub fn needed_former(&self, acting: &Members) -> Option<NodeId> {
+        let has_no_witness = acting.iter().all(|node| self.unproved.contains(node));
+        self.former.filter(|former| former.may_be_needed && has_no_witness).map(|it| it.node)
+    }
+}
+
+fn add(members: &mut Members, node: NodeId) {
+    if !members.contains(&node) {
+        members.push(node);
+    }
+}
