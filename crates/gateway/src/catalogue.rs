@@ -7,8 +7,8 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_wire::control::{AttachError, FromGateway, Listing, Migration};
 
+use crate::guest::{Event, Ticket};
 use crate::session::ASK_AGAIN;
-use crate::{Event, Ticket};
 
 /// How long a client waits for a monitor with a quorum.
 pub const PATIENCE: Duration = Duration::from_secs(8);

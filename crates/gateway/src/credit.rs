@@ -13,7 +13,7 @@ use ballast_map::{GroupId, NodeId, Time};
 use ballast_wire::share::Credit;
 use rustc_hash::FxHashMap;
 
-use crate::command::JobSlot;
+use crate::slot::JobSlot;
 
 const OVERDUE: Duration = Duration::from_millis(20);
 /// How long one node's credit is taken as a guide to the next one's.

@@ -8,7 +8,7 @@ use ballast_wire::client::Write;
 use ballast_wire::{Blocks, Checksum};
 use bytes::Bytes;
 
-use crate::command::Kind;
+use crate::job::Kind;
 
 pub const BLOCK: u64 = BLOCK_SIZE as u64;
 pub static ZEROES: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];

@@ -9,8 +9,6 @@ use std::time::Duration;
 use ballast_map::{Time, VolumeId};
 use ballast_wire::control::Limits;
 
-use crate::{ClientId, Gateway};
-
 /// Timers fire late. Without some allowance a volume would fall short of its limit by that much.
 const MIN_BURST: Duration = Duration::from_millis(10);
 
@@ -33,7 +31,7 @@ pub struct Debts(BTreeMap<String, (VolumeId, Limiter)>);
 
 #[derive(Clone, Default)]
 pub struct Limiter {
-    limits: Limits,
+    pub limits: Limits,
     operations: Time,
     bytes: Time,
 }
@@ -84,29 +82,6 @@ impl Debts {
     /// Whether a limiter is kept under this name.
     pub fn contains(&self, name: &str) -> bool {
         self.0.contains_key(name)
-    }
-}
-
-impl Gateway {
-    /// How the volume of `client` stands with its limits.
-    pub fn throttle(&self, now: Time, client: ClientId) -> Throttle {
-        let Some(client) = self.clients.get(&client) else { return Throttle::Unlimited };
-        let backlog = &self.volumes[client.volume.0].backlog;
-        let Limits { operations_per_second, bytes_per_second, .. } = backlog.limiter.limits;
-        if operations_per_second == 0 && bytes_per_second == 0 {
-            Throttle::Unlimited
-        } else if backlog.limited.is_empty() && backlog.limiter.next_start() <= now {
-            Throttle::Ready
-        } else {
-            Throttle::Waiting
-        }
-    }
-
-    /// Counts a request of `bytes` that was never submitted against the limits of its volume.
-    pub fn charge(&mut self, now: Time, client: ClientId, bytes: u64) {
-        if let Some(client) = self.clients.get(&client) {
-            self.volumes[client.volume.0].backlog.limiter.charge(now, bytes);
-        }
     }
 }
 

@@ -7,31 +7,30 @@
 use std::ops::Range;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, Members, NodeId, Span, Time};
+use ballast_map::{Epoch, Members, NodeId, Span};
 use ballast_wire::{Blocks, Checksum};
 
-use crate::command::{JobSlot, Kind};
-use crate::divide::{self, BLOCK};
-use crate::piece::Work;
-use crate::{CommandError, Extent, Gateway, Segment};
+use crate::divide::BLOCK;
+use crate::guest::{Extent, Segment};
+use crate::job::{Job, Kind};
 
 /// The good blocks of the answers so far, none of which was whole.
 pub struct Salvage {
-    blocks: Blocks,
+    pub blocks: Blocks,
     /// The members that have answered in `interval`.
-    answered: Members,
+    pub answered: Members,
     interval: Epoch,
     /// One of them has given a block up.
-    is_lost: bool,
+    pub is_lost: bool,
 }
 
 impl Salvage {
-    fn new(span: Span) -> Box<Self> {
+    pub fn new(span: Span) -> Box<Self> {
         let blocks = Blocks::filled(span, Checksum::DAMAGED);
         Box::new(Self { blocks, answered: Members::new(), interval: Epoch(0), is_lost: false })
     }
 
-    fn add(&mut self, interval: Epoch, from: NodeId, answer: Blocks) {
+    pub fn add(&mut self, interval: Epoch, from: NodeId, answer: Blocks) {
         if self.interval != interval {
             (self.interval, self.answered) = (interval, Members::new());
         }
@@ -93,62 +92,12 @@ impl Clipper {
     }
 }
 
-impl Gateway {
-    pub(crate) fn note_lost(&mut self, number: u64) {
-        let piece = self.pieces.get_mut(&number).expect("the piece is in flight");
-        if let Work::Read { salvage, .. } = &mut piece.work {
-            salvage.get_or_insert_with(|| Salvage::new(divide::span_of(&piece.range))).is_lost =
-                true;
-        }
-    }
-
-    pub(crate) fn handle_blocks(
-        &mut self,
-        now: Time,
-        number: u64,
-        from: NodeId,
-        mut blocks: Blocks,
-    ) {
-        let piece = self.pieces.get_mut(&number).expect("the piece is in flight");
-        let group = piece.group(self.feed.map());
-        let Work::Read { sums_only, salvage } = &mut piece.work else { return };
-        if blocks.span() != divide::span_of(&piece.range)
-            || !(*sums_only || blocks.verify(piece.key))
-        {
-            self.counters.bad_answers += 1;
-            return self.retry_soon(now, number, from);
-        }
-        if blocks.is_damaged() && !*sums_only {
-            self.counters.bad_answers += 1;
-            let salvage = salvage.get_or_insert_with(|| Salvage::new(blocks.span()));
-            salvage.add(piece.interval, from, blocks);
-            let is_sought = !group.acting.is_full() && !salvage.is_lost;
-            let has_hope = salvage.answered.len() < group.acting.len() || is_sought;
-            if salvage.blocks.is_damaged() && has_hope {
-                return self.retry_soon(now, number, from);
-            }
-            blocks = std::mem::take(&mut salvage.blocks);
-        }
-        let is_unreadable = blocks.is_damaged() && !*sums_only;
-        let piece = self.take_piece(number);
-        self.steering.handle_answer(now, number, from, &piece);
-        if is_unreadable {
-            self.finish(now, piece, Err(CommandError::Unreadable));
-        } else if piece.path.is_some() {
-            self.handle_layered(now, piece, blocks);
-        } else {
-            self.keep_found(piece.job, piece.range.clone(), &blocks);
-            self.finish(now, piece, Ok(()));
-        }
-    }
-
-    /// Adds the bytes of `range`, which lie in `blocks`, to the answer of a read or a status.
-    pub(crate) fn keep_found(&mut self, job: JobSlot, range: Range<u64>, blocks: &Blocks) {
-        let mut clipper = Clipper::new(range);
-        match &mut self.jobs[job.0].kind {
-            Kind::Status(found) => found.extend(extents(blocks).map(|it| clipper.extent(it))),
-            Kind::Read(found) => found.extend(segments(blocks).map(|it| clipper.segment(it))),
-            Kind::Write(_) | Kind::Zero => unreachable!("only reads are cut into reads"),
-        }
+/// Adds the bytes of `range`, which lie in `blocks`, to the answer of a read or a status.
+pub fn keep_found(job: &mut Job, range: Range<u64>, blocks: &Blocks) {
+    let mut clipper = Clipper::new(range);
+    match &mut job.kind {
+        Kind::Status(found) => found.extend(extents(blocks).map(|it| clipper.extent(it))),
+        Kind::Read(found) => found.extend(segments(blocks).map(|it| clipper.segment(it))),
+        Kind::Write(_) | Kind::Zero => unreachable!("only reads are cut into reads"),
     }
 }

@@ -4,11 +4,8 @@ use std::mem::take;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::Time;
-use ballast_wire::control::FromGateway;
+use ballast_map::{Time, VolumeId};
 use ballast_wire::{Histogram, Traffic, VolumeTraffic};
-
-use crate::Gateway;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// The target for p99.
@@ -99,19 +96,22 @@ impl Meter {
     }
 }
 
-impl Gateway {
-    pub(crate) fn report_traffic(&mut self, now: Time) {
-        if self.meter.report_due.take_if(|due| *due <= now).is_none() {
-            return;
-        }
+impl Meter {
+    /// What tenants have seen since the last report, if the next is due.
+    pub fn poll_report<'a>(
+        &mut self,
+        now: Time,
+        volumes: impl Iterator<Item = (Option<VolumeId>, &'a mut VolumeMeter)>,
+    ) -> Option<Traffic> {
+        self.report_due.take_if(|due| *due <= now)?;
         let mut traffic = Traffic::default();
-        for (_, volume) in &mut self.volumes {
-            let (latency, total) = (take(&mut volume.meter.unreported), volume.meter.total);
-            let before = std::mem::replace(&mut volume.meter.reported, total);
-            let Some(grant) = volume.grant().filter(|_| latency.count() > 0) else { continue };
+        for (volume, meter) in volumes {
+            let (latency, total) = (take(&mut meter.unreported), meter.total);
+            let before = std::mem::replace(&mut meter.reported, total);
+            let Some(volume) = volume.filter(|_| latency.count() > 0) else { continue };
             traffic.latency.add(&latency);
             traffic.volumes.push(VolumeTraffic {
-                volume: grant.volume,
+                volume,
                 reads: (total.reads - before.reads).clamped::<u32>(),
                 writes: (total.writes - before.writes).clamped::<u32>(),
                 bytes: total.bytes - before.bytes,
@@ -119,6 +119,6 @@ impl Gateway {
                 p99_us: latency.quantile(0.99).as_micros().clamped::<u32>(),
             });
         }
-        self.tell_monitor(FromGateway::Traffic(traffic));
+        Some(traffic)
     }
 }

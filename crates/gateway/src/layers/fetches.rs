@@ -9,9 +9,9 @@ use std::collections::hash_map::Entry;
 use ballast_map::{Span, VolumeId};
 use rustc_hash::FxHashMap;
 
-use crate::attach::VolumeSlot;
 use crate::divide;
 use crate::piece::{Piece, Work};
+use crate::slot::VolumeSlot;
 
 /// What a read asks of a parent.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -7,42 +7,58 @@ use ballast_map::{BLOCK_SIZE, ChunkKey, Span, Time};
 use ballast_wire::client::Write;
 use ballast_wire::{Blocks, Checksum};
 
-use super::Path;
-use crate::piece::{Piece, Work};
-use crate::{Gateway, divide};
+use super::Layering;
+use crate::divide;
+use crate::in_flight::InFlight;
+use crate::job::Job;
+use crate::lane::Lane;
+use crate::piece::{Path, Piece, Work};
+use crate::read::keep_found;
 
-impl Gateway {
+impl Layering {
     /// Sends a read to the first level from `path` on that may have some of its blocks.
-    pub(super) fn read_from(&mut self, now: Time, mut piece: Piece, mut path: Path) {
+    pub(super) fn read_from(
+        &mut self,
+        lane: &mut Lane,
+        in_flight: &mut InFlight,
+        now: Time,
+        mut piece: Piece,
+        mut path: Path,
+    ) {
         let span = divide::span_of(&piece.range);
-        while path.has_more() && self.is_known_absent(now, &piece, &path, span) {
+        while path.has_more() && self.is_known_absent(lane, now, &piece, &path, span) {
             path.depth += 1;
         }
         piece.key.volume = path.level().volume;
         let parent = path.level().snapshot.filter(|_| path.is_in_ancestor());
-        let cached = parent.and_then(|it| self.layering.cache.get(it, piece.key.index, span));
+        let cached = parent.and_then(|it| self.cache.get(it, piece.key.index, span));
         piece.path = Some(path);
         match cached {
             Some(blocks) => {
-                self.counters.cached_reads += 1;
-                self.layering.cached.push_back((piece, blocks));
+                lane.counters.cached_reads += 1;
+                self.cached.push_back((piece, blocks));
             }
-            None => match self.layering.fetches.join(piece) {
-                Some(piece) => self.launch(now, piece),
-                None => self.counters.cached_reads += 1,
+            None => match self.fetches.join(piece) {
+                Some(piece) => in_flight.launch(lane, now, piece),
+                None => lane.counters.cached_reads += 1,
             },
         }
     }
 
-    fn is_known_absent(&self, now: Time, piece: &Piece, path: &Path, span: Span) -> bool {
-        let volume = &self.volumes[piece.volume.0];
+    fn is_known_absent(
+        &self,
+        lane: &Lane,
+        now: Time,
+        piece: &Piece,
+        path: &Path,
+        span: Span,
+    ) -> bool {
+        let volume = &lane.volumes[piece.volume];
         match path.level().snapshot {
-            Some(snapshot) => {
-                self.layering.absences.covers(ChunkKey::new(snapshot, piece.key.index), span)
-            }
+            Some(snapshot) => self.absences.covers(ChunkKey::new(snapshot, piece.key.index), span),
             None => {
                 volume.grant().is_some_and(|grant| grant.exclusive)
-                    && self.session.holds_lease(now)
+                    && lane.session.holds_lease(now)
                     && volume
                         .layers
                         .absences
@@ -52,13 +68,12 @@ impl Gateway {
     }
 
     /// A node has said which segments of a read's chunk are `absent` from its level.
-    pub(crate) fn note_absent(&mut self, number: u64, absent: u16) {
-        let piece = &self.pieces[&number];
+    pub fn note_absent(&mut self, lane: &mut Lane, piece: &Piece, absent: u16) {
         let Some(path) = piece.path.as_ref().filter(|path| path.has_more()) else { return };
-        let volume = &mut self.volumes[piece.volume.0];
+        let volume = &mut lane.volumes[piece.volume];
         match path.level().snapshot {
             Some(snapshot) => {
-                self.layering.absences.learn(ChunkKey::new(snapshot, piece.key.index), absent);
+                self.absences.learn(ChunkKey::new(snapshot, piece.key.index), absent);
             }
             // Only if the lane has been the sole holder ever since it asked.
             None if volume
@@ -71,37 +86,46 @@ impl Gateway {
         }
     }
 
-    /// Takes a node's whole answer to a layered read.
-    pub(crate) fn handle_layered(&mut self, now: Time, piece: Piece, blocks: Blocks) {
+    /// Keeps a node's whole answer to a layered read, for other reads of the same ancestor.
+    pub fn remember(&mut self, piece: &Piece, blocks: &Blocks) {
         let path = piece.path.as_ref().expect("it is layered");
         if let Some(snapshot) = path.level().snapshot.filter(|_| path.is_in_ancestor())
             && matches!(piece.work, Work::Read { sums_only: false, .. })
         {
-            self.layering.cache.insert(snapshot, piece.key.index, &blocks, path.has_more());
-            let waiting = self.layering.fetches.end(&piece).into_iter();
-            self.layering.cached.extend(waiting.map(|piece| (piece, blocks.clone())));
+            self.cache.insert(snapshot, piece.key.index, blocks, path.has_more());
+            let waiting = self.fetches.end(piece).into_iter();
+            self.cached.extend(waiting.map(|piece| (piece, blocks.clone())));
         }
-        self.pass_through(now, piece, &blocks);
     }
 
-    /// Keeps what this level has, and asks the next for the rest.
-    pub(super) fn pass_through(&mut self, now: Time, mut piece: Piece, blocks: &Blocks) {
+    /// Keeps what this level has, and asks the next for the rest. Returns the piece if it is finished.
+    pub fn pass_through(
+        &mut self,
+        lane: &mut Lane,
+        in_flight: &mut InFlight,
+        now: Time,
+        job: &mut Job,
+        mut piece: Piece,
+        blocks: &Blocks,
+    ) -> Option<Piece> {
         let mut path = piece.path.take().expect("it is layered");
         let has_more = path.has_more();
         let is_beneath = |sum| has_more && sum == Checksum::HOLE;
         if blocks.sums.iter().all(|sum| is_beneath(*sum)) {
             path.depth += 1;
             piece.begin_again();
-            return self.read_from(now, piece, path);
+            self.read_from(lane, in_flight, now, piece, path);
+            return None;
         }
         if let Some(write) = path.then {
             if std::mem::take(&mut piece.is_older) {
-                self.retire_older(now, &piece);
+                self.retire_older(lane, in_flight, now, &piece);
             }
             piece.begin_again();
             piece.key.volume = path.view.levels[0].volume;
             piece.work = Work::Write(with_base(piece.key, *write, blocks));
-            return self.launch_write(now, piece);
+            self.launch_write(lane, in_flight, now, piece);
+            return None;
         }
         let Work::Read { sums_only, .. } = piece.work else { unreachable!("it has been answered") };
         for (span, is_beneath) in blocks.runs(is_beneath) {
@@ -109,18 +133,18 @@ impl Gateway {
             let end = start + u64::from(span.count) * divide::BLOCK;
             let range = start.max(piece.range.start)..end.min(piece.range.end);
             if !is_beneath {
-                self.keep_found(piece.job, range, &blocks.slice(span));
+                keep_found(job, range, &blocks.slice(span));
                 continue;
             }
             let work = Work::Read { sums_only, salvage: None };
             let mut rest = Piece::new(piece.job, piece.volume, piece.key, range, work);
             (rest.is_older, rest.is_excess) = (piece.is_older, piece.is_excess);
-            self.volumes[piece.volume.0].layers.older += usize::from(piece.is_older);
-            self.jobs[piece.job.0].pieces += 1;
+            lane.volumes[piece.volume].layers.older += usize::from(piece.is_older);
+            job.pieces += 1;
             let (view, depth) = (path.view.clone(), path.depth + 1);
-            self.read_from(now, rest, Path { view, depth, then: None });
+            self.read_from(lane, in_flight, now, rest, Path { view, depth, then: None });
         }
-        self.finish(now, piece, Ok(()));
+        Some(piece)
     }
 }
 

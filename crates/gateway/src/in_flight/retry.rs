@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use ballast_map::{COPIES, NodeId, Time};
 
+use super::InFlight;
+use crate::lane::Lane;
 use crate::piece::{Alarm, Piece};
-use crate::{CommandError, Gateway, Timer};
+use crate::slot::JobSlot;
 
 /// How often pieces in flight are looked over.
 pub const SWEEP: Duration = Duration::from_millis(10);
@@ -80,80 +82,87 @@ fn backoff((first, longest): (Duration, Duration), tries: u8) -> Duration {
     (first * (1 << tries.saturating_sub(1).min(16))).min(longest)
 }
 
-impl Gateway {
+impl InFlight {
     /// `node` will not answer the try that it was sent.
-    pub(crate) fn retry_soon(&mut self, now: Time, number: u64, node: NodeId) {
+    pub(super) fn retry_soon(&mut self, lane: &Lane, now: Time, number: u64, node: NodeId) {
         let piece = self.pieces.get_mut(&number).expect("the piece is in flight");
         if piece.latest().0 != node || matches!(piece.alarm, Some(Alarm::Retry(_))) {
             return;
         }
         let has_others =
-            piece.is_read() && piece.asked.len() < piece.group(self.feed.map()).acting.len();
+            piece.is_read() && piece.asked.len() < piece.group(lane.feed.map()).acting.len();
         let due = match has_others {
             true => now,
             false if self.retry_budget.spend(now) => now + backoff(REFUSED, piece.tries),
             false => now + backoff(REFUSED_IN_OVERLOAD, piece.tries),
         };
         piece.alarm = Some(Alarm::Retry(due));
-        self.timers.push(Reverse((due, Timer::Piece(number))));
+        self.timers.push(Reverse((due, number)));
     }
 
-    pub(crate) fn retry_all_at(&mut self, now: Time, node: NodeId) {
+    pub(super) fn retry_all_at(&mut self, lane: &Lane, now: Time, node: NodeId) {
         for number in self.pieces_where(|piece| piece.latest().0 == node) {
-            self.retry_soon(now, number, node);
+            self.retry_soon(lane, now, number, node);
         }
     }
 
-    pub(crate) fn handle_alarm(&mut self, now: Time, due: Time, number: u64) {
+    pub(super) fn handle_alarm(&mut self, lane: &mut Lane, now: Time, due: Time, number: u64) {
         match self.pieces.get(&number).and_then(|piece| piece.alarm) {
-            Some(Alarm::Retry(time)) if time == due => self.retry(now, number),
-            Some(Alarm::Hedge(time)) if time == due => self.hedge(now, number),
+            Some(Alarm::Retry(time)) if time == due => self.retry(lane, now, number),
+            Some(Alarm::Hedge(time)) if time == due => self.hedge(lane, now, number),
             _ => {}
         }
     }
 
     /// Follows the map with the pieces that it has overtaken.
-    pub(crate) fn retry_overtaken(&mut self, now: Time) {
-        let map = self.feed.map();
+    pub(super) fn retry_overtaken(&mut self, lane: &mut Lane, now: Time) {
+        let map = lane.feed.map();
         for number in self.pieces_where(|piece| piece.is_overtaken(map)) {
-            self.retry(now, number);
+            self.retry(lane, now, number);
         }
     }
 
-    /// Watches the nodes that owe late answers, and repeats what they seem to have lost.
-    pub(crate) fn sweep(&mut self, now: Time) {
+    /// Watches the nodes that owe late answers, and repeats what they seem to have lost. Returns the
+    /// reads that nobody wants any more.
+    pub(super) fn sweep(
+        &mut self,
+        lane: &mut Lane,
+        now: Time,
+        has_failed: impl Fn(JobSlot) -> bool,
+    ) -> Vec<Piece> {
+        let mut abandoned = Vec::new();
         for number in self.pieces_where(|piece| now - piece.latest().1 >= SWEEP) {
             let piece = &self.pieces[&number];
             self.liveness.expect(now, piece.latest().0, piece.latest().1);
-            if piece.is_read() && self.jobs[piece.job.0].error.is_some() {
-                let piece = self.take_piece(number);
-                self.finish(now, piece, Err(CommandError::Denied));
-            } else if self.seems_lost(now, piece) && self.retry_budget.spend(now) {
-                self.retry(now, number);
-            } else if self.feed.term().is_none() {
-                self.look_for_news(now, number);
+            if piece.is_read() && has_failed(piece.job) {
+                abandoned.push(self.take_piece(number));
+            } else if self.seems_lost(lane, now, piece) && self.retry_budget.spend(now) {
+                self.retry(lane, now, number);
+            } else if lane.feed.term().is_none() {
+                self.look_for_news(lane, now, number);
             }
         }
+        abandoned
     }
 
     /// With no monitor in reach, news of a map comes in refusals, and a dead node sends none. So the
     /// group's other members are asked in turn.
-    fn look_for_news(&mut self, now: Time, number: u64) {
-        let (piece, map) = (&self.pieces[&number], self.feed.map());
+    fn look_for_news(&mut self, lane: &mut Lane, now: Time, number: u64) {
+        let (piece, map) = (&self.pieces[&number], lane.feed.map());
         let node = piece.latest().0;
         let others = piece.group(map).acting.iter().copied().filter(|other| *other != node);
         let turn = ((now - Time(0)).as_millis() / ASK_EACH.as_millis()) as usize % COPIES;
         if let Some(other) = others.cycle().nth(turn)
             && !self.liveness.is_answering(now, node)
         {
-            self.feed.want(now, map.epoch.next(), other.into());
+            lane.feed.want(now, map.epoch.next(), other.into());
         }
     }
 
-    fn seems_lost(&self, now: Time, piece: &Piece) -> bool {
+    fn seems_lost(&self, lane: &Lane, now: Time, piece: &Piece) -> bool {
         let (node, sent) = piece.latest();
         if piece.is_read() {
-            let steers = self.feed.map().settings.isolation;
+            let steers = lane.feed.map().settings.isolation;
             let waits = if steers { READ } else { WRITE };
             now - sent >= backoff(waits, piece.tries) + self.hedging.patience()
         } else {
@@ -162,14 +171,14 @@ impl Gateway {
         }
     }
 
-    fn retry(&mut self, now: Time, number: u64) {
-        self.counters.retries += 1;
-        self.send_again(now, number);
+    fn retry(&mut self, lane: &mut Lane, now: Time, number: u64) {
+        lane.counters.retries += 1;
+        self.send_again(lane, now, number);
     }
 
-    pub(crate) fn send_again(&mut self, now: Time, number: u64) {
+    pub(super) fn send_again(&mut self, lane: &mut Lane, now: Time, number: u64) {
         let mut piece = self.pieces.remove(&number).expect("the piece is in flight");
-        self.send_try(now, number, &mut piece);
+        self.send_try(lane, now, number, &mut piece);
         self.pieces.insert(number, piece);
     }
 

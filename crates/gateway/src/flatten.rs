@@ -103,12 +103,12 @@ impl Flattening {
 
 impl Gateway {
     pub(crate) fn handle_flatten(&mut self, now: Time, name: String, done: u64) {
-        let all = &self.layering.flattenings;
+        let all = &self.flattenings;
         if let Some(at) = all.iter().position(|it| it.name == name) {
             self.report_flattening(at);
         } else if all.len() < MAX_FLATTENINGS {
             let client = self.open_export(now, &name);
-            self.layering.flattenings.push(Flattening {
+            self.flattenings.push(Flattening {
                 name,
                 client,
                 size: None,
@@ -124,21 +124,21 @@ impl Gateway {
 
     /// Leaves the flattenings that are under way here to other gateways.
     pub fn stop_flattening(&mut self, now: Time) {
-        for flattening in std::mem::take(&mut self.layering.flattenings) {
+        for flattening in std::mem::take(&mut self.flattenings) {
             self.close(now, flattening.client);
         }
     }
 
-    pub(super) fn advance_flattenings(&mut self, now: Time) {
-        for at in 0..self.layering.flattenings.len() {
-            let flattening = &mut self.layering.flattenings[at];
+    pub(crate) fn advance_flattenings(&mut self, now: Time) {
+        for at in 0..self.flattenings.len() {
+            let flattening = &mut self.flattenings[at];
             if flattening.poll_timeout() <= now {
                 let (client, command) = (flattening.client, flattening.begin_step());
                 self.submit(now, client, 0, command);
             }
         }
         while let Some((at, event)) = self.take_flattening_event() {
-            let flattening = &mut self.layering.flattenings[at];
+            let flattening = &mut self.flattenings[at];
             match event {
                 Event::Opened { result: Ok(Opened { size }), .. } => flattening.size = Some(size),
                 Event::Completed { client, result, .. } => {
@@ -149,7 +149,7 @@ impl Gateway {
                     writes.into_iter().for_each(|write| self.submit(now, client, 0, write));
                 }
                 Event::Opened { .. } | Event::Dropped { .. } => {
-                    self.layering.flattenings.swap_remove(at);
+                    self.flattenings.swap_remove(at);
                 }
                 _ => {}
             }
@@ -157,22 +157,27 @@ impl Gateway {
     }
 
     fn take_flattening_event(&mut self) -> Option<(usize, Event)> {
-        let all = &self.layering.flattenings;
+        let all = &self.flattenings;
         let owner = |event: &Event| all.iter().position(|it| Some(it.client) == event.client());
         let (place, at) =
-            self.events.iter().enumerate().find_map(|(i, it)| Some((i, owner(it)?)))?;
-        Some((at, self.events.remove(place)?))
+            self.lane.events.iter().enumerate().find_map(|(i, it)| Some((i, owner(it)?)))?;
+        Some((at, self.lane.events.remove(place)?))
     }
 
     fn report_flattening(&mut self, at: usize) {
-        let flattening = &self.layering.flattenings[at];
-        let volume = self.clients.get(&flattening.client).map(|it| &self.volumes[it.volume.0]);
+        let flattening = &self.flattenings[at];
+        let volume = self
+            .lane
+            .volumes
+            .clients
+            .get(&flattening.client)
+            .map(|it| &self.lane.volumes[it.volume]);
         if let Some(grant) = volume.and_then(|volume| volume.grant())
-            && let Some(incarnation) = self.session.incarnation()
+            && let Some(incarnation) = self.lane.session.incarnation()
         {
             let (export, done, obstacle) = (grant.volume, flattening.done(), flattening.obstacle);
             let progress = FlattenProgress { incarnation, export, done, obstacle };
-            self.tell_monitor(FromGateway::Flattening(progress));
+            self.lane.tell_monitor(FromGateway::Flattening(progress));
         }
     }
 }

@@ -10,9 +10,10 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::Time;
 
+use super::InFlight;
+use super::steer::effort;
+use crate::lane::Lane;
 use crate::piece::{Alarm, Piece};
-use crate::steer::effort;
-use crate::{Gateway, Timer};
 
 /// The share of reads that are late once the delay has settled.
 const LATE_SHARE: f64 = 0.02;
@@ -59,22 +60,22 @@ impl Hedging {
     }
 }
 
-impl Gateway {
-    pub(crate) fn plan_hedge(&mut self, now: Time, number: u64, piece: &mut Piece) {
-        if self.feed.map().settings.isolation {
+impl InFlight {
+    pub(super) fn plan_hedge(&mut self, lane: &Lane, now: Time, number: u64, piece: &mut Piece) {
+        if lane.feed.map().settings.isolation {
             let due = now + self.hedging.begin_read() * effort(piece);
             piece.alarm = Some(Alarm::Hedge(due));
-            self.timers.push(Reverse((due, Timer::Piece(number))));
+            self.timers.push(Reverse((due, number)));
         }
     }
 
-    pub(crate) fn hedge(&mut self, now: Time, number: u64) {
+    pub(super) fn hedge(&mut self, lane: &mut Lane, now: Time, number: u64) {
         let piece = &self.pieces[&number];
         let (node, sent) = piece.latest();
         self.steering.handle_late(now, node, (now - sent) / effort(piece));
         if self.hedging.handle_late() {
-            self.counters.hedges += 1;
-            self.send_again(now, number);
+            lane.counters.hedges += 1;
+            self.send_again(lane, now, number);
         }
     }
 }

@@ -1,0 +1,235 @@
+//! Which command goes next.
+//!
+//! A command first waits for its volume's limits, and is then sent at once unless it is excess. Excess
+//! waits for credit at the node that it is bound for, and goes a piece at a time, volumes taking turns.
+
+use std::cmp::Reverse;
+
+use ballast_cast::Cast;
+use ballast_map::Time;
+use ballast_wire::MAX_BLOCKS;
+
+use super::Commands;
+use crate::backlog::cost_of;
+use crate::credit::{Flow, Route};
+use crate::divide;
+use crate::in_flight::usual_member;
+use crate::job::{Job, Kind};
+use crate::lane::Lane;
+use crate::piece::{Piece, Work};
+use crate::slot::{JobSlot, VolumeSlot};
+
+/// Commands of up to this many bytes are small.
+const SMALL_BYTES: u64 = 32 << 10;
+/// Those of more than this many are large.
+const LARGE_BYTES: u64 = 256 << 10;
+
+/// The cost of the pieces that are cut in turns before the lane looks for other work.
+const TURN_COST: u32 = 128;
+
+impl Commands {
+    pub(super) fn enqueue(&mut self, lane: &mut Lane, slot: JobSlot) {
+        let volume = self.jobs[slot.0].volume;
+        lane.volumes[volume].backlog.limited.push_back(slot);
+        self.wake_volume(lane, volume);
+    }
+
+    pub fn wake_volume(&mut self, lane: &mut Lane, slot: VolumeSlot) {
+        let Some(volume) = lane.volumes.all.get_mut(slot.0) else { return };
+        volume.backlog.may_send = true;
+        if !std::mem::replace(&mut volume.backlog.is_ready, true) {
+            self.ready.push_back(slot);
+        }
+    }
+
+    /// Gives back the credit that `piece` held.
+    pub(super) fn repay(&mut self, lane: &mut Lane, now: Time, piece: &Piece) {
+        let Some(debit) = piece.debit else { return };
+        for job in lane.volumes[piece.volume].backlog.credits.repay(debit) {
+            self.wait_for_credit(lane, now, job, false);
+        }
+        let credits = &mut lane.volumes[piece.volume].backlog.credits;
+        credits.tidy(debit);
+        if credits.is_waiting() {
+            self.wake_volume(lane, piece.volume);
+        }
+    }
+
+    /// Gives `launch` every piece that may go in this turn.
+    pub fn send_ready(
+        &mut self,
+        lane: &mut Lane,
+        launch: &mut impl FnMut(&mut Lane, Piece),
+        now: Time,
+    ) {
+        while let Some(&Reverse((due, slot))) = self.timers.peek()
+            && due <= now
+        {
+            self.timers.pop();
+            self.wake_volume(lane, slot);
+        }
+        self.ready.retain(|slot| lane.volumes.all.contains(slot.0));
+        for turn in 0..self.ready.len() {
+            self.pass_limits(lane, launch, now, self.ready[turn]);
+        }
+        let (mut budget, mut idle_turns) = (TURN_COST, 0);
+        while idle_turns < self.ready.len() && budget > 0 {
+            match self.take_turn(lane, launch, now, self.ready[0]) {
+                Some(cost) => (budget, idle_turns) = (budget.saturating_sub(cost), 0),
+                None => idle_turns += 1,
+            }
+            self.ready.rotate_left(1);
+        }
+        self.ready.retain(|slot| {
+            let backlog = &mut lane.volumes[*slot].backlog;
+            // A command that was let go during this very turn has no timer yet.
+            let start = backlog.limiter.next_start();
+            let is_due = !backlog.limited.is_empty() && (start <= now || start != backlog.alarm);
+            backlog.is_ready = is_due || backlog.may_send;
+            backlog.is_ready
+        });
+    }
+
+    /// Starts the commands that the volume's limits allow.
+    fn pass_limits(
+        &mut self,
+        lane: &mut Lane,
+        launch: &mut impl FnMut(&mut Lane, Piece),
+        now: Time,
+        volume: VolumeSlot,
+    ) {
+        while let Some(&slot) = lane.volumes[volume].backlog.limited.front() {
+            let (backlog, job) = (&mut lane.volumes[volume].backlog, &self.jobs[slot.0]);
+            if job.error.is_none() {
+                let start = backlog.limiter.next_start();
+                if start > now {
+                    if std::mem::replace(&mut backlog.alarm, start) != start {
+                        self.timers.push(Reverse((start, volume)));
+                    }
+                    return;
+                }
+                backlog.limiter.charge(now, job.data_len());
+            }
+            backlog.limited.pop_front();
+            let bytes = job.range.end - job.range.start;
+            if !backlog.appetite.begin(now, cost_of(job), bytes > LARGE_BYTES) {
+                while let Some(piece) = self.next_piece(lane, now, slot, MAX_BLOCKS) {
+                    launch(lane, piece);
+                }
+                self.complete_if_done(lane, now, slot);
+            } else if bytes <= SMALL_BYTES
+                && lane.volumes[volume].backlog.credits.is_clear(self.route(lane, job))
+            {
+                while self.send_piece(lane, launch, now, slot).is_some() {}
+                self.complete_if_done(lane, now, slot);
+            } else {
+                self.wait_for_credit(lane, now, slot, false);
+            }
+        }
+    }
+
+    fn wait_for_credit(&mut self, lane: &mut Lane, now: Time, slot: JobSlot, has_begun: bool) {
+        let job = &self.jobs[slot.0];
+        let route = self.route(lane, job);
+        lane.volumes[job.volume].backlog.credits.wait(now, route, slot, has_begun);
+    }
+
+    /// Moves one of the volume's commands on, if any has credit. Returns the cost of what was sent.
+    fn take_turn(
+        &mut self,
+        lane: &mut Lane,
+        launch: &mut impl FnMut(&mut Lane, Piece),
+        now: Time,
+        volume: VolumeSlot,
+    ) -> Option<u32> {
+        let backlog = &mut lane.volumes[volume].backlog;
+        let slot = match backlog.credits.next(now) {
+            Ok(slot) => slot,
+            Err(due) => {
+                backlog.may_send = false;
+                if due != Time::NEVER && (backlog.credit_alarm <= now || due < backlog.credit_alarm)
+                {
+                    backlog.credit_alarm = due;
+                    self.timers.push(Reverse((due, volume)));
+                }
+                return None;
+            }
+        };
+        let (job, route) = (&self.jobs[slot.0], self.route(lane, &self.jobs[slot.0]));
+        let credits = &mut lane.volumes[volume].backlog.credits;
+        if job.error.is_none() && credits.hold_if_stalled(now, route, slot) {
+            return Some(0);
+        }
+        let cost = self.send_piece(lane, launch, now, slot);
+        if self.jobs[slot.0].is_divided() {
+            self.complete_if_done(lane, now, slot);
+        } else {
+            self.wait_for_credit(lane, now, slot, true);
+        }
+        Some(cost.unwrap_or(0))
+    }
+
+    /// Sends the command's next piece on credit, if it has one, and returns its cost.
+    fn send_piece(
+        &mut self,
+        lane: &mut Lane,
+        launch: &mut impl FnMut(&mut Lane, Piece),
+        now: Time,
+        slot: JobSlot,
+    ) -> Option<u32> {
+        let job = &self.jobs[slot.0];
+        if job.is_divided() {
+            return None;
+        }
+        let (volume, route) = (job.volume, self.route(lane, job));
+        let credit = lane.volumes[volume].backlog.credits.at(now, route.node);
+        let mut piece = self.next_piece(lane, now, slot, credit.piece_blocks())?;
+        let cost = piece.cost();
+        piece.is_excess = true;
+        piece.debit = Some(lane.volumes[volume].backlog.credits.debit(now, route, cost));
+        launch(lane, piece);
+        Some(cost)
+    }
+
+    /// Where the command's next piece is bound for.
+    fn route(&self, lane: &Lane, job: &Job) -> Route {
+        let (map, key) = (lane.feed.map(), lane.volumes[job.volume].key_at(job.cursor));
+        let id = map.group_of(key);
+        let group = map.group(id).expect("volumes attach once there are groups");
+        match job.kind.is_write() {
+            true => Route { node: group.primary(), flow: Flow::Writes(id) },
+            false => Route { node: usual_member(group, key), flow: Flow::Reads(id) },
+        }
+    }
+
+    fn next_piece(
+        &mut self,
+        lane: &mut Lane,
+        now: Time,
+        slot: JobSlot,
+        max_blocks: u16,
+    ) -> Option<Piece> {
+        let job = &mut self.jobs[slot.0];
+        if job.is_divided() || job.error.is_some() {
+            job.cursor = job.range.end;
+            return None;
+        }
+        let range = divide::first_piece(&job.kind, job.cursor..job.range.end, max_blocks);
+        let key = lane.volumes[job.volume].key_at(range.start);
+        let work = match &job.kind {
+            Kind::Read(_) => Work::Read { sums_only: false, salvage: None },
+            Kind::Status(_) => Work::Read { sums_only: true, salvage: None },
+            Kind::Zero => Work::Write(divide::write_of(key, &range, None)),
+            Kind::Write(data) => {
+                let within = |offset: u64| (offset - job.range.start).exact::<usize>();
+                let data = data.slice(within(range.start)..within(range.end));
+                Work::Write(divide::write_of(key, &range, Some(data)))
+            }
+        };
+        job.cursor = range.end;
+        job.pieces += 1;
+        let piece = Piece::new(slot, job.volume, key, range, work);
+        lane.volumes[job.volume].backlog.spend(now, &piece);
+        Some(piece)
+    }
+}

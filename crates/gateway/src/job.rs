@@ -1,0 +1,96 @@
+//! A guest's command while it is under way, and what has been found for it so far.
+
+use std::ops::Range;
+
+use ballast_map::Time;
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::guest::{Answer, ClientId, CommandError, Extent, Segment};
+use crate::slot::VolumeSlot;
+
+pub struct Job {
+    /// Rises in the order of submission.
+    pub serial: u64,
+    pub client: ClientId,
+    pub volume: VolumeSlot,
+    pub kind: Kind,
+    /// All that the command covers.
+    pub whole: Range<u64>,
+    /// The part that is being done. Only a fill has more than one.
+    pub range: Range<u64>,
+    /// Where the next piece starts.
+    pub cursor: u64,
+    /// Pieces that have been cut and not answered.
+    pub pieces: u32,
+    /// Once set, no more pieces are cut.
+    pub error: Option<CommandError>,
+    /// What it counts for against the bounds on what is outstanding.
+    pub weight: u64,
+    pub tag: u64,
+    pub submitted: Time,
+}
+
+/// What a read has found so far is kept by offset, in the order in which it came.
+pub enum Kind {
+    Read(SmallVec<[(u64, Segment); 1]>),
+    Status(Vec<(u64, Extent)>),
+    Write(Bytes),
+    Zero,
+}
+
+impl Kind {
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Write(_) | Self::Zero)
+    }
+
+    /// As much of `range` as can be done in one go: a write is done no further than it has data.
+    pub fn first_part(&self, range: Range<u64>) -> Range<u64> {
+        match self {
+            Self::Write(data) => range.start..range.end.min(range.start + data.len() as u64),
+            _ => range,
+        }
+    }
+
+    pub fn into_answer(self) -> Answer {
+        match self {
+            Self::Read(mut found) => {
+                found.sort_unstable_by_key(|(offset, _)| *offset);
+                Answer::Read(found.into_iter().map(|(_, segment)| segment).collect())
+            }
+            Self::Status(mut found) => {
+                found.sort_unstable_by_key(|(offset, _)| *offset);
+                let runs = found.chunk_by(|(_, a), (_, b)| a.is_hole == b.is_hole);
+                let join = |run: &[(u64, Extent)]| Extent {
+                    len: run.iter().map(|(_, extent)| extent.len).sum(),
+                    is_hole: run[0].1.is_hole,
+                };
+                Answer::Status(runs.map(join).collect())
+            }
+            Self::Write(_) | Self::Zero => Answer::Done,
+        }
+    }
+}
+
+impl Job {
+    /// The bytes that the command moves.
+    pub fn data_len(&self) -> u64 {
+        match self.kind {
+            Kind::Read(_) | Kind::Write(_) => self.range.end - self.range.start,
+            Kind::Status(_) | Kind::Zero => 0,
+        }
+    }
+
+    pub fn is_divided(&self) -> bool {
+        self.cursor == self.range.end
+    }
+
+    /// Moves on to the next part, and says whether there is one.
+    pub fn start_next_part(&mut self) -> bool {
+        let has_more = self.error.is_none() && self.range.end < self.whole.end;
+        if has_more {
+            self.range = self.kind.first_part(self.range.end..self.whole.end);
+        }
+        has_more
+    }
+}

@@ -1,0 +1,42 @@
+//! What every part of a lane works with: the map, the lease, the volumes and the ways out.
+
+use std::collections::VecDeque;
+
+use ballast_wire::control::FromGateway;
+use ballast_wire::{MapFeed, Message, Outbox};
+
+use crate::guest::Event;
+use crate::session::Session;
+use crate::stats::Counters;
+use crate::tempo::BatchTimer;
+use crate::volume::Volumes;
+
+pub struct Lane {
+    pub feed: MapFeed,
+    pub session: Session,
+    pub volumes: Volumes,
+    pub batch_timer: BatchTimer,
+    pub counters: Counters,
+    /// For the cluster.
+    pub out: Outbox,
+    /// For the guests.
+    pub events: VecDeque<Event>,
+    last_number: u64,
+}
+
+impl Lane {
+    pub fn new(feed: MapFeed, session: Session) -> Self {
+        let (volumes, batch_timer, counters, out, events) = Default::default();
+        Self { feed, session, volumes, batch_timer, counters, out, events, last_number: 0 }
+    }
+
+    /// One sequence serves requests, tokens, clients and tickets: all need only be unique and rise.
+    pub fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub fn tell_monitor(&mut self, message: FromGateway) {
+        self.out.push_back((self.feed.monitor(), Message::FromGateway(message)));
+    }
+}
