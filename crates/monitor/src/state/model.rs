@@ -60,7 +60,7 @@ struct Disk {
 struct Host {
     disk: Disk,
     /// What the disk can go back to: the last of its earlier states that lacks the write.
-    images: Vec<Disk>,
+    image: Option<Disk>,
     marker: Marker,
     is_up: bool,
     is_witness: bool,
@@ -77,11 +77,12 @@ enum Verdict {
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Write,
-    Crash(NodeId),
+    /// After the write, the last moment at which its mark was saved is all that counts.
+    Crash { node: NodeId, is_mark_saved: bool },
     StopCleanly(NodeId),
     Boot {
         node: NodeId,
-        image: Option<usize>,
+        goes_back: bool,
         has_marker: bool,
     },
     SaveMark(NodeId),
@@ -116,8 +117,7 @@ impl Host {
     /// The marker follows each durable change.
     fn record(&mut self, change: impl FnOnce(&mut Disk)) {
         if !self.disk.has_write {
-            self.images.clear();
-            self.images.push(self.disk);
+self.image = Some(self.disk);
         }
         change(&mut self.disk);
         self.disk.mark.records += 1;
@@ -153,7 +153,7 @@ impl World {
             let (state, has_write, was_stopped_cleanly) = (CopyState::Complete, false, false);
             Host {
                 disk: Disk { mark, state, interval, has_write, was_stopped_cleanly },
-                images: Vec::new(),
+                image: None,
                 marker: Marker { lineage: Lineage(0), mark },
                 is_up: true,
                 is_witness: true,
@@ -225,15 +225,14 @@ impl World {
         let (host, mut steps) = (self.host(node), Vec::new());
         let is_out = !self.state.map.is_alive(node) || self.state.map.lagging.contains(&node);
         if host.is_up {
-            steps.push(Step::SaveMark(node));
+            steps.extend((!self.is_written).then_some(Step::SaveMark(node)));
             steps.extend(is_out.then_some(Step::LiftVerdict(node)));
-            if self.left.crashes > 0 && self.left.stop_at_any_time {
-                steps.extend([Step::Crash(node), Step::StopCleanly(node)]);
-            } else if self.left.crashes > 0 && self.is_written {
-                steps.push(Step::Crash(node));
+            if self.left.crashes > 0 && (self.is_written || self.left.stop_at_any_time) {
+                steps.extend([true, false].map(|is_mark_saved| Step::Crash { node, is_mark_saved }));
+                steps.extend(self.left.stop_at_any_time.then_some(Step::StopCleanly(node)));
             }
         } else {
-            for image in (0..host.images.len()).map(Some).chain([None]) {
+            for goes_back in [true, false] {
                 steps.extend([true, false].map(|has_marker| Step::Boot {
                     node,
                     image,
@@ -278,15 +277,16 @@ impl World {
                     self.host_mut(node).is_keeper = true;
                 }
             }
-            Step::Crash(node) => {
+            Step::Crash { node, is_mark_saved } => {
+ if is_mark_saved { self.take(Step::SaveMark(node)); }
                 self.left.crashes -= 1;
                 (self.host_mut(node).is_up, self.host_mut(node).is_witness) = (false, false);
             }
             Step::StopCleanly(node) => {
                 self.host_mut(node).record(|disk| disk.was_stopped_cleanly = true);
-                self.take(Step::Crash(node));
+                self.take(Step::Crash { node, is_mark_saved: false });
             }
-            Step::Boot { node, image, has_marker } => self.boot(node, image, has_marker),
+            Step::Boot { node, goes_back, has_marker } => self.boot(node, goes_back, has_marker),
             Step::SaveMark(node) => {
                 let (saved, mark) = (self.state.nodes[&node].progress, self.host(node).disk.mark);
                 if mark > saved.mark {
@@ -329,11 +329,11 @@ impl World {
         }
     }
 
-    fn boot(&mut self, node: NodeId, image: Option<usize>, has_marker: bool) {
+    fn boot(&mut self, node: NodeId, goes_back: bool, has_marker: bool) {
         let (nonce, without) = (self.state.map.epoch.0, self.without);
         let host = self.host_mut(node);
-        if let Some(image) = image {
-            (host.disk, host.is_keeper) = (host.images[image], false);
+        if let Some(image) = host.image.filter(|_| goes_back) {
+            (host.disk, host.is_keeper) = (image, false);
         }
         let marker = Some(host.marker).filter(|_| has_marker);
         let lineage = marker.and_then(|marker| match without {
@@ -415,7 +415,8 @@ impl World {
     /// stands as its rank.
     fn key(&self) -> Vec<u8> {
         let (group, doubts, map) = (self.group(), &self.state.doubts[0], &self.state.map);
-        let disks = |host: &Host| Vec::from_iter(host.images.iter().copied().chain([host.disk]));
+        let may_boot = |host: &Host| !host.is_up || self.left.crashes > 0;
+        let disks = |host: &Host| Vec::from_iter(host.image.filter(|_| may_boot(host)).into_iter().chain([host.disk]));
         let former = doubts.former.map(|it| (it.node, it.may_be_needed));
         let verdict =
             self.verdict.map(|(node, life, it)| (node, life == self.incarnation(node), it as u8));
@@ -434,8 +435,7 @@ impl World {
         let mut epochs = vec![group.interval];
         for (node, host) in NODES.iter().zip(&self.hosts) {
             let (record, disks) = (&self.state.nodes[node], disks(host));
-            let is_marked =
-                doubts.former.is_some_and(|it| record.progress.marked_in >= it.dropped_in);
+            let is_marked = may_boot(host) && doubts.former.is_some_and(|it| record.progress.marked_in >= it.dropped_in);
             let standing = (map.is_alive(*node), map.lagging.contains(node), record.lagged_lately);
             let own =
                 (host.is_up, host.is_witness, host.is_keeper, is_marked, standing, disks.len());
@@ -446,8 +446,9 @@ impl World {
                 key.extend([disk.state as u8, disk.has_write.into(), is_clean.into()]);
             }
             let marks = disks.iter().map(|disk| disk.mark);
-            key.extend(ranks(&Vec::from_iter(marks.chain([record.progress.mark]))));
-            epochs.extend(disks.iter().map(|disk| disk.interval).chain([record.unbroken_since]));
+            let saved = may_boot(host).then_some(record.progress.mark);
+key.extend(ranks(&Vec::from_iter(marks.chain(saved))));
+            epochs.extend(disks.iter().map(|disk| disk.interval).chain(may_boot(host).then_some(record.unbroken_since)));
         }
         key.extend(ranks(&epochs));
         key
