@@ -1,40 +1,30 @@
-//! What all of a node's groups share: the disk, the map, the clock and the way out.
-
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+//! What all of a node's groups share: the clock, the map, the disk, the way out, and the parts that
+//! serve them all. Each part owns its state, and knows nothing of this or of the groups.
 
 use ballast_map::{
-    ChunkKey, Epoch, GatewayId, Group, GroupId, Incarnation, Map, NodeId, NodeState, Peer, Span,
-    Time,
+    ChunkKey, Epoch, Group, GroupId, Incarnation, Map, NodeId, NodeState, Peer, Span, Time,
 };
-use ballast_store::{ReadId, Store, Ticket, Want};
-use ballast_wire::client::{Outcome, Refusal, Reply, Request};
-use ballast_wire::control::{Complaint, FromNode, GroupStatus, Promotion, Trouble};
-use ballast_wire::layers::GroupCount;
+use ballast_store::{ReadId, Store, Want};
+use ballast_wire::client::{Outcome, Refusal, Reply};
+use ballast_wire::control::{Complaint, FromNode, Trouble};
 use ballast_wire::replica::Urgency;
-use ballast_wire::{Allowance, Blocks, Complaints, MapFeed, MapMessage, Message, Outbox};
-use rustc_hash::FxHashMap;
+use ballast_wire::{MapFeed, MapMessage, Message, Outbox};
 
-use crate::Config;
-use crate::group::Reader;
+use crate::config::Config;
 use crate::health::Health;
-use crate::layers::LayeredReads;
+use crate::news::News;
 use crate::notices::Notices;
 use crate::peers::{Overdue, Peers};
-use crate::repair::Repairs;
+use crate::reads::{LayeredReads, Reader, StoreReads};
+use crate::receipt::Receipt;
+use crate::repairs::Repairs;
 use crate::retained::Retained;
-use crate::scheduler::{Scheduler, Turn};
+use crate::scheduler::Scheduler;
 use crate::space::Space;
 use crate::tempo::TempoAdvice;
-
-/// Chunks of deleted volumes freed in one tick: little enough not to be noticed.
-const PURGE_STEP: usize = 64;
-/// The store paces its checkpoints by its journal, so it needs telling when writes have ceased.
-const CHECKPOINT_AFTER: Duration = Duration::from_millis(500);
-/// Every checkpoint writes each group's request ids, so those of ended gateways must not pile up.
-const FORGET_GATEWAYS_EVERY: Duration = Duration::from_secs(600);
-/// The requests that wait for their groups may hold twice what the tails should, within these bounds.
-const WAITING_BYTES: (usize, usize) = (8 << 20, 64 << 20);
+use crate::upkeep::Upkeep;
+use crate::waiting::WaitingBytes;
+use crate::wakeups::Wakeups;
 
 pub(crate) struct Context {
     pub now: Time,
@@ -55,54 +45,11 @@ pub(crate) struct Context {
     pub layered_reads: LayeredReads,
     pub news: News,
     pub tempo: TempoAdvice,
-    /// The disk may hold chunks of deleted volumes.
-    pub must_purge: bool,
-    pub last_append: Time,
-    next_forgetting: Time,
-    waiting_bytes: usize,
+    pub reads: StoreReads,
+    pub upkeep: Upkeep,
+    pub waiting: WaitingBytes,
+    pub wakeups: Wakeups,
     tokens: u64,
-    reading: FxHashMap<ReadId, (GroupId, Reader)>,
-    journalling: VecDeque<(Ticket, GroupId)>,
-    alarms: BTreeSet<(Time, GroupId)>,
-}
-
-/// What the monitor is to be told, as soon as the allowance lets it be.
-#[derive(Default)]
-pub(crate) struct News {
-    pub statuses: Vec<GroupStatus>,
-    pub promotions: Vec<Promotion>,
-    pub complaints: Complaints,
-    pub allowance: Allowance,
-    /// Answers to the monitor's censuses, by token and group bits. They need no allowance.
-    pub censuses: BTreeMap<(u64, u8), Vec<GroupCount>>,
-}
-
-impl News {
-    pub fn is_empty(&self) -> bool {
-        self.statuses.is_empty() && self.promotions.is_empty() && self.complaints.is_empty()
-    }
-
-    pub fn due(&self) -> Time {
-        if self.is_empty() { Time::NEVER } else { self.allowance.next_turn() }
-    }
-}
-
-/// All that is needed to answer a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Receipt {
-    pub gateway: GatewayId,
-    pub incarnation: Incarnation,
-    pub number: u64,
-    pub key: ChunkKey,
-    pub epoch: Epoch,
-    turn: Turn,
-}
-
-impl Receipt {
-    pub fn new(gateway: GatewayId, request: &Request, turn: Turn) -> Self {
-        let Request { incarnation, number, key, epoch, .. } = *request;
-        Self { gateway, incarnation, number, key, epoch, turn }
-    }
 }
 
 impl Context {
@@ -125,14 +72,11 @@ impl Context {
             layered_reads: LayeredReads::default(),
             news: News::default(),
             tempo: TempoAdvice::default(),
-            must_purge: false,
-            last_append: Time(0),
-            next_forgetting: Time(0),
-            waiting_bytes: 0,
+            reads: StoreReads::default(),
+            upkeep: Upkeep::default(),
+            waiting: WaitingBytes::default(),
+            wakeups: Wakeups::default(),
             tokens: 0,
-            reading: FxHashMap::default(),
-            journalling: VecDeque::new(),
-            alarms: BTreeSet::new(),
         }
     }
 
@@ -201,20 +145,6 @@ impl Context {
         self.out.push_back((to, Message::Pong { token, allowance }));
     }
 
-    /// Accounts for a request that has to wait, unless too much is waiting already.
-    ///
-    /// The first in its queue always fits, so that stalled groups cannot shut out the others.
-    pub fn begin_waiting(&mut self, bytes: usize, is_first: bool) -> bool {
-        let most = (2 * self.store.tail_budget()).clamp(WAITING_BYTES.0, WAITING_BYTES.1);
-        let fits = is_first || self.waiting_bytes + bytes <= most;
-        self.waiting_bytes += if fits { bytes } else { 0 };
-        fits
-    }
-
-    pub fn end_waiting(&mut self, bytes: usize) {
-        self.waiting_bytes -= bytes;
-    }
-
     pub fn read(&mut self, group: GroupId, reader: Reader, key: ChunkKey, span: Span, want: Want) {
         let id = ReadId(self.token());
         if reader.is_background() {
@@ -222,7 +152,7 @@ impl Context {
         } else {
             self.store.read(id, key, span, want);
         }
-        self.reading.insert(id, (group, reader));
+        self.reads.insert(id, group, reader);
     }
 
     /// When a primary may next take a step to win back space.
@@ -232,34 +162,6 @@ impl Context {
 
     pub fn charge_reclaim(&mut self, blocks: u16) {
         self.scheduler.charge_piece(self.now, blocks, Urgency::Rebalance);
-    }
-
-    pub fn poll_read(&mut self) -> Option<(GroupId, Reader, Blocks)> {
-        let (id, blocks) = self.store.poll_read()?;
-        let (group, reader) = self.reading.remove(&id).expect("each read finishes once");
-        Some((group, reader, blocks))
-    }
-
-    pub fn stir_when_durable(&mut self, ticket: Ticket, group: GroupId) {
-        self.journalling.push_back((ticket, group));
-    }
-
-    pub fn poll_durable(&mut self) -> Option<GroupId> {
-        let durable = self.store.durable();
-        self.journalling.pop_front_if(|(ticket, _)| *ticket <= durable).map(|(_, group)| group)
-    }
-
-    /// For a deadline that cannot wait for the tick.
-    pub fn stir_at(&mut self, time: Time, group: GroupId) {
-        self.alarms.insert((time, group));
-    }
-
-    pub fn next_alarm(&self) -> Time {
-        self.alarms.first().map_or(Time::NEVER, |(time, _)| *time)
-    }
-
-    pub fn poll_alarm(&mut self) -> Option<GroupId> {
-        (self.next_alarm() <= self.now).then(|| self.alarms.pop_first())?.map(|(_, group)| group)
     }
 
     /// Whether it is worth asking `node` something again.
@@ -296,25 +198,11 @@ impl Context {
         }
         self.space.expire(self.now);
         self.repairs.scrub.tick(self.now, &mut self.store);
-        if self.now >= self.next_forgetting {
-            self.next_forgetting = self.now + FORGET_GATEWAYS_EVERY;
-            let map = self.feed.map();
-            // Incarnations are issued in order, and our map may not have heard of the latest.
-            let latest = map.gateways.values().copied().max().unwrap_or_default();
-            self.store.forget_gateways(|gateway, incarnation| {
-                incarnation <= latest && map.gateways.get(&gateway) != Some(&incarnation)
-            });
+        let (map, is_repairing) = (self.feed.map(), self.scheduler.is_repairing(self.now));
+        if self.upkeep.is_purging() {
+            self.repairs.lost.remove_volumes(&map.deleted);
         }
-        if self.now - self.last_append >= CHECKPOINT_AFTER && !self.scheduler.is_repairing(self.now)
-        {
-            self.store.checkpoint();
-        }
-        if self.must_purge {
-            let deleted = &self.feed.map().deleted;
-            self.repairs.lost.remove_volumes(deleted);
-            self.must_purge = !deleted.is_empty() && self.store.purge(deleted, PURGE_STEP) > 0;
-        }
-        let is_busy = self.store.reclaim() || self.must_purge;
+        let is_busy = self.upkeep.tick(self.now, map, &mut self.store, is_repairing);
         self.notices.tick(self.now, &mut self.out) || is_busy || self.peers.is_waiting()
     }
 }

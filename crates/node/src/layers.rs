@@ -5,55 +5,18 @@
 //! that supply a block. A merge may move a block down between the two steps. It is then
 //! missing from where it was, and the read begins again.
 
-use std::sync::Arc;
-
-use ballast_map::{ChunkKey, GroupId, LayerSet, Span};
+use ballast_map::{ChunkKey, LayerSet};
 use ballast_store::{Layer, Segment, Store, Suppliers, Want};
-use ballast_wire::layers::Stack;
 use ballast_wire::{Blocks, Checksum, Position};
-use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
 use crate::context::Context;
-use crate::group::Reader;
+use crate::reads::{LayeredRead, Numbers, Reader, Step, UnderWay};
 
 /// With no more layers than this in doubt, it is quicker to read the bytes of them all.
 const MAX_SPECULATIVE: usize = 1;
 /// No chunk has this layer, so the store answers for it at once, with holes.
 const NO_LAYER: u32 = u32::MAX;
-
-/// Highest first.
-type Numbers = SmallVec<[u32; 4]>;
-
-/// The layered reads that are under way, by token.
-#[derive(Default)]
-pub(crate) struct LayeredReads(FxHashMap<u64, UnderWay>);
-
-/// What is wanted of a chunk, and by whom.
-pub(crate) struct LayeredRead {
-    pub group: GroupId,
-    pub reader: Reader,
-    pub key: ChunkKey,
-    pub stack: Arc<Stack>,
-    pub span: Span,
-    pub want: Want,
-}
-
-struct UnderWay {
-    read: LayeredRead,
-    step: Step,
-    /// What has come from each of the layers that this step reads, highest first.
-    found: SmallVec<[Option<Blocks>; 1]>,
-}
-
-enum Step {
-    /// Every layer that may have a block is read for what is wanted.
-    Only,
-    /// These are read for their checksums.
-    Choosing(Numbers),
-    /// Those that were chosen are read for their bytes. For each block: which of them is to supply it.
-    Fetching(Vec<Option<usize>>),
-}
 
 /// The layers of the chunk that are in the set, lowest first.
 pub(crate) fn of<'a>(
@@ -141,12 +104,5 @@ pub(crate) fn handle_read(
                 found.into_iter().reduce(|it, next| it.filled_from(&next, Checksum::HOLE));
             Some((read.reader, stacked.expect("every step reads a layer")))
         }
-    }
-}
-
-/// The group has gone while one of the read's layers was being read.
-pub(crate) fn abandon(cx: &mut Context, token: u64) {
-    if let Some(under_way) = cx.layered_reads.0.remove(&token) {
-        under_way.read.reader.abandon(cx);
     }
 }

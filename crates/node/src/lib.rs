@@ -6,27 +6,33 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod config;
 mod context;
 mod group;
 mod health;
 mod held;
 mod layers;
 mod membership;
+mod news;
 mod notices;
 mod peers;
-mod repair;
+mod reads;
+mod receipt;
+mod repairs;
 mod retained;
 mod scheduler;
 mod session;
 mod space;
 mod tempo;
+mod upkeep;
+mod waiting;
+mod wakeups;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{GatewayId, GroupId, Lineage, Map, MonitorId, NodeId, Peer, Time};
+use ballast_map::{GatewayId, GroupId, Lineage, Map, NodeId, Peer, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
@@ -34,41 +40,17 @@ use ballast_wire::control::Rejection;
 use ballast_wire::replica::{Body, Envelope, Follow, Lead};
 use ballast_wire::{Machine, MapMessage, Marker, Message, Tempo};
 
-use crate::context::{Context, Receipt};
-use crate::group::Groups;
+pub use crate::config::{Config, MAX_RETAINED_BYTES};
+use crate::context::Context;
+use crate::group::{Group, Groups, abandon_read, repair};
 use crate::held::Held;
+use crate::receipt::Receipt;
 use crate::scheduler::{Admission, Turn};
 use crate::session::Session;
 
 /// How often timers are checked while anything is unfinished. An idle node wakes only to send its
 /// heartbeat.
 const TICK: Duration = Duration::from_millis(25);
-
-/// What a node needs to know at its start.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Its name, as operators see it.
-    pub name: String,
-    /// The machine that its disk is in.
-    pub host: String,
-    /// The rack that the machine is in.
-    pub rack: String,
-    /// It is only shown to operators.
-    pub drive: ballast_wire::control::Drive,
-    /// Where it listens.
-    pub address: SocketAddr,
-    /// The monitors to ask until it has a map.
-    pub monitors: BTreeMap<MonitorId, SocketAddr>,
-    /// Drawn at random at each start.
-    pub nonce: u64,
-    /// The last that [`Node::marker`] gave for this disk, if the host still has it.
-    pub marker: Option<Marker>,
-    /// The most memory that applied entries may take, while they are kept for absent copies.
-    pub max_retained_bytes: usize,
-}
-
-/// Enough for seconds of small writes. None of it is used while every group is whole.
-pub const MAX_RETAINED_BYTES: usize = 64 << 20;
 
 /// What a node with a disk of this size retains. A small disk is soon caught up without entries.
 pub fn retained_bytes_for(disk_bytes: u64) -> usize {
@@ -295,14 +277,14 @@ impl Node {
 
     /// Passes on what the disk has finished. Acting on that may finish more, from the cache.
     fn settle(&mut self) {
-        while let Some(group) = self.cx.poll_durable().or_else(|| self.cx.poll_alarm()) {
+        while let Some(group) = self.cx.wakeups.poll(self.cx.now, self.cx.store.durable()) {
             self.groups.stir(group);
         }
         loop {
-            while let Some((group, reader, blocks)) = self.cx.poll_read() {
+            while let Some((group, reader, blocks)) = self.cx.reads.poll(&mut self.cx.store) {
                 match self.groups.stir(group) {
                     Some(group) => group.handle_read(&mut self.cx, reader, blocks),
-                    None => reader.abandon(&mut self.cx),
+                    None => abandon_read(&mut self.cx, reader),
                 }
             }
             self.start_held();
@@ -350,7 +332,10 @@ impl Machine for Node {
         }
         self.settle();
         if self.session.is_serving() {
-            health::advance(&mut self.cx, &self.groups);
+            let (Context { id, health, store, feed, out, .. }, groups) =
+                (&mut self.cx, &self.groups);
+            health.review_waits(now, *id, |id| groups.get(*id).into_iter().flat_map(Group::debts));
+            health.advance(now, store, feed, out);
         }
         self.session.flush(&mut self.cx, &self.groups);
     }
@@ -362,7 +347,7 @@ impl Machine for Node {
         self.next_tick
             .min(monitor)
             .min(self.cx.repairs.due)
-            .min(self.cx.next_alarm())
+            .min(self.cx.wakeups.poll_timeout())
             .min(health)
             .min(self.cx.scheduler.poll_timeout())
     }

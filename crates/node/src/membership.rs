@@ -55,7 +55,7 @@ impl Node {
         match change {
             Change::Group(id, _) => self.review_group(*id),
             Change::Node(node, _) => self.groups.review_node(&mut self.cx, *node),
-            Change::DeleteVolume(_) => self.cx.must_purge = true,
+            Change::DeleteVolume(_) => self.cx.upkeep.note_deleted(),
             _ => {}
         }
     }
@@ -68,7 +68,7 @@ impl Node {
             cx.store.split(bits);
             self.groups.split(cx, parents);
         }
-        cx.must_purge = true;
+        cx.upkeep.note_deleted();
         for id in (0..cx.map().groups.len().exact::<u32>()).map(GroupId) {
             self.review_group(id);
         }

@@ -14,9 +14,10 @@ use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, ToNod
 use ballast_wire::layers::CensusAnswer;
 use ballast_wire::{CopyState, Position, Requests};
 
-use crate::context::{Context, News};
+use crate::config::Config;
+use crate::context::Context;
 use crate::group::Groups;
-use crate::{Config, health};
+use crate::news::News;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// Statuses are sent as they change. This mends the loss of one.
@@ -136,7 +137,9 @@ impl Session {
             ToNode::Salvage { group, interval } => {
                 groups.stir(group).into_iter().for_each(|group| group.salvage(cx, interval))
             }
-            ToNode::ProbeDisk { number } if self.is_serving() => health::begin_probe(cx, number),
+            ToNode::ProbeDisk { number } if self.is_serving() => {
+                cx.health.begin_probe(&mut cx.store, number)
+            }
             ToNode::ProbeDisk { .. } => {}
         }
     }
@@ -240,9 +243,11 @@ impl Session {
             faulty: cx.store.is_faulty(),
             lacks_space: cx.store.lacks_space(),
             bytes_copied: cx.repairs.bytes_copied,
-            bytes_to_copy: cx.repairs.bytes_to_copy(groups),
+            bytes_to_copy: cx
+                .repairs
+                .bytes_to_copy(groups.iter().map(|it| it.replica.work.chunks_to_catch_up()).sum()),
             vitals: cx.health.poll_vitals(cx.now),
-            scrub: cx.repairs.scrub.status(groups),
+            scrub: cx.repairs.scrub.status(groups.iter().any(|it| it.replica.work.owes_scrub())),
             lost_blocks: cx.repairs.lost.iter().take(LOST_BLOCKS_REPORTED).collect(),
             users: cx.scheduler.users(cx.now),
             roomless_groups: groups

@@ -78,7 +78,10 @@ enum Verdict {
 enum Step {
     Write,
     /// After the write, the last moment at which its mark was saved is all that counts.
-    Crash { node: NodeId, is_mark_saved: bool },
+    Crash {
+        node: NodeId,
+        is_mark_saved: bool,
+    },
     StopCleanly(NodeId),
     Boot {
         node: NodeId,
@@ -117,7 +120,7 @@ impl Host {
     /// The marker follows each durable change.
     fn record(&mut self, change: impl FnOnce(&mut Disk)) {
         if !self.disk.has_write {
-self.image = Some(self.disk);
+            self.image = Some(self.disk);
         }
         change(&mut self.disk);
         self.disk.mark.records += 1;
@@ -228,7 +231,8 @@ impl World {
             steps.extend((!self.is_written).then_some(Step::SaveMark(node)));
             steps.extend(is_out.then_some(Step::LiftVerdict(node)));
             if self.left.crashes > 0 && (self.is_written || self.left.stop_at_any_time) {
-                steps.extend([true, false].map(|is_mark_saved| Step::Crash { node, is_mark_saved }));
+                steps
+                    .extend([true, false].map(|is_mark_saved| Step::Crash { node, is_mark_saved }));
                 steps.extend(self.left.stop_at_any_time.then_some(Step::StopCleanly(node)));
             }
         } else {
@@ -278,7 +282,9 @@ impl World {
                 }
             }
             Step::Crash { node, is_mark_saved } => {
- if is_mark_saved { self.take(Step::SaveMark(node)); }
+                if is_mark_saved {
+                    self.take(Step::SaveMark(node));
+                }
                 self.left.crashes -= 1;
                 (self.host_mut(node).is_up, self.host_mut(node).is_witness) = (false, false);
             }
@@ -416,7 +422,9 @@ impl World {
     fn key(&self) -> Vec<u8> {
         let (group, doubts, map) = (self.group(), &self.state.doubts[0], &self.state.map);
         let may_boot = |host: &Host| !host.is_up || self.left.crashes > 0;
-        let disks = |host: &Host| Vec::from_iter(host.image.filter(|_| may_boot(host)).into_iter().chain([host.disk]));
+        let disks = |host: &Host| {
+            Vec::from_iter(host.image.filter(|_| may_boot(host)).into_iter().chain([host.disk]))
+        };
         let former = doubts.former.map(|it| (it.node, it.may_be_needed));
         let verdict =
             self.verdict.map(|(node, life, it)| (node, life == self.incarnation(node), it as u8));
@@ -435,7 +443,8 @@ impl World {
         let mut epochs = vec![group.interval];
         for (node, host) in NODES.iter().zip(&self.hosts) {
             let (record, disks) = (&self.state.nodes[node], disks(host));
-            let is_marked = may_boot(host) && doubts.former.is_some_and(|it| record.progress.marked_in >= it.dropped_in);
+            let is_marked = may_boot(host)
+                && doubts.former.is_some_and(|it| record.progress.marked_in >= it.dropped_in);
             let standing = (map.is_alive(*node), map.lagging.contains(node), record.lagged_lately);
             let own =
                 (host.is_up, host.is_witness, host.is_keeper, is_marked, standing, disks.len());
@@ -447,8 +456,13 @@ impl World {
             }
             let marks = disks.iter().map(|disk| disk.mark);
             let saved = may_boot(host).then_some(record.progress.mark);
-key.extend(ranks(&Vec::from_iter(marks.chain(saved))));
-            epochs.extend(disks.iter().map(|disk| disk.interval).chain(may_boot(host).then_some(record.unbroken_since)));
+            key.extend(ranks(&Vec::from_iter(marks.chain(saved))));
+            epochs.extend(
+                disks
+                    .iter()
+                    .map(|disk| disk.interval)
+                    .chain(may_boot(host).then_some(record.unbroken_since)),
+            );
         }
         key.extend(ranks(&epochs));
         key

@@ -246,7 +246,7 @@ impl Follower {
             && replica.work.finish_catch_up(cx, replica.id)
         {
             let ticket = cx.store.set_state(replica.id, CopyState::Complete);
-            cx.stir_when_durable(ticket, replica.id);
+            cx.wakeups.when_durable(ticket, replica.id);
             (self.stage, replica.witness) = (Stage::Complete(ticket), true);
         }
         let complete = match self.stage {

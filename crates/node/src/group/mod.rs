@@ -8,11 +8,12 @@ mod confirm;
 mod follower;
 mod primary;
 mod read;
+pub(crate) mod repair;
 mod replica;
 mod salvage;
 mod table;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, NodeId};
+use ballast_map::{GroupId, NodeId};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::GroupStatus;
 use ballast_wire::layers::Census;
@@ -24,9 +25,10 @@ use self::primary::Primary;
 use self::read::Reads;
 pub(crate) use self::replica::Replica;
 pub(crate) use self::table::Groups;
-use crate::context::{Context, Receipt};
+use crate::context::Context;
 use crate::layers;
-use crate::repair::{self, SourceRead};
+use crate::reads::Reader;
+use crate::receipt::Receipt;
 
 pub(crate) struct Group {
     pub replica: Replica,
@@ -38,54 +40,6 @@ enum Role {
     Primary(Box<Primary>),
     /// A backup, a learner, or the holder of a copy that is no longer wanted.
     Follower(Follower),
-}
-
-/// Who is waiting for a read of the store.
-pub(crate) enum Reader {
-    Gateway {
-        receipt: Receipt,
-        key: ChunkKey,
-        interval: Epoch,
-        /// For a layered read: the segments in which its stack has nothing.
-        absent: Option<u16>,
-    },
-    /// The primary, to make a partial block whole.
-    Merge { token: u64 },
-    /// A layered read, of which this is one layer.
-    Layer { token: u64, place: usize, key: ChunkKey, is_background: bool },
-    /// The primary, to move a segment down a layer.
-    Reclaim { token: u64 },
-    /// The primary, to say where a chunk has changed.
-    Census { token: u64, index: u32 },
-    /// One of our own repairs.
-    Repair { token: u64 },
-    /// Another node's repair.
-    Peer(SourceRead),
-}
-
-impl Reader {
-    /// Whether no tenant is waiting for it.
-    pub fn is_background(&self) -> bool {
-        match self {
-            Self::Gateway { .. } | Self::Merge { .. } => false,
-            Self::Layer { is_background, .. } => *is_background,
-            Self::Reclaim { .. } | Self::Census { .. } | Self::Repair { .. } | Self::Peer(_) => {
-                true
-            }
-        }
-    }
-
-    pub fn abandon(self, cx: &mut Context) {
-        match self {
-            Self::Gateway { receipt, .. } => cx.refuse_as_stale(receipt),
-            Self::Peer(_) => cx.repairs.source_reads.finished(),
-            Self::Layer { token, .. } => layers::abandon(cx, token),
-            Self::Merge { .. }
-            | Self::Reclaim { .. }
-            | Self::Census { .. }
-            | Self::Repair { .. } => {}
-        }
-    }
 }
 
 impl Group {
@@ -194,7 +148,7 @@ impl Group {
             }
             (Reader::Repair { token }, _) => repair::handle_read(cx, replica, token, blocks),
             (Reader::Peer(source_read), _) => source_read.finish(cx, replica, blocks),
-            (reader, _) => reader.abandon(cx),
+            (reader, _) => abandon_read(cx, reader),
         }
     }
 
@@ -259,5 +213,22 @@ impl Role {
         } else {
             Self::Follower(Follower::new(cx, replica))
         }
+    }
+}
+
+/// The read has finished, but its group has gone or has changed its role.
+pub(crate) fn abandon_read(cx: &mut Context, reader: Reader) {
+    match reader {
+        Reader::Gateway { receipt, .. } => cx.refuse_as_stale(receipt),
+        Reader::Peer(_) => cx.repairs.source_reads.finished(),
+        Reader::Layer { token, .. } => {
+            if let Some(reader) = cx.layered_reads.abandon(token) {
+                abandon_read(cx, reader);
+            }
+        }
+        Reader::Merge { .. }
+        | Reader::Reclaim { .. }
+        | Reader::Census { .. }
+        | Reader::Repair { .. } => {}
     }
 }

@@ -20,10 +20,13 @@ use ballast_wire::layers::Stack;
 use ballast_wire::replica::Follow;
 use ballast_wire::{Blocks, Entry, MAX_BLOCKS, Position};
 
+use super::Replica;
 use super::confirm::Confirmations;
-use super::{Reader, Replica};
-use crate::context::{Context, Receipt};
-use crate::layers::{self, LayeredRead};
+use crate::context::Context;
+use crate::layers;
+use crate::reads::LayeredRead;
+use crate::reads::Reader;
+use crate::receipt::Receipt;
 
 /// By then the gateway has asked again, here or elsewhere. Kept longer, reads would pile up for as
 /// long as two backups are cut off from each other, or the group is stalled.
@@ -59,7 +62,7 @@ impl Reads {
         if !read.span.is_valid() || (read.span.count > MAX_BLOCKS && !read.sums_only) {
             return cx.refuse(receipt, Refusal::Denied);
         }
-        if !cx.begin_waiting(size_of::<Waiting>(), self.waiting.is_empty()) {
+        if !cx.waiting.admit(&cx.store, size_of::<Waiting>(), self.waiting.is_empty()) {
             return cx.refuse(receipt, Refusal::Busy);
         }
         let round = if read.confirm { self.confirmations.next_round() } else { 0 };
@@ -114,7 +117,7 @@ impl Reads {
             if after > log.commit.sequence || waiting.round > confirmed {
                 return true;
             }
-            cx.end_waiting(size_of::<Waiting>());
+            cx.waiting.release(size_of::<Waiting>());
             let stack = waiting.stack.take();
             let absent = stack.as_ref().map(|stack| absent_segments(cx, replica, key, stack));
             let reader = Reader::Gateway { receipt, key, absent, interval: replica.interval };
@@ -132,7 +135,7 @@ impl Reads {
     /// Asks again for whatever is still awaited, and returns whether there is anything.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         while let Some(read) = self.waiting.pop_front_if(|it| cx.now - it.arrived >= MAX_WAIT) {
-            cx.end_waiting(size_of::<Waiting>());
+            cx.waiting.release(size_of::<Waiting>());
             cx.refuse(read.receipt, Refusal::Busy);
         }
         if self.waiting.iter().any(|read| read.round > 0) {
@@ -149,7 +152,7 @@ impl Reads {
 
     fn drain(&mut self, cx: &mut Context, refuse: impl Fn(&mut Context, Receipt)) {
         for read in self.waiting.drain(..) {
-            cx.end_waiting(size_of::<Waiting>());
+            cx.waiting.release(size_of::<Waiting>());
             refuse(cx, read.receipt);
         }
     }

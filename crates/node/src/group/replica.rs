@@ -12,7 +12,7 @@ use ballast_wire::{
 };
 
 use crate::context::Context;
-use crate::repair::Work;
+use crate::group::repair::Work;
 use crate::retained::Stretch;
 
 pub(crate) struct Replica {
@@ -225,7 +225,7 @@ impl Replica {
         }
         cx.space.taken(&entry);
         let ticket = cx.store.append(self.id, entry)?;
-        cx.last_append = cx.now;
+        cx.upkeep.note_append(cx.now);
         self.durable_at(cx, ticket, sequence);
         Ok(())
     }
@@ -247,7 +247,7 @@ impl Replica {
     /// Once `ticket` is durable, so is the log up to `sequence`.
     pub fn durable_at(&mut self, cx: &mut Context, ticket: Ticket, sequence: u64) {
         self.journalling.push_back((ticket, sequence));
-        cx.stir_when_durable(ticket, self.id);
+        cx.wakeups.when_durable(ticket, self.id);
     }
 
     pub(super) fn note_durable(&mut self, cx: &Context) {
@@ -281,7 +281,9 @@ impl Replica {
             }
             previous = entry.position;
             self.work.note_applied(&mut cx.repairs, entry);
-            cx.must_purge |= cx.feed.map().deleted.contains(entry.key.volume);
+            if cx.feed.map().deleted.contains(entry.key.volume) {
+                cx.upkeep.note_deleted();
+            }
         }
         cx.store.commit(self.id, sequence);
         if self.is_active(cx) {

@@ -8,7 +8,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::{Group, Replica};
 use crate::context::Context;
-use crate::repair::is_due_for_scrubs;
+use crate::group::repair::is_due_for_scrubs;
 
 /// How many of a released group's chunks are freed at a time.
 const REMOVE_STEP: usize = 1024;

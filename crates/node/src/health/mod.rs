@@ -11,17 +11,16 @@ mod probe;
 use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, GroupId, NodeId, Time};
+use ballast_store::Store;
 use ballast_store::device::{Io, IoClass, IoId};
 use ballast_wire::control::FromNode;
 use ballast_wire::vitals::{ProbeAnswer, Vitals};
-use ballast_wire::{Debt, Histogram, Stake, Waits};
+use ballast_wire::{Debt, Histogram, MapFeed, Message, Outbox, Stake, Waits};
 
 use self::disk::DiskTimes;
 use self::hiccups::Hiccups;
 use self::load::LoadMeter;
 use self::probe::Probe;
-use crate::context::Context;
-use crate::group::Groups;
 
 const REPORT_EVERY: Duration = Duration::from_millis(900);
 /// A read that fails counts against the disk as a wait of this length would.
@@ -108,11 +107,37 @@ impl Health {
         })
     }
 
-    fn review_waits(&mut self, now: Time, node: NodeId, groups: &Groups) {
-        let debts = |id: &GroupId| groups.get(*id).into_iter().flat_map(|group| group.debts());
+    /// The monitor has asked for a probe.
+    pub fn begin_probe(&mut self, store: &mut Store, number: u64) {
+        self.probe.begin(store, number);
+    }
+
+    /// Names those that are overdue, and answers a probe that is done.
+    pub fn advance(&mut self, now: Time, store: &Store, feed: &mut MapFeed, out: &mut Outbox) {
+        let map = feed.map();
+        let reports = [self.acks.poll_report(now, map), self.own.poll_report(now, map)];
+        if let Some(number) = self.probe.poll_done(store) {
+            let (load, is_saturated) = self.load.read(now, self.disk.work);
+            let (usual_ack, hiccup) = (self.acks.usual(), self.hiccups.recurring(now));
+            let answer = ProbeAnswer { number, load, is_saturated, usual_ack, hiccup };
+            out.push_back((feed.monitor(), Message::FromNode(FromNode::DiskProbed(answer))));
+        }
+        for delays in reports.into_iter().flatten() {
+            out.push_back((feed.monitor(), Message::FromNode(FromNode::Delays(delays))));
+            feed.check_leader(now, out);
+        }
+    }
+
+    /// Looks over what this node waits for. `debts` gives the acknowledgements that a group is timing.
+    pub fn review_waits<I: Iterator<Item = Debt>>(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        debts: impl Fn(&GroupId) -> I,
+    ) {
         if self.acks.is_review_due(now) {
             self.creditors.retain(|id| debts(id).next().is_some());
-            self.acks.review(now, self.creditors.iter().flat_map(debts));
+            self.acks.review(now, self.creditors.iter().flat_map(&debts));
         }
         while self.creditors.pop_if(|id| debts(id).next().is_none()).is_some() {}
         if self.creditors.is_empty() {
@@ -125,27 +150,5 @@ impl Health {
             }
             Some(_) => {}
         }
-    }
-}
-
-/// The monitor has asked for a probe.
-pub(crate) fn begin_probe(cx: &mut Context, number: u64) {
-    cx.health.probe.begin(&mut cx.store, number);
-}
-
-/// Names those that are overdue, and answers a probe that is done.
-pub(crate) fn advance(cx: &mut Context, groups: &Groups) {
-    let (now, map, health) = (cx.now, cx.feed.map(), &mut cx.health);
-    health.review_waits(now, cx.id, groups);
-    let reports = [health.acks.poll_report(now, map), health.own.poll_report(now, map)];
-    if let Some(number) = health.probe.poll_done(&cx.store) {
-        let (load, is_saturated) = health.load.read(now, health.disk.work);
-        let (usual_ack, hiccup) = (health.acks.usual(), health.hiccups.recurring(now));
-        let answer = ProbeAnswer { number, load, is_saturated, usual_ack, hiccup };
-        cx.tell_monitor(FromNode::DiskProbed(answer));
-    }
-    for delays in reports.into_iter().flatten() {
-        cx.tell_monitor(FromNode::Delays(delays));
-        cx.feed.check_leader(now, &mut cx.out);
     }
 }

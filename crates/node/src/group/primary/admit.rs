@@ -16,8 +16,9 @@ use super::Primary;
 use super::merge::Merges;
 use super::replicate::Origin;
 use super::room::Rooms;
-use crate::context::{Context, Receipt};
+use crate::context::Context;
 use crate::group::Replica;
+use crate::receipt::Receipt;
 
 const MAX_ENTRIES_IN_FLIGHT: usize = 256;
 /// One group's share of what the disk lets all tails hold, so that stalled ones leave room.
@@ -85,7 +86,7 @@ impl Admission {
 
     pub fn refuse_all(&mut self, cx: &mut Context) {
         for waiting in self.waiting.drain(..) {
-            cx.end_waiting(waiting.bytes());
+            cx.waiting.release(waiting.bytes());
             cx.refuse_as_stale(waiting.receipt);
         }
     }
@@ -109,7 +110,7 @@ impl Primary {
         let queue = &mut self.admission.waiting;
         if let Some(earlier_try) = queue.iter_mut().find(|other| is_same(other.id, id)) {
             earlier_try.receipt = receipt;
-        } else if cx.begin_waiting(waiting.bytes(), queue.is_empty()) {
+        } else if cx.waiting.admit(&cx.store, waiting.bytes(), queue.is_empty()) {
             queue.push_back(waiting);
         } else {
             cx.refuse(receipt, Refusal::Busy);
@@ -125,7 +126,7 @@ impl Primary {
             && let Some(waiting) = self.admission.waiting.pop_front()
         {
             if self.admit(cx, replica, &waiting) {
-                cx.end_waiting(waiting.bytes());
+                cx.waiting.release(waiting.bytes());
             } else {
                 passed.push(waiting);
             }

@@ -9,8 +9,9 @@ use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusTopic, Stack};
 use ballast_wire::{Blocks, Checksum};
 
 use crate::context::Context;
-use crate::group::{Reader, Replica};
-use crate::layers::LayeredRead;
+use crate::group::Replica;
+use crate::reads::LayeredRead;
+use crate::reads::Reader;
 
 /// For each count.
 const MAX_READING: usize = 4;

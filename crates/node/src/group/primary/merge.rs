@@ -11,7 +11,8 @@ use ballast_wire::{Blocks, Checksum, Entry, Op};
 use super::Primary;
 use super::admit::Obstacle;
 use crate::context::Context;
-use crate::group::{Reader, Replica};
+use crate::group::Replica;
+use crate::reads::Reader;
 
 #[derive(Default)]
 pub(super) struct Merges(Vec<Base>);

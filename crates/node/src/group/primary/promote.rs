@@ -164,7 +164,7 @@ impl Learners {
         if best.is_current(log.commit.sequence) || waited >= JOIN_ANYWAY {
             let (through, until) = (log.last().sequence, cx.now + self.patience());
             self.stage = Stage::Joining { feed: best.id, through, until };
-            cx.stir_at(until, replica.id);
+            cx.wakeups.at(until, replica.id);
         }
     }
 
@@ -175,7 +175,7 @@ impl Learners {
     fn let_joiner_go(&mut self, cx: &mut Context, replica: &Replica) {
         let until = cx.now + self.patience() * RESPITE;
         (self.stage, self.let_go) = (Stage::Free { until }, self.let_go.saturating_add(1));
-        cx.stir_at(until, replica.id);
+        cx.wakeups.at(until, replica.id);
     }
 
     fn ask(&mut self, cx: &mut Context, replica: &Replica, id: FeedId) {

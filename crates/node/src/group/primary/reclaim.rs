@@ -17,7 +17,8 @@ use ballast_wire::{Blocks, Checksum, Entry, Op};
 use super::Primary;
 use super::admit::Obstacle;
 use crate::context::Context;
-use crate::group::{Reader, Replica};
+use crate::group::Replica;
+use crate::reads::Reader;
 
 /// How many chunks are looked at in one turn.
 const SCAN_STEP: usize = 64;
@@ -182,7 +183,7 @@ impl Primary {
         }
         let due = self.reclaimer.after.1.max(cx.next_reclaim());
         if due > cx.now {
-            return cx.stir_at(due, replica.id);
+            return cx.wakeups.at(due, replica.id);
         }
         match self.reclaimer.scan(cx, replica) {
             Some(Task::Free(key)) => self.free_layer(cx, replica, key),
@@ -195,7 +196,7 @@ impl Primary {
             }
             Some(Task::Later) | None => {}
         }
-        cx.stir_at(cx.now + SCAN_EVERY, replica.id);
+        cx.wakeups.at(cx.now + SCAN_EVERY, replica.id);
     }
 
     fn free_layer(&mut self, cx: &mut Context, replica: &mut Replica, key: ChunkKey) {

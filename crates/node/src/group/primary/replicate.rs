@@ -14,8 +14,9 @@ use ballast_wire::{Debt, Entry, Op, Position, RequestId, Stake};
 
 use super::Primary;
 use super::room::new_segments;
-use crate::context::{Context, Receipt};
+use crate::context::Context;
 use crate::group::Replica;
+use crate::receipt::Receipt;
 
 /// How long an acknowledgement may be overdue before we ask whether the entry arrived. That
 /// doubles a few times, since the usual cause is overload, to which asking adds.

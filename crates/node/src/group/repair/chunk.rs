@@ -19,9 +19,9 @@ use ballast_wire::{Blocks, Checksum, Entry, MAX_BLOCKS, Position};
 
 use super::block_set::BlockSet;
 use super::opinion::{self, Opinion, Verdict};
-use super::patience::Patience;
-use super::scrub::Tally;
 use crate::context::Context;
+use crate::repairs::Patience;
+use crate::repairs::Tally;
 
 /// A member that could not read a block may be able to later.
 const ASK_AGAIN: Duration = Duration::from_secs(1);

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use super::source;
 use crate::context::Context;
 use crate::group::Groups;
+use crate::repairs::Queue;
 
 /// Few chunks at a time from each of several groups, so that many sources share the work.
 pub(super) const CHUNKS_OF_A_GROUP: usize = 2;
@@ -19,9 +20,6 @@ pub(super) const CHUNKS_OF_A_GROUP: usize = 2;
 const MAX_PIECES: usize = 16;
 /// A piece that has been awaited for this long counts only against its own source.
 const OVERDUE: Duration = Duration::from_millis(250);
-
-/// The groups that have work, most urgent first.
-pub(super) type Queue = Vec<(Urgency, GroupId)>;
 
 /// What this node's repairs are waiting for.
 #[derive(Default)]

@@ -7,8 +7,6 @@ use ballast_map::Time;
 use ballast_store::Store;
 use ballast_wire::control::ScrubStatus;
 
-use crate::group::Groups;
-
 /// Damage to the store's records costs nothing if it is found before the next start, and a catch-up
 /// of the whole disk if it is not. They are a few hundred megabytes at most, so we look often.
 const SCRUB_METADATA_EVERY: Duration = Duration::from_secs(3600);
@@ -25,7 +23,7 @@ pub(crate) struct Scrub {
 
 /// What one chunk's repair found, in blocks.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Tally {
+pub(crate) struct Tally {
     pub checked: u64,
     pub corrupt: u64,
     pub repaired: u64,
@@ -68,14 +66,15 @@ impl Scrub {
         }
     }
 
-    pub(super) fn add(&mut self, tally: Tally) {
+    pub(crate) fn add(&mut self, tally: Tally) {
         self.status.checked += tally.checked;
         self.status.corrupt += tally.corrupt;
         self.status.repaired += tally.repaired;
     }
 
-    pub fn status(&self, groups: &Groups) -> ScrubStatus {
-        let busy = self.awaits_store || groups.iter().any(|group| group.replica.work.owes_scrub());
+    /// It is finished once the store is done, and no group `is_owed` a scrub.
+    pub fn status(&self, is_owed: bool) -> ScrubStatus {
+        let busy = self.awaits_store || is_owed;
         ScrubStatus { finished: !busy, ..self.status }
     }
 }

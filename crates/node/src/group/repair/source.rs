@@ -1,38 +1,18 @@
 //! Answering another node's repair, as slowly as our own tenants require.
 
-use std::collections::BTreeMap;
-
-use ballast_map::{ChunkKey, Epoch, GroupId, NodeId, Span, Time};
+use ballast_map::{NodeId, Span, Time};
 use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
 use ballast_wire::{Blocks, Checksum, MAX_BLOCKS, Position};
 
 use crate::context::Context;
-use crate::group::{Groups, Reader, Replica};
+use crate::group::{Groups, Replica};
+use crate::reads::Reader;
+use crate::repairs::SourceRead;
 
 const CHUNKS_IN_PAGE: usize = 1024;
 const MAX_QUEUED: usize = 4096;
 const MAX_READING: usize = 6;
-
-/// Reads that other nodes have asked for, most urgent first and then in order of arrival.
-#[derive(Default)]
-pub(crate) struct SourceReads {
-    queued: BTreeMap<(Urgency, u64), SourceRead>,
-    reading: usize,
-}
-
-pub(crate) struct SourceRead {
-    group: GroupId,
-    interval: Epoch,
-    from: NodeId,
-    token: u64,
-    key: ChunkKey,
-    span: Span,
-    want: Want,
-    urgency: Urgency,
-    /// The chunk's, when the read began.
-    version: Position,
-}
 
 pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, ask: Ask) {
     replica.learn_commit(cx, ask.since);
@@ -113,12 +93,6 @@ pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
         );
     }
     Ok(())
-}
-
-impl SourceReads {
-    pub fn finished(&mut self) {
-        self.reading -= 1;
-    }
 }
 
 impl SourceRead {

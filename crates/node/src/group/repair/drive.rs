@@ -11,7 +11,8 @@ use super::chunk::{ChunkRepair, Ending, Holders, Purpose, Sources, Step};
 use super::schedule::Load;
 use super::survey::{Page, Survey};
 use crate::context::Context;
-use crate::group::{Reader, Replica};
+use crate::group::Replica;
+use crate::reads::Reader;
 
 /// Pages are fetched ahead, up to this many chunks, so that the work left can be estimated.
 const MAX_TODO: usize = 4096;

@@ -1,0 +1,33 @@
+//! What a node is told at its start.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use ballast_map::MonitorId;
+use ballast_wire::Marker;
+
+/// What a node needs to know at its start.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its name, as operators see it.
+    pub name: String,
+    /// The machine that its disk is in.
+    pub host: String,
+    /// The rack that the machine is in.
+    pub rack: String,
+    /// It is only shown to operators.
+    pub drive: ballast_wire::control::Drive,
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// The monitors to ask until it has a map.
+    pub monitors: BTreeMap<MonitorId, SocketAddr>,
+    /// Drawn at random at each start.
+    pub nonce: u64,
+    /// The last that [`Node::marker`](crate::Node::marker) gave for this disk, if the host still has it.
+    pub marker: Option<Marker>,
+    /// The most memory that applied entries may take, while they are kept for absent copies.
+    pub max_retained_bytes: usize,
+}
+
+/// Enough for seconds of small writes. None of it is used while every group is whole.
+pub const MAX_RETAINED_BYTES: usize = 64 << 20;

@@ -1,0 +1,82 @@
+//! What the repairs of all of a node's groups share. The repairs themselves are in `group/repair`.
+
+mod lost;
+mod patience;
+mod scrub;
+mod unwritten;
+
+use std::collections::BTreeMap;
+
+use ballast_map::{CHUNK_SIZE, ChunkKey, Epoch, GroupId, NodeId, Span, Time};
+use ballast_store::Want;
+use ballast_wire::Position;
+use ballast_wire::replica::Urgency;
+
+use self::lost::LostBlocks;
+pub(crate) use self::patience::Patience;
+use self::scrub::Scrub;
+pub(crate) use self::scrub::Tally;
+use self::unwritten::Unwritten;
+
+/// The groups that have work, most urgent first.
+pub(crate) type Queue = Vec<(Urgency, GroupId)>;
+
+#[derive(Default)]
+pub(crate) struct Repairs {
+    /// When the scheduler should next run.
+    pub due: Time,
+    /// Nothing if it has to be drawn up again.
+    pub queue: Option<Queue>,
+    pub source_reads: SourceReads,
+    pub scrub: Scrub,
+    pub lost: LostBlocks,
+    pub bytes_copied: u64,
+    pub chunks_caught_up: u64,
+    pub patience: Patience,
+    pub unwritten: Unwritten,
+}
+
+impl Repairs {
+    pub fn wake(&mut self) {
+        self.due = Time(0);
+    }
+
+    /// Which groups have work, or how urgent it is, may have changed.
+    pub fn reorder(&mut self) {
+        self.queue = None;
+        self.wake();
+    }
+
+    /// Supposes that the `chunks` to come will differ as much as those so far.
+    pub fn bytes_to_copy(&self, chunks: u64) -> u64 {
+        let each = self.bytes_copied.checked_div(self.chunks_caught_up).unwrap_or(CHUNK_SIZE);
+        chunks * each.min(CHUNK_SIZE)
+    }
+}
+
+/// Reads that other nodes have asked for, most urgent first and then in order of arrival.
+#[derive(Default)]
+pub(crate) struct SourceReads {
+    pub queued: BTreeMap<(Urgency, u64), SourceRead>,
+    pub reading: usize,
+}
+
+impl SourceReads {
+    pub fn finished(&mut self) {
+        self.reading -= 1;
+    }
+}
+
+/// A read for another node's repair.
+pub(crate) struct SourceRead {
+    pub group: GroupId,
+    pub interval: Epoch,
+    pub from: NodeId,
+    pub token: u64,
+    pub key: ChunkKey,
+    pub span: Span,
+    pub want: Want,
+    pub urgency: Urgency,
+    /// The chunk's, when the read began.
+    pub version: Position,
+}
