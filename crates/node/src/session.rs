@@ -153,6 +153,8 @@ impl Session {
             }
             Stage::Welcomed(..) => _ = self.is_ended(cx),
             Stage::Recording(key, ticket) if cx.store.durable() >= ticket => {
+                let recorded = cx.store.mark().incarnation;
+                assert_eq!(recorded, cx.incarnation, "a life is on the disk before it serves");
                 tracing::info!(incarnation = %cx.incarnation, "serving");
                 (self.stage, self.next_heartbeat) = (Stage::Serving(key), cx.now);
                 return true;

@@ -183,6 +183,7 @@ impl Journal {
 
     /// A checkpoint has taken the place of everything before `position`.
     pub fn release(&mut self, position: u64) {
+        assert!((self.start..=self.head).contains(&position), "the journal is released in order");
         self.start = position;
     }
 
@@ -207,6 +208,8 @@ impl Journal {
         flight.expect("it is in flight").is_done = true;
         self.writing -= 1;
         while let Some(flight) = self.in_flight.pop_front_if(|flight| flight.is_done) {
+            assert!(flight.last > self.durable, "records become durable in order");
+            assert!(flight.vouches_for <= self.durable, "a batch vouches only for earlier ones");
             (self.settled, self.durable) = (flight.end, flight.last);
             self.vouched = self.vouched.max(flight.vouches_for);
         }
@@ -256,6 +259,7 @@ impl Journal {
 
     fn write(&mut self, Batch { frame, position, last, .. }: Batch, ops: &mut Ops) {
         let end = position + frame.bytes(self.sector());
+        assert!(end <= self.limit(), "no batch overwrites one that a checkpoint has yet to cover");
         let (_, parts) = frame.finish(self.stamp(position), self.sector(), &mut ops.scratch);
         let (offset, vouches_for) = (self.offset_of(position), self.durable);
         ops.write_durably(Purpose::Journal(position), IoClass::Journal, offset, parts);

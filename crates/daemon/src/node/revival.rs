@@ -20,16 +20,34 @@ const MAX_WAIT: Duration = Duration::from_secs(600);
 /// A disk that has lasted this long starts again from the first wait.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
 
+/// The wait before the next try, which doubles with each failure.
+struct Backoff(Duration);
+
+impl Default for Backoff {
+    fn default() -> Self {
+        Self(FIRST_WAIT)
+    }
+}
+
+impl Backoff {
+    /// Logs a failure, and returns how long to wait after it.
+    fn after(&mut self, failure: &str) -> Duration {
+        let wait = self.0;
+        tracing::error!("{failure}; it will be tried again in {wait:?}");
+        self.0 = MAX_WAIT.min(2 * wait);
+        wait
+    }
+}
+
 /// For a disk that fails before there is a node to say so: waits for as long as the disk is at fault.
 pub fn persist(
     first_failure: anyhow::Error,
     mut claim: impl FnMut() -> anyhow::Result<Store>,
 ) -> anyhow::Result<Store> {
-    let (mut outcome, mut wait) = (Err(first_failure), FIRST_WAIT);
+    let (mut outcome, mut backoff) = (Err(first_failure), Backoff::default());
     while let Some(error) = outcome.as_ref().err().filter(|error| may_pass(error)) {
-        tracing::error!("cannot open the store: {error:#}; it will be tried again in {wait:?}");
-        thread::sleep(wait);
-        (outcome, wait) = (claim(), MAX_WAIT.min(2 * wait));
+        thread::sleep(backoff.after(&format!("cannot open the store: {error:#}")));
+        outcome = claim();
     }
     outcome
 }
@@ -58,7 +76,7 @@ pub struct Revival {
     label: Label,
     sizes: Config,
     stage: Stage,
-    wait: Duration,
+    backoff: Backoff,
     sender: Sender<anyhow::Result<Store>>,
     recovered: Mailbox<anyhow::Result<Store>>,
 }
@@ -67,7 +85,15 @@ impl Revival {
     pub fn new(disk: Disk, label: Label, sizes: Config, reactor: &Reactor) -> Self {
         let (sender, recovered) = reactor.mailbox();
         let stage = Stage::Serving { since: Time(0) };
-        Self { disk: Arc::new(disk), label, sizes, stage, wait: FIRST_WAIT, sender, recovered }
+        Self {
+            disk: Arc::new(disk),
+            label,
+            sizes,
+            stage,
+            backoff: Backoff::default(),
+            sender,
+            recovered,
+        }
     }
 
     /// From when this is first true, the old store must not touch the disk.
@@ -87,7 +113,7 @@ impl Revival {
         match self.stage {
             Stage::Serving { since } => {
                 if now - since > FORGIVEN_AFTER {
-                    self.wait = FIRST_WAIT;
+                    self.backoff = Backoff::default();
                 }
                 self.rest(now, "the disk has failed a write");
             }
@@ -107,9 +133,7 @@ impl Revival {
     }
 
     fn rest(&mut self, now: Time, why: &str) {
-        tracing::error!("{why}; it will be tried again in {:?}", self.wait);
-        self.stage = Stage::Resting { until: now + self.wait };
-        self.wait = MAX_WAIT.min(2 * self.wait);
+        self.stage = Stage::Resting { until: now + self.backoff.after(why) };
     }
 
     fn recover(&mut self) {

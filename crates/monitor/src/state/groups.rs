@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{Change, Group, GroupId, Members, NodeId, NodeState, Peer};
+use ballast_map::{Change, Epoch, Group, GroupId, Members, NodeId, NodeState, Peer};
 use ballast_wire::control::Promotion;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -91,6 +91,7 @@ impl State {
         }
         let members = group.acting.clone();
         group = plan::plan(id, &group, &doubts, is_witnessed, fleet);
+        assert_plan_is_safe(&members, &group, &doubts);
         doubts.note_members(&members, &group.acting, self.step.epoch);
         if new_interval || group.acting != old_acting {
             group.interval = self.step.epoch;
@@ -101,6 +102,7 @@ impl State {
             if group.has_same_nodes(&self.map.groups[id.0 as usize]) {
                 self.step.recast.push(id);
             }
+            assert_interval_follows(&self.map.groups[id.0 as usize], &group, self.step.epoch);
             self.change(Change::Group(id, group));
         }
     }
@@ -297,4 +299,24 @@ fn fitness(node: &Node, isolated: bool) -> Fitness {
         Presence::Missing => Fitness::Missing,
         Presence::Lost => Fitness::Lost,
     }
+}
+
+/// Only a promotion or a salvage adds a member, and a plan never gives up a copy that is needed.
+fn assert_plan_is_safe(members: &Members, planned: &Group, doubts: &Doubts) {
+    let Group { acting, learners, .. } = planned;
+    assert!(acting.iter().all(|node| members.contains(node)), "a plan adds no member");
+    assert!(learners.iter().all(|it| !acting.contains(&it.node)), "no member is a learner too");
+    if acting.len() < members.len() {
+        assert!(
+            members.is_full() && acting.len() == 2,
+            "a group of three drops one member at most"
+        );
+        assert!(!acting.iter().any(|it| doubts.stale.contains(it)), "two sound copies remain");
+    }
+}
+
+fn assert_interval_follows(old: &Group, new: &Group, epoch: Epoch) {
+    assert!(new.acting.len() >= 2, "an acting set is never smaller than two");
+    let is_same_interval = new.interval == old.interval && new.acting == old.acting;
+    assert!(is_same_interval || new.interval == epoch, "a new acting set begins an interval");
 }

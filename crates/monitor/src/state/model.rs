@@ -239,7 +239,7 @@ impl World {
             for goes_back in [true, false] {
                 steps.extend([true, false].map(|has_marker| Step::Boot {
                     node,
-                    image,
+                    goes_back,
                     has_marker,
                 }));
             }

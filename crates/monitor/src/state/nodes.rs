@@ -186,6 +186,7 @@ impl State {
         }
         let (last, incarnation) =
             (self.incarnation_of(id).unwrap_or_default(), self.next_incarnation());
+        assert!(incarnation > last, "a node's incarnations only rise");
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot));
         let continuity = node.judge_disk(&boot, [last, incarnation], self.step.epoch);
         let copied = std::mem::take(&mut node.progress.bytes_copied);

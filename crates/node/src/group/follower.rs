@@ -255,6 +255,8 @@ impl Follower {
             Stage::CatchingUp => false,
             Stage::Complete(ticket) => ticket <= cx.store.durable() && replica.is_complete(cx),
         };
+        assert!(replica.durable <= replica.last(cx).sequence, "only what is held is acknowledged");
+        assert_ne!(replica.primary(), cx.id, "a primary follows nobody");
         let news = (replica.durable, complete);
         let is_news = news != self.told && (replica.durable > 0 || self.stage != Stage::Backup);
         let wants_more = self.gap == Gap::Found && !self.is_swamped(cx);

@@ -118,6 +118,8 @@ impl Reads {
                 return true;
             }
             cx.waiting.release(size_of::<Waiting>());
+            assert!(replica.is_member(cx), "only a member answers a read");
+            assert!(receipt.epoch >= replica.interval, "a read ends with its interval");
             let stack = waiting.stack.take();
             let absent = stack.as_ref().map(|stack| absent_segments(cx, replica, key, stack));
             let reader = Reader::Gateway { receipt, key, absent, interval: replica.interval };

@@ -218,6 +218,7 @@ impl Replica {
     }
 
     pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
+        assert!(entry.position.interval <= self.interval, "no entry is from an interval to come");
         cx.scheduler.note_entry(cx.now, &entry);
         let sequence = entry.position.sequence;
         if entry.position.interval == self.interval {
@@ -286,6 +287,11 @@ impl Replica {
             }
         }
         cx.store.commit(self.id, sequence);
+        assert_eq!(
+            self.log(cx).commit.sequence,
+            sequence,
+            "the store applies just what is committed"
+        );
         if self.is_active(cx) {
             (self.witness, self.has_been_active) = (true, true);
         }

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io;
 
 use ballast_map::{GroupId, SEGMENT_BLOCKS};
-use ballast_wire::buffer::Buffer;
 use ballast_wire::{Checksum, CopyState};
 use rustc_hash::FxHashMap;
 
@@ -12,7 +11,7 @@ use crate::checkpoint::image::{ImageItem, ImageRoot, Run};
 use crate::checkpoint::logs::LogsRoot;
 use crate::device::Device;
 use crate::extents::Extents;
-use crate::frame::{Header, Item, Reader};
+use crate::frame::{Header, Reader};
 use crate::index::packed::{self, Records};
 use crate::index::{Index, Mapping};
 use crate::layout::{BLOCK, Extent, Layout};
@@ -72,15 +71,8 @@ fn read_logs(device: &mut dyn Device, root: &Root, state: &mut State) -> io::Res
     let (mut found, mut is_sound) = (LogsRoot::default(), true);
     reader.each_frame(0..root.logs.bytes, u64::MAX, |header, records: Vec<Record>| {
         found.add(&header);
-        for mut record in records {
-            if let Some((_, blocks)) = record.payload() {
-                blocks.data = Buffer::copy(&blocks.data);
-            }
-            if state.accepts(&record) {
-                state.apply(record);
-            } else {
-                is_sound = false;
-            }
+        for record in records {
+            is_sound &= state.replay(record);
         }
     })?;
     Ok(is_sound && found == root.logs)

@@ -7,11 +7,10 @@
 //! Those left behind are never replayed later: their life is lower than that of the batch that
 //! the next opening puts before them.
 
-use ballast_wire::buffer::Buffer;
 use std::io;
 
 use crate::device::Device;
-use crate::frame::{Item, Reader};
+use crate::frame::Reader;
 use crate::journal::Found;
 use crate::layout::Shape;
 use crate::record::Record;
@@ -36,15 +35,8 @@ impl<'a> Replay<'a> {
 
     pub fn apply(&mut self, state: &mut State) -> io::Result<()> {
         while let Some(records) = self.next_batch()? {
-            for mut record in records {
-                if let Some((_, blocks)) = record.payload() {
-                    blocks.data = Buffer::copy(&blocks.data);
-                }
-                if state.accepts(&record) {
-                    state.apply(record);
-                } else {
-                    self.has_refused = true;
-                }
+            for record in records {
+                self.has_refused |= !state.replay(record);
                 self.found.last.0 += 1;
             }
         }

@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, Rewrites};
+use ballast_wire::buffer::Buffer;
 use ballast_wire::{Blocks, Checksum, CopyState, Entry, Op, Position};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -14,6 +15,7 @@ use crate::Log;
 use crate::claims::{Claims, Grants, Holding, SegmentKey, fills_a_segment, name_of};
 use crate::dirty::Dirty;
 use crate::extents::{Extents, Release};
+use crate::frame::Item;
 use crate::index::Index;
 use crate::layout::Extent;
 use crate::record::{Record, payload_of};
@@ -93,6 +95,19 @@ impl State {
             }
             _ => true,
         }
+    }
+
+    /// Applies a record that was read from the disk, if the state accepts it. Says whether it did.
+    pub fn replay(&mut self, mut record: Record) -> bool {
+        if let Some((_, blocks)) = record.payload() {
+            // Or it would keep the whole buffer that it was read into.
+            blocks.data = Buffer::copy(&blocks.data);
+        }
+        let is_accepted = self.accepts(&record);
+        if is_accepted {
+            self.apply(record);
+        }
+        is_accepted
     }
 
     /// The state must [accept](State::accepts) the record.

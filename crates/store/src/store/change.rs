@@ -118,6 +118,8 @@ impl Store {
 
     /// Discards the entries after `sequence`.
     pub fn truncate(&mut self, group: GroupId, sequence: u64) -> Ticket {
+        let applied = self.log(group).map_or(0, |log| log.commit.sequence);
+        assert!(sequence >= applied, "an applied entry is never truncated");
         self.record(Record::Truncate { group, sequence })
     }
 

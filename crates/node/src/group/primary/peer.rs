@@ -204,6 +204,8 @@ impl Primary {
         let keep = agreed(&replica.report(cx), &winner);
         if keep < replica.last(cx).sequence {
             cx.store.truncate(replica.id, keep);
+            // What was pulled from an earlier winner no longer counts.
+            replica.forget_durable();
         }
         let (through, restores) = (last(&winner), winner.rotten.is_empty());
         self.peering.stage = Stage::Pulling { from, through, restores };
@@ -231,6 +233,7 @@ impl Primary {
             for (node, report) in &self.peering.reports {
                 self.backups.push(Backup::new(cx, replica, *node, agreed(&ours, report)));
             }
+            assert!(self.peering.is_settled(), "members follow only a log that is settled");
             self.peering.stage = Stage::Done;
             self.propose(cx, replica, None, Default::default(), Op::Noop)
                 .expect("a no-op needs no space");

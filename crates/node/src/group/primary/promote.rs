@@ -181,6 +181,11 @@ impl Learners {
     fn ask(&mut self, cx: &mut Context, replica: &Replica, id: FeedId) {
         self.stage = Stage::Asked { feed: id, at: cx.now };
         let feed = self.feed(id).expect("a nominee is never let go");
+        assert_eq!(
+            self.awaited().map(|it| it.node),
+            Some(feed.node()),
+            "commits wait for a nominee"
+        );
         cx.news.promotions.push(Promotion {
             group: replica.id,
             interval: replica.interval,

@@ -199,8 +199,11 @@ impl Primary {
         op: Op,
     ) -> Result<(), NoSpace> {
         assert!(self.peering.is_done(), "entries are made only once every member follows");
+        assert_eq!(replica.primary(), cx.id, "only the primary numbers entries");
         let position =
             Position { interval: replica.interval, sequence: replica.last(cx).sequence + 1 };
+        let is_latest = self.in_flight.back().is_none_or(|last| last.position < position);
+        assert!(is_latest, "no position is given out twice");
         let previous = replica.next_version(cx, key);
         let new_segments = new_segments(cx, replica, key, &op).len();
         let entry =
@@ -260,12 +263,22 @@ impl Primary {
             return;
         }
         assert_eq!(self.backups.len() + 1, replica.acting.len(), "a commit waits for every member");
+        assert!(!self.backups.is_empty(), "no write is acknowledged with one copy");
+        assert!(replica.durable <= replica.last(cx).sequence, "only what is in the log is durable");
         let was_active = replica.is_active(cx);
         replica.commit(cx, durable);
         let mut bytes = 0;
         while let Some(entry) =
             self.in_flight.pop_front_if(|entry| entry.position.sequence <= durable)
         {
+            assert_eq!(
+                entry.position.interval, replica.interval,
+                "a request ends with its interval"
+            );
+            assert!(
+                entry.position <= replica.log(cx).commit,
+                "a write is applied before its answer"
+            );
             bytes += entry.bytes;
             if let Some(receipt) = entry.receipt {
                 cx.reply(receipt, Outcome::Written(entry.position));

@@ -9,11 +9,11 @@ use ballast_map::{ChunkKey, GroupId, NodeId, NodeState, Time, VolumeId};
 use ballast_wire::replica::Urgency;
 use ballast_wire::{CopyState, Entry, Position};
 
-use super::Repairs;
 use super::chunk::{ChunkRepair, Purpose};
 use super::schedule::{CHUNKS_OF_A_GROUP, Load};
 use super::survey::{Page, Survey};
 use crate::context::Context;
+use crate::repairs::Repairs;
 
 /// Every copy is verified this often, unasked: 17 MB/s on a full 10 TB disk.
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
