@@ -489,9 +489,6 @@ fn search(faults: Faults, without: Option<Without>) -> Result<usize, Vec<Step>> 
             }
             let is_moot = next.is_written && !next.hosts.iter().any(|host| host.is_keeper);
             if !is_moot && seen.insert(next.key()) {
-                if seen.len() % 100000 == 0 {
-                    println!("TMP {} depth {}", seen.len(), path().len());
-                }
                 queue.push_back((next, path()));
             }
         }
@@ -499,27 +496,19 @@ fn search(faults: Faults, without: Option<Without>) -> Result<usize, Vec<Step>> 
     Ok(seen.len())
 }
 
-const FAULTS: Faults = Faults { crashes: 2, verdicts: 1, promotions: 1, stop_at_any_time: false };
-
 #[test]
 fn a_write_outlives_two_old_disks_and_a_wrong_verdict() {
-    let states = search(
-        {
-            let v: Vec<u8> = std::env::var("F").unwrap().bytes().map(|b| b - 48).collect();
-            Faults { crashes: v[0], verdicts: v[1], promotions: v[2], stop_at_any_time: v[3] == 1 }
-        },
-        None,
-    )
-    .unwrap();
-    assert!(states > 10_000, "only {states} states were reached");
-    println!("{states} states");
+    let faults = Faults { crashes: 2, verdicts: 1, promotions: 1, stop_at_any_time: true };
+    let states = search(faults, None).unwrap();
+    assert!(states > 100_000, "only {states} states were reached");
 }
 
 #[test]
 fn each_rule_is_needed() {
     use Without::{CheckingMarkers, Marks, TheFormerMember, WaitingForEveryone};
+    let faults = Faults { crashes: 2, verdicts: 1, promotions: 1, stop_at_any_time: false };
     for rule in [CheckingMarkers, Marks, WaitingForEveryone, TheFormerMember] {
-        let path = search(FAULTS, Some(rule)).expect_err("the write is lost without it");
+        let path = search(faults, Some(rule)).expect_err("the write is lost without it");
         println!("without {rule:?}: {path:?}");
     }
 }
