@@ -1,4 +1,4 @@
-//! A reduced form of `bench/scale`: the three incidents, one after another, on a cluster that has
+//! A reduced form of the scoreboard's `large-*`: the three incidents, one after another, on a cluster that has
 //! grown from six nodes under load. It checks answers and verdicts, and leaves speed to the benchmark.
 
 use std::time::Duration;

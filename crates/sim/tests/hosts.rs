@@ -1,6 +1,6 @@
 //! A host that cannot keep up is left out, node by node, and no host is for being like the others.
 //!
-//! Each rack stands for a host. `bench/hosts` does the same with real processes and processors.
+//! Each rack stands for a host. The scoreboard's `host-*` do the same with real processes.
 
 use std::time::Duration;
 

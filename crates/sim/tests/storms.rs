@@ -1,6 +1,6 @@
 //! However much goes wrong at once, the leading monitor has a bounded amount to hear and to send.
 //!
-//! `bench/collapse` does the same with real processes, and a leader that is short of processor time.
+//! The scoreboard's `monitors-storm` does the same with real processes, and a leader that is short of processor time.
 
 use std::time::Duration;
 

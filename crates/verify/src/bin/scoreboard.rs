@@ -90,9 +90,12 @@ struct Play {
     /// The time from the onset, instead of the incident's own
     #[arg(long, value_parser = parse_duration)]
     duration: Option<Duration>,
-    /// The size of each of the 16 volumes, instead of the incident's own
+    /// The size of each of the tenants' volumes, instead of the incident's own
     #[arg(long, value_name = "MIB")]
     volume_mib: Option<u64>,
+    /// The number of nodes, instead of the incident's own
+    #[arg(long)]
+    nodes: Option<usize>,
     /// The hardware, instead of the incident's own
     #[arg(long)]
     hardware: Option<Hardware>,
@@ -276,6 +279,7 @@ impl Play {
         let small = incident.volume_mib.min(QUICK_VOLUME_MIB);
         let played = Incident {
             hardware: self.hardware.unwrap_or(incident.hardware),
+            nodes: self.nodes.unwrap_or(incident.nodes),
             volume_mib: self
                 .volume_mib
                 .or(self.quick.then_some(small))
@@ -287,6 +291,7 @@ impl Play {
         };
         let altered = self.quick
             || (played.hardware, played.volume_mib) != (incident.hardware, incident.volume_mib)
+            || played.nodes != incident.nodes
             || (settings.healthy, settings.duration) != (HEALTHY, None);
         let run = scoreboard::play(&played, settings, folder).unwrap_or_else(|error| {
             eprintln!("{} did not finish: {error:#}", incident.name);

@@ -8,8 +8,8 @@ use super::{Cluster, Error, Result, output_of};
 
 const FORMS: &str = "write kill|stop|pause|resume|restart|roll|isolate NAME, cut NAME NAME, \
     lose NAME PERCENT, drop FROM TO PERCENT, police NAME PACKETS, heal-links, narrow MBIT NAME..., \
-    confine NAME PROCESSORS, disk NODE ORDER, ballast ARGUMENTS or sh COMMAND; a name may be \
-    several, with commas between";
+    confine NAME PROCESSORS, disk NODE ORDER, ballast ARGUMENTS, refused ARGUMENTS or sh COMMAND; \
+    a name may be several, with commas between";
 
 /// The processes that an action applies to.
 type Names = Vec<String>;
@@ -28,16 +28,37 @@ enum Kind {
     Pause(Names),
     Resume(Names),
     Restart(Names),
-    Lose { names: Names, percent: u8 },
-    Drop { from: Names, to: Names, percent: u8 },
+    Lose {
+        names: Names,
+        percent: u8,
+    },
+    Drop {
+        from: Names,
+        to: Names,
+        percent: u8,
+    },
     Cut(Names, Names),
     HealLinks,
     Roll(Names),
-    Police { names: Names, packets: u32 },
-    Narrow { machines: Vec<Names>, mbit: u32 },
-    Confine { names: Names, processors: usize },
-    Disk { names: Names, order: String },
+    Police {
+        names: Names,
+        packets: u32,
+    },
+    Narrow {
+        machines: Vec<Names>,
+        mbit: u32,
+    },
+    Confine {
+        names: Names,
+        processors: usize,
+    },
+    Disk {
+        names: Names,
+        order: String,
+    },
     Ballast(String),
+    /// A command that must fail.
+    Refused(String),
     Shell(String),
 }
 
@@ -74,6 +95,7 @@ impl FromStr for Action {
                 Kind::Disk { names: list(node), order: order.join(" ") }
             }
             ["ballast", ref arguments @ ..] => Kind::Ballast(arguments.join(" ")),
+            ["refused", ref arguments @ ..] => Kind::Refused(arguments.join(" ")),
             ["sh", ..] => Kind::Shell(text.trim_start()["sh".len()..].into()),
             _ => return Err(FORMS),
         };
@@ -127,6 +149,12 @@ impl Action {
                 each(names, &|cluster, name| cluster.disk_fault(name, order))
             }
             Kind::Ballast(arguments) => needed()?.run(arguments).map(drop),
+            Kind::Refused(arguments) => match needed()?.run(arguments) {
+                Ok(_) => {
+                    Err(Error::Command { command: self.to_string(), stderr: "it succeeded".into() })
+                }
+                Err(_) => Ok(()),
+            },
             Kind::Shell(script) => {
                 let environment = cluster.map(|cluster| ("BALLAST_CLUSTER", cluster.dir()));
                 output_of(Command::new("sh").arg("-c").arg(script).envs(environment)).map(drop)

@@ -18,6 +18,8 @@ const COPIES: f64 = 3.0;
 pub const FIGURES: &[(&str, &str)] = &[
     ("seconds", "length of the incident"),
     ("failures", "wrong answers, errors, unanswered requests and crashes"),
+    ("start_s", "time until the new cluster served"),
+    ("action_s", "time that the slowest command or fault took"),
     ("peak_per_s", "the cluster's peak"),
     ("served_pct", "requests answered before the end"),
     ("healthy_p99_ms", "healthy p99"),
@@ -55,6 +57,7 @@ pub const FIGURES: &[(&str, &str)] = &[
     ("resent_pct", "requests sent again"),
     ("recovery_s", "time from the backlog's end until latency was normal"),
     ("cores", "cores that the daemons used"),
+    ("monitor_mib", "largest monitor's memory"),
     ("node_mib", "largest node's memory"),
     ("gateway_mib", "largest gateway's memory"),
     ("others_cores", "cores that other programs and the host took"),

@@ -34,6 +34,13 @@ pub struct Incident {
     pub racks: Option<usize>,
     /// The size of each of the tenants' volumes, which are filled first.
     pub volume_mib: u64,
+    /// How many such volumes there are.
+    pub volumes: usize,
+    /// Leaves them empty instead, so that most writes are the first to their place.
+    pub unfilled: bool,
+    /// Uses the injector beneath each store, for a fleet that is too large to have a FUSE server
+    /// for each disk. Its faults then do not come from outside, and end only if an action heals them.
+    pub built_in_injector: bool,
     /// Gives each node a sparse disk of this size, and writes one block to nearly every chunk that
     /// it has room for. That fills the index, and takes 50 GiB of memory for three disks of 10 TB.
     pub full_disks_gb: Option<u64>,
@@ -158,6 +165,9 @@ impl Default for Incident {
             nodes: 9,
             racks: None,
             volume_mib: 128,
+            volumes: 16,
+            unfilled: false,
+            built_in_injector: false,
             full_disks_gb: None,
             monitor_disks: false,
             disks: BTreeMap::new(),

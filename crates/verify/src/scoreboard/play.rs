@@ -45,11 +45,15 @@ pub struct Settings {
 /// Plays the incident on a cluster of its own, and leaves its report and logs in `folder`.
 pub fn play(incident: &Incident, settings: &Settings, folder: &Path) -> anyhow::Result<Run> {
     fs::create_dir_all(folder)?;
+    let began = Instant::now();
     let cluster = setup::start(incident, settings)?;
+    let start = began.elapsed();
     let run = Play::prepare(&cluster, incident, settings)
         .and_then(|(play, fleets)| play.run(fleets, folder));
     cluster.copy_logs(folder)?;
-    run
+    let mut run = run?;
+    run.figures.enter("start_s", start.as_secs_f64());
+    Ok(run)
 }
 
 struct Play<'a> {
@@ -75,6 +79,8 @@ struct Notes {
     freezes: Option<Freezes>,
     /// When each step of the script was taken.
     step_times: Vec<Duration>,
+    /// How long the slowest of them took.
+    slowest_step: Option<Duration>,
     scrub: Option<Duration>,
     /// At the onset and at the end.
     usage: [(Census, Meter); 2],
@@ -87,7 +93,11 @@ impl<'a> Play<'a> {
         settings: &Settings,
     ) -> anyhow::Result<(Self, Fleets)> {
         let volumes = Volumes::tenants(incident);
-        let mut tenants = volumes.create(cluster)?;
+        let mut tenants = if incident.unfilled {
+            volumes.create_empty(cluster)?
+        } else {
+            volumes.create(cluster)?
+        };
         let flood = incident.flood.map(|flood| flood.volumes().create(cluster)).transpose()?;
         if let Some(gb) = incident.full_disks_gb {
             setup::fill_indexes(cluster, gb)?;
@@ -194,18 +204,20 @@ impl<'a> Play<'a> {
             }
             !has_ended()
         };
-        let mut step_times = Vec::new();
+        let (mut step_times, mut slowest_step) = (Vec::new(), None);
         for (_, action) in
             self.script.steps.iter().take_while(|it| goes_on_until(self.onset + it.0))
         {
-            step_times.push(control.elapsed());
+            let began = control.elapsed();
+            step_times.push(began);
             action.perform(Some(self.cluster)).with_context(|| format!("cannot {action}"))?;
+            slowest_step = slowest_step.max(Some(control.elapsed() - began));
         }
         goes_on_until(self.onset + self.duration);
         control.stop();
         let usage = [at_onset, usage()];
         let scrub = scrub.and_then(join);
-        Ok(Notes { polls: Vec::new(), freezes: None, step_times, scrub, usage })
+        Ok(Notes { polls: Vec::new(), freezes: None, step_times, slowest_step, scrub, usage })
     }
 
     /// How long a scrub took, if it ended within the incident and found nothing.
@@ -248,6 +260,7 @@ impl<'a> Play<'a> {
         if let ending @ (Ending::Repaired | Ending::TwoCopies) = self.incident.ends {
             figures.enter_repair(&notes.polls, self.onset, ending);
         }
+        figures.enter("action_s", notes.slowest_step.map_or(f64::NAN, |it| it.as_secs_f64()));
         figures.enter("scrub_s", notes.scrub.map_or(f64::NAN, |it| it.as_secs_f64()));
         self.enter_usage(&mut figures, notes, &sick);
         Run {
@@ -291,7 +304,9 @@ impl<'a> Play<'a> {
         figures.enter("cores", observed.cores);
         let others = census.since(early_census);
         figures.enter("others_cores", others.programs + others.stolen);
-        for (role, figure) in [("node", "node_mib"), ("gateway", "gateway_mib")] {
+        for (role, figure) in
+            [("monitor", "monitor_mib"), ("node", "node_mib"), ("gateway", "gateway_mib")]
+        {
             let processes = self.cluster.processes().into_iter().filter(|it| it.role == role);
             let most = processes.filter_map(|it| Usage::peak_resident_bytes(it.pid)).max();
             figures.enter(figure, most.map_or(f64::NAN, |bytes| bytes as f64 / MIB));
@@ -346,7 +361,9 @@ impl<'a> Play<'a> {
 
     /// So that the check of every byte is soon over.
     fn lift_limits(&self) -> anyhow::Result<()> {
-        for node in self.cluster.names("node") {
+        for node in
+            self.cluster.names("node").into_iter().filter(|_| !self.incident.built_in_injector)
+        {
             self.cluster.disk_fault(&node, "limit 0 0\nlatency 0")?;
         }
         Ok(self.cluster.restore_links()?)

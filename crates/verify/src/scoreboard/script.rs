@@ -70,11 +70,14 @@ impl TryFrom<String> for Line {
 }
 
 impl Names {
-    /// `nodes`, `monitors`, `gateways`, `everyone`, each `rack-N`, and `leader` for the monitor that leads now.
+    /// `nodes`, `monitors`, `gateways`, `everyone`, each `rack-N`, and `leader` and `followers` for the
+    /// monitors as they are now.
     pub fn of(cluster: &Cluster) -> anyhow::Result<Self> {
         let status = cluster.status()?;
         let leader = status.leader().context("no monitor leads")?;
         let mut aliases = vec![("leader".into(), leader.into())];
+        let followers = status.monitors.iter().filter(|it| it.name != leader);
+        aliases.extend(followers.map(|it| ("followers".into(), it.name.clone())));
         for process in cluster.processes() {
             let role = format!("{}s", process.role);
             let words = [Some("everyone"), Some(role.as_str())];

@@ -12,7 +12,8 @@ use crate::cluster::{Cluster, DelayLine, Injector, Options};
 use crate::nbd::{Command, Connection};
 use crate::pattern::BLOCK;
 
-pub const TENANTS: usize = 16;
+/// How many volumes share the work of filling the indexes.
+const FILLERS: usize = 16;
 const MIB: u64 = 1 << 20;
 const GB: u64 = 1_000_000_000;
 /// How much of a disk `full_disks_gb` takes. The rest is the store's own, or kept back for repair.
@@ -30,16 +31,22 @@ const PEAK_WINDOW: std::ops::Range<Duration> = Duration::from_secs(1)..Duration:
 /// The generator's threads for the usual load, and for one near the peak.
 const FEW_THREADS: usize = 2;
 pub const MANY_THREADS: usize = 8;
+/// The most requests a second that the few threads are asked for.
+const FEW_THREADS_RATE: f64 = 20_000.0;
 
 /// Starts the incident's cluster.
 pub fn start(incident: &Incident, settings: &Settings) -> anyhow::Result<Cluster> {
     let flooded = incident.flood.map_or(0, |flood| flood.volumes as u64 * flood.volume_mib);
-    let mut stored = 3 * (TENANTS as u64 * incident.volume_mib + flooded) * MIB;
+    let mut stored = 3 * (incident.volumes as u64 * incident.volume_mib + flooded) * MIB;
     let mut options = Options {
         nodes: incident.nodes,
         gateways: incident.flood.map_or(0, |flood| flood.gateway) + 1,
         disk_size: (2 * stored / incident.nodes as u64).next_multiple_of(CHUNK).max(MIN_DISK_SIZE),
-        injector: Injector::Fuse(settings.fault_disk.clone()),
+        injector: if incident.built_in_injector {
+            Injector::BuiltIn
+        } else {
+            Injector::Fuse(settings.fault_disk.clone())
+        },
         up_args: Vec::from_iter(incident.racks.map(|racks| format!("--racks={racks}"))),
         monitor_disks: incident.monitor_disks,
         first_orders: first_orders(incident),
@@ -80,7 +87,7 @@ fn first_orders(incident: &Incident) -> Vec<(String, String)> {
 
 /// Writes one block to each chunk of volumes that nearly fill three disks of `gb`.
 pub fn fill_indexes(cluster: &Cluster, gb: u64) -> anyhow::Result<()> {
-    let chunks = gb * GB / 100 * FULL_PERCENT / CHUNK / TENANTS as u64;
+    let chunks = gb * GB / 100 * FULL_PERCENT / CHUNK / FILLERS as u64;
     let fill = |volume: &usize| {
         let uri = cluster.create_volume(&format!("filler-{volume}"), chunks * CHUNK)?;
         let (mut connection, mut left) = (Connection::open(&uri)?, 0..chunks);
@@ -100,7 +107,7 @@ pub fn fill_indexes(cluster: &Cluster, gb: u64) -> anyhow::Result<()> {
         }
         Ok(())
     };
-    crate::in_parallel(&Vec::from_iter(0..TENANTS), TENANTS, fill).into_iter().collect()
+    crate::in_parallel(&Vec::from_iter(0..FILLERS), FILLERS, fill).into_iter().collect()
 }
 
 fn available_memory() -> anyhow::Result<u64> {
@@ -121,7 +128,7 @@ pub struct Volumes<'a> {
 impl Volumes<'_> {
     /// Those whose latency is scored.
     pub fn tenants(incident: &Incident) -> Self {
-        Self { prefix: "tenant", count: TENANTS, mib: incident.volume_mib, gateway: 0 }
+        Self { prefix: "tenant", count: incident.volumes, mib: incident.volume_mib, gateway: 0 }
     }
 
     fn name(&self, volume: usize) -> String {
@@ -130,12 +137,16 @@ impl Volumes<'_> {
 
     /// Creates, opens and fills them.
     pub fn create(&self, cluster: &Cluster) -> anyhow::Result<Fleet> {
+        let mut fleet = self.create_empty(cluster)?;
+        fleet.fill(drop)?;
+        Ok(fleet)
+    }
+
+    pub fn create_empty(&self, cluster: &Cluster) -> anyhow::Result<Fleet> {
         let names: Vec<_> = (0..self.count).map(|volume| self.name(volume)).collect();
         cluster.run(&format!("volume create {} --size {}M", names.join(" "), self.mib))?;
         let uris: Vec<_> = names.iter().map(|name| cluster.uri(self.gateway, name)).collect();
-        let mut fleet = Fleet::open(&uris, Layout { threads: MANY_THREADS, ..Layout::default() })?;
-        fleet.fill(drop)?;
-        Ok(fleet)
+        Ok(Fleet::open(&uris, Layout { threads: MANY_THREADS, ..Layout::default() })?)
     }
 
     /// Has `fleet` time apart its requests to groups that have two or more of `sick`.
@@ -186,7 +197,11 @@ impl Load {
 
     /// How many threads the generator needs.
     pub(super) fn threads(&self) -> usize {
-        if self.peak_share.is_some() { MANY_THREADS } else { FEW_THREADS }
+        if self.peak_share.is_some() || self.rate > FEW_THREADS_RATE {
+            MANY_THREADS
+        } else {
+            FEW_THREADS
+        }
     }
 }
 
