@@ -1,6 +1,6 @@
 # The floor broke promise 5
 
-What this page arrives at has since been replaced by [one scheduler](scheduler.md).
+*Superseded by [scheduler.md](scheduler.md).*
 
 **The problem.** Two of about 26 runs had exceeded 2x, with 2.80x and 3.03x, and we did not know why. They left no logs. So we did two things:
 made a run say what else was on its machine, and looked for settings in which the pacer ([pacing.md](pacing.md)) fails every time.

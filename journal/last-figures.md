@@ -1,5 +1,7 @@
 # Rerunning the benchmarks
 
+*Superseded by [scoreboard.md](scoreboard.md).*
+
 We meant every figure in `docs/` to be of one last commit, and each rerun has found something to fix. `bench/all` now runs them.
 
 | commit | what it changed | measured on it |

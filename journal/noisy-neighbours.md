@@ -1,6 +1,6 @@
 # Keeping a flood away from a quiet tenant
 
-What this page arrives at has since been replaced by [one scheduler](scheduler.md).
+*Superseded by [scheduler.md](scheduler.md).*
 
 **The problem.** One volume writing 1 MiB at depth 32 fills the nodes' sockets, journals and disks, and a quiet tenant
 waits behind it. A fair queue in the gateway does nothing when the flood comes from another gateway. One in the primary

@@ -1,6 +1,6 @@
 # Pacing repair
 
-What this page arrives at has since been replaced by [one scheduler](scheduler.md).
+*Superseded by [scheduler.md](scheduler.md).*
 
 **The problem.** A disk serves its queue in order. Unpaced, a rebuild on disks of 200 MiB/s took
 tenants' p99 from 0.6 ms to 26 ms. The promise is 2x, with nothing to tune.

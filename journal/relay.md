@@ -1,5 +1,7 @@
 # Fewer packets for each operation: the relay
 
+*Superseded by [transport.md](transport.md).*
+
 The figures here guided decisions. The final ones are in [docs/results/scale.md](../docs/results/scale.md), and the mechanism in
 `docs/internals/runtime.md` of commit f130ff7. Relays have since been [replaced by datagrams](transport.md).
 

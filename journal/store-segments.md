@@ -4,7 +4,7 @@
 bytes for each, and at 40,000 writes a second it stalled for up to 458 ms, about as long as replacing its image outlasted the journal.
 
 `measure aged` repeats the figures here. Its disk is a model, and its processor time is real. All its runs were on a machine that was
-also compiling and running clusters, one run each, so times are pessimistic. [store.md](../docs/internals/store.md#figures) has the last ones.
+also compiling and running clusters, one run each, so times are pessimistic. [The last ones](#the-last-figures) are at the end.
 
 ## What is addressed by what
 
@@ -76,3 +76,34 @@ files: reads 2.2, 3.5, 2.6 against 2.9, 2.8, 2.2; writes 3.0, 3.7, 2.9 against 3
 block must survive. Saving that first costs a read, and as many bytes as the journal does now. Waiting for the commit instead means that
 the new bytes are durable nowhere when a member acknowledges them. Either way the intent and the block are two durable writes in turn, where
 there is one, and the second cannot be batched. It saves no operation, and operations are what this disk runs out of.
+
+## The last figures
+
+The store alone, on a simulated disk of 200 MiB and 20,000 operations a second, 4 GiB and 80% full.
+Requests are 4 KiB and uniformly random unless marked. CPU is the store's own. One run each, at `72cb278`, on a machine
+that was also running three clusters. On a quiet one, at `0fe9107`, the counts were the same and the CPU about half.
+
+    bench/store
+
+| request | disk reads | disk writes | bytes written | CPU |
+| --- | --- | --- | --- | --- |
+| read | 1 | | | 2.4 µs |
+| read, with a cache of 1% of the checksums | 1.99 | | | 2.4 µs |
+| write, alone in its batch | 0 | 2.04 | 3.1x | 7.0 µs |
+| the same, with that cache | 0.03 | 2.04 | 3.1x | 7.3 µs |
+| write, 16 outstanding | 0 | 1.29 | 2.3x | 5.7 µs |
+| write of 256 KiB | 0 | 3.04 | 1.03x | 49 µs |
+
+Those rows predate segments, and have not been taken again.
+
+**An aged store of 10 TB,** 80% full, under uniform writes of 4 KiB and then a crash (`bench/store 7 8 9`). The disk is a model of an NVMe
+drive, and the store's real processor time is added. One run each, on a machine that was busy with other work.
+
+| | full chunks | the same, with sectors of 4 KiB | every chunk has one segment |
+| --- | --- | --- | --- |
+| chunks | 1.9 million | 1.9 million | 30 million |
+| bytes written for each, at 4,000 a second | 2.39 | 4.13 | 2.31 |
+| p99 at 40,000 a second | 0.28 ms | 0.42 ms | 0.19 ms |
+| the longest wait then | 3.7 ms | 4.8 ms | 2.7 ms |
+| peak memory | 649 MiB | 634 MiB | 898 MiB |
+| serving after the crash | 2.9 s | 2.2 s | 8.7 s |

@@ -50,3 +50,21 @@ checked. The clients are `ballast bench` and libblkio. The worst of three runs, 
 We expected rings to be clearly faster at depth. They are not: one system call already carries dozens of NBD requests, and the
 lane's core goes to the links and the nodes' wake-ups either way. What vhost-user-blk really saves a VM is QEMU's own block
 layer and its NBD client, which these clients leave out and which we have not measured.
+
+## Measured again
+
+`scripts/compare-transports` runs one volume on nine nodes with disks in memory, through `ballast bench` for NBD and libblkio
+for vhost-user-blk. At `72cb278`, on a quiet 32-core machine, 4 KiB, each figure the worst of three runs of 4 s:
+
+| | NBD over TCP | NBD over a Unix socket | vhost-user-blk |
+| --- | --- | --- | --- |
+| depth 1, read: median / p99 | 282 / 775 µs | 307 / 874 µs | 169 / 511 µs |
+| depth 1, write: median / p99 | 470 / 1,003 µs | 498 / 1,133 µs | 474 / 1,321 µs |
+| depth 128, reads a second | 98,000 | 106,000 | 100,000 |
+| depth 128, 70% reads | 100,000 | 99,000 | 97,000 |
+| depth 128, writes | 56,000 | 58,000 | 53,000 |
+| the gateway's CPU for each request, 70% reads | 10.1 µs | 10.4 µs | 9.2 µs |
+
+At depth they are alike, since a lane's time goes to the links and not to the guest. Writes at depth were 85,000 a second in
+[an earlier run](#the-two-transports), before lanes batched them; we have not looked for the cause of the fall. At `0fe9107`, on another machine of the same kind,
+medians at depth 1 were 10 to 47% lower, and rates at depth up to 18% higher. The two commits were not run side by side.

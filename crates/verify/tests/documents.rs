@@ -96,6 +96,7 @@ fn assert_indexed(folder: &str) {
 #[test]
 fn every_page_is_in_the_index() {
     assert_indexed("docs");
+    assert_indexed("journal");
 }
 
 #[test]

@@ -1,0 +1,64 @@
+# The journal
+
+One page for each decision: the problem, what was tried, the numbers, and the guesses that were wrong. A page tells what was true when it
+was written. Its commands and names may since have gone, and [docs/](../docs/README.md) says what is true now.
+[housekeeping.md](housekeeping.md) gives the present word or command for each old one.
+
+| on | page | about | superseded by |
+| --- | --- | --- | --- |
+| **replication** | [peering](peering.md) | where it left the starting design | |
+| | [catch-up](catch-up.md) | copying a chunk that will not hold still | |
+| | [return](return.md) | a return that costs only what was missed | |
+| | [tail-reserve](tail-reserve.md) | a busy group that starved the others | |
+| | [markers](markers.md) | proving that a disk has not gone back | |
+| | [damage](damage.md) | what rot may cost | |
+| | [snapshots](snapshots.md) | snapshots as layers | |
+| | [endless-waits](endless-waits.md) | waits that never ended | |
+| | [long-stalls](long-stalls.md) | stalls of a minute | |
+| **monitors** | [raft-library](raft-library.md) | Raft inside a state machine | |
+| | [monitor-restart](monitor-restart.md) | a monitor that may have forgotten | |
+| | [slow-monitor](slow-monitor.md) | a leader whose disk hangs | |
+| | [restore](restore.md) | restoring them from a backup | |
+| | [placement](placement.md) | quotas and tickets | |
+| | [liveness](liveness.md) | who is down | |
+| | [overload](overload.md) | busy is not dead | |
+| | [collapse](collapse.md) | why they collapsed, and what bounds them | |
+| **gray failure** | [reflex](reflex.md) | a reflex and a judgement | |
+| | [starved-host](starved-host.md) | one starved host | in part, [reflex](reflex.md) and [transport](transport.md) |
+| | [gray-detector](gray-detector.md) | the first detector | [reflex](reflex.md) |
+| | [hiccups](hiccups.md) | its false verdicts | [reflex](reflex.md) |
+| | [rare-stalls](rare-stalls.md) | rare stalls among noisy peers | [reflex](reflex.md) |
+| | [lossy-links](lossy-links.md) | lossy links and slow paths | [reflex](reflex.md) |
+| **sharing a disk** | [scheduler](scheduler.md) | one scheduler | |
+| | [pacing](pacing.md) | pacing repair | [scheduler](scheduler.md) |
+| | [below-the-floor](below-the-floor.md) | repair's floor | [scheduler](scheduler.md) |
+| | [noisy-neighbours](noisy-neighbours.md) | floods beside a quiet tenant | [scheduler](scheduler.md) |
+| **the store** | [store-write-path](store-write-path.md) | twice in place, or once elsewhere | |
+| | [store-checkpoints](store-checkpoints.md) | checksums and checkpoints | in part, [store-segments](store-segments.md) |
+| | [store-segments](store-segments.md) | segments, and an image that is never replaced | |
+| | [real-disk](real-disk.md) | small requests on a real disk | |
+| **network and speed** | [transport](transport.md) | sealed datagrams | |
+| | [io-runtime](io-runtime.md) | epoll and io_uring | |
+| | [speed](speed.md) | what was tried after the baseline | in part, [speed-per-core](speed-per-core.md) |
+| | [speed-per-core](speed-per-core.md) | more work from each core | |
+| | [scale](scale.md) | what broke at 1,500 nodes | |
+| | [relay](relay.md) | a relay on each host | [transport](transport.md) |
+| | [tls-records](tls-records.md) | making TLS records ourselves | [transport](transport.md) |
+| **guests** | [lanes](lanes.md) | how many lanes, and past their peak | |
+| | [vhost](vhost.md) | vhost-user-blk | |
+| | [guest-memory](guest-memory.md) | one tenant, and everybody's memory | |
+| | [late-writes](late-writes.md) | a dead client's late write | |
+| **operating** | [operating](operating.md) | the command line, credentials and metrics | |
+| | [rolling-restart](rolling-restart.md) | a restart that nobody notices | |
+| **security** | [ways-in](ways-in.md) | what a stranger or one member can cost | |
+| | [second-attack](second-attack.md) | the same surfaces, attacked again | |
+| | [fuzzing](fuzzing.md) | getting past the front door | |
+| **checking** | [simulator](simulator.md) | how it is aimed, and what it found | |
+| | [seed-search](seed-search.md) | making long searches clean | |
+| | [promise-check](promise-check.md) | the promises, checked from outside | |
+| | [wrong-answers](wrong-answers.md) | the 418 wrong answers | |
+| | [measuring-stick](measuring-stick.md) | the load generator | |
+| | [scoreboard](scoreboard.md) | one table of incidents and targets | |
+| | [baseline](baseline.md) | the first commit that served | |
+| | [last-figures](last-figures.md) | rerunning the first benchmarks | [scoreboard](scoreboard.md) |
+| **the code** | [housekeeping](housekeeping.md) | words, casts, one harness, and a model of old disks | |
