@@ -249,6 +249,10 @@ impl Scheduler {
 
     /// A piece has started, here or at its source.
     pub fn charge_piece(&mut self, now: Time, blocks: u16, urgency: Urgency) {
+        // A mend waits for no turn, so it takes nobody's. It may be waiting for a catch-up.
+        if urgency == Urgency::Now {
+            return self.users.charge(now, None, share::cost(blocks.into()));
+        }
         if urgency == Urgency::OneCopy {
             self.emergency_until = now + EMERGENCY_LASTS;
         }
@@ -371,5 +375,20 @@ fn part_of_floods(urgency: Urgency) -> f64 {
         Urgency::TwoCopies => 0.5,
         Urgency::Rebalance => 0.25,
         Urgency::Scrub => 0.0625,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mends_take_no_turn_from_a_catch_up() {
+        let (mut scheduler, now) = (Scheduler::default(), Time(1_000_000_000));
+        scheduler.hear_usual_tail(now, Some(1000));
+        (0..1000).for_each(|_| scheduler.charge_piece(now, 1, Urgency::Now));
+        assert!(scheduler.next_piece(now, Urgency::TwoCopies) <= now);
+        (0..1000).for_each(|_| scheduler.charge_piece(now, 1, Urgency::Scrub));
+        assert!(scheduler.next_piece(now, Urgency::TwoCopies) > now);
     }
 }

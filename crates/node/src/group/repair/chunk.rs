@@ -287,7 +287,9 @@ impl ChunkRepair {
         if missing != nowhere || !caught_up {
             return None;
         }
-        if !nowhere.is_empty() && (self.awaits_absent(cx, members) || self.awaits_learner(cx)) {
+        if !nowhere.is_empty()
+            && (self.awaits_absent(cx, members) || self.awaits_learner(cx, members))
+        {
             return None;
         }
         if sources.len() == members.len() && !holders.is_any_away {
@@ -316,10 +318,10 @@ impl ChunkRepair {
         true
     }
 
-    fn awaits_learner(&mut self, cx: &Context) -> bool {
+    fn awaits_learner(&mut self, cx: &Context, members: &Members) -> bool {
         let is_awaited = self.next_try.is_some();
         if self.next_try.take_if(|time| cx.now >= *time).is_some() {
-            self.lacks.clear();
+            self.lacks.retain(|(node, _)| members.contains(node));
         }
         is_awaited
     }
