@@ -94,7 +94,12 @@ pub(super) fn heal_as_far_as_it_fits(
 /// A group whose two members are stale goes on from the one that it dropped, which must lose nothing.
 fn salvage(cluster: &mut Cluster) {
     let limit = cluster.now() + PATIENCE;
-    while cluster.now() < limit && cluster.status().is_none_or(|it| it.groups.stalled > 0) {
+    // Not by the status, which shows no stall until the two have booted and been judged.
+    let is_all_active = |cluster: &Cluster| {
+        let mut groups = cluster.map().all_groups();
+        groups.all(|(id, it)| cluster.node(it.primary()).is_some_and(|node| node.is_active(id)))
+    };
+    while cluster.now() < limit && !is_all_active(cluster) {
         cluster.run_for(seconds(1));
         revive(cluster);
         let listed = cluster.status().map(|it| it.salvageable).unwrap_or_default();
