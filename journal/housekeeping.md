@@ -45,6 +45,10 @@ takes to be current. On its first run as a scenario it read a stale block. That 
 and was no longer a member. Salvaging such a node gives up the promise, and says so. The play now takes its moment again
 until the map has not changed across it. Its judge is the same.
 
+**Another asked `ok-to-stop` to see the future.** `hasty-restarts` failed on a busy machine with 83 groups on one copy, while four other nodes lagged. A node that lags
+between the advice and the verdict leaves its groups on the stopped node and one other. In nine more runs that happened once, after a fresh lag, and
+the groups regained a second copy unaided. The scenario now requires exactly that, and a twin with isolation off allows no such group at all.
+
 ## A model of old disks
 
 The first model passed 1.7 million states without ending. It let the monitors save marks at any moment, and let a disk go back to any

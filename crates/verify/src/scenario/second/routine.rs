@@ -19,18 +19,23 @@ pub const ALL: &[Scenario] = &[
     second("hasty-restarts", "nodes stop as fast as `ok-to-stop` allows", hasty_restarts)
         .with_nodes(9)
         .in_racks(3),
+    second("hasty-restarts-no-lags", "the same, where no node may lag", without_lags)
+        .with_nodes(9)
+        .in_racks(3),
     second("migrations", "a volume is shared and unshared in a storm", migrations),
     second("monitors-replaced", "each is replaced while another is struck", monitors_replaced),
     second("full-file-systems", "something else fills a daemon's file system", full_file_systems)
         .long(),
 ];
 
-/// Nobody waits for repair, and yet no group may be left with one copy.
+/// Nobody waits for repair, and yet no group may be left with one copy. But the advice cannot foresee
+/// a node that begins to lag afterwards. Its groups must then regain a second copy unaided.
 fn hasty_restarts(trial: &Trial) -> Result {
     trial.admit_usual()?;
     let (mut stopped, mut approvals, is_over) = (Vec::<String>::new(), 0, after(30));
     while !is_over() {
         let names = trial.sample(&without(&trial.nodes(), &stopped), trial.pick(&[1, 2]));
+        let before = trial.wait_until("a status", USUAL_LIMIT, |_| true)?;
         if trial.attempt(format!("node ok-to-stop {}", names.join(" "))) {
             trial.end(&names, trial.pick(&[Signal::TERM, Signal::KILL]))?;
             stopped.extend(names.clone());
@@ -38,8 +43,16 @@ fn hasty_restarts(trial: &Trial) -> Result {
             let status = trial.wait_until("the verdicts", USUAL_LIMIT, |status| {
                 stopped.iter().all(|name| status.is(name, "down"))
             })?;
-            let groups = status.groups;
-            require(groups.one_copy == 0, format!("it was unsafe to stop {names:?}: {groups:?}"))?;
+            if status.groups.one_copy > 0 {
+                let has_lagged = before.nodes.iter().zip(&status.nodes).any(|(then, now)| {
+                    now.times_lagging > then.times_lagging && !stopped.contains(&now.name)
+                });
+                require(
+                    has_lagged,
+                    format!("it was unsafe to stop {names:?}: {:?}", status.groups),
+                )?;
+                trial.wait_until("a second copy", USUAL_LIMIT, |it| it.groups.one_copy == 0)?;
+            }
             trial.audit()?;
         } else if !stopped.is_empty() {
             trial.restart(&[stopped.remove(0)])?;
@@ -47,6 +60,12 @@ fn hasty_restarts(trial: &Trial) -> Result {
     }
     trial.restart(&stopped)?;
     require(approvals > 3, "it hardly ever said yes")
+}
+
+/// With isolation off there is no excuse for a group with one copy.
+fn without_lags(trial: &Trial) -> Result {
+    trial.run("config set isolation off")?;
+    hasty_restarts(trial)
 }
 
 /// The volume's client moves between the gateways all the while.
