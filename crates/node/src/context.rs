@@ -49,6 +49,8 @@ pub(crate) struct Context {
     pub upkeep: Upkeep,
     pub waiting: WaitingBytes,
     pub wakeups: Wakeups,
+    /// No group of this node moves a segment down a layer before then.
+    pub next_merge: Time,
     tokens: u64,
 }
 
@@ -76,6 +78,7 @@ impl Context {
             upkeep: Upkeep::default(),
             waiting: WaitingBytes::default(),
             wakeups: Wakeups::default(),
+            next_merge: Time(0),
             tokens: 0,
         }
     }
@@ -157,7 +160,7 @@ impl Context {
 
     /// When a primary may next take a step to win back space.
     pub fn next_reclaim(&mut self) -> Time {
-        self.scheduler.next_piece(self.now, Urgency::Rebalance)
+        self.scheduler.next_piece(self.now, Urgency::Rebalance).max(self.next_merge)
     }
 
     pub fn charge_reclaim(&mut self, blocks: u16) {

@@ -237,6 +237,22 @@ fn a_block_that_the_sidelined_node_lacks_too_fails_at_once() {
 }
 
 #[test]
+fn nor_does_a_read_wait_for_a_blank_learner_that_is_getting_nowhere() {
+    let mut s = Script::exclusive();
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let [a, b, c] = s.down_to_two();
+    [a, b].into_iter().for_each(|node| s.rot(node, 1));
+    s.lose(Route::out_of(c).only("AskChunks"));
+    s.replace_disk(c, None);
+    s.start(c);
+    s.run_for(seconds(1));
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(millis(100));
+    assert!(matches!(s.history.request(read).answer, Some((_, Err(CommandError::Unreadable)))));
+}
+
+#[test]
 fn a_scrub_goes_on_through_a_split() {
     let mut s = Script::exclusive();
     let [a, ..] = s.cast;

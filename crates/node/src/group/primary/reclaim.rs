@@ -6,6 +6,9 @@
 //!
 //! Every entry is an ordinary one, and none changes what any reader sees. So the work can stop
 //! anywhere, and whichever member is primary next finds what is left by looking.
+//!
+//! Nobody waits for it, and each move is a large write on three nodes of which the scheduler hears
+//! only one. So besides asking the scheduler, a node makes one move at a time, and rests after each.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,6 +28,10 @@ const SCAN_STEP: usize = 64;
 const SCAN_EVERY: Duration = Duration::from_micros(200);
 /// How soon segments that were busy, damaged or short of room are tried again.
 const PASS_AGAIN: Duration = Duration::from_millis(200);
+/// A node rests for so many times as long as a move took.
+const REST: u32 = 7;
+/// A move that takes longer is in a group that is held up, and the others go on without it.
+const MAX_MOVE: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(in crate::group) struct Reclaimer {
@@ -37,6 +44,8 @@ pub(in crate::group) struct Reclaimer {
     /// Nothing is looked at until this entry is applied, nor before this time.
     after: (u64, Time),
     step: Option<Step>,
+    /// When the last step began, until its entries have been applied.
+    moving_since: Option<Time>,
 }
 
 /// The move of one segment down a layer.
@@ -181,6 +190,9 @@ impl Primary {
         if replica.log(cx).commit.sequence < self.reclaimer.after.0 {
             return;
         }
+        if let Some(began) = self.reclaimer.moving_since.take() {
+            cx.next_merge = cx.now + (cx.now - began).min(MAX_MOVE) * REST;
+        }
         let due = self.reclaimer.after.1.max(cx.next_reclaim());
         if due > cx.now {
             return cx.wakeups.at(due, replica.id);
@@ -216,6 +228,7 @@ impl Primary {
             return self.reclaimer.leave_step();
         }
         cx.charge_reclaim(SEGMENT_BLOCKS);
+        (self.reclaimer.moving_since, cx.next_merge) = (Some(cx.now), cx.now + MAX_MOVE * REST);
         cx.read(replica.id, Reader::Reclaim { token }, upper, span, Want::Data);
     }
 

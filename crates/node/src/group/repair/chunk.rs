@@ -222,7 +222,7 @@ impl ChunkRepair {
         cx: &mut Context,
         token: u64,
         members: &Members,
-        (version, blocks): (Position, Blocks),
+        (commit, version, blocks): (Position, Position, Blocks),
     ) {
         let Some(Pending { step, sent, .. }) = self.take(token) else { return };
         cx.repairs.patience.answered(cx.now - sent);
@@ -242,7 +242,10 @@ impl ChunkRepair {
                 if !members.contains(&from) && !self.is_up_to_date(version) =>
             {
                 self.note_lack(from, span.into());
-                self.next_try.get_or_insert(cx.now + ASK_LEARNER_AGAIN);
+                // Otherwise it could get the blocks from nowhere but us.
+                if commit < self.since || blocks.sums.iter().any(|sum| sum.has_bytes()) {
+                    self.next_try.get_or_insert(cx.now + ASK_LEARNER_AGAIN);
+                }
             }
             Step::Ask(from, Question::Data { span, .. })
                 if blocks.span() == span && blocks.verify(self.key) =>

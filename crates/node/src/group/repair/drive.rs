@@ -241,7 +241,7 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Ans
             let Some(chunk) = work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) else {
                 return;
             };
-            chunk.handle_answer(cx, token, &replica.acting, (version, blocks));
+            chunk.handle_answer(cx, token, &replica.acting, (commit, version, blocks));
         }
     }
     work.horizon = work.horizon.max(commit);
