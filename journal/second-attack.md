@@ -46,9 +46,32 @@ queued behind the flood. An address that crowds the port now gives way at once, 
 By reading only: the leader's applying ahead of its disk, hand-over, messages in pieces, founders, removed nodes, the replay of joins, the forgetting of ended gateways' requests,
 the suspect mark across splits, and late writes under TLS and vhost. Bad sectors were not tried on real processes, and the datagram transport was not attacked.
 
+## The reproducers once more
+
+They were run again at e18ea4c, on a busy machine, once each. None reproduced.
+
+| reproducer | result |
+| --- | --- |
+| a stranger's joins, in a row and at once; unfinished frames of 64 MiB | the first oversized request is refused, and the monitors stay at 17 MiB |
+| a late write, behind limits and behind a stall | the successor's bytes stay |
+| a replayed join; the first admin's certificate after a revocation by name | both are refused |
+| a guest's refused writes | a neighbour's median read is 0.29 ms, against 0.23 beside valid writes and 88 in the review |
+| throttled neighbours that hold the pool | a large read takes 2 to 19 ms |
+| abandoned writes of 32 MiB | the client is pushed back, and the gateway's peak is 81 MiB |
+| one gateway's flood on 128 lanes, with the present version in its greeting | six revocations of six pass within 0.2 s, with no election |
+| the leader's disk hangs, and a node dies | the write is answered in 0.04 s |
+| a founder that returns empty | it does not lead, and the volume that it was asked to make does not appear |
+| eight volumes of trims | a node goes from 89 to 103 MiB and stays there. It was 450 in the review, and 220 before the scheduler held floods back |
+
+The two patches and the script that flips a bit of the image are written for the disk's format 2, and cannot run. What they showed is in the store's tests of
+damage, the simulator's stories of repair, and the store's benchmark of an aged disk.
+
+Each finding that was only read has its answer in [damage.md](damage.md) or [monitor-restart.md](monitor-restart.md), but for two. `ballast up` did not sync the directory of a
+disk file that it had made, which is no bug: it writes `cluster.json` there before anybody can connect, and syncs the directory for that. And a monitor still has no record of a clean stop, so
+rebooting two of five while a third is dead needs `declare-lost`. That is safe, and the guarantees say so.
+
 ## What is left
 
-- Members still apply no back-pressure for trims. Eight volumes of them took a node from 53 to 220 MiB, where it stayed.
 - A request for much of the gateway's pool can wait for as long as other volumes hold it ([guest-memory.md](guest-memory.md)).
 - Two nodes that lie together stop the leader until they are revoked ([ways-in.md](ways-in.md)).
 - By reading: a monitor tells the others of its new life before it has saved it. If it is killed again within that one write, its marker no longer proves it,
