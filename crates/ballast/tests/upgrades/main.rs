@@ -4,5 +4,6 @@
 #[allow(dead_code, reason = "other tests use the rest")]
 mod common;
 mod releases;
+mod rolling;
 
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
