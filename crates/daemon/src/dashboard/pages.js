@@ -53,7 +53,7 @@ function health({findings, nodes, monitors, gateways, groups, volumes, snapshots
       ['volumes', html('a', {href: '#/volumes'}, number(volumes))],
       ['snapshots', number(snapshots)],
       ['provisioned', size(provisioned_bytes)],
-      ['used', `${size(used_bytes)} of ${size(capacity_bytes)}`],
+      [`used of ${size(capacity_bytes)}`, size(used_bytes)],
     ]));
 }
 

@@ -1,0 +1,52 @@
+# Upgrades, and a gateway that keeps its guests
+
+**The problem.** Every change of format had stranded the clusters before it: links, disks and monitors each refused any version but
+their own. A gateway's restart also cut off every guest on its machine.
+
+## One number, raised by an operator
+
+| option | why not |
+| --- | --- |
+| Each link agrees on its best common version | It says nothing about disks, or about what applying a command does. Datagrams have no link. And a disk would be converted before anyone had decided to stay. |
+| Three numbers, for the wire, the disks and the monitors | An operator would have three things to finish, and the tests nine combinations. A disk's number already had to wait for the same order. |
+| Encodings with field names or tags | They cost time on the data path, and still need a gate for a change of meaning. |
+| **One number in the map** | Chosen. Whoever writes asks the map, and everyone who can read that map can read the result. |
+
+So the disk's format became 4, like the other two. The leader raises the number only when every member has said that it knows the next.
+It waits for any boot in the same proposal first, and every later boot is judged by the new number, so no old daemon slips in between.
+
+**A wrong guess:** that turning an old daemon away at its boot would be enough. The refusal is a message, and so is the map that comes with
+it. A release that changes how messages are framed cannot be understood even when it says no. So the hello that opens a link, which never
+changes, now carries the format in use. The old daemon only logs that. If it stopped on a peer's word, one bad node could stop others.
+
+The release under test has only one format, so the stand-in for the next has to bring the second. Its patch touches four files. It uses a
+flag for the whole process, which keeps it out of the code that changes most. A real release would ask the map.
+
+**Not guarded:** a message that changes without a new number. The recorded disks and states catch that for what is stored, but nothing
+records the wire.
+
+## The gateway
+
+The target was to hand guests on, or to have them back within a second. The second cannot be met from our side. QEMU 7.2 waits a whole second before
+it tries again, and Linux's NVMe host waits ten unless it is told one.
+
+| option | why not |
+| --- | --- |
+| A second process takes the sockets over a Unix socket | The supervisor sees its process end. Two gateways with one name also run at once. |
+| systemd keeps the descriptors | It works only under systemd. |
+| **`exec` in place** | Chosen. The process keeps its number, and descriptors pass by staying open. |
+
+- **Drain first.** A connection with nothing in flight is only descriptors and a few facts. Passing requests in flight would have made the
+  gateway's inner state into a format. The cost is that all guests wait for the slowest, so that wait ends after half a second.
+- **Do not detach.** An orderly stop lets go of the volumes, and in that gap another gateway or a waiting `rollback` could have had one, with the
+  guest still connected and none the wiser. So a reload looks like a crash to the cluster, which is also the path that the simulator has tried most.
+- **A vhost device is saved as the messages that would build it.** They are vhost-user's own, so there is no new format to keep.
+- **Order matters when guests come back.** A dead client must not pass for the newest. So doubt about an NBD client is saved with it, a socket that has
+  hung up is dropped, NVMe queues rejoin their controller before they write, and nobody new is accepted until all are seated.
+- **SIGUSR2, not SIGHUP.** A terminal that closes sends SIGHUP to everything under `ballast up`, and the gateway alone would have survived it.
+
+NBD over TLS is not handed on: its keys would have to leave the TLS library.
+
+## Figures
+
+FIGURES
