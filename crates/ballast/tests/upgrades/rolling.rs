@@ -93,6 +93,14 @@ fn format_on_disk(cluster: &Cluster, node: &str) -> u8 {
 }
 
 #[test]
+fn the_patch_still_applies() {
+    let line = "--dry-run --fuzz=0 -p1 -i crates/ballast/tests/upgrades/next-release.patch";
+    let outcome =
+        Command::new("patch").args(line.split(' ')).current_dir(REPOSITORY).output().unwrap();
+    assert!(outcome.status.success(), "{}", String::from_utf8_lossy(&outcome.stdout));
+}
+
+#[test]
 fn a_cluster_is_upgraded_downgraded_and_upgraded_for_good_under_load() {
     let (this, next) = (PathBuf::from(PROGRAM), next_release());
     let (old, new) = (ballast_map::Format::NEWEST.0, ballast_map::Format::NEWEST.0 + 1);
