@@ -37,7 +37,10 @@ it tries again, and Linux's NVMe host waits ten unless it is told one.
 | **`exec` in place** | Chosen. The process keeps its number, and descriptors pass by staying open. |
 
 - **Drain first.** A connection with nothing in flight is only descriptors and a few facts. Passing requests in flight would have made the
-  gateway's inner state into a format. The cost is that all guests wait for the slowest, so that wait ends after half a second.
+  gateway's inner state into a format. The cost is that all guests wait for the slowest, which is why that wait has a limit.
+- **Give up the attempt, not the guest.** At first a guest that was not answered in half a second was disconnected. The upgrade test hit that on a machine
+  with a load average of 100. Why that request took so long is not known, since the test then kept no waits. But a client that cannot reconnect would have had an
+  I/O error for a hiccup. Now the lanes only pause, and go on serving if they are not all drained in 25 ms. Later attempts wait longer.
 - **Do not detach.** An orderly stop lets go of the volumes, and in that gap another gateway or a waiting `rollback` could have had one, with the
   guest still connected and none the wiser. So a reload looks like a crash to the cluster, which is also the path that the simulator has tried most.
 - **A vhost device is saved as the messages that would build it.** They are vhost-user's own, so there is no new format to keep.

@@ -40,6 +40,28 @@ fn an_nbd_client_is_kept_in_the_middle_of_a_request_and_of_a_failed_reload() {
 }
 
 #[test]
+fn a_reload_waits_for_a_slow_write_and_serves_others_meanwhile() {
+    let cluster = Options { injector: Injector::BuiltIn, ..options() }.start().unwrap();
+    let mut slow = Raw::open(&cluster.create_volume("disk", 64 * MIB).unwrap()).unwrap();
+    let disks =
+        |order| cluster.names("node").iter().for_each(|n| cluster.disk_fault(n, order).unwrap());
+    let logged =
+        |words| eventually(words, || cluster.log("gateway-0").contains(words).then_some(()));
+    let empty_read = header(raw::READ, 0, 0, 0);
+    disks("stall");
+    slow.send(&[&header(raw::WRITE, 0, 0, 4), &b"kept"[..], &empty_read].concat());
+    assert_eq!(slow.reply(), 0);
+    cluster.reload("gateway-0").unwrap();
+    logged("put off");
+    slow.send(&empty_read);
+    assert_eq!(slow.reply(), 0);
+    disks("heal");
+    assert_eq!(slow.reply(), 0);
+    logged("reloading guests=1");
+    slow.assert_holds(0, b"kept");
+}
+
+#[test]
 fn a_write_that_cannot_finish_is_cut_off_and_never_lands_on_a_later_one() {
     let cluster = Options { injector: Injector::BuiltIn, ..options() }.start().unwrap();
     let uri = cluster.create_volume("disk", 64 * MIB).unwrap();

@@ -148,9 +148,9 @@ fn a_cluster_is_upgraded_downgraded_and_upgraded_for_good_under_load() {
     windows.push(("finishing".into(), finishing));
     clients.audit("in the new format").unwrap();
     let history = clients.load.finish();
+    windows.into_iter().for_each(|(what, window)| print_longest_wait(&history, &what, window));
     let summary = Tolerance { disconnects: false, error: None }.judge(&history).unwrap();
     println!("{} reads and {} writes were checked", summary.reads, summary.writes);
-    windows.into_iter().for_each(|(what, window)| print_longest_wait(&history, &what, window));
 
     the_old_release_is_turned_away(&hosts[1], &this, &next);
     assert_eq!(cluster.scrub().unwrap().corrupt, 0);

@@ -75,6 +75,8 @@ pub struct Lane {
 
 enum Stage {
     Serving,
+    /// It takes no requests for now, and says so here once it has answered those that it has.
+    Paused(Option<oneshot::Sender<()>>),
     /// It takes no more requests, and drops this when every volume is drained and detached.
     Stopping {
         _stopped: oneshot::Sender<()>,
@@ -139,13 +141,14 @@ impl Lane {
             self.review_pool(now);
             self.accounts.settle(&self.gateway);
             self.wake_waiting(now);
+            self.report_drained();
         }
         Ok(())
     }
 
     fn is_finished(&self) -> bool {
         match self.stage {
-            Stage::Serving => false,
+            Stage::Serving | Stage::Paused(_) => false,
             Stage::Stopping { .. } => self.seats.is_empty() && self.gateway.is_idle(),
             Stage::Saving(_) => self.seats.is_empty(),
         }
@@ -287,6 +290,24 @@ impl Lane {
         self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
     }
 
+    /// Takes no requests until [`Lane::resume`]. Every guest stays connected.
+    pub fn pause(&mut self, drained: oneshot::Sender<()>) {
+        self.stage = Stage::Paused(Some(drained));
+    }
+
+    pub fn resume(&mut self) {
+        self.stage = Stage::Serving;
+        self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
+    }
+
+    fn report_drained(&mut self) {
+        if let Stage::Paused(waiting @ Some(_)) = &mut self.stage
+            && self.seats.values().all(|seat| seat.guest.is_drained())
+        {
+            waiting.take().into_iter().for_each(|drained| _ = drained.send(()));
+        }
+    }
+
     /// Begins a [reload](super::reload). `saved` is dropped after the last guest.
     pub fn save_guests(&mut self, saved: mpsc::UnboundedSender<SavedGuest>) {
         self.stage = Stage::Saving(saved);
@@ -360,10 +381,10 @@ impl Lane {
             is_behind,
             verdict: Verdict::Admit,
         };
-        let stopping = !matches!(self.stage, Stage::Serving);
+        let stopping = matches!(self.stage, Stage::Stopping { .. } | Stage::Saving(_));
         seat.pulled = if stopping {
             Pulled::Last
-        } else if self.newcomers.contains_key(&client) {
+        } else if matches!(self.stage, Stage::Paused(_)) || self.newcomers.contains_key(&client) {
             Pulled::All
         } else {
             seat.guest.pull(&mut intake)?

@@ -4,7 +4,8 @@
 //! its descriptors and a few facts, which pass through `exec` with the listening sockets. To the cluster
 //! this is a crash and a restart: the volumes are never let go, and the new incarnation fences the old.
 //!
-//! A guest that cannot be saved is disconnected. It finds the listening socket still open, so its first
+//! If some guest is not answered soon, all are served again, and it tries later. Only one that is stuck
+//! for many seconds, or that cannot be saved, is disconnected. It finds the listening socket still open, so its first
 //! attempt to reconnect succeeds.
 
 use std::ffi::OsString;
@@ -34,7 +35,11 @@ use super::{nbd, vhost};
 
 /// Names the descriptor from which the new program reads its [`Manifest`].
 const MANIFEST: &str = "BALLAST_RELOAD";
-/// How long the other guests wait for one whose requests are slow, or that does not read its replies.
+/// How long guests are paused while the slowest is answered, in milliseconds, at each attempt.
+const PAUSES_MS: [u64; 8] = [25, 50, 100, 200, 400, 400, 400, 400];
+/// Between attempts they are served for so many times as long.
+const REST: u32 = 10;
+/// How long saving may take, after which those that are left must reconnect.
 const DRAIN_LIMIT: Duration = Duration::from_millis(500);
 
 /// Listening sockets from the last program that nobody has asked for yet.
@@ -87,12 +92,16 @@ impl Invocation {
         command
     }
 
-    /// Returns the listening sockets once a reload has been asked for that is likely to work.
+    /// Returns the listening sockets once a reload has been asked for that is likely to work, and the
+    /// guests are paused for it.
     pub async fn wait_for_reload(&self, signal: &mut Signal, lanes: &Lanes) -> Vec<OwnedFd> {
         loop {
             signal.recv().await;
             match self.check(lanes).await.and_then(|()| Ok(listening_sockets()?)) {
-                Ok(listeners) => return listeners,
+                Ok(listeners) => {
+                    pause(lanes).await;
+                    return listeners;
+                }
                 Err(error) => tracing::error!("not reloading: {error:#}"),
             }
         }
@@ -139,6 +148,28 @@ impl Invocation {
         let manifest = bequeath(file_of(&serde_json::to_vec(&manifest)?)?)?;
         let error = self.command().env(MANIFEST, manifest.to_string()).exec();
         Err(error).with_context(|| format!("cannot run {}", self.program.display()))
+    }
+}
+
+/// Returns with every guest paused and answered, unless that has failed too often.
+async fn pause(lanes: &Lanes) {
+    for (attempt, limit) in (1..).zip(PAUSES_MS.map(Duration::from_millis)) {
+        let pausing = lanes.ask_all(|lane, _| {
+            let (drained, wait) = tokio::sync::oneshot::channel();
+            lane.pause(drained);
+            wait
+        });
+        let all_drained = async {
+            for drained in pausing.await {
+                _ = drained.await;
+            }
+        };
+        if timeout(limit, all_drained).await.is_ok() || attempt == PAUSES_MS.len() {
+            return;
+        }
+        lanes.ask_all(|lane, _| lane.resume()).await;
+        tracing::info!(?limit, "a guest's requests are slow, so the reload is put off");
+        tokio::time::sleep(REST * limit).await;
     }
 }
 
