@@ -49,7 +49,9 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [guest-memory](guest-memory.md) | one tenant, and everybody's memory | |
 | | [late-writes](late-writes.md) | a dead client's late write | |
 | **operating** | [operating](operating.md) | the command line, credentials and metrics | |
-| | [rolling-restart](rolling-restart.md) | a restart that nobody notices | |
+| | [rolling-restart](rolling-restart.md) | a restart that nobody notices | its gateway now reloads: [upgrades](upgrades.md) |
+| | [hosts](hosts.md) | whole hosts: joining, maintenance and renewal | |
+| | [upgrades](upgrades.md) | one format, and a gateway that keeps its guests | |
 | **security** | [ways-in](ways-in.md) | what a stranger or one member can cost | |
 | | [second-attack](second-attack.md) | the same surfaces, attacked again | |
 | | [fuzzing](fuzzing.md) | getting past the front door | |

@@ -52,4 +52,15 @@ NBD over TLS is not handed on: its keys would have to leave the TLS library.
 
 ## Figures
 
-FIGURES
+All were taken on six cores of a busy machine, with disks in memory, so they are no benchmark. No run had an error or a wrong answer.
+
+| what | build | longest wait |
+| --- | --- | --- |
+| 13 changes of host and the `finish`, under 4,200 requests a second; timed from sending | the tests' | 36, 31, 55, 62, 122, 86 and 104 ms in seven runs |
+| the same on cores with a load average near 100 | the tests' | 706 ms, and over 200 ms for every host, with a gateway or without |
+| a reload with 60 volumes at 2,000 requests a second; timed from arrival | optimised | 23, 24, 31, 31, 32 and 40 ms. Without one, 12 to 22 ms |
+| the same | the tests' | 29, 35, 35, 36, 52 and 78 ms |
+| SIGTERM or SIGKILL and a start, until the first write of a client that retries every 5 ms | the tests' | 16 to 25 ms in six tries |
+
+The tests' build is barely optimised. The reloads were timed before the pause was added. About 6 ms of one is the `exec`, and the rest is the boot, the
+attachments and new keys for every node.
