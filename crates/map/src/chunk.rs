@@ -127,4 +127,12 @@ impl Span {
     pub fn overlaps(self, other: Self) -> bool {
         self.first < other.first + other.count && other.first < self.first + self.count
     }
+
+    /// A bit for each of its blocks that lies in `segment`, by its place there.
+    pub fn mask_in(self, segment: u8) -> u64 {
+        let part = self.segments().find(|(at, _)| *at == segment);
+        part.map_or(0, |(_, part)| {
+            u64::MAX >> (SEGMENT_BLOCKS - part.count) << (part.first % SEGMENT_BLOCKS)
+        })
+    }
 }

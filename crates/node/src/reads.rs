@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ballast_map::{ChunkKey, Epoch, GroupId, Span};
 use ballast_store::{ReadId, Store, Want};
 use ballast_wire::Blocks;
+use ballast_wire::layers::Absent;
 use ballast_wire::layers::Stack;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -18,8 +19,8 @@ pub(crate) enum Reader {
         receipt: Receipt,
         key: ChunkKey,
         interval: Epoch,
-        /// For a layered read: the segments in which its stack has nothing.
-        absent: Option<u16>,
+        /// For a layered read: where its stack has nothing.
+        absent: Option<Absent>,
     },
     /// The primary, to make a partial block whole.
     Merge { token: u64 },

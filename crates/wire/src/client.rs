@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::layers::Stack;
+use crate::layers::{Absent, Stack};
 use crate::share::{Credit, Demand};
 use crate::{Blocks, Checksum, Position};
 
@@ -138,13 +138,12 @@ pub enum Outcome {
     Written(Position),
     /// Blocks marked damaged are being repaired; another member may have them.
     Read(Blocks),
-    /// The same, from a stack. `absent` has a bit for each segment of the chunk in which the
-    /// stack has nothing at all, so that a clone's gateway need not ask again.
+    /// The same, from a stack.
     Layered {
         /// Each block, from the highest layer that has it.
         blocks: Blocks,
-        /// A bit for each segment that no layer has.
-        absent: u16,
+        /// What no layer has.
+        absent: Absent,
     },
     /// As either of those, but no node has a good copy of one of the damaged blocks.
     Lost(Blocks),

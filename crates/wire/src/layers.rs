@@ -100,3 +100,12 @@ pub struct CensusAnswer {
 
 /// A group, with the pairs that the [`CensusTopic`] describes.
 pub type GroupCount = (GroupId, Vec<(u32, u64)>);
+
+/// Where a stack has nothing at all, in and around a read. A clone's gateway need not ask there again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absent {
+    /// A bit for each segment of the chunk.
+    pub segments: u16,
+    /// A bit for each block of the segment in which the read began, unless all of that is absent.
+    pub blocks: u64,
+}

@@ -5,6 +5,7 @@
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, Span, Time};
 use ballast_wire::client::Write;
+use ballast_wire::layers::Absent;
 use ballast_wire::{Blocks, Checksum};
 
 use super::Layering;
@@ -67,20 +68,20 @@ impl Layering {
         }
     }
 
-    /// A node has said which segments of a read's chunk are `absent` from its level.
-    pub fn note_absent(&mut self, lane: &mut Lane, piece: &Piece, absent: u16) {
+    /// A node has said which parts of a read's chunk are `absent` from its level.
+    pub fn note_absent(&mut self, lane: &mut Lane, piece: &Piece, absent: Absent) {
         let Some(path) = piece.path.as_ref().filter(|path| path.has_more()) else { return };
-        let volume = &mut lane.volumes[piece.volume];
+        let (volume, span) = (&mut lane.volumes[piece.volume], divide::span_of(&piece.range));
         match path.level().snapshot {
             Some(snapshot) => {
-                self.absences.learn(ChunkKey::new(snapshot, piece.key.index), absent);
+                self.absences.learn(ChunkKey::new(snapshot, piece.key.index), span, absent);
             }
             // Only if the lane has been the sole holder ever since it asked.
             None if volume
                 .grant()
                 .is_some_and(|it| it.exclusive && it.revision == piece.revision) =>
             {
-                volume.layers.absences.note_absent(piece.key, absent);
+                volume.layers.absences.note_absent(piece.key, span, absent);
             }
             None => {}
         }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use ballast_map::{ChunkKey, NodeId, Span, Time};
 use ballast_store::Want;
 use ballast_wire::client::{Outcome, Read, Refusal};
-use ballast_wire::layers::Stack;
+use ballast_wire::layers::{Absent, Stack};
 use ballast_wire::replica::Follow;
 use ballast_wire::{Blocks, Entry, MAX_BLOCKS, Position};
 
@@ -121,7 +121,7 @@ impl Reads {
             assert!(replica.is_member(cx), "only a member answers a read");
             assert!(receipt.epoch >= replica.interval, "a read ends with its interval");
             let stack = waiting.stack.take();
-            let absent = stack.as_ref().map(|stack| absent_segments(cx, replica, key, stack));
+            let absent = stack.as_ref().map(|stack| absent(cx, replica, key, stack, read.span));
             let reader = Reader::Gateway { receipt, key, absent, interval: replica.interval };
             let want = if read.sums_only { Want::Sums } else { Want::Data };
             let (group, span) = (replica.id, read.span);
@@ -160,16 +160,24 @@ impl Reads {
     }
 }
 
-/// A bit for each segment in which the stack has nothing, not even in the tail.
-fn absent_segments(cx: &Context, replica: &Replica, key: ChunkKey, stack: &Stack) -> u16 {
-    // Nothing lies beneath it, so its gateway has no use for them.
+/// Where the stack has nothing, not even in the tail.
+fn absent(cx: &Context, replica: &Replica, key: ChunkKey, stack: &Stack, read: Span) -> Absent {
+    // Nothing lies beneath it, so its gateway has no use for that.
     if stack.floor.is_some() && !stack.has_parent {
-        return 0;
+        return Absent::default();
     }
+    let (own, _) = read.segments().next().expect("a span has a block");
+    let mut segments = layers::absent_segments(&cx.store, key, &stack.layers);
+    let is_wholly_absent = segments >> own & 1 == 1;
+    let mut blocks =
+        if is_wholly_absent { 0 } else { cx.store.absent_blocks(key, &stack.layers, own) };
     let tail = replica.log(cx).tail.iter();
-    let spans = tail.filter(|it| it.touches_stack(key, stack, Span::WHOLE)).filter_map(Entry::span);
-    let applied = layers::absent_segments(&cx.store, key, &stack.layers);
-    spans.flat_map(Span::segments).fold(applied, |absent, (segment, _)| absent & !(1 << segment))
+    for span in tail.filter(|it| it.touches_stack(key, stack, Span::WHOLE)).filter_map(Entry::span)
+    {
+        span.segments().for_each(|(segment, _)| segments &= !(1 << segment));
+        blocks &= !span.mask_in(own);
+    }
+    Absent { segments, blocks }
 }
 
 /// Answers with what the store found. Damaged blocks go without bytes, and are mended.
@@ -179,7 +187,7 @@ pub(super) fn finish(
     receipt: Receipt,
     key: ChunkKey,
     blocks: Blocks,
-    absent: Option<u16>,
+    absent: Option<Absent>,
 ) {
     if cx.map().deleted.contains(key.volume) {
         return cx.refuse(receipt, Refusal::Denied);

@@ -48,6 +48,25 @@ impl Store {
         suppliers
     }
 
+    /// A bit for each block of `segment` that memory shows to be a hole in all of `layers`.
+    pub fn absent_blocks(&self, key: ChunkKey, layers: &LayerSet, segment: u8) -> u64 {
+        let all = self.core.state.index.packed_layers(key);
+        let mut absent = u64::MAX;
+        // The lowest is the likeliest to have them all.
+        for (_, body) in all.filter(|(key, _)| layers.contains(key.layer)) {
+            for (at, block) in self.recall(&unpack(body), Span::segment(segment)).iter().enumerate()
+            {
+                if block.as_ref().is_none_or(|block| block.sum != Checksum::HOLE) {
+                    absent &= !(1 << at);
+                }
+            }
+            if absent == 0 {
+                break;
+            }
+        }
+        absent
+    }
+
     /// What memory knows of each block. Empty if all their segments are absent.
     fn recall(&self, chunk: &Chunk, span: Span) -> SmallVec<[Option<Block>; 1]> {
         let mapping = |segment: u8| chunk.segments[usize::from(segment)];
