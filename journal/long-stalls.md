@@ -16,7 +16,29 @@ unheard or busy has an excuse. And a lag recruited nobody.
 | Recruit whenever a group has one node dead and another lagging | In a large fleet some node is always dead, so a sixth of all hiccups would start a copy and a broadcast of the map |
 | **Record a lag that has lasted 2 s, whatever its cause** | Chosen. It is no verdict and leads to no rebuild. It matters only to a group without two prompt copies |
 
-The longest wait fell to 3.9 s (single runs on a busy machine).
+The longest wait then was 3.9 s, and on later code 0.9 s (single runs on a busy machine). One more run was void: the starved daemons were ended by a
+SIGHUP from outside, as the shell that had started the play ended. Its longest wait was 2.3 s.
+
+The first version recorded every long lag. That is one entry in the monitors' log and no change of the map, yet it made a simulated test of a slow disk on
+noisy hardware fail, with a p99 of 3.0 ms between the drop and the verdict. A lag is now recorded only where a group needs the node, which that test never
+meets. We take the failure for chance, since nothing but the timing of later events differed, but then that test has little margin.
+
+## Five groups that took no writes for two minutes
+
+This came once, in `starved-hosts`, and **its cause is not known.** It is not the one above: the starved rack had been sidelined, and all 2,043 other groups had
+been rebuilt. Each of the five had two live members, no cut was recorded, and no learner was copying. Five is about the number of groups that one pair of nodes
+shares, so we suspect one pair's stream. Two faults of the transport that could leave a pair deaf have been mended since, one of which was there at the time.
+It did not come back in a run of that play, nor in three rounds of just those faults. If it does, the logs will say what each group waits for.
+
+## Catch-up on full disks
+
+In `storm-when-full`, once in four runs, ten catch-ups stood still on a node that was 99% full. There are two ways to that, and the logs could not tell them apart.
+
+- A deadlock, which seeds later found and which is mended: the log waited for room, and the chunks that would have freed some waited for the log.
+- A true lack of room. While a node is away nobody asks it for space, so tenants can fill its groups until their other disks are full, and its share may then be more than it holds.
+
+We weighed refusing first writes at 90% while a group lacks a copy. That would turn a node's death into errors for guests, to spare a few groups some time on two copies
+in a cluster that needs more disks anyway. So `status` now names a node that has no room to catch up. Three runs with new seeds have passed since.
 
 ## The only good copy is on a learner
 
@@ -30,3 +52,6 @@ With a block rotten on both members, a read waited 20 s for the third to be prom
 
 The gateway's count of tries is gone. It asks until a member says that the block is lost, which a member says as soon as every learner has
 answered without it. So a block that is bad on all three fails in milliseconds, where it too used to take 20 s.
+
+**A wrong guess.** We first had a member wait for any learner whose chunk was out of date, since its catch-up would soon get there. A seed had a blank learner with no
+room, and the read waited for ever. A learner that has applied the log and has no bytes for the block could get them only from the asker, so it now counts as lacking them.

@@ -67,6 +67,8 @@ gateway died are not timed. Every cluster became healthy unaided, the last 77 s 
 
 One run of `starved-in-pairs`, on `64982a9`, was void: five stopped daemons were ended by a SIGHUP from outside, just as the shell that had started the play ended.
 
+Findings 16, 19, 20 and 21 are followed up in [long-stalls.md](long-stalls.md). 16 and 21 are mended, and 20 is still unexplained.
+
 ### Checking the checks
 
 The program was built with one rule broken at a time.
