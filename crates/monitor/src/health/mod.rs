@@ -122,6 +122,7 @@ impl Health {
         let excess = record.reflex.excess(took, &self.norms);
         self.probes.compare(state, node, Control { excess, hiccup: answer.hiccup });
         record.reflex.handle_answer(now, took, probe.control, answer, &self.norms);
+        tracing::trace!(%node, ?took, ?answer, stuck = record.reflex.is_stuck(), "probed");
         if record.reflex.has_just_stalled() || record.reflex.is_stuck() && acts(state, node) {
             record.conduct.feel(record.reflex.stall());
         }
