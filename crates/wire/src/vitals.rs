@@ -39,6 +39,6 @@ pub struct ProbeAnswer {
     pub is_saturated: bool,
     /// How long its backups usually take to acknowledge an entry.
     pub usual_ack: Duration,
-    /// The longest wait for its own disk and processor that keeps recurring.
+    /// The longest wait for its own disk and processor that keeps recurring under load.
     pub hiccup: Duration,
 }

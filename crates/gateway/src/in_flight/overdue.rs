@@ -24,12 +24,14 @@ pub struct Overdue {
 /// One that has yet to be answered.
 struct Ping {
     first_sent: Time,
+    /// It is judged by what writes take, and needs half as long, so its wait counts from earlier.
+    owed_since: Time,
     due: Time,
 }
 
 impl Ping {
     fn debt(&self, node: NodeId) -> Debt {
-        Debt { node, since: self.first_sent, stake: Stake::Tenant }
+        Debt { node, since: self.owed_since, stake: Stake::Tenant }
     }
 
     fn send_if_due(&mut self, now: Time, node: NodeId, out: &mut Outbox) {
@@ -79,9 +81,10 @@ impl Overdue {
                     due = due.min(sent + patience);
                 } else {
                     due = due.min(now + (now - sent).min(PING_AGAIN));
-                    let ping = self.pings.entry(node).or_insert(Ping { first_sent: now, due: now });
-                    ping.send_if_due(now, node, out);
-                    self.waits.begin(now);
+                    let owed_since = now - self.waits.usual();
+                    let ping = Ping { first_sent: now, owed_since, due: now };
+                    self.pings.entry(node).or_insert(ping).send_if_due(now, node, out);
+                    self.waits.begin(owed_since);
                 }
             }
             // Under load some write is always about to be overdue.

@@ -230,7 +230,9 @@ impl Reflex {
         answer: ProbeAnswer,
         norms: &Norms,
     ) {
-        let step = (now - std::mem::replace(&mut self.answered, now)).min(CLOSE_WATCH);
+        // One slow probe may have met a stall, so it counts for no longer than the one before.
+        let watched = CLOSE_WATCH + took.min(self.took);
+        let step = (now - std::mem::replace(&mut self.answered, now)).min(watched);
         (self.took, self.load, self.is_saturated) = (took, answer.load, answer.is_saturated);
         self.usual_ack = answer.usual_ack.min(NEEDLESS_MEMORY);
         self.hiccup = answer.hiccup.min(NEEDLESS_MEMORY);

@@ -118,7 +118,9 @@ impl Health {
         let reports = [self.acks.poll_report(now, map), self.own.poll_report(now, map)];
         if let Some(number) = self.probe.poll_done(store) {
             let (load, is_saturated) = self.load.read(now, self.disk.work);
-            let (usual_ack, hiccup) = (self.acks.usual(), self.hiccups.recurring(now));
+            // Without load, they are as likely to be a fault as anything else.
+            let hiccup = if is_saturated { self.hiccups.recurring(now) } else { Duration::ZERO };
+            let usual_ack = self.acks.usual();
             let answer = ProbeAnswer { number, load, is_saturated, usual_ack, hiccup };
             out.push_back((feed.monitor(), Message::FromNode(FromNode::DiskProbed(answer))));
         }
