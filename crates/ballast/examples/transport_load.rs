@@ -7,6 +7,7 @@ mod blkio;
 mod initiator;
 
 use std::fs;
+use std::io::Read;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
@@ -92,25 +93,39 @@ impl Transport for nbd::Connection<usize> {
     }
 }
 
-/// The admin queue, and the one that is used.
-impl Transport for (initiator::Queue, initiator::Queue) {
+/// Like the NBD client, it reads its socket once for each wait, and looks at replies where they lie.
+struct Nvme {
+    _admin: initiator::Queue,
+    queue: initiator::Queue,
+    input: Vec<u8>,
+    received: usize,
+}
+
+impl Transport for Nvme {
     fn read(&mut self, place: usize, offset: u64, len: usize) {
-        self.1.submit(Entry::io(READ, offset, len).numbered(place.try_into().unwrap()), &[]);
+        self.queue.submit(Entry::io(READ, offset, len).numbered(place.try_into().unwrap()), &[]);
     }
 
     fn write(&mut self, place: usize, offset: u64, data: &[u8]) {
         let entry = Entry::io(WRITE, offset, data.len());
-        self.1.submit(entry.numbered(place.try_into().unwrap()), data);
+        self.queue.submit(entry.numbered(place.try_into().unwrap()), data);
     }
 
     fn wait(&mut self, completed: Completed) -> anyhow::Result<()> {
-        loop {
-            let (place, result) = self.1.completion()?;
-            completed(place.into(), result.as_deref().ok());
-            if self.1.socket.buffer().is_empty() {
-                return Ok(());
-            }
+        self.queue.flush()?;
+        let len = self.queue.socket.read(&mut self.input[self.received..])?;
+        ensure!(len > 0, "the gateway has closed the connection");
+        self.received += len;
+        let mut rest = &self.input[..self.received];
+        while let Some((place, result)) = initiator::take_completion(&mut rest) {
+            completed(place.into(), result.ok());
         }
+        let taken = self.received - rest.len();
+        if taken > 0 {
+            self.input.copy_within(taken..self.received, 0);
+            self.received -= taken;
+        }
+        Ok(())
     }
 }
 
@@ -182,7 +197,9 @@ fn connect(options: &Options, places: usize) -> anyhow::Result<Box<dyn Transport
         target.strip_prefix("nvme://").and_then(|it| it.split_once('/'))
     {
         let host = Host { has_digests: *digests, ..Host::new(address, "nqn.load", volume) };
-        return Ok(Box::new(host.open().map_err(|status| anyhow!("status {status:#x}"))?));
+        let (_admin, queue) = host.open().map_err(|status| anyhow!("status {status:#x}"))?;
+        let input = vec![0; (block + 64).max(256 << 10)];
+        return Ok(Box::new(Nvme { _admin, queue, input, received: 0 }));
     }
     if target.starts_with("nbd") {
         return Ok(Box::new(nbd::Connection::open(target)?));

@@ -1,7 +1,7 @@
 //! An NVMe host that checks nothing before it sends it, and shares no code with the gateway's side.
 //! The benchmark of transports uses it too.
 
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -46,16 +46,10 @@ impl Entry {
 
 /// One queue. Statuses are given with their bit for "do not retry", which is 0x4000.
 pub struct Queue {
-    pub socket: BufReader<TcpStream>,
+    pub socket: TcpStream,
     /// What [`Self::flush`] will send.
     pub output: Vec<u8>,
     has_digests: bool,
-}
-
-/// A PDU from the gateway.
-pub struct Pdu {
-    pub header: Vec<u8>,
-    pub data: Vec<u8>,
 }
 
 /// Who connects to what.
@@ -83,7 +77,6 @@ impl Host {
         let mut greeting = [0; 128];
         (greeting[2], greeting[4], greeting[11]) = (128, 128, if self.has_digests { 3 } else { 0 });
         socket.write_all(&greeting).and_then(|()| socket.read_exact(&mut greeting)).unwrap();
-        let socket = BufReader::with_capacity(256 << 10, socket);
         let mut queue = Queue { socket, output: Vec::new(), has_digests: self.has_digests };
 
         let mut names = [0; 1024];
@@ -130,43 +123,61 @@ impl Queue {
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        let result = self.socket.get_mut().write_all(&self.output);
+        let result = self.socket.write_all(&self.output);
         self.output.clear();
         result
     }
 
     /// Sends what is queued, and reads a PDU.
-    pub fn receive(&mut self) -> io::Result<Pdu> {
+    pub fn receive(&mut self) -> io::Result<Vec<u8>> {
         self.flush()?;
-        let mut header = vec![0; 24];
-        self.socket.read_exact(&mut header)?;
-        let mut data = vec![0; (&header[4..]).get_u32_le() as usize - 24];
-        self.socket.read_exact(&mut data)?;
-        if header[1] & 1 != 0 {
-            assert!(data.drain(..4).eq(crc_fast::crc32_iscsi(&header).to_le_bytes()));
-        }
-        if header[1] & 2 != 0 {
-            let digest = data.split_off(data.len() - 4);
-            assert_eq!(digest, crc_fast::crc32_iscsi(&data).to_le_bytes());
-        }
-        Ok(Pdu { header, data })
+        let mut pdu = vec![0; 8];
+        self.socket.read_exact(&mut pdu)?;
+        pdu.resize((&pdu[4..]).get_u32_le() as usize, 0);
+        self.socket.read_exact(&mut pdu[8..]).map(|()| pdu)
     }
 
     /// The next command to be completed: its number, and its data or status.
     pub fn completion(&mut self) -> io::Result<(u16, Result<Vec<u8>, u16>)> {
-        let mut data = Vec::new();
-        let mut pdu = self.receive()?;
-        if pdu.header[0] == DATA_TO_HOST {
-            (data, pdu) = (pdu.data, self.receive()?);
+        let mut pdus = Vec::new();
+        loop {
+            pdus.extend(self.receive()?);
+            if let Some((id, result)) = take_completion(&mut &pdus[..]) {
+                return Ok((id, result.map(<[u8]>::to_vec)));
+            }
         }
-        assert_eq!(pdu.header[0], RESPONSE);
-        let (id, status) =
-            ((&pdu.header[20..]).get_u16_le(), (&pdu.header[22..]).get_u16_le() >> 1);
-        Ok((id, if status == 0 { Ok(data) } else { Err(status) }))
     }
 
     pub fn ask(&mut self, entry: Entry, data: &[u8]) -> Result<Vec<u8>, u16> {
         self.submit(entry, data);
         self.completion().unwrap().1
     }
+}
+
+/// Takes a command's data and completion from `input`, if they are all there.
+pub fn take_completion<'a>(input: &mut &'a [u8]) -> Option<(u16, Result<&'a [u8], u16>)> {
+    let split = |bytes: &'a [u8]| bytes.split_at_checked(bytes.get(4..8)?.get_u32_le() as usize);
+    let (first, mut rest) = split(input)?;
+    let mut response = first;
+    if first[0] == DATA_TO_HOST {
+        (response, rest) = split(rest)?;
+        check_digests(response);
+    }
+    *input = rest;
+    assert_eq!(response[0], RESPONSE);
+    let (id, status) = ((&response[20..]).get_u16_le(), (&response[22..]).get_u16_le() >> 1);
+    Some((id, Some(check_digests(first)).filter(|_| status == 0).ok_or(status)))
+}
+
+/// Returns the PDU's data.
+fn check_digests(pdu: &[u8]) -> &[u8] {
+    let (header, mut data) = pdu.split_at(24);
+    if header[1] & 1 != 0 {
+        assert_eq!(data.get_u32_le(), crc_fast::crc32_iscsi(header));
+    }
+    if header[1] & 2 != 0 {
+        let mut digest = data.split_off(data.len() - 4..).unwrap();
+        assert_eq!(digest.get_u32_le(), crc_fast::crc32_iscsi(data));
+    }
+    data
 }

@@ -73,10 +73,10 @@ fn a_write_that_is_still_on_its_way_never_lands_after_its_host_has_reconnected()
     assert_holds(&mut new, 0, &noise(2, 8192));
 
     // And one that a dead host's kernel goes on sending.
-    late::slow_down(new.socket.get_ref());
+    late::slow_down(&new.socket);
     new.submit(Entry::io(WRITE, 0, 512 << 10), &noise(3, 512 << 10));
     new.flush().unwrap();
-    let wait_until_closed = late::kill(new.socket.into_inner());
+    let wait_until_closed = late::kill(new.socket);
     let (_admin, mut newest) = host.open().unwrap();
     write(&mut newest, 0, &noise(4, 4096)).unwrap();
     wait_until_closed();
@@ -199,12 +199,12 @@ fn data_that_is_asked_for_may_come_in_parts_and_interleaved() {
     let (mut half_sent, mut completed) = (None, 0);
     while completed < 40 {
         let pdu = queue.receive().unwrap();
-        if pdu.header[0] != 9 {
-            assert_eq!(pdu.header[22..], [0, 0]);
+        if pdu[0] != 9 {
+            assert_eq!(pdu[22..24], [0, 0]);
             completed += 1;
             continue;
         }
-        let id = (&pdu.header[8..]).get_u16_le();
+        let id = (&pdu[8..]).get_u16_le();
         let earlier = half_sent.replace(id).map(|id| (id, 1));
         for (id, half) in
             [(id, 0u32)].into_iter().chain(earlier).chain((id == 39).then_some((id, 1)))
@@ -254,7 +254,7 @@ fn a_wrong_command_gets_an_error_and_a_wrong_header_ends_only_its_queue() {
         let mut doomed = host.connect(2).unwrap();
         doomed.submit(Entry::io(WRITE, 0, 512), &[7; 512]);
         doomed.output[spoilt] ^= 1;
-        assert_eq!(doomed.receive().unwrap().header[0], 3);
+        assert_eq!(doomed.receive().unwrap()[0], 3);
         assert_closed(doomed);
     }
     assert_holds(&mut queue, 0, &expected);

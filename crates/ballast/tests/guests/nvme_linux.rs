@@ -47,7 +47,8 @@ fn linux_discovers_authenticates_zeroes_resizes_reads_a_snapshot_and_encrypts() 
     require_secrets(&cluster, &format!("{HOST} {ours} {theirs}\n"));
     let mut machine = Machine::boot(&cluster, &format!("{NETWORK} -kernel {GUEST}/kernel-6.12"));
     let target = target(&cluster);
-    let connect = format!("/sbin/nvme connect {target} --reconnect-delay 1 -n {DISK}");
+    let connect =
+        format!("/sbin/nvme connect {target} --reconnect-delay 1 --keep-alive-tmo 60 -n {DISK}");
 
     machine.run(&format!("/sbin/nvme discover {target} >/found; cat /found"));
     machine.run(&format!("[ \"$(awk '/^subnqn/ {{ print $2 }}' /found)\" = {DISK} ]"));
