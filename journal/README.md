@@ -48,6 +48,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [vhost](vhost.md) | vhost-user-blk | |
 | | [guest-memory](guest-memory.md) | one tenant, and everybody's memory | |
 | | [late-writes](late-writes.md) | a dead client's late write | |
+| | [nvme](nvme.md) | NVMe over TCP: one controller for each host, and its speed | |
+| | [migration](migration.md) | who shares a volume while its VM moves | |
 | **operating** | [operating](operating.md) | the command line, credentials and metrics | |
 | | [rolling-restart](rolling-restart.md) | a restart that nobody notices | its gateway now reloads: [upgrades](upgrades.md) |
 | | [hosts](hosts.md) | whole hosts: joining, maintenance and renewal | |
