@@ -36,7 +36,7 @@ pub fn initrd(cluster: &Cluster) -> PathBuf {
     sh(
         cluster,
         &format!(
-            "[ -e initrd ] || {{ cp -a {GUEST}/root .; cp {INIT} root/init; cd root; {pack}; }}"
+            "[ -e initrd ] || {{ cp -r {GUEST}/root .; cp {INIT} root/init; cd root; {pack}; }}"
         ),
     );
     cluster.scratch("initrd")
