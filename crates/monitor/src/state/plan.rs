@@ -140,7 +140,7 @@ pub fn promote(group: &Group, learner: NodeId, doubts: &Doubts, fleet: &Fleet) -
             (!draft.is_usable(node), fleet.grade(node), away, fleet.share_domain(node, learner))
         };
         let worst = acting.iter().copied().max_by_key(unwanted)?;
-        if matches!(unwanted(&worst), (false, BEST, false, _)) {
+        if !draft.may_go(worst) {
             return None;
         }
         acting.retain(|node| *node != worst);
@@ -167,6 +167,11 @@ impl Draft<'_> {
     /// Whether the primary can count on it for a copy of the next write.
     fn is_usable(&self, node: NodeId) -> bool {
         self.is_sound(node) && self.fleet.reaches(self.group.primary(), node)
+    }
+
+    /// Whether a member would make way for a healthy learner.
+    fn may_go(&self, node: NodeId) -> bool {
+        !self.is_usable(node) || self.fleet.grade(node) != BEST || !self.group.home.contains(&node)
     }
 
     /// Only the primary must reach the others, so a cut between two members is cured by making the
@@ -248,8 +253,10 @@ impl Draft<'_> {
     fn learner(&self, node: NodeId) -> Learner {
         let stalled = self.members().filter(|&node| self.is_usable(node)).count() < 2;
         let lags = |member| matches!(self.fleet.grade(member), Grade::Lagging(_));
+        // Otherwise its promotion would be refused, and asked for again, in one interval after another.
+        let has_place = !self.group.acting.is_full() || self.members().any(|it| self.may_go(it));
         let wanted = match self.fleet.grade(node) {
-            BEST => true,
+            BEST => has_place,
             Grade::Prompt(_) if !self.group.acting.is_full() => stalled || self.members().any(lags),
             _ => stalled,
         };

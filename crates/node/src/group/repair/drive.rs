@@ -188,7 +188,8 @@ impl Replica {
         };
         self.work.chunks[index].started(cx.now, token, step);
         // Nor does anything yield to asking a source that left the last question unanswered.
-        let is_silent = source.is_some() && source == self.work.slow_source;
+        let is_silent =
+            urgency != Urgency::Now && source.is_some() && source == self.work.slow_source;
         cx.scheduler.charge_piece(
             cx.now,
             blocks,
