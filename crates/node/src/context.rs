@@ -165,6 +165,7 @@ impl Context {
 
     pub fn charge_reclaim(&mut self, blocks: u16) {
         self.scheduler.charge_piece(self.now, blocks, Urgency::Rebalance);
+        self.repairs.is_owed_turn = true;
     }
 
     /// Whether it is worth asking `node` something again.

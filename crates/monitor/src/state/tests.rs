@@ -387,3 +387,16 @@ fn a_stale_mark_is_lifted_on_the_word_of_a_primary_that_is_held_up() {
     script.apply([Command::Group(GROUP, interval, GroupCommand::Sound(only_b))]);
     assert_eq!(script.layout(), "ab");
 }
+
+#[test]
+fn a_substitute_for_long_laggards_is_not_wanted_while_they_all_keep_up() {
+    let mut script = Script::new(6);
+    let [a, b, _] = script.home;
+    script.lag(&[a, b], &[]);
+    script.apply([Command::LongLag(vec![a, b])]);
+    script.lag(&[], &[a, b]);
+    script.promote_first();
+    let group = script.group();
+    assert!(script.home.iter().all(|node| group.acting.contains(node)), "{}", script.layout());
+    assert!(!group.learners.is_empty() && group.learners.iter().all(|learner| !learner.wanted));
+}

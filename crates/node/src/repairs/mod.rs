@@ -25,6 +25,8 @@ pub(crate) type Queue = Vec<(Urgency, GroupId)>;
 pub(crate) struct Repairs {
     /// When the scheduler should next run.
     pub due: Time,
+    /// The last turn went to winning back space.
+    pub is_owed_turn: bool,
     /// Nothing if it has to be drawn up again.
     pub queue: Option<Queue>,
     pub source_reads: SourceReads,
@@ -39,6 +41,12 @@ pub(crate) struct Repairs {
 impl Repairs {
     pub fn wake(&mut self) {
         self.due = Time(0);
+    }
+
+    /// Whether the turn that has come is repair's. Winning back space shares its pace and is asked
+    /// first, so it could take every turn, and for ever if it keeps meeting a damaged block.
+    pub fn claims_turn(&self, now: Time) -> bool {
+        self.is_owed_turn && self.due <= now
     }
 
     /// Which groups have work, or how urgent it is, may have changed.

@@ -197,6 +197,9 @@ impl Primary {
         if due > cx.now {
             return cx.wakeups.at(due, replica.id);
         }
+        if cx.repairs.claims_turn(cx.now) {
+            return cx.wakeups.at(cx.now + SCAN_EVERY, replica.id);
+        }
         match self.reclaimer.scan(cx, replica) {
             Some(Task::Free(key)) => self.free_layer(cx, replica, key),
             Some(Task::Move { upper, lower, segment }) => {

@@ -93,7 +93,7 @@ fn start_pieces(groups: &mut Groups, cx: &mut Context, queue: &[(Urgency, GroupI
     cx.repairs.due = loop {
         match (source::serve_one(groups, cx), start_piece(groups, cx, queue, &mut loads)) {
             (Err(to_serve), Err(to_start)) => break to_serve.min(to_start),
-            _ => continue,
+            _ => cx.repairs.is_owed_turn = false,
         }
     };
 }
