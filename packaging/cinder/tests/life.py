@@ -42,7 +42,7 @@ def start_cinder():
 [DEFAULT]
 transport_url = fake:/
 state_path = {Path.cwd()}
-log_file = /dev/stderr
+use_stderr = true
 auth_strategy = noauth
 quota_volumes = -1
 scheduler_driver_init_wait_time = 1
