@@ -83,3 +83,71 @@ Here the sum leads only to half a second of lagging, so a wrong guess is cheap, 
   nodes whose disks were prompt. Its limit has since been made to grow with the hardware's latency, but that was not tried there again.
 - **A group with two slow members waits longer than before,** since it recruits only once both are sidelined, which takes 2 s and not 0.1.
 - **On a starved machine single long waits make needless detours.** They move only primaries, but each is an event.
+
+## Second pass: load, and what a verdict weighs
+
+The first pass was scored at 4,000 requests a second. Three of the faults listed above were taken up afterwards.
+
+**A healthy cluster under load lagged all the time.** With no fault, on a quiet machine, the map changed 20 to 100 times a second at the peak, and about 200 times in a fill of 3 s.
+Each needless lag cost peering, kept 64 MiB of entries in memory, and took about 15% of the peak rate of writes. A trace of every stuck probe showed why: the threshold
+was made of medians, and load adds a *tail*. The excuse for load could not help, since it needs a node to do more than the median node, and half of them never do.
+
+| option | outcome |
+| --- | --- |
+| a high quantile of the waits for acknowledgements | not built: a lossy or slow peer is in every node's figure, and would excuse itself |
+| the fleet's recent slow probes | too few samples: half the nodes must each be wronged before it rises |
+| **the longest wait for its own disk that keeps recurring on a control** (`node/src/health/hiccups.rs`) | it comes with the control's answer, so it is never stale. 2 to 18 lags in about 17 s of each of three such loads |
+
+It first applied at any load. A link that lost 5% then hid among a crowded host's hiccups, so only a node with a queue reports them.
+
+**Every lag counted for 200 ms,** so ten hiccups of 4 ms made a verdict, while a disk that tenants were still waiting for got no more weight than one that they were spared.
+A stall now counts for four times its length, up to the same 200 ms, and so does each slow probe of a node that some group must keep. Two slow members of one group
+are sidelined from 0.7 s, not 2 s, and the worst volume's p99 over the minute is 1.27x. Our wrong guess was that short stalls are all alike: a lossy link makes only short ones,
+and took far longer to convict. Stalls under half a second apart now count as one.
+
+We also let a group recruit once the member that it had to keep was sidelined, without a verdict on the other. The simulator showed no gain (73x before, 106x after, over 20 s), and it never reached main.
+
+**A sidelined node that kept stalling changed the map each time:** 1,528 lags in 15 s from two starved hosts. It now stays lagging until it has been steady for half a second: 52 in 60 s.
+
+**A paused leader.** The election was not what made 713 ms. Nodes noticed the silence only at their next routine check-in. Whoever reports a delay now checks in with it,
+and a complaint starts a probe as a delay does. A node that fails in the same instant as the leader costs under 500 ms in the simulator, which a test checks.
+
+**A lower multiple.** On a 3 ms network a stall costs about 50 ms, which is sixteen round trips, and stalls once a second gave a fleet p99 of 1.83x where the target is 1.5x.
+Taking twice the expected time in place of three times moved the simulated fleet's p99 from 1.10x to 1.11x there, and from 1.36x to 1.38x on 5 ms disks, so it was not kept.
+A gateway's ping now gets half a write's time. Most of the rest is the drop itself: the roll call, Raft, the new map, peering and the retry.
+
+### The first 15 s of other incidents
+
+One run each on a quiet machine, with 5 s healthy and 15 s from the onset. **These are shorter than the scoreboard's runs, so they are not in the results.** An onset weighs four times as much
+in them. A star marks 98b7b4d, a draft of this pass that was built without link-time optimisation and is not on main; the rest are of fcbb944. Only `slow-disks-stalls` sidelined a healthy node, in its fill of large writes, on the draft.
+That did not recur in two runs once checkpoints no longer waited in the scheduler's window, which we take for the cause.
+
+| incident | worst volume's p99 | longest wait, ms | sidelined after |
+| --- | --- | --- | --- |
+| a real disk: slow, hung, paused, cut off, killed | under 1x: the healthy window held the fill's checkpoints | 15, 13, 13, 16, 12 | 2.0 s |
+| 5 ms disks: the same (hung*) | 1.02x at most | 43, 40, 38, 44, 34 | 2.0 s |
+| a 3 ms network: the same | 1.01x at most | 50, **51, 55, 54,** 49 | 2.0 s |
+| the leader's disk slow or hung, or itself starved or paused; a node dies 2 s later | 1.00x at most | 12, 13, 9, 10 | |
+| one of 90 slow | 0.82x | 13 | 2.1 s |
+| a host's disks slow* | 1.16x | 14 | 2.0 s |
+| two hosts starved, at 40% of the peak* | 3.83x | 107 | 0.7 s |
+| 2 ms slow*; three times slower among 5 ms disks* | 1.12x; **1.80x** | 7; **36** | 2.3 s; 2.5 s |
+| 5% of operations slow; 0.3%* | 1.01x; 1.05x | 9; 13 | 2.0 s; 5.3 s |
+| only reads; only writes | **1.29x**; 1.01x | 6; 9 | 2.0 s |
+| stops for 0.1 s each second; 0.2 s in three; alternates at 200 ms | **1.34x**; 0.95x; 1.07x | 13; 10; 11 | 10 s; not; 1.9 s |
+| falls to 2 MiB/s*; fails 5% of operations | 0.93x; 0.98x | 10; 8 | 2.0 s; 0.1 s |
+| a link loses 1%*, 5%*, 20%* | 1.21x, **1.40x**, 1.10x | 8, 20, 17 | not, 4.8 s, 1.2 s |
+| it loses 5% inwards; outwards | **1.55x; 1.49x** | 46; 11 | 11 s; 12 s |
+| a lossy path to the gateway*; between nodes* | **1.54x**; 0.96x | 9; 7 | |
+| a node runs a tenth of the time* | 1.24x | 57 | 1.1 s |
+| mixed models*; a fast one, or a slow one, sickens; one is born sick | 1.03x at most | 6; 16, 22; 5 | nobody; 2.0 s, 1.2 s; at once |
+
+| nobody is to blame | p99, ms | with isolation off | on two copies |
+| --- | --- | --- | --- |
+| one stall of a second | 1.3 | 467 | 2.2% |
+| every disk 50 ms slow | 96 | 96 | 0.4% |
+| overload* | 3.7 | 5.3 | 0% |
+| a hot chunk* | **3.7** (its healthy window had 5.6) | 2.8 | 0.1% |
+| a lossy gateway | 3.3 | 4.4 | 0% |
+| a gateway that keeps pausing* | 307 | not run | 0.1% |
+| a node cut off from all other nodes* | 2.2 | not run | **33%**: it can hold no copy |

@@ -39,6 +39,8 @@ The 217 ms is a node that fails during the handover. We did not trace it; a new 
 The target is 500 ms, and it is missed when a node fails within about 0.2 s of a pause. An election needs 400 ms of silence, and a node may not check in for 520 ms. A shorter
 silence would make an election of every stall of 300 ms, and of every large entry that takes that long to apply.
 
+The 713 ms has since been mended: see [reflex.md](reflex.md#second-pass-load-and-what-a-verdict-weighs).
+
 On real processes, on a busy machine, one run each, the node's failure cost a write:
 
 | the leader | 0.3 s later | 2 s later |
