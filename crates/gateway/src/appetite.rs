@@ -79,6 +79,11 @@ impl Appetite {
         if self.is_flooding() { Class::Usual } else { Class::Quiet }
     }
 
+    /// Whether the backlog stood in the last window.
+    pub fn is_standing(&self) -> bool {
+        self.is_standing
+    }
+
     fn is_flooding(&self) -> bool {
         self.is_standing || self.backlog > VAST
     }
@@ -108,5 +113,88 @@ impl Appetite {
             self.usual =
                 (self.usual + sent / MEMORY.as_secs_f64()) * share::fading(now - began, MEMORY);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const COST: u32 = 3;
+
+    #[derive(Default)]
+    struct Rig {
+        appetite: Appetite,
+        now: Time,
+        outstanding: u32,
+    }
+
+    impl Rig {
+        /// Each millisecond so many commands are answered, and so many begin. Returns how many were excess.
+        fn run(&mut self, millis: u32, mut each: impl FnMut(u32) -> (u32, u32)) -> u32 {
+            let mut excess = 0;
+            for step in 0..millis {
+                self.now = self.now + MS;
+                let (answered, begun) = each(step);
+                for _ in 0..answered.min(self.outstanding) {
+                    self.appetite.end(self.now, COST);
+                    self.outstanding -= 1;
+                }
+                for _ in 0..begun {
+                    excess += u32::from(self.appetite.begin(self.now, COST, false));
+                    self.outstanding += 1;
+                }
+            }
+            excess
+        }
+
+        /// Ten commands a millisecond, in a backlog that comes and goes.
+        fn run_busily(&mut self, millis: u32) -> u32 {
+            self.run(millis, |step| (if step % 4 == 0 { u32::MAX } else { 0 }, 10))
+        }
+    }
+
+    #[test]
+    fn a_backlog_that_stands_is_a_flood_and_its_first_moments_earn_it_nothing() {
+        let mut rig = Rig::default();
+        rig.run(1, |_| (0, 32));
+        rig.run(70, |_| (10, 10));
+        assert_eq!(rig.run(1000, |_| (10, 10)), 10_000);
+        assert_eq!(rig.appetite.class(), Class::Usual);
+    }
+
+    #[test]
+    fn one_that_comes_and_goes_is_not() {
+        let mut rig = Rig::default();
+        assert_eq!(rig.run_busily(2000), 0);
+        assert_eq!(rig.appetite.class(), Class::Quiet);
+    }
+
+    #[test]
+    fn nor_is_a_guest_that_waits_for_each_answer() {
+        assert_eq!(Rig::default().run(1000, |_| (2, 2)), 0);
+    }
+
+    #[test]
+    fn a_stall_never_makes_excess_of_a_tenants_usual_load() {
+        let mut rig = Rig::default();
+        rig.run_busily(2000);
+        assert_eq!(rig.run(5000, |_| (0, 10)), 0);
+        assert_eq!(rig.appetite.class(), Class::Usual);
+    }
+
+    #[test]
+    fn a_tenant_that_turns_to_flooding_keeps_twice_its_usual_load() {
+        let mut rig = Rig::default();
+        rig.run_busily(2000);
+        rig.run(500, |step| (if step < 3 { 0 } else { 50 }, 50));
+        let unheld = 50_000 - rig.run(1000, |_| (50, 50));
+        assert!((18_000..23_000).contains(&unheld), "{unheld}");
+    }
+
+    #[test]
+    fn a_vast_backlog_is_a_flood_at_once() {
+        assert_eq!(Rig::default().run(1, |_| (0, 300)), 300 - 256);
     }
 }

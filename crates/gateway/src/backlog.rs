@@ -14,15 +14,20 @@ use crate::limit::Limiter;
 use crate::piece::Piece;
 use crate::slot::JobSlot;
 
+/// Commands of more than this many bytes are large.
+const LARGE_BYTES: u64 = 256 << 10;
+
 #[derive(Default)]
 pub struct Backlog {
     pub limiter: Limiter,
     pub limited: VecDeque<JobSlot>,
     pub credits: Credits,
     weight: Weight,
-    pub appetite: Appetite,
-    /// What it has lately sent, as of when.
-    used: (f64, Time),
+    appetite: Appetite,
+    /// What it has sent, with a short memory and a long one, as of `last_sent`.
+    used: f64,
+    long_used: f64,
+    last_sent: Time,
     /// When timers will wake the volume, for its limits and for its credit.
     pub alarm: Time,
     pub credit_alarm: Time,
@@ -40,15 +45,26 @@ impl Backlog {
     /// What `piece` tells its node.
     pub fn demand(&self, piece: &Piece, transit_us: u16) -> Demand {
         let class = if piece.is_excess { Class::Excess } else { self.appetite.class() };
-        let used = self.used.0.clamped::<u32>();
-        Demand { weight: self.weight, class, used, transit_us }
+        let (used, long_used) = (self.used.clamped(), self.long_used.clamped());
+        Demand { weight: self.weight, class, used, long_used, transit_us }
     }
 
-    /// A write costs the disks as much again at its checkpoint.
-    pub fn spend(&mut self, now: Time, piece: &Piece) {
-        let (used, then) = self.used;
-        let cost = if piece.is_read() { piece.cost() } else { 2 * piece.cost() };
-        self.used = (used * share::remembered(now - then) + f64::from(cost), now);
+    /// Work has been sent. A write costs the disks as much again at its checkpoint.
+    pub fn spend(&mut self, now: Time, cost: u32, is_write: bool) {
+        let elapsed = now - std::mem::replace(&mut self.last_sent, now);
+        let cost = f64::from(cost) * if is_write { 2.0 } else { 1.0 };
+        self.used = self.used * share::remembered(elapsed) + cost;
+        self.long_used = self.long_used * share::fading(elapsed, share::LONG_MEMORY) + cost;
+    }
+
+    /// The command, or this part of it, has passed the limits. Returns whether it is excess.
+    pub fn begin(&mut self, now: Time, job: &Job) -> bool {
+        let is_large = job.range.end - job.range.start > LARGE_BYTES;
+        // A flood of these is held back from the start, so its first ones show nodes what it would use.
+        if is_large && !self.appetite.is_standing() {
+            self.spend(now, cost_of(job), job.kind.is_write());
+        }
+        self.appetite.begin(now, cost_of(job), is_large)
     }
 
     /// The command, or this part of it, has finished.
@@ -57,7 +73,7 @@ impl Backlog {
     }
 }
 
-pub fn cost_of(job: &Job) -> u32 {
+fn cost_of(job: &Job) -> u32 {
     let bytes = usize::try_from(job.data_len()).unwrap_or(usize::MAX);
     share::cost(bytes.div_ceil(BLOCK_SIZE))
 }

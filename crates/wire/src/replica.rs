@@ -4,7 +4,7 @@ use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, Span};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::share::Arrears;
+use crate::share::Pressure;
 use crate::{Blocks, CopyState, Entry, Op, Position, Requests};
 
 /// Held by a node that has yet to see `interval`, and dropped by one that has seen a later one.
@@ -62,6 +62,8 @@ pub enum Lead {
         entry: Entry,
         /// The primary's commit point.
         commit: u64,
+        /// The queueing that the primary lets floods cause. Zero unless it is holding one back.
+        flood_queue_us: u16,
     },
     /// The commit point has moved, and there is no entry to carry it.
     Commit {
@@ -189,8 +191,8 @@ pub struct Ack {
     pub resend_after: Option<u64>,
     /// As in [`Message::Pong`](crate::Message::Pong).
     pub allowance: u32,
-    /// How far the node's checkpoints are behind.
-    pub arrears: Arrears,
+    /// For the primary's scheduler.
+    pub pressure: Pressure,
     /// From a copy that is being fed: all that its node has copied in this incarnation.
     pub bytes_copied: u64,
 }

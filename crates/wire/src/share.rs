@@ -21,7 +21,9 @@ const MIN_PIECE_BLOCKS: u16 = 4;
 pub const SMALL_COST: u32 = MIN_PIECE_BLOCKS as u32 + OVERHEAD;
 /// Trimming or listing this many blocks costs about as much as moving one.
 const BLOCKS_PER_NOTE: usize = 16;
-const MEMORY: Duration = Duration::from_millis(125);
+const MEMORY: Duration = Duration::from_millis(50);
+/// The time over which floods are given equal totals.
+pub const LONG_MEMORY: Duration = Duration::from_secs(1);
 
 /// A disk's time for an operation on so many blocks, counted in blocks.
 pub fn cost(blocks: usize) -> u32 {
@@ -77,16 +79,11 @@ pub struct Demand {
     /// Whether the request may be held back.
     pub class: Class,
     /// The cost of what it has lately sent to all nodes, each part as far as it is [`remembered`].
-    pub used: u32,
+    pub used: u16,
+    /// The same with a [`LONG_MEMORY`].
+    pub long_used: u32,
     /// How long requests and answers have lately spent between the gateway and this node.
     pub transit_us: u16,
-}
-
-impl Demand {
-    /// The volume's use of the cluster, for its weight.
-    pub fn rank(self) -> f64 {
-        f64::from(self.used) / f64::from(self.weight.get())
-    }
 }
 
 /// What a node lets a flood send it.
@@ -116,6 +113,24 @@ impl Credit {
     pub fn piece_blocks(self) -> u16 {
         1 << self.piece_blocks.clamp(MIN_PIECE_BLOCKS, MAX_BLOCKS).ilog2()
     }
+}
+
+/// What a member's scheduler tells its primaries'.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pressure {
+    /// How far its checkpoints are behind.
+    pub arrears: Arrears,
+    /// The setting of whichever of its brakes is holding something back.
+    pub pace: Option<Pace>,
+}
+
+/// The setting of a brake, in 256ths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// The one on floods.
+    Floods(u16),
+    /// The one on repair.
+    Repair(u16),
 }
 
 /// How far a node's checkpoints are behind its journal.

@@ -10,7 +10,6 @@ use ballast_map::Time;
 use ballast_wire::MAX_BLOCKS;
 
 use super::Commands;
-use crate::backlog::cost_of;
 use crate::credit::{Flow, Route};
 use crate::divide;
 use crate::in_flight::usual_member;
@@ -21,8 +20,6 @@ use crate::slot::{JobSlot, VolumeSlot};
 
 /// Commands of up to this many bytes are small.
 const SMALL_BYTES: u64 = 32 << 10;
-/// Those of more than this many are large.
-const LARGE_BYTES: u64 = 256 << 10;
 
 /// The cost of the pieces that are cut in turns before the lane looks for other work.
 const TURN_COST: u32 = 128;
@@ -112,7 +109,7 @@ impl Commands {
             }
             backlog.limited.pop_front();
             let bytes = job.range.end - job.range.start;
-            if !backlog.appetite.begin(now, cost_of(job), bytes > LARGE_BYTES) {
+            if !backlog.begin(now, job) {
                 while let Some(piece) = self.next_piece(lane, now, slot, MAX_BLOCKS) {
                     launch(lane, piece);
                 }
@@ -229,7 +226,7 @@ impl Commands {
         job.cursor = range.end;
         job.pieces += 1;
         let piece = Piece::new(slot, job.volume, key, range, work);
-        lane.volumes[job.volume].backlog.spend(now, &piece);
+        lane.volumes[job.volume].backlog.spend(now, piece.cost(), !piece.is_read());
         Some(piece)
     }
 }

@@ -107,7 +107,8 @@ impl Follower {
             {
                 self.learn(cx, replica, *learn);
             }
-            Lead::Append { entry, commit } if self.is_following() => {
+            Lead::Append { entry, commit, flood_queue_us } if self.is_following() => {
+                cx.scheduler.hear_flood_queue(cx.now, flood_queue_us);
                 self.commit(cx, replica, commit);
                 self.append(cx, replica, entry, commit);
                 self.commit(cx, replica, commit);
@@ -269,7 +270,7 @@ impl Follower {
                 complete,
                 resend_after,
                 allowance,
-                arrears: cx.scheduler.arrears(),
+                pressure: cx.scheduler.pressure(cx.now),
                 bytes_copied: if self.stage == Stage::Backup { 0 } else { cx.repairs.bytes_copied },
             };
             replica.tell_primary(cx, Follow::Ack(ack));

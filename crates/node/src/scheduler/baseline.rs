@@ -14,7 +14,8 @@ const QUICKER: f64 = 0.2;
 const STEP: f64 = 0.03;
 /// It takes at least this long to grow by a factor of e.
 const RISE_TIME: Duration = Duration::from_millis(500);
-/// A quick operation proves that the baseline is at most this many times its latency.
+/// A quick operation suggests that the baseline is at most this many times its latency. One alone
+/// proves nothing, since the clock may have been read late.
 const MAX_OVER_QUICKEST: f64 = 4.0;
 /// In seconds. Clocks and wake-ups are too coarse for anything shorter to mean much.
 const MIN_LATENCY: f64 = 20e-6;
@@ -56,9 +57,35 @@ impl Baseline {
             old * (1.0 + step.min(elapsed.div_duration_f64(RISE_TIME)))
         };
         self.ceiling = match may_be_queueing {
-            true => self.ceiling.min(sample * MAX_OVER_QUICKEST),
-            false => new,
+            true if self.latency.is_some() => {
+                (sample * MAX_OVER_QUICKEST).clamp(self.ceiling * (1.0 - STEP), self.ceiling)
+            }
+            _ => new,
         };
         self.latency = Some(new.min(self.ceiling));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// From 1 ms, after so long with ten operations a millisecond that take 20.
+    fn after(millis: u32, may_be_queueing: bool) -> Duration {
+        let mut baseline = Baseline::default();
+        baseline.observe(Time(0), MS, false);
+        for step in 0..10 * millis {
+            baseline.observe(Time(0) + MS * step / 10, 20 * MS, may_be_queueing);
+        }
+        baseline.get()
+    }
+
+    #[test]
+    fn it_follows_a_slower_disk_but_neither_our_own_queue_nor_the_start_of_a_flood() {
+        assert!(after(3000, false) > 19 * MS);
+        assert!(after(3000, true) < MS.mul_f64(1.01));
+        assert!(after(50, false) < MS.mul_f64(1.15));
     }
 }

@@ -196,8 +196,8 @@ impl Device {
         let Some(kind) = flight.kind else { return };
         let (latency, target) =
             (now - flight.started, self.target(flight.class, kind, terms.queue));
-        if flight.slot.is_some() {
-            self.lane(flight.class).window.adjust(now, flight.cost, latency, target);
+        if let Some(slot) = flight.slot {
+            self.lane(flight.class).window.adjust(slot, flight.cost, latency, target);
         }
         (self.latest_latency, self.last_progress) = (latency, now);
         if flight.cost <= SMALL_COST {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ballast_map::{GatewayId, Map, NodeId, Time};
 use ballast_wire::client::{Action, Request};
-use ballast_wire::share::{self, Arrears, Class, Credit, SMALL_COST};
+use ballast_wire::share::{self, Arrears, Class, Credit, Demand, SMALL_COST};
 
 use super::LATE;
 use super::baseline::Baseline;
@@ -20,6 +20,8 @@ use super::window::{Slot, Window};
 
 /// What floods may have under way while they are in nobody's way: 1.5 MiB.
 const AMPLE_WINDOW: f64 = 384.0;
+/// It is this many times as much in small requests, which need deep queues to be batched well.
+const AMPLE_WHEN_SMALL: f64 = 4.0;
 const FIRST_WINDOW: f64 = 12.0;
 /// The least window while they are: less than one request, which then goes only now and then.
 const RESERVE: f64 = 2.0;
@@ -27,7 +29,7 @@ const RESERVE: f64 = 2.0;
 const SMALL_WINDOW: f64 = 48.0;
 /// A request waits this much longer for each time that its volume's use of the cluster has doubled. So
 /// equal floods get equal totals however their chunks are placed, as in dmClock, and none waits for long.
-const HANDICAP: Duration = Duration::from_millis(50);
+const HANDICAP: Duration = Duration::from_millis(200);
 /// How many requests may be passed over because a member of their group is in arrears.
 const MAX_PASSED: usize = 32;
 /// Gateways keep within their credit, so this is reached only under thousands of floods.
@@ -117,6 +119,10 @@ impl Turn {
         if self.direction == Direction::Write { 2 * self.cost } else { self.cost }
     }
 
+    fn ample_window(&self) -> f64 {
+        AMPLE_WINDOW * if self.cost <= SMALL_COST { AMPLE_WHEN_SMALL } else { 1.0 }
+    }
+
     fn members<'a>(&self, map: &'a Map, request: &Request) -> &'a [NodeId] {
         let group = map.group(map.group_of(request.key));
         group.filter(|_| self.direction == Direction::Write).map_or(&[], |group| &group.acting)
@@ -160,7 +166,7 @@ impl Intake {
         let lane = &mut self.lanes[turn.direction as usize];
         if lane.waiting.is_empty()
             && self.throttle.next_write(turn.members(map, &request)) <= now
-            && lane.has_room(now, self.allowance)
+            && lane.has_room(now, self.allowance, &turn)
         {
             return Admission::Start(self.start(now, map, turn, &request), request);
         }
@@ -169,7 +175,7 @@ impl Intake {
         }
         self.waiting_bytes += bytes_of(&request);
         self.arrivals += 1;
-        let place = (now + handicap(request.demand.rank()), self.arrivals);
+        let place = (now + handicap(request.demand), self.arrivals);
         lane.waiting.insert(place, Waiting { gateway, turn, request });
         self.due = now;
         Admission::Held
@@ -208,7 +214,7 @@ impl Intake {
         let mut rest = Duration::ZERO;
         if let Some(allowance) = self.allowance.filter(|_| is_work) {
             let target = lane.baseline.get() + allowance;
-            lane.window.adjust(now, turn.cost, latency, target);
+            lane.window.adjust(slot, turn.cost, latency, target);
             // The way back counts too, and a window of less than one request is kept by resting.
             let excess = (f64::from(turn.cost) / lane.window.size() - 1.0).max(0.0);
             rest = (turn.transit + latency.mul_f64(excess)).min(target * LATE);
@@ -223,7 +229,8 @@ impl Intake {
     /// again, so that its next request is here when its turn comes.
     pub fn credit(&self, turn: Turn, part: f64) -> Credit {
         let lane = &self.lanes[turn.direction as usize];
-        let window = if self.allowance.is_some() { lane.window.size() } else { AMPLE_WINDOW };
+        let window =
+            if self.allowance.is_some() { lane.window.size() } else { turn.ample_window() };
         let cost = (2.0 * window * part).max(window.min(SMALL_WINDOW));
         Credit::new(cost, share::blocks_for(window / 2.0))
     }
@@ -260,10 +267,10 @@ impl Intake {
 }
 
 impl Lane {
-    fn has_room(&mut self, now: Time, allowance: Option<Duration>) -> bool {
+    fn has_room(&mut self, now: Time, allowance: Option<Duration>, next: &Turn) -> bool {
         match allowance {
             Some(_) => self.window.has_room(now),
-            None => self.window.in_flight(now) < AMPLE_WINDOW,
+            None => self.window.in_flight(now) < next.ample_window(),
         }
     }
 
@@ -275,10 +282,8 @@ impl Lane {
         map: &Map,
         throttle: &Throttle,
     ) -> Result<Waiting, Time> {
-        if self.waiting.is_empty() {
-            return Err(Time::NEVER);
-        }
-        if !self.has_room(now, allowance) {
+        let first = self.waiting.values().next().ok_or(Time::NEVER)?.turn;
+        if !self.has_room(now, allowance, &first) {
             return Err(self.window.next_room());
         }
         let mut due = Time::NEVER;
@@ -291,8 +296,9 @@ impl Lane {
     }
 }
 
-/// How much later a request counts as having come, for its volume's `rank`.
-fn handicap(rank: f64) -> Duration {
+/// How much later a request counts as having come.
+fn handicap(demand: Demand) -> Duration {
+    let rank = f64::from(demand.long_used) / f64::from(demand.weight.get());
     HANDICAP.mul_f64(libm::log2(1.0 + rank * f64::from(share::MAX_WEIGHT)))
 }
 

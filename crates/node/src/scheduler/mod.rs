@@ -24,13 +24,14 @@ mod window;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, GatewayId, Map, NodeId, Time, VolumeId};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::Entry;
 use ballast_wire::client::Request;
 use ballast_wire::replica::Urgency;
-use ballast_wire::share::{self, Arrears, Class, Credit, DiskUser, SMALL_COST};
+use ballast_wire::share::{self, Arrears, Class, Credit, DiskUser, Pace, Pressure, SMALL_COST};
 
 use self::brake::Brake;
 use self::device::{AMPLE_QUEUE, Device, Terms};
@@ -49,10 +50,12 @@ const SATURATION_LASTS: Duration = Duration::from_millis(250);
 const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
 
 /// The queueing that floods, and repair, may cause, against quiet tenants' usual p99.
-const FLOOD_QUEUE: f64 = 0.2;
+const FLOOD_QUEUE: f64 = 0.25;
 const REPAIR_QUEUE: f64 = 0.25;
 /// How many times as long its brake may make the first.
 const FLOOD_PACES: RangeInclusive<f64> = 0.25..=8.0;
+/// How long a backup expects more of a flood that a primary has told it of.
+const FLOOD_IS_EXPECTED: Duration = Duration::from_millis(100);
 /// How long after it was last felt a flood is over.
 const FLOOD_IS_OVER: Duration = Duration::from_secs(5);
 /// How long tenants feel a member's drop, or its catch-up and return.
@@ -61,19 +64,21 @@ const LAG_IS_FELT: Duration = Duration::from_millis(150);
 const MAX_TAIL: u32 = 32;
 /// How many times their usual p99 quiet tenants may take, among floods and during repair.
 const FLOOD_LIMIT: f64 = 1.9;
-const REPAIR_LIMIT: f64 = 1.5;
+const REPAIR_LIMIT: f64 = 1.6;
 /// For a group that is slow or stalled until it is repaired.
 const URGENT_LIMIT: f64 = 1.9;
 /// What repair may add to a latency that it cannot be the cause of.
 const LIMIT_AT_FLOOR: f64 = 1.1;
 
 /// A piece of repair is what the brake allows in this many latencies of the device.
-const PIECE_LATENCIES: f64 = 8.0;
+const PIECE_LATENCIES: f64 = 24.0;
 /// It is no more than this many of the device's windows.
 const PIECE_WINDOWS: f64 = 4.0;
 /// Repair for a group that is slow or stalled without it starts, and at the worst goes on, this
 /// many times as fast.
 const URGENT_HASTE: f64 = 16.0;
+/// Among floods, deferred work may keep this part of their queue, and so much more for each generation
+/// that checkpoints are behind.
 const CHECKPOINT_QUEUE: f64 = 0.5;
 const ARREARS_QUEUE: f64 = 2.0;
 /// Checkpoints that are this many generations behind wait for nothing.
@@ -88,6 +93,8 @@ pub(crate) struct Scheduler {
     tail: Tail,
     flood_brake: Brake,
     last_flooded: Time,
+    /// The queueing that a primary lets floods cause, and until when its word counts.
+    primarys_flood_queue: (Duration, Time),
     users: Users,
     arrears: Arrears,
     saturated_until: Time,
@@ -109,6 +116,7 @@ impl Default for Scheduler {
             tail: Tail::default(),
             flood_brake: Brake::new(1.0, FLOOD_PACES),
             last_flooded: Time(0),
+            primarys_flood_queue: Default::default(),
             users: Users::default(),
             arrears: Arrears::default(),
             saturated_until: Time(0),
@@ -129,7 +137,7 @@ impl Scheduler {
         gateway: GatewayId,
         request: Request,
     ) -> Admission {
-        self.shares.arrive(now, request.key.volume, request.demand);
+        self.shares.arrive(now, request.key.volume, request.demand, request.action.cost());
         if request.demand.class == Class::Excess {
             self.intake.allow(self.flood_queue(now));
         }
@@ -166,8 +174,9 @@ impl Scheduler {
     /// Puts a quiet tenant's latency down to its likeliest cause: a member's lag, floods or repair, in
     /// that order. With none of them it is the usual.
     fn observe(&mut self, now: Time, latency: Duration) {
-        let (is_flooded, is_unsettled) =
-            (self.shares.is_flooded(now), now - latency < self.unsettled_until);
+        let is_flooded = self.shares.is_flooded(now) || self.held_flood_queue(now).is_some();
+        self.pacer.note_request(now);
+        let is_unsettled = now - latency < self.unsettled_until;
         if !is_flooded && !self.pacer.is_under_way(now) {
             return self.tail.add(now, latency);
         }
@@ -177,7 +186,7 @@ impl Scheduler {
             if now - std::mem::replace(&mut self.last_flooded, now) > FLOOD_IS_OVER {
                 self.flood_brake = Brake::new(1.0, FLOOD_PACES);
             }
-            let is_in_use = self.intake.is_binding(now);
+            let is_in_use = self.intake.is_binding(now) || !self.shares.is_flooded(now);
             return self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
         }
         let limit = if now < self.urgent_until { URGENT_LIMIT } else { REPAIR_LIMIT };
@@ -193,6 +202,28 @@ impl Scheduler {
         Some(self.usual_p99().mul_f64(part))
     }
 
+    /// What this node tells its backups, which would not otherwise know of a flood.
+    pub fn flood_queue_us(&self, now: Time) -> u16 {
+        self.own_flood_queue(now).unwrap_or_default().as_micros().clamped()
+    }
+
+    pub fn hear_flood_queue(&mut self, now: Time, micros: u16) {
+        if micros > 0 {
+            self.primarys_flood_queue =
+                (Duration::from_micros(micros.into()), now + FLOOD_IS_EXPECTED);
+        }
+    }
+
+    fn own_flood_queue(&self, now: Time) -> Option<Duration> {
+        self.intake.allowance().filter(|_| self.shares.is_flooded(now))
+    }
+
+    /// The queueing that is allowed to a flood which reaches this disk, if one is being held back.
+    fn held_flood_queue(&self, now: Time) -> Option<Duration> {
+        let (queue, until) = self.primarys_flood_queue;
+        self.own_flood_queue(now).or((now < until).then_some(queue))
+    }
+
     /// Quiet tenants', or a guess at it.
     fn usual_p99(&self) -> Duration {
         let unloaded = self.intake.unloaded_latency();
@@ -204,9 +235,14 @@ impl Scheduler {
         self.unsettled_until = now + LAG_IS_FELT;
     }
 
-    /// A member of some group that this node leads, perhaps itself, has this arrears.
-    pub fn hear_arrears(&mut self, node: NodeId, arrears: Arrears) {
-        self.intake.hear_arrears(node, arrears);
+    /// A member of some group that this node leads has told it this.
+    pub fn hear_pressure(&mut self, node: NodeId, pressure: Pressure) {
+        self.intake.hear_arrears(node, pressure.arrears);
+        match pressure.pace {
+            Some(Pace::Floods(pace)) => self.flood_brake.hear(pace),
+            Some(Pace::Repair(pace)) => self.pacer.hear(pace),
+            None => {}
+        }
     }
 
     /// Whether tenants have lately asked for more than the node could start at once.
@@ -265,6 +301,13 @@ impl Scheduler {
         let is_braked = self.expects_tenants(now) && !self.is_flooded(now);
         let time = (self.device.latency() * cost).div_f64(self.haste(now));
         self.pacer.charge(now, if is_braked { time } else { Duration::ZERO });
+    }
+
+    /// A source has answered a question, which `took` so long.
+    pub fn note_answer(&mut self, now: Time, took: Duration) {
+        if let Some(usual) = self.tail.usual() {
+            self.pacer.observe_piece(now, took, usual);
+        }
     }
 
     /// One of this node's groups has just been left with one copy, and its repair is about to begin.
@@ -347,23 +390,28 @@ impl Scheduler {
         }
     }
 
-    /// This node's own, for its primaries.
-    pub fn arrears(&self) -> Arrears {
-        self.arrears
+    /// What this node tells its primaries. A pace that is not being tried would mislead them.
+    pub fn pressure(&self, now: Time) -> Pressure {
+        let pace = if self.shares.is_flooded(now) {
+            self.intake.is_binding(now).then(|| Pace::Floods(self.flood_brake.tell()))
+        } else {
+            self.pacer.is_binding(now).then(|| Pace::Repair(self.pacer.brake().tell()))
+        };
+        Pressure { arrears: self.arrears, pace }
     }
 
     fn terms(&self, now: Time) -> Terms {
         let (is_flooded, arrears) = (self.shares.is_flooded(now), self.arrears.generations());
-        let floods = self.intake.allowance().filter(|_| is_flooded);
+        let floods = self.held_flood_queue(now);
         let part = if now < self.urgent_until { 2.0 * REPAIR_QUEUE } else { REPAIR_QUEUE };
         // Deferred work gets a share only if it may keep as long a queue as the rest does.
         let queue = match floods {
-            _ if !self.shares.has_quiet_tenants(now) => AMPLE_QUEUE * 3 / 2,
             Some(queue) => queue.mul_f64(CHECKPOINT_QUEUE + arrears * ARREARS_QUEUE),
-            None => self.usual_p99().mul_f64(part),
+            None if self.shares.has_quiet_tenants(now) => self.usual_p99().mul_f64(part),
+            None => AMPLE_QUEUE * 3 / 2,
         };
         let defers_checkpoints = floods.is_some() && arrears < MAX_DEFERRED_ARREARS;
-        Terms { queue, defers_checkpoints, is_flooded }
+        Terms { queue, defers_checkpoints, is_flooded: is_flooded || floods.is_some() }
     }
 }
 

@@ -10,11 +10,13 @@ use super::brake::Brake;
 
 /// At the floor a small piece takes a sixty-fourth of the time.
 const FLOOR: f64 = 0.1;
-const START: f64 = 8.0 * FLOOR;
+const START: f64 = 4.0 * FLOOR;
 /// How long after its last piece a repair is over.
 const OVER_AFTER: Duration = Duration::from_secs(5);
 /// The pace that is really used is averaged over about this long.
 const RECENT: Duration = Duration::from_millis(100);
+/// A node that has had no request for this long has no tenants to go by.
+const UNFELT_AFTER: Duration = Duration::from_millis(250);
 /// However slow the device has been, repair never pauses for longer.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// A late timer may be made up for by this much.
@@ -24,14 +26,15 @@ pub(super) struct Pacer {
     brake: Brake,
     next_piece: Time,
     last_piece: Option<Time>,
+    last_request: Time,
     /// The pace that was really used, as of the last piece.
     used: f64,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
-        let brake = Brake::new(START, FLOOR..=f64::MAX);
-        Self { brake, next_piece: Time(0), last_piece: None, used: 0.0 }
+        let brake = Brake::new(START, FLOOR..=f64::MAX).with_quick_start();
+        Self { brake, next_piece: Time(0), last_piece: None, last_request: Time(0), used: 0.0 }
     }
 }
 
@@ -42,7 +45,29 @@ impl Pacer {
 
     /// A request that is late beyond `limit` has taken `latency`.
     pub fn observe(&mut self, now: Time, latency: Duration, limit: Duration) {
-        self.brake.observe(now, latency, limit, self.brake.pace() < 2.0 * self.used(now));
+        self.brake.observe(now, latency, limit, self.is_binding(now));
+    }
+
+    /// Whether repair goes about as fast as the brake allows, so that its pace has been tried.
+    pub fn is_binding(&self, now: Time) -> bool {
+        self.brake.pace() < 2.0 * self.used(now)
+    }
+
+    /// A quiet tenant has been answered.
+    pub fn note_request(&mut self, now: Time) {
+        self.last_request = now;
+    }
+
+    /// A piece `took` so long to fetch. A node that has just joined or returned has no tenants yet, so
+    /// its pieces stand in for them: one that would not have been late cannot have made anyone so.
+    pub fn observe_piece(&mut self, now: Time, took: Duration, limit: Duration) {
+        if now - self.last_request > UNFELT_AFTER && took <= limit {
+            self.observe(now, took, limit);
+        }
+    }
+
+    pub fn hear(&mut self, told: u16) {
+        self.brake.hear(told);
     }
 
     /// When the next piece may start.
@@ -53,7 +78,7 @@ impl Pacer {
     /// A piece has started, which takes `time` at a pace of one.
     pub fn charge(&mut self, now: Time, time: Duration) {
         if !self.is_under_way(now) {
-            *self = Self::default();
+            *self = Self { last_request: self.last_request, ..Self::default() };
         }
         let pause = time.div_f64(self.brake.pace()).min(MAX_PAUSE);
         self.next_piece = self.next_piece.max(now - CATCH_UP) + pause;
@@ -73,5 +98,47 @@ impl Pacer {
     fn used(&self, now: Time) -> f64 {
         self.last_piece
             .map_or(0.0, |then| self.used * RECENT.div_duration_f64(RECENT + (now - then)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PIECE: Duration = Duration::from_micros(600);
+
+    /// The share of ten seconds that repair takes, if every request takes `latency` against a limit of 1 ms.
+    fn share_of_time(latency: Duration) -> f64 {
+        let (mut pacer, mut busy) = (Pacer::default(), Duration::ZERO);
+        for millis in 0..10_000 {
+            let now = Time(0) + Duration::from_millis(millis);
+            if pacer.next_piece() <= now {
+                pacer.charge(now, PIECE);
+                busy += PIECE;
+            }
+            pacer.note_request(now);
+            pacer.observe(now, latency, Duration::from_millis(1));
+        }
+        busy.as_secs_f64() / 10.0
+    }
+
+    #[test]
+    fn it_speeds_up_on_a_node_that_has_no_tenants_yet_while_its_pieces_are_prompt() {
+        let pace_after = |took| {
+            let mut pacer = Pacer::default();
+            for _ in 0..1000 {
+                let now = pacer.next_piece();
+                pacer.charge(now, PIECE);
+                pacer.observe_piece(now, took, 2 * PIECE);
+            }
+            pacer.brake().pace()
+        };
+        assert!(pace_after(PIECE) > 10.0 * START && pace_after(3 * PIECE) <= START);
+    }
+
+    #[test]
+    fn repair_speeds_up_while_nobody_is_late_and_goes_on_when_everybody_is() {
+        assert!(share_of_time(Duration::from_micros(500)) > 0.55);
+        assert!((0.09..0.11).contains(&share_of_time(Duration::from_millis(5))));
     }
 }

@@ -15,10 +15,13 @@ const REVIEW_EVERY: Duration = Duration::from_millis(10);
 const PRESENCE: Duration = Duration::from_secs(1);
 /// A flood is held back freely only while it gets this many times what any quiet volume does.
 const MARGIN: f64 = 1.75;
+/// Or, if it gets no more of the whole cluster, while it gets this many times that of this node.
+/// That is far more, since the luck of placement favours some of a crowd of equals.
+const LOCAL_MARGIN: f64 = 4.0 * MARGIN;
 /// Floods that are owed this much leeway are not held back at all.
 const MAX_LEEWAY: f64 = 64.0;
 /// How many times as great leeway may become at each review.
-const LEEWAY_RISE: f64 = 1.5;
+const LEEWAY_RISE: f64 = 3.0;
 
 /// Use is in the units of [`share::cost`], each part as far as it is [`share::remembered`].
 #[derive(Default)]
@@ -33,17 +36,22 @@ pub(super) struct Shares {
     floods: Party,
     /// What floods have beyond a leeway of one.
     extra_leeway: f64,
+    /// Whether they are too small a part of the load to be held back.
+    are_floods_minor: bool,
     /// Since the last review.
     has_held: bool,
 }
 
 /// As of its last request.
+#[derive(Default)]
 struct Volume {
     seen: Time,
     is_quiet: bool,
     weight: f64,
     /// Its use of the whole cluster, for its weight.
     rank: f64,
+    /// What it has asked of this node, for its weight.
+    local_rank: f64,
 }
 
 /// The quiet volumes, or the others.
@@ -51,12 +59,15 @@ struct Volume {
 struct Party {
     weight: f64,
     top_rank: f64,
+    top_local_rank: f64,
     seen: Option<Time>,
 }
 
 impl Party {
     fn note(&mut self, volume: &Volume, now: Time) {
         self.top_rank = self.top_rank.max(volume.rank * share::remembered(now - volume.seen));
+        self.top_local_rank = self.top_local_rank.max(volume.local_rank);
+        self.weight += volume.weight;
         self.seen = self.seen.max(Some(volume.seen));
     }
 
@@ -66,13 +77,15 @@ impl Party {
 }
 
 impl Shares {
-    /// A request has come.
-    pub fn arrive(&mut self, now: Time, id: VolumeId, demand: Demand) {
-        self.review(now);
+    /// A request of this `cost` has come.
+    pub fn arrive(&mut self, now: Time, id: VolumeId, demand: Demand, cost: u32) {
         let (is_quiet, weight) = (demand.class == Class::Quiet, demand.weight.get().into());
-        let volume = Volume { seen: now, is_quiet, weight, rank: demand.rank() };
-        if is_quiet { &mut self.quiet } else { &mut self.floods }.note(&volume, now);
-        self.volumes.insert(id, volume);
+        let volume = self.volumes.entry(id).or_default();
+        let rank = f64::from(demand.used) / weight;
+        let local_rank = volume.local_rank + f64::from(cost) / weight;
+        *volume = Volume { seen: now, is_quiet, weight, rank, local_rank };
+        if is_quiet { &mut self.quiet } else { &mut self.floods }.seen = Some(now);
+        self.review(now);
     }
 
     /// A request has started.
@@ -97,17 +110,21 @@ impl Shares {
         self.has_held = true;
     }
 
-    fn leeway_owed(&self) -> f64 {
-        let together = libm::pow(self.steady / self.excess.max(1.0), 4.0);
-        let singly = libm::pow(MARGIN * self.quiet.top_rank / self.floods.top_rank.max(1e-3), 12.0);
-        together.max(singly).clamp(1.0, MAX_LEEWAY)
+    /// It rises steeply as floods come down to the level of the rest.
+    fn leeway_owed(&self, now: Time) -> f64 {
+        if !self.quiet.is_present(now) {
+            return MAX_LEEWAY;
+        }
+        let (quiet, floods) = (&self.quiet, &self.floods);
+        let together = self.steady / self.excess.max(1.0);
+        let singly = (MARGIN * quiet.top_rank / floods.top_rank)
+            .min(LOCAL_MARGIN * quiet.top_local_rank / floods.top_local_rank);
+        libm::pow(together, 4.0).max(libm::pow(singly, 12.0)).clamp(1.0, MAX_LEEWAY)
     }
 
     /// Whether floods are a large enough part of the load to set the node's latency.
     pub fn is_flooded(&self, now: Time) -> bool {
-        self.floods.is_present(now)
-            && self.excess > SMALL_COST.into()
-            && self.leeway_owed() < MAX_LEEWAY
+        self.floods.is_present(now) && self.excess > SMALL_COST.into() && !self.are_floods_minor
     }
 
     /// Whether repair has had less than `part` of what floods have.
@@ -144,13 +161,93 @@ impl Shares {
         }
         self.volumes.retain(|_, volume| now - volume.seen < PRESENCE);
         (self.quiet, self.floods) = Default::default();
-        for volume in self.volumes.values() {
-            let party = if volume.is_quiet { &mut self.quiet } else { &mut self.floods };
-            party.note(volume, now);
-            party.weight += volume.weight;
+        for volume in self.volumes.values_mut() {
+            volume.local_rank *= kept;
+            if volume.is_quiet { &mut self.quiet } else { &mut self.floods }.note(volume, now);
         }
+        let owed = if self.floods.is_present(now) { self.leeway_owed(now) } else { 1.0 };
+        let has_quiet = self.quiet.is_present(now);
         let rise = if std::mem::take(&mut self.has_held) { LEEWAY_RISE } else { 1.0 };
-        let owed = if self.floods.is_present(now) { self.leeway_owed() } else { 1.0 };
-        self.extra_leeway = owed.min((1.0 + self.extra_leeway) * rise) - 1.0;
+        let leeway = if has_quiet { owed.min((1.0 + self.extra_leeway) * rise) } else { owed };
+        (self.extra_leeway, self.are_floods_minor) =
+            (leeway - 1.0, has_quiet && owed >= MAX_LEEWAY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Volumes of one class that each ask this much of the node in a millisecond, and as much of eight others.
+    #[derive(Clone, Copy)]
+    struct Crowd(Class, u32, u32);
+
+    fn run(shares: &mut Shares, from_ms: u64, crowds: &[Crowd]) -> Time {
+        let mut now = Time(0);
+        for millis in from_ms..from_ms + 500 {
+            now = Time(0) + Duration::from_millis(millis);
+            for (crowd, &Crowd(class, volumes, cost)) in (0..).zip(crowds) {
+                for volume in 0..volumes {
+                    let demand = Demand {
+                        class,
+                        used: (9 * 50 * cost).try_into().unwrap(),
+                        ..Demand::default()
+                    };
+                    shares.arrive(now, VolumeId(100 * crowd + volume), demand, cost);
+                    shares.charge(class, cost);
+                }
+            }
+            shares.note_held();
+        }
+        now
+    }
+
+    fn leeway(crowds: &[Crowd]) -> Option<f64> {
+        let mut shares = Shares::default();
+        let now = run(&mut shares, 0, crowds);
+        shares.leeway(now)
+    }
+
+    #[test]
+    fn floods_that_outweigh_the_quiet_get_no_leeway() {
+        assert_eq!(leeway(&[Crowd(Class::Quiet, 16, 1), Crowd(Class::Excess, 4, 20)]), Some(1.0));
+    }
+
+    #[test]
+    fn floods_alone_are_not_held_back() {
+        assert_eq!(leeway(&[Crowd(Class::Excess, 4, 20), Crowd(Class::Usual, 1, 5)]), None);
+    }
+
+    #[test]
+    fn nor_are_the_equals_of_a_quiet_volume_however_many() {
+        assert_eq!(leeway(&[Crowd(Class::Quiet, 1, 20), Crowd(Class::Excess, 15, 20)]), None);
+    }
+
+    #[test]
+    fn nor_is_a_small_part_of_the_load() {
+        assert_eq!(leeway(&[Crowd(Class::Quiet, 80, 1), Crowd(Class::Excess, 1, 20)]), None);
+    }
+
+    #[test]
+    fn leeway_grows_as_floods_come_down_to_the_level_of_the_rest() {
+        let at =
+            |cost| leeway(&[Crowd(Class::Quiet, 1, 10), Crowd(Class::Excess, 8, cost)]).unwrap();
+        assert!(at(18) < at(16) && at(16) < at(14));
+    }
+
+    #[test]
+    fn an_equal_that_turns_quiet_does_not_hold_the_others_back_for_a_moment() {
+        let mut shares = Shares::default();
+        let now = run(&mut shares, 0, &[Crowd(Class::Excess, 16, 20)]) + REVIEW_EVERY;
+        shares.arrive(now, VolumeId(0), Demand { used: 9 * 50 * 20, ..Demand::default() }, 20);
+        assert_eq!(shares.leeway(now), None);
+    }
+
+    #[test]
+    fn a_quiet_tenant_that_comes_to_a_flood_is_given_way_to_at_once() {
+        let mut shares = Shares::default();
+        let now = run(&mut shares, 0, &[Crowd(Class::Excess, 4, 20)]) + REVIEW_EVERY;
+        shares.arrive(now, VolumeId(99), Demand { used: 6, ..Demand::default() }, 3);
+        assert_eq!(shares.leeway(now), Some(1.0));
     }
 }

@@ -59,3 +59,24 @@ fn gap(excess: f64, cost: u32) -> Duration {
     let growth = libm::exp2(excess.max(0.0) * DOUBLINGS) - 1.0;
     FIRST_GAP.mul_f64(growth * f64::from(cost)).min(MAX_GAP)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_writes_to_a_member_in_arrears_wait_and_longer_the_further_behind_it_is() {
+        let (behind, prompt, now) = (NodeId(1), NodeId(2), Time(0) + Duration::from_secs(1));
+        let next_write = |generations| {
+            let mut throttle = Throttle::default();
+            throttle.hear(behind, Arrears::new(generations));
+            throttle.charge(now, &[prompt, behind], 66, 0.5);
+            assert!(throttle.next_write(&[prompt]) <= now);
+            throttle.next_write(&[prompt, behind])
+        };
+        assert!(
+            next_write(0.5) <= now && now < next_write(1.0) && next_write(1.0) < next_write(1.5)
+        );
+        assert!(next_write(3.0) <= now + MAX_GAP);
+    }
+}

@@ -19,7 +19,11 @@ const RESTART_AFTER: Duration = Duration::from_secs(1);
 
 /// Names one piece of work in a [`Window`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Slot(u64);
+pub(super) struct Slot {
+    number: u64,
+    /// Whether it filled the window, so that its latency shows what this size costs.
+    is_full: bool,
+}
 
 /// Sizes and costs are in the units of [`ballast_wire::share::cost`].
 pub(super) struct Window {
@@ -95,12 +99,14 @@ impl Window {
         }
         self.in_flight += cost;
         self.slots.push_back((cost, now + patience));
-        Slot(self.first + self.slots.len() as u64 - 1)
+        let number = self.first + self.slots.len() as u64 - 1;
+        Slot { number, is_full: f64::from(self.in_flight) >= self.size }
     }
 
     /// The work has finished, and its room is free from `free_at`.
     pub fn finish(&mut self, now: Time, slot: Slot, free_at: Time) {
-        let index = slot.0.checked_sub(self.first).and_then(|index| usize::try_from(index).ok());
+        let index =
+            slot.number.checked_sub(self.first).and_then(|index| usize::try_from(index).ok());
         let Some((cost, _)) = index.and_then(|index| self.slots.get_mut(index)) else { return };
         let cost = std::mem::take(cost);
         if free_at > now {
@@ -111,10 +117,10 @@ impl Window {
     }
 
     /// Learns from finished work. A size that has not been tried does not grow.
-    pub fn adjust(&mut self, now: Time, cost: u32, latency: Duration, target: Duration) {
+    pub fn adjust(&mut self, slot: Slot, cost: u32, latency: Duration, target: Duration) {
         let headroom = (target.div_duration_f64(latency) - 1.0).min(1.0);
         let step = GAIN * f64::from(cost).min(self.size) * (headroom + self.reserve / self.size);
-        if step < 0.0 || self.is_binding(now) {
+        if step < 0.0 || slot.is_full {
             self.size = (self.size + step).clamp(self.reserve, self.max_size);
         }
     }
@@ -132,5 +138,56 @@ impl Window {
     /// Whether it has lately held work back.
     pub fn is_binding(&self, now: Time) -> bool {
         self.last_bound.is_some_and(|then| now - then < BINDS_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Keeps the window full against a resource that takes 1 ms, and 10 µs for each unit in flight.
+    fn size_at_rest(target: Duration) -> f64 {
+        let (mut window, mut slots) = (Window::new(8.0, 2.0..=4096.0), VecDeque::new());
+        for _ in 0..20_000 {
+            while window.has_room(Time(0)) {
+                slots.push_back(window.start(Time(0), 1, MS));
+            }
+            let latency = MS + MS.mul_f64(window.in_flight(Time(0)) / 100.0);
+            let slot = slots.pop_front().unwrap();
+            window.adjust(slot, 1, latency, target);
+            window.finish(Time(0), slot, Time(0));
+        }
+        window.size()
+    }
+
+    #[test]
+    fn it_rests_where_latency_is_a_little_over_the_target() {
+        assert!((50.0..60.0).contains(&size_at_rest(MS * 3 / 2)));
+        assert!(size_at_rest(MS / 10) < 3.0);
+    }
+
+    #[test]
+    fn a_size_that_is_never_filled_does_not_grow() {
+        let mut window = Window::new(8.0, 2.0..=4096.0);
+        for _ in 0..100 {
+            let slot = window.start(Time(0), 3, MS);
+            window.adjust(slot, 3, MS / 10, MS);
+            window.finish(Time(0), slot, Time(0));
+        }
+        assert!(window.size() <= 8.0);
+    }
+
+    #[test]
+    fn work_that_is_late_makes_room_once_and_only_once() {
+        let mut window = Window::new(8.0, 2.0..=8.0);
+        let stalled = window.start(Time(0), 8, MS);
+        assert!(!window.has_room(Time(0)));
+        let later = window.next_room();
+        assert!(window.has_room(later));
+        window.start(later, 8, MS);
+        window.finish(later, stalled, later);
+        assert!(!window.has_room(later));
     }
 }

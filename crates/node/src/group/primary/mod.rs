@@ -83,7 +83,7 @@ impl Primary {
             Follow::Pulled(entry) => self.handle_pulled(cx, replica, from, entry),
             Follow::Ack(ack) => {
                 cx.space.heard(from, ack.allowance);
-                cx.scheduler.hear_arrears(from, ack.arrears);
+                cx.scheduler.hear_pressure(from, ack.pressure);
                 if ack.feed == FeedId(0) {
                     self.handle_backup_ack(cx, replica, from, ack);
                 } else {

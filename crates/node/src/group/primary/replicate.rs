@@ -89,7 +89,12 @@ impl Stream {
         self.owed_since.get_or_insert(cx.now);
         self.time(cx, replica, entry.position.sequence);
         self.expect(cx);
-        replica.lead(cx, self.node, Lead::Append { entry, commit: self.told_commit });
+        let flood_queue_us = cx.scheduler.flood_queue_us(cx.now);
+        replica.lead(
+            cx,
+            self.node,
+            Lead::Append { entry, commit: self.told_commit, flood_queue_us },
+        );
     }
 
     /// One entry is timed at a time, as in TCP.

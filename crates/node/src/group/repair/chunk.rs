@@ -14,7 +14,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use ballast_map::{CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time};
 use ballast_store::{Segment, Want};
-use ballast_wire::replica::Question;
+use ballast_wire::replica::{Question, Urgency};
 use ballast_wire::{Blocks, Checksum, Entry, MAX_BLOCKS, Position};
 
 use super::block_set::BlockSet;
@@ -80,6 +80,8 @@ struct Pending {
     token: u64,
     step: Step,
     sent: Time,
+    /// The group's, at that time.
+    urgency: Urgency,
 }
 
 /// One piece of I/O.
@@ -142,23 +144,20 @@ impl ChunkRepair {
 
     /// No question of the last interval will be answered, and only `members` count in this one.
     pub fn enter_interval(&mut self, members: &Members) {
-        self.forget_questions();
+        self.pending.retain(|pending| matches!(pending.step, Step::Read(..)));
         self.lacks.retain(|(node, _)| members.contains(node));
         if !self.compared {
             self.opinions.retain(|opinion| members.contains(&opinion.from));
         }
     }
 
-    /// They are then asked again, and any answers to the old ones are ignored.
-    pub fn forget_questions(&mut self) {
-        self.pending.retain(|pending| matches!(pending.step, Step::Read(..)));
-    }
-
-    /// Forgets the questions put to nodes that are down. A group's last two members stay in its
-    /// interval even then, and that is when its repair can least afford to wait.
-    pub fn give_up_on_the_dead(&mut self, cx: &Context) {
-        self.pending
-            .retain(|it| !matches!(it.step, Step::Ask(node, _) if !cx.map().is_alive(node)));
+    /// Forgets the questions that are not worth waiting for, so that they are asked again. Their
+    /// source is down, or has them too far back in its queue now that the group has this `urgency`.
+    pub fn withdraw_questions(&mut self, cx: &Context, urgency: Urgency) {
+        self.pending.retain(|pending| match pending.step {
+            Step::Ask(node, _) => cx.map().is_alive(node) && pending.urgency <= urgency,
+            Step::Read(..) => true,
+        });
     }
 
     /// Forgets questions that have gone unanswered, and returns whom they were put to.
@@ -198,8 +197,8 @@ impl ChunkRepair {
         }
     }
 
-    pub fn started(&mut self, now: Time, token: u64, step: Step) {
-        self.pending.push(Pending { token, step, sent: now });
+    pub fn started(&mut self, now: Time, token: u64, step: Step, urgency: Urgency) {
+        self.pending.push(Pending { token, step, sent: now, urgency });
     }
 
     /// In a copy that `is_suspect`, a checksum that agrees with the source's proves nothing.

@@ -80,12 +80,18 @@ impl Replica {
 
     /// Finishes what needs no more I/O, and starts the mends, which are small and do not wait.
     /// Returns whether a chunk was finished.
-    pub(super) fn settle_repairs(&mut self, cx: &mut Context, load: &mut Load) -> bool {
+    pub(super) fn settle_repairs(
+        &mut self,
+        cx: &mut Context,
+        load: &mut Load,
+        urgency: Urgency,
+    ) -> bool {
         let before = self.work.chunks.len();
         let holders = self.holders(cx);
         let caught_up = self.log(cx).commit >= self.work.horizon;
         let mut is_stale = false;
         self.work.chunks.retain_mut(|chunk| {
+            chunk.withdraw_questions(cx, urgency);
             let deleted = cx.map().deleted.contains(chunk.key.volume);
             let ending =
                 if deleted { Some(Ending::Done) } else { chunk.advance(cx, &holders, caught_up) };
@@ -172,7 +178,7 @@ impl Replica {
         let Some((index, step)) = next else { return false };
         // Asking again for what no live member had is unlikely to help, so nothing yields to it.
         let is_stuck = self.work.chunks[index].is_stuck();
-        let urgency = if is_stuck { Urgency::TwoCopies } else { urgency };
+        let (of_group, urgency) = (urgency, if is_stuck { Urgency::TwoCopies } else { urgency });
         let ChunkRepair { key, since, .. } = self.work.chunks[index];
         let (token, source, blocks) = match step {
             Step::Read(span, want) => {
@@ -186,7 +192,7 @@ impl Replica {
                 (self.ask(cx, node, since, urgency, question), Some(node), blocks)
             }
         };
-        self.work.chunks[index].started(cx.now, token, step);
+        self.work.chunks[index].started(cx.now, token, step, of_group);
         // Nor does anything yield to asking a source that left the last question unanswered.
         let is_silent =
             urgency != Urgency::Now && source.is_some() && source == self.work.slow_source;

@@ -63,8 +63,7 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
 
     let mut load = Load::default();
     for (urgency, id) in &queue {
-        groups.replica(*id).work.follow_urgency(*urgency);
-        if groups.replica(*id).settle_repairs(cx, &mut load) {
+        if groups.replica(*id).settle_repairs(cx, &mut load, *urgency) {
             groups.stir(*id);
         }
     }

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use ballast_map::{ChunkKey, GroupId, NodeId, NodeState, Time, VolumeId};
-use ballast_wire::replica::Urgency;
 use ballast_wire::{CopyState, Entry, Position};
 
 use super::chunk::{ChunkRepair, Purpose};
@@ -29,8 +28,6 @@ pub(crate) struct Work {
     pub(super) horizon: Position,
     /// A source that let a question go unanswered, and is asked last.
     pub(super) slow_source: Option<NodeId>,
-    /// Whether questions are being asked as for a group with one copy.
-    is_emergency: bool,
     next_scrub: Time,
     /// A scrub has given way to a catch-up, which verifies no bytes, and begins again after it.
     is_scrub_put_off: bool,
@@ -54,7 +51,6 @@ impl Work {
             chunks: Vec::new(),
             horizon: Position::ZERO,
             slow_source: None,
-            is_emergency: false,
             next_scrub,
             is_scrub_put_off: false,
             log_lacks_room: false,
@@ -75,15 +71,6 @@ impl Work {
         self.chunks.iter_mut().for_each(|chunk| chunk.enter_interval(&layout.acting));
         self.survey.iter_mut().for_each(|survey| survey.asked = None);
         self.slow_source = None;
-    }
-
-    /// A question keeps its urgency in the source's queue. So one from before an emergency would
-    /// yield to the very repair that needs its answer, and is asked again.
-    pub(super) fn follow_urgency(&mut self, urgency: Urgency) {
-        let was_emergency = std::mem::replace(&mut self.is_emergency, urgency == Urgency::OneCopy);
-        if self.is_emergency && !was_emergency {
-            self.chunks.iter_mut().for_each(ChunkRepair::forget_questions);
-        }
     }
 
     pub fn abandon(&mut self) {
@@ -216,7 +203,6 @@ impl Work {
             return false;
         }
         for chunk in &mut self.chunks {
-            chunk.give_up_on_the_dead(cx);
             for source in chunk.expire(cx.now, cx.repairs.patience) {
                 self.slow_source = Some(source);
                 cx.repairs.patience.expired();
