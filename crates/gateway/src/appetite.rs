@@ -1,9 +1,10 @@
 //! Tells a flood from a tenant that is merely busy.
 //!
-//! A flood's backlog *stands*: whatever is answered is replaced at once. An ordinary tenant's comes and
-//! goes, however busy it is. This is CoDel's test for a bad queue (Nichols and Jacobson, 2012).
+//! A flood's backlog *stands*: whatever is answered is replaced at once, so it stays at one ceiling,
+//! which is the depth of its guest's queue. A tenant that sends at its own pace has a backlog that
+//! wanders, however busy it is and however slow the cluster, and one that grows if it is held back.
 //!
-//! A stall makes every backlog stand, and a tenant that was then held below its load would look like a
+//! A long stall fills every guest's queue, and a tenant that was then held below its load would look like a
 //! flood for ever. So a volume may always send twice what it usually does, and only the rest is excess.
 
 use std::time::Duration;
@@ -12,13 +13,15 @@ use ballast_map::Time;
 use ballast_wire::share::{self, Class, SMALL_COST};
 
 /// A backlog is judged over this long.
-const WINDOW: Duration = Duration::from_millis(32);
-/// It stands if its mean is this part of its peak, and goes on standing down to half of that.
+const WINDOW: Duration = Duration::from_millis(20);
+/// It stands once so many windows running have had the same peak as the one before,
+const EVEN_WINDOWS: u8 = 2;
+/// and a mean of this part of it. It goes on standing down to half of that.
 const EVENNESS: f64 = 2.0 / 3.0;
-/// One that is no deeper than this never stands: its tenant waits for each answer.
+/// Peaks are the same if they differ by no more than one command, and one in this many.
+const PEAK_TOLERANCE: u32 = 32;
+/// A backlog that costs no more than this never stands: its tenant waits for each answer.
 const SHALLOW: f64 = 2.0 * SMALL_COST as f64;
-/// Peaks beyond this, 64 small requests, do not count, so a backlog that stays near it always stands.
-const DEEP: f64 = 192.0;
 /// One that is deeper than this, 3 MiB, is a flood's at once. Few hiccups leave so much.
 const VAST: f64 = 768.0;
 /// A volume's usual rate is averaged over about this long.
@@ -33,11 +36,14 @@ const BURST: Duration = Duration::from_millis(100);
 pub struct Appetite {
     /// The commands that have passed the volume's limits and are not finished.
     backlog: f64,
+    commands: u32,
     changed: Time,
     window: Window,
-    is_standing: bool,
-    /// What the last window would teach, unless it proves to have been the start of a flood.
-    last_sent: f64,
+    /// In commands: the last window's peak, or the one at which the backlog stands.
+    ceiling: u32,
+    even_windows: u8,
+    /// What the last window sent and how long it was, unless it proves to have begun a flood.
+    unconfirmed: (f64, Duration),
     /// For each second, while the backlog did not stand.
     usual: f64,
     allowance: f64,
@@ -46,9 +52,9 @@ pub struct Appetite {
 #[derive(Default)]
 struct Window {
     began: Time,
-    /// The backlog times the seconds for which it lasted.
+    /// The commands times the seconds for which they were outstanding.
     area: f64,
-    peak: f64,
+    peak: u32,
     sent: f64,
 }
 
@@ -58,13 +64,14 @@ impl Appetite {
         let cost = f64::from(cost);
         self.advance(now);
         self.backlog += cost;
-        self.window.peak = self.window.peak.max(self.backlog);
+        self.commands += 1;
+        self.window.peak = self.window.peak.max(self.commands);
+        self.window.sent += if is_large { 0.0 } else { cost };
         let is_covered = cost <= self.allowance;
         if is_large || self.is_flooding() && !is_covered {
             return true;
         }
         self.allowance = (self.allowance - cost).max(0.0);
-        self.window.sent += cost;
         false
     }
 
@@ -72,6 +79,7 @@ impl Appetite {
     pub fn end(&mut self, now: Time, cost: u32) {
         self.advance(now);
         self.backlog -= f64::from(cost);
+        self.commands -= 1;
     }
 
     /// The class of the volume's requests that are not excess.
@@ -81,37 +89,44 @@ impl Appetite {
 
     /// Whether the backlog stood in the last window.
     pub fn is_standing(&self) -> bool {
-        self.is_standing
+        self.even_windows == EVEN_WINDOWS
     }
 
     fn is_flooding(&self) -> bool {
-        self.is_standing || self.backlog > VAST
+        self.is_standing() || self.backlog > VAST
     }
 
     fn advance(&mut self, now: Time) {
         let elapsed = (now - std::mem::replace(&mut self.changed, now)).as_secs_f64();
         let rate = HEADROOM * self.usual;
         self.allowance = (self.allowance + rate * elapsed).min(rate * BURST.as_secs_f64());
-        self.window.area += self.backlog * elapsed;
+        self.window.area += f64::from(self.commands) * elapsed;
         if now - self.window.began >= WINDOW {
             self.judge(now);
         }
     }
 
     fn judge(&mut self, now: Time) {
-        let next = Window { began: now, peak: self.backlog, ..Window::default() };
+        let next = Window { began: now, peak: self.commands, ..Window::default() };
         let Window { began, area, peak, sent } = std::mem::replace(&mut self.window, next);
-        let (mean, evenness) = (
-            area / (now - began).as_secs_f64(),
-            if self.is_standing { EVENNESS / 2.0 } else { EVENNESS },
-        );
-        self.is_standing = mean > SHALLOW && mean >= evenness * peak.min(DEEP);
-        if self.is_standing {
-            self.last_sent = 0.0;
+        let (mean, tolerance) = (area / (now - began).as_secs_f64(), 1 + peak / PEAK_TOLERANCE);
+        let ceiling = f64::from(self.ceiling);
+        if self.is_standing()
+            && peak <= self.ceiling + tolerance
+            && mean >= ceiling * EVENNESS / 2.0
+        {
+            return;
+        }
+        let is_deep = self.backlog * f64::from(peak) > SHALLOW * f64::from(self.commands);
+        let is_even =
+            peak.abs_diff(self.ceiling) <= tolerance && mean >= EVENNESS * f64::from(peak);
+        self.ceiling = peak;
+        if is_deep && is_even && !self.is_standing() {
+            (self.even_windows, self.unconfirmed) = (self.even_windows + 1, Default::default());
         } else {
-            let sent = std::mem::replace(&mut self.last_sent, sent);
-            self.usual =
-                (self.usual + sent / MEMORY.as_secs_f64()) * share::fading(now - began, MEMORY);
+            self.even_windows = 0;
+            let (sent, length) = std::mem::replace(&mut self.unconfirmed, (sent, now - began));
+            self.usual = (self.usual + sent / MEMORY.as_secs_f64()) * share::fading(length, MEMORY);
         }
     }
 }
@@ -159,7 +174,7 @@ mod tests {
     fn a_backlog_that_stands_is_a_flood_and_its_first_moments_earn_it_nothing() {
         let mut rig = Rig::default();
         rig.run(1, |_| (0, 32));
-        rig.run(70, |_| (10, 10));
+        rig.run(90, |_| (10, 10));
         assert_eq!(rig.run(1000, |_| (10, 10)), 10_000);
         assert_eq!(rig.appetite.class(), Class::Usual);
     }
@@ -169,6 +184,16 @@ mod tests {
         let mut rig = Rig::default();
         assert_eq!(rig.run_busily(2000), 0);
         assert_eq!(rig.appetite.class(), Class::Quiet);
+    }
+
+    /// With 50 ms for each answer, its backlog is deep and nearly even from its first moment.
+    #[test]
+    fn a_busy_tenant_that_starts_on_a_slow_cluster_soon_has_no_excess() {
+        let arrivals = |step: u32| step.wrapping_mul(step).wrapping_mul(2_654_435_761) >> 30;
+        let mut rig = Rig::default();
+        let each = |step: u32| (step.checked_sub(50).map_or(0, arrivals), arrivals(step));
+        rig.run(2000, each);
+        assert_eq!(rig.run(3000, |step| each(2000 + step)), 0);
     }
 
     #[test]
