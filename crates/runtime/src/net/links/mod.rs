@@ -41,6 +41,7 @@ const BACKOFF_WHEN_REJECTED: Duration = Duration::from_secs(1);
 const BRIEF: Duration = Duration::from_secs(3);
 
 /// Something that the links have brought.
+#[expect(clippy::large_enum_variant, reason = "nearly every input is a message")]
 pub enum LinkInput {
     /// With its sender, and the serial of the certificate that the sender showed.
     Message((Peer, u64), Message),
