@@ -69,18 +69,61 @@ decoding every message together are under 4% of a node's time.
 - fio's completion latency leaves out the time in which it submits. When the gateway took fio's core, a write at depth 1 seemed to take 17 µs.
   `bench/compare` now reports the whole latency.
 
-## The result
+## The first result, and why it was a loss
 
-On a quiet EPYC, `060a7d8` did 0.89 of the baseline's writes for each core and 0.95 of its mix, so the aim was missed by far. The gains above add up
-to more than a quarter on the busy Xeon, and we expected to end ahead. We did not measure them one by one on the quiet machine, where they may be smaller:
-huge pages had shown only 2% on an EPYC before. Datagrams, segments, retained entries, layers, the detector and the scheduler all joined the path meanwhile.
+On a quiet EPYC, `060a7d8` did 0.89 of the baseline's writes for each core, 0.95 of its mix and 0.73 of its large writes. The gains above add up
+to more than a quarter on the busy Xeon, and we had expected to end ahead. One more run there, of 2 s for each job, printed the map's epoch beside each figure.
 
-Two losses showed only in that last run, and their causes are not known. 1 MiB writes fell to 0.73 of the baseline's. And at 200,000 requests a second
-in open loop, p99 was 178 to 798 ms while the median was unchanged, so a few requests are held for long. The scheduler's window for heavy volumes
-and the detector's drops are the suspects, since each did harm at the peak on the busy machine. Run that rate with each turned off before anything else.
+| with no fault | `f130ff7` | `c4772ed`'s code |
+| --- | --- | --- |
+| epochs in a fill with 1 MiB writes | none | about 200 |
+| epochs a second at peak writes, and at 200,000 requests a second | none | 8 to 20, and 13 |
+| the largest node | 41 MiB | 120 to 172 MiB |
+| a 4 KiB write, in runs with epochs and without | 71 µs | 81 to 86 µs, and 71 to 77 |
 
-## What would come next
+Healthy members that were merely busy were being dropped as lagging. Each drop begins new intervals, has the others retain entries, and ends in
+a catch-up. That was most of the loss, and all of the memory: with `isolation` off the same node stays at 36 to 49 MiB. We had suspected the
+scheduler as much. The cure is the [reflex](reflex.md)'s. Two changes bound what is left. A small disk retains 16 MiB and not 64, since it is soon
+caught up without entries. And a daemon that has been calm for two seconds gives its freed memory back: after that fill, nodes fell from up to
+84 MiB to 27 to 33, and the gateway from 93 to 41 (a busy machine).
 
-Each of these is worth 2 to 4% of a node's time: loose checksums found without a tree; one lookup of the index for each write, in place of three;
-a large write kept as one run, and not as 64 blocks; and sealing a datagram straight from its payload. Half as much again needs fewer bytes
-or fewer hops: a block written once and not twice, or backups that answer the gateway directly. One volume is held to one lane, and would need several.
+## Fewer turns
+
+At 200,000 requests a second a request costs 62 µs, and at 400,000 it costs 32, because every thread is busy at both rates: it takes
+smaller turns when it can. So we expected much of making nodes wait between turns, as lanes did. These are fixed periods, for nodes
+and lanes alike, on the quiet EPYC. Each is one run of 2 s, and gives thousands a second and then µs for each.
+
+| period | none in nodes | 0.1 ms | 0.2 or 0.3 ms | 0.4 ms | 0.7 or 0.8 ms |
+| --- | --- | --- | --- | --- | --- |
+| the mix, in memory | 284, 45 | 293, 44 | 263, 48 | 232, 45 | 184, 43 |
+| one volume, in memory | 121, 47 | **145**, 45 | 122, 46 | 110, 42 | |
+| reads on the real disk | 141, 65 | | 145, 50 | | 134, **36** |
+| writes on the real disk | 25, 198 | | 26, 179 | | 25, **149** |
+
+**In memory the guess was wrong.** A period buys nothing there, because a closed loop bounds the batch. Nine nodes and four lanes are 144 pairs,
+each of which has a datagram in nearly every turn, and 512 requests last three or four turns. That is about one datagram for each request, whatever
+the period: we counted 1.1 without one and 0.9 with the longest. Longer turns only make fewer requests.
+
+On a saturated disk the requests stand in a queue for many turns, and that time is free. So the period is a third of what reads have
+lately taken beyond a millisecond, or a sixth for writes (`gateway/src/tempo.rs`), which gives the best column of each row above. The lane
+tells it to the nodes, since only the lane knows that a tenant has a deep queue. The old rule batched even with a quiet tenant on the lane. Now one such
+request ends batching for half a second.
+
+| wrong guess | what showed it |
+| --- | --- |
+| that 10 ms of answers show whether a lane has a queue | a saturated disk answers in bursts. Some lane always saw none, and nodes take the shortest period. It now remembers eight windows |
+| that 2 ms would save more than 1 | datagrams for a write fell only from 3.0 to 2.8, and the disk did fewer writes |
+| that depth 1 was slower because of the transport | the lane slept for 0.5 to 0.75 of the reads in slow runs, and 0.06 in fast ones. A guest counted as in lockstep if it came back within 150 µs, but while the lane sleeps that time includes the lane's own wake-up. So a lane that had stopped polling could not start again. It is now 300 µs |
+
+## Smaller things
+
+- **The cipher.** On that EPYC, which lacks AVX-512, AES-GCM was 10% of all time for small writes and 21% for large. AWS-LC has no vector code for
+  such processors, and `ring` has. With AVX-512 `ring` is the slower, 464 ns against 321 for a block, which is 1% of a small write and 4% of a
+  large one. We took that loss over keeping two ciphers.
+- **Dirty blocks and loose checksums** are found through a mask for each extent (`store/src/sparse.rs`), the index through sorted rows, and groups
+  through a hash table. For large writes the store's share of the profile fell from about 9% to 4%. For small ones it hardly moved: the cost was
+  never the search, but the first touch of the memory where it ends. The rows of checksums at first never shrank, and the aged store's
+  memory rose from 649 to 1,460 MiB before we saw it.
+- **Receiving** takes about 128 KiB in a call, where it took up to 1 MiB, which is twice that processor's second cache. It was not measured alone.
+
+RESULT

@@ -97,13 +97,4 @@ that was also running three clusters. On a quiet one, at `0fe9107`, the counts w
 Those rows predate segments, and have not been taken again.
 
 **An aged store of 10 TB,** 80% full, under uniform writes of 4 KiB and then a crash (`bench/store 7 8 9`). The disk is a model of an NVMe
-drive, and the store's real processor time is added. One run each, on a machine that was busy with other work.
-
-| | full chunks | the same, with sectors of 4 KiB | every chunk has one segment |
-| --- | --- | --- | --- |
-| chunks | 1.9 million | 1.9 million | 30 million |
-| bytes written for each, at 4,000 a second | 2.39 | 4.13 | 2.31 |
-| p99 at 40,000 a second | 0.28 ms | 0.42 ms | 0.19 ms |
-| the longest wait then | 3.7 ms | 4.8 ms | 2.7 ms |
-| peak memory | 649 MiB | 634 MiB | 898 MiB |
-| serving after the crash | 2.9 s | 2.2 s | 8.7 s |
+drive, and the store's real processor time is added. [The results](../docs/results/performance.md#an-aged-store-of-10-tb) have its figures.
