@@ -116,9 +116,7 @@ impl Lane {
             let due = self.next_review.min(self.next_probe).min(self.next_retry);
             let deadline = if busy { Time(0) } else { due };
             let epoch = self.gateway.map().epoch;
-            let idle_from = ballast_runtime::now();
             let now = self.reactor.wait(&mut self.gateway, deadline)?;
-            self.writer.handle_rest(now - idle_from);
             if self.gateway.map().epoch != epoch {
                 keyring.follow(self.gateway.map()).map_err(io::Error::other)?;
             }

@@ -7,18 +7,13 @@
 use std::io::{self, IoSlice};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
 
 use ballast_runtime::{Mailbox, Reactor, Sender};
 use bytes::Bytes;
 use socket2::Socket;
 
 /// For less than this, the hand-off costs as much as the write.
-const MIN_BYTES: usize = 128 << 10;
-/// But a lane that has no time to spare gains by handing off this much.
-const MIN_BYTES_WHEN_SATURATED: usize = 32 << 10;
-/// A lane whose wait was no longer than this did not sleep.
-const NO_REST: Duration = Duration::from_micros(20);
+pub const MIN_BYTES: usize = 128 << 10;
 /// The most that one guest has written while others wait for the writer.
 pub const MAX_BYTES: usize = 1 << 20;
 
@@ -26,7 +21,6 @@ pub const MAX_BYTES: usize = 1 << 20;
 pub struct Writer {
     jobs: mpsc::Sender<Job>,
     written: Mailbox<Written>,
-    min_bytes: usize,
 }
 
 struct Job {
@@ -49,17 +43,7 @@ impl Writer {
         let (jobs, queue) = mpsc::channel();
         let (report, written) = reactor.mailbox();
         thread::Builder::new().name(name).spawn(move || serve(&queue, &report))?;
-        Ok(Self { jobs, written, min_bytes: MIN_BYTES })
-    }
-
-    /// The lane has waited this long for its present turn.
-    pub fn handle_rest(&mut self, rest: Duration) {
-        self.min_bytes = if rest <= NO_REST { MIN_BYTES_WHEN_SATURATED } else { MIN_BYTES };
-    }
-
-    /// The least that is worth handing off.
-    pub fn min_bytes(&self) -> usize {
-        self.min_bytes
+        Ok(Self { jobs, written })
     }
 
     /// Starts one write. Nothing else may be written to `socket` until it is reported.
