@@ -64,3 +64,19 @@ All were taken on six cores of a busy machine, with disks in memory, so they are
 
 The tests' build is barely optimised. The reloads were timed before the pause was added. About 6 ms of one is the `exec`, and the rest is the boot, the
 attachments and new keys for every node.
+
+## The longest wait was the monitor's
+
+The target was 50 ms, and five of those seven runs missed it. We suspected the gateway's reload, and then a starting monitor's high priority. It was neither. Most
+of the long waits began in the first 90 ms of a host's turn, which is when its monitor restarts. Stopping a monitor alone gave 52 and 57 ms, with or without the
+priority, and starting one gave nothing.
+
+A leader that hands over sends its subscribers away before it knows its successor. They then asked again only after 50 ms, and had no new map meanwhile.
+Now the first tries come after 3 ms, and grow to 50. Three runs each of twelve restarts of the leader, under 4,000 requests a second:
+
+| | restarts with a wait over 50 ms | the longest in each run |
+| --- | --- | --- |
+| before | 8 of 36 | 75, 60 and 65 ms |
+| after | 2 of 36 | 73, 67 and 19 ms |
+
+The cause of the two that remain is not known. With no restart, the longest wait on those cores was 10 to 13 ms.

@@ -21,6 +21,8 @@ use crate::{Allowance, Digest, Edition, Message, Outbox, Referral};
 const POLL: Duration = Duration::from_millis(520);
 /// How soon it asks again while it lacks a leader or a map that it knows of, within its allowance.
 const RETRY: Duration = Duration::from_millis(50);
+/// A leader that hands over has a successor within milliseconds, so the first few tries come sooner.
+const FIRST_RETRY: Duration = Duration::from_millis(3);
 /// How long a monitor may say nothing before the next is tried.
 const PATIENCE: Duration = Duration::from_millis(600);
 /// After so long, the next is asked meanwhile whether another leads.
@@ -115,6 +117,8 @@ pub struct MapFeed {
     leader: Option<MonitorId>,
     /// The term in which `monitor` said that it leads.
     term: Option<u64>,
+    /// How long to wait for the next try, while no leader answers.
+    retry: Duration,
     /// Since when `monitor` has owed an answer.
     asked: Option<Time>,
     last_poll: Option<Time>,
@@ -146,6 +150,7 @@ impl MapFeed {
             leader: None,
             allowance: Allowance::default(),
             term: None,
+            retry: RETRY,
             asked: None,
             last_poll: None,
             last_inquiry: Time(0),
@@ -258,6 +263,7 @@ impl MapFeed {
                 if Some(term) >= self.term =>
             {
                 (self.monitor, self.term, self.asked) = (id, Some(term), None);
+                self.retry = FIRST_RETRY;
                 (self.leader, self.common) = (Some(id), self.common.max(common));
                 (self.wanted.0, self.sent) = (epoch, epoch);
             }
@@ -321,6 +327,9 @@ impl MapFeed {
         out.extend(self.stand_in().map(|node| (node, subscribe.clone())));
         out.push_back((self.monitor.into(), subscribe));
         self.asked.get_or_insert(now);
+        if self.term.is_none() {
+            self.retry = RETRY.min(self.retry * 3 / 2);
+        }
         self.last_poll = Some(now);
     }
 
@@ -342,7 +351,8 @@ impl MapFeed {
     fn poll_due(&self) -> Time {
         let after = |wait| self.last_poll.map_or(Time(0), |last| last + wait);
         if self.is_in_a_hurry() {
-            after(RETRY).max(self.allowance.next_turn())
+            after(if self.term.is_none() { self.retry } else { RETRY })
+                .max(self.allowance.next_turn())
         } else {
             after(POLL)
         }
