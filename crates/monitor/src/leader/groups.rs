@@ -63,7 +63,7 @@ impl Groups {
             let active = active && stale.is_empty();
             if doubts.salvage_in == interval && stale.contains(&from) {
                 world.tell_node(from, ToNode::Salvage { group, interval });
-            } else if stale.iter().any(|node| !doubts.stale.contains(node)) {
+            } else if stale.iter().any(|node| !doubts.is_behind(*node)) {
                 self.news.insert(group, (interval, GroupCommand::Stale(stale)));
             } else if active && *doubts != doubts.settled() {
                 self.news.entry(group).or_insert((interval, GroupCommand::Active));
@@ -91,8 +91,7 @@ impl Groups {
             return;
         };
         if !state.doubts[id.0 as usize].stale.contains(&node) {
-            self.news
-                .insert(id, (group.interval, GroupCommand::Stale([node].into_iter().collect())));
+            self.news.insert(id, (group.interval, GroupCommand::Full(node)));
         }
     }
 

@@ -119,6 +119,8 @@ pub enum GroupCommand {
     /// From an operator.
     Salvage(NodeId),
     Promote(Promotion),
+    /// The member has no room for an entry.
+    Full(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -132,6 +132,8 @@ impl State {
                 let members = nodes.into_iter().filter(|node| group.acting.contains(node));
                 members.for_each(|node| doubts.note_stale(node));
             }
+            GroupCommand::Full(node) if group.acting.contains(&node) => doubts.note_full(node),
+            GroupCommand::Full(_) => {}
             GroupCommand::Sound(nodes) => {
                 if self.is_sound(group.primary(), doubts) {
                     doubts.stale.retain(|node| !nodes.contains(node));
@@ -210,9 +212,9 @@ impl State {
     /// The groups in which every member is stale or has been declared lost.
     pub fn stranded(&self) -> impl Iterator<Item = (GroupId, &Group)> {
         self.map.all_groups().filter(|(id, group)| {
-            let stale = &self.doubts[id.0 as usize].stale;
+            let doubts = &self.doubts[id.0 as usize];
             let is_lost = |node| self.map.state_of(node) == NodeState::Lost;
-            group.acting.iter().all(|node| stale.contains(node) || is_lost(*node))
+            group.acting.iter().all(|node| doubts.is_behind(*node) || is_lost(*node))
         })
     }
 

@@ -186,7 +186,8 @@ impl Draft<'_> {
             let is_too_soon = waits_to_lead && node != self.group.primary();
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
             let slow_paths = self.fleet.slow_paths(node, &self.group.acting);
-            (!self.is_sound(node), cuts.count(), shunned, grade, slow_paths, is_too_soon, rank)
+            let doubt = (!self.is_sound(node), self.doubts.is_behind(node));
+            (doubt, cuts.count(), shunned, grade, slow_paths, is_too_soon, rank)
         };
         let live = self.members().enumerate().filter(|&(_, node)| self.fleet.is_alive(node));
         if let Some((best, _)) = live.min_by_key(cost) {

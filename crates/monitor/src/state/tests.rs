@@ -400,3 +400,15 @@ fn a_substitute_for_long_laggards_is_not_wanted_while_they_all_keep_up() {
     assert!(script.home.iter().all(|node| group.acting.contains(node)), "{}", script.layout());
     assert!(!group.learners.is_empty() && group.learners.iter().all(|learner| !learner.wanted));
 }
+
+#[test]
+fn a_member_that_was_only_full_leads_one_that_is_stale() {
+    let mut script = Script::new(3);
+    let [a, b, c] = script.home;
+    script.kill(&[c]);
+    for command in [GroupCommand::Full(b), GroupCommand::Stale([a].into_iter().collect())] {
+        script.apply([Command::Group(GROUP, script.group().interval, command)]);
+    }
+    assert_eq!(script.layout(), "ba");
+    assert_eq!(script.state.stranded().count(), 0);
+}

@@ -10,6 +10,8 @@ use super::Continuity;
 pub struct Doubts {
     /// Their copies are old or blank.
     pub stale: Members,
+    /// Those of `stale` against which nothing is known but that they had no room for an entry.
+    pub only_full: Members,
     /// They have restarted with no proof that their disks had not gone back, and the group has not
     /// been active since, so they are no witnesses.
     pub unproved: Members,
@@ -52,6 +54,20 @@ impl Doubts {
     /// A member's copy has been found old or blank.
     pub fn note_stale(&mut self, node: NodeId) {
         add(&mut self.stale, node);
+        self.only_full.retain(|other| *other != node);
+    }
+
+    /// A member has no room for an entry. It is about to miss a write, so it goes as a stale one does.
+    pub fn note_full(&mut self, node: NodeId) {
+        if !self.stale.contains(&node) {
+            self.stale.push(node);
+            add(&mut self.only_full, node);
+        }
+    }
+
+    /// Whether the member's copy is known to be old or blank. One that was only full can still lead.
+    pub fn is_behind(&self, node: NodeId) -> bool {
+        self.stale.contains(&node) && !self.only_full.contains(&node)
     }
 
     /// In `epoch` the acting set goes from `before` to `acting`, which may be the same.
@@ -64,6 +80,7 @@ impl Doubts {
             self.former = (!self.stale.contains(&node)).then_some(former);
         }
         self.stale.retain(|node| acting.contains(node));
+        self.only_full.retain(|node| self.stale.contains(node));
         self.unproved.retain(|node| acting.contains(node));
     }
 
