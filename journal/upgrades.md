@@ -80,3 +80,7 @@ Now the first tries come after 3 ms, and grow to 50. Three runs each of twelve r
 | after | 2 of 36 | 73, 67 and 19 ms |
 
 The cause of the two that remain is not known. With no restart, the longest wait on those cores was 10 to 13 ms.
+
+**The target is still not shown to be met.** Three more runs of the upgrade test, after this change, gave 165, 74 and 84 ms. Their long waits no longer
+bunch at the monitor's restart, and some came a second after anything was restarted. Other programs were using the same cores, which is the likely
+cause and is not proved. The test has not been run on a quiet machine, or with optimised builds.
