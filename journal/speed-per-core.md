@@ -121,9 +121,50 @@ request ends batching for half a second.
   such processors, and `ring` has. With AVX-512 `ring` is the slower, 464 ns against 321 for a block, which is 1% of a small write and 4% of a
   large one. We took that loss over keeping two ciphers.
 - **Dirty blocks and loose checksums** are found through a mask for each extent (`store/src/sparse.rs`), the index through sorted rows, and groups
-  through a hash table. For large writes the store's share of the profile fell from about 9% to 4%. For small ones it hardly moved: the cost was
+  through a hash table. For large writes the store's share of the profile fell from about 9% to 5%, though only the second build had link-time optimisation. For small ones it hardly moved: the cost was
   never the search, but the first touch of the memory where it ends. The rows of checksums at first never shrank, and the aged store's
   memory rose from 649 to 1,460 MiB before we saw it.
 - **Receiving** takes about 128 KiB in a call, where it took up to 1 MiB, which is twice that processor's second cache. It was not measured alone.
 
-RESULT
+## The result
+
+[The figures](../docs/results/performance.md) are of `31c758a`. The losses are nearly mended, and no aim for speed is met. On a real disk, reads for each
+core are 1.62 times the baseline's and writes 1.12. In memory, writes are 0.96 and the mix 1.02. One pair of runs on the busy machine had shown 1.21 and 1.25,
+and we believed it. Three more pairs gave 1.12 and 0.97 with `isolation` off, and 0.97 and 0.92 with it on.
+
+This is where a write's time goes now, over all daemons, on the busy Xeon with `isolation` off.
+
+| | share |
+| --- | --- |
+| the kernel's six writes to cold pages of the disk files | 22% |
+| UDP in the kernel, with the wake-ups that it causes | 17% |
+| the guest's socket | 7% |
+| sleeping and waking | 4% |
+| sealing, checksums and copies of payloads | 8% |
+| the store's own code | 13% |
+| the allocator | 3% |
+| all the rest of nodes and lanes | 26% |
+
+Half is the kernel's. To gain half as much again, two thirds of our own code would have to go.
+
+| miss | cause |
+| --- | --- |
+| writes and the mix for each core | the profile above, and a datagram for each request that no batching removes. The vector cipher should have given 5% on the EPYC, and does not show. The daemons still grow by 170 to 240 MiB at peak writes, against the baseline's 40, so members are probably still dropped there. That run did not record the epoch |
+| the open-loop rate | a write waits for a turn at five threads, and a turn is as long as its requests are costly. So it follows the cost of a request |
+| one volume | its lane fills a core, and 40% of that is the guest's socket |
+| 1 MiB requests | a node has one thread, and Ceph uses twenty cores. For each core, Ballast's writes are about 1.4 times Ceph's best, and its reads 0.7. Eight lanes had raised reads by a fifth, at about a sixth of the writes for each core |
+| a read at depth 1 | the medians of the runs are 171 µs against 159, and the two ranges overlap. On the busy machine a lone read cost a node up to twice the baseline's user time. We did not profile that |
+| reads and writes for each core on a real disk | batching took away wake-ups, but not the 16 to 23% that is submitting to the disk. A write still needs about three datagrams, since so few writes share a turn. Each completion also interrupts a node that waits for its next turn, which is 3% |
+| 30,000 a second on the real disk | [fio alone does no better](real-disk.md) on that disk |
+
+| design | verdict |
+| --- | --- |
+| a lane with no time to spare hands 32 KiB of replies to its writer, and not only 128 (`442cfa0`) | built, and removed. One volume did 94,000 to 123,000 a second with it, and 123,000 to 137,000 without. The runs with it also had `never-poll`, which a deep queue does not use |
+| io_uring for the sockets | not built. It would save the entry to the kernel, and no part of the network's work. A turn already makes one call to send and one to receive |
+| writing a block to its extent as soon as it commits, while it is still in the cache | not built. It might save 9%, but a hot block would be written every time, and neighbours would no longer share a write. That costs operations on a real disk under uneven traffic, which is the main job |
+| deferring io_uring's completions until the node asks | not built. It could save that 3% |
+
+## What would come next
+
+Find out first whether members are still dropped at the peak. After that, half as much again needs fewer bytes or fewer hops: a block written once
+and not twice, or fewer pairs of threads that talk to each other. One volume would need several lanes, and large requests a second thread in the node.
