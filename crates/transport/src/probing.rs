@@ -11,8 +11,10 @@ use ballast_map::Time;
 /// How long an acknowledgement that is wanted soon waits for a packet to ride on.
 pub(crate) const ACK_DELAY: Duration = Duration::from_micros(250);
 const MIN_TIMEOUT: Duration = Duration::from_micros(600);
-/// Service resumes within this long of the end of a cut.
+/// Service resumes within this long of the end of a cut, unless answers usually take half as long.
 const MAX_TIMEOUT: Duration = Duration::from_millis(400);
+/// No path is believed to be slower than this.
+const MAX_QUEUE: Duration = Duration::from_secs(1);
 
 /// How long acknowledgements take, the peer's work included: RFC 6298's mean and deviation.
 #[derive(Clone, Copy)]
@@ -38,7 +40,7 @@ impl RoundTrip {
     /// The wait before a probe, after so many have gone unanswered.
     pub fn timeout(&self, unanswered: u8) -> Duration {
         let first = (self.mean + 4 * self.deviation + ACK_DELAY).max(MIN_TIMEOUT);
-        (first * (1 << unanswered.min(10))).min(MAX_TIMEOUT)
+        (first * (1 << unanswered.min(10))).min(MAX_TIMEOUT.max(self.mean.min(MAX_QUEUE) * 2))
     }
 }
 

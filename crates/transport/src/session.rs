@@ -143,9 +143,6 @@ impl Session {
         self.outgoing.push(head, payload);
         if self.is_silent() {
             self.probe_at = self.probe_at.min(now + FRESH_INTEREST.max(self.round_trip.timeout(0)));
-        } else if self.is_held(now) {
-            // The acknowledgement may only be waiting for an answer to ride on.
-            self.probe_at = now;
         }
     }
 

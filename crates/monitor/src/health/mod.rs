@@ -12,6 +12,7 @@ mod detours;
 mod explain;
 pub mod judgement;
 mod ledger;
+mod overload;
 mod probes;
 mod reflex;
 
@@ -20,12 +21,13 @@ use std::time::Duration;
 
 use ballast_map::{Incarnation, NodeId, NodeState, Peer, Time};
 use ballast_wire::vitals::{ProbeAnswer, Vitals};
-use ballast_wire::{Delay, Outbox};
+use ballast_wire::{Delay, Mark, Outbox};
 
 use self::detours::Detours;
 use self::explain::Timings;
 use self::judgement::{Circumstance, Conduct, Verdict};
 use self::ledger::{Account, Accusers, Culprit};
+use self::overload::Overload;
 use self::probes::{Control, Probes};
 use self::reflex::{Norms, Reflex};
 use crate::state::{Command, NodeCommand, State};
@@ -44,6 +46,7 @@ pub struct Health {
     accusers: Accusers,
     detours: Detours,
     norms: Norms,
+    overload: Overload,
     /// The median node's account in the ledger.
     usual_delay: Duration,
     last_review: Time,
@@ -58,6 +61,8 @@ pub struct Health {
 struct Record {
     incarnation: Incarnation,
     heard: Time,
+    /// How far it has written, and when that last rose.
+    written: (Mark, Time),
     reflex: Reflex,
     account: Account,
     conduct: Conduct,
@@ -65,9 +70,18 @@ struct Record {
 }
 
 impl Health {
-    pub fn handle_heartbeat(&mut self, now: Time, node: NodeId, vitals: Option<Box<Vitals>>) {
+    pub fn handle_heartbeat(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        mark: Mark,
+        vitals: Option<Box<Vitals>>,
+    ) {
         if let Some(record) = self.records.get_mut(&node) {
             record.heard = now;
+            if mark != record.written.0 {
+                record.written = (mark, now);
+            }
             vitals.into_iter().for_each(|vitals| record.timings.add(*vitals));
         }
     }
@@ -85,7 +99,8 @@ impl Health {
             let Some(record) = self.records.get_mut(&delay.node).filter(|_| is_judged) else {
                 continue;
             };
-            if record.reflex.may_be_charged(now - delay.age) {
+            let is_excused = self.overload.excuses(now, record.written.1);
+            if !is_excused && record.reflex.may_be_charged(now - delay.age) {
                 let charged = record.account.charge(now, accuser, delay.overdue);
                 self.accusers.charge(accuser, charged);
                 self.blame(now, state, delay.node);
@@ -210,6 +225,9 @@ impl Health {
         let lags = match state.map.state_of(node) {
             _ if !state.map.settings.isolation => false,
             NodeState::Sidelined => record.reflex.is_unsteady(now),
+            _ if self.overload.excuses(now, record.written.1) && !state.map.is_lagging(node) => {
+                false
+            }
             _ => record.reflex.lags(now),
         };
         (state.map.is_alive(node) && lags != state.map.is_lagging(node)).then_some(lags)
@@ -221,6 +239,9 @@ impl Health {
             record.conduct.excuse();
         }
         record.conduct.follow(record.reflex.lags(now));
+        if self.overload.excuses(now, record.written.1) {
+            record.conduct.forget();
+        }
         if self.change_of(now, state, node).is_some() {
             self.has_news |= self.changed.insert(node);
         }
@@ -248,6 +269,7 @@ impl Health {
         self.accusers.fade(elapsed);
         let peers = || self.records.iter().filter(|(node, _)| is_peer(state, **node));
         self.norms = Norms::of(peers().map(|(_, record)| &record.reflex));
+        self.overload.observe(now, self.norms.queueing());
         self.usual_delay =
             median(peers().map(|(id, record)| record.account.corroborated(state, *id)));
         let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));

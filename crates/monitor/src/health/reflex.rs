@@ -61,6 +61,11 @@ pub struct Norms {
 }
 
 impl Norms {
+    /// How much longer real entries take than a probe does when all is well.
+    pub fn queueing(&self) -> Duration {
+        self.ack.saturating_sub(self.past)
+    }
+
     pub fn of<'a>(nodes: impl Iterator<Item = &'a Reflex> + Clone) -> Self {
         let count = u32::try_from(nodes.clone().count()).unwrap_or(u32::MAX);
         let timed = nodes.clone().filter_map(|node| Some((node, node.past?)));
@@ -283,7 +288,7 @@ impl Reflex {
 
     fn stuck_after(&self, control: Control, norms: &Norms) -> Duration {
         // Where every write queues, a stall must stand out from that too.
-        let queueing = norms.ack.saturating_sub(norms.past) * 4;
+        let queueing = norms.queueing() * 4;
         let plain = norms.floor + self.expected(control, norms) * 3;
         plain.max(self.hiccup(control, norms) * HICCUPS_IN_A_PROBE) + queueing
     }

@@ -69,3 +69,35 @@ fn an_old_home_finds_out_that_the_group_is_clean_without_it() {
     assert!(s.run_until(seconds(2), |it| it.unrest().is_none()), "{:?}", s.unrest());
     s.end();
 }
+
+#[test]
+fn a_lag_that_is_over_costs_a_gateway_no_refusal() {
+    let mut s = begin();
+    let a = s.cast[0];
+    s.lag(a);
+    s.take_back(a);
+    s.quietly(|it| it.run_for(seconds(2)));
+    assert_eq!(s.group().primary(), a);
+    assert!(interval_known_to_gateway(&s) < s.group().interval);
+    let retries = |s: &Script| s.gateway(gateway(0)).expect("it is up").counters().retries;
+    let before = retries(&s);
+    s.write(block(0, 0));
+    s.read(block(0, 0));
+    assert_eq!(retries(&s), before);
+    s.end();
+}
+
+#[test]
+fn a_gateway_passes_over_a_primary_that_it_knows_to_be_dead() {
+    let mut s = begin();
+    let a = s.cast[0];
+    s.quietly(|it| {
+        it.kill(a);
+        it.run_for(seconds(4));
+    });
+    assert_eq!(s.gateway(gateway(0)).expect("it is up").map().groups[0].primary(), a);
+    let write = s.begin_write(block(0, 0));
+    assert!(s.is_answered(write));
+    s.read(block(0, 0));
+    s.end();
+}

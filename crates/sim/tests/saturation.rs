@@ -1,0 +1,106 @@
+//! Overload is only a queue: at twice the capacity, nearly all of the peak is still served, little
+//! is sent twice, nobody is blamed, and no request waits much longer than the backlog explains.
+
+use std::time::Duration;
+
+use ballast_map::Peer;
+use ballast_monitor::admin::{EventKind, Query, Reply, Request};
+use ballast_sim::load::{Load, Profile};
+use ballast_sim::world::{Cluster, Spec, gateway, micros, seconds};
+
+const GATEWAYS: u32 = 4;
+const OVERLOAD: Duration = seconds(10);
+
+/// How many requests and how many datagrams have been sent again, of how many datagrams.
+fn repeats(cluster: &Cluster) -> [u64; 3] {
+    let lanes = (0..GATEWAYS).map(|number| cluster.gateway(gateway(number)).unwrap().counters());
+    let transports = || cluster.peers().map(|peer| cluster.transport_counters(peer));
+    [
+        lanes.map(|it| it.retries + it.hedges).sum(),
+        transports().map(|it| it.resent + it.probes).sum(),
+        transports().map(|it| it.sent).sum(),
+    ]
+}
+
+/// `limit` must leave the cluster able to serve somewhat less than `rate` requests a second.
+fn overload(rate: f64, limit: impl Fn(&mut Cluster, Peer)) {
+    let spec = Spec { nodes: 12, gateways: GATEWAYS, datagrams: Some(8972), ..Spec::default() };
+    let mut cluster = Cluster::serving(spec);
+    let profile = Profile { requests_per_second: rate / 20.0, skewed: false, ..Profile::default() };
+    let mut load = Load::attach(&mut cluster, profile);
+    load.prefill(&mut cluster);
+    cluster
+        .nodes()
+        .collect::<Vec<_>>()
+        .into_iter()
+        .for_each(|node| limit(&mut cluster, node.into()));
+    let calm = load.run(&mut cluster, seconds(3)).quantile(0.99);
+    load.profile.requests_per_second = rate;
+    let peak = load.run(&mut cluster, seconds(2)).0.len() as f64 / 2.0;
+    load.drain(&mut cluster);
+    assert!(peak < 0.95 * rate, "{peak} a second is not the peak");
+
+    let before = repeats(&cluster);
+    load.profile.requests_per_second = 2.0 * peak;
+    let mut samples = load.run(&mut cluster, OVERLOAD).0;
+    let served = samples.len() as f64 / OVERLOAD.as_secs_f64();
+    samples.extend(load.drain(&mut cluster).0);
+    let after = repeats(&cluster);
+    let [retried, spare, datagrams] = [0, 1, 2].map(|at| (after[at] - before[at]) as f64);
+    let longest = samples.iter().map(|it| it.latency).max().unwrap();
+    let retried = retried / samples.len() as f64;
+    println!(
+        "peak {peak}, served {served}, retried {retried:.3}, probes and repeats {:.3}, longest {longest:?}",
+        spare / datagrams
+    );
+    println!(
+        "KINDS {:?} epoch {}",
+        cluster
+            .traffic
+            .by_kind
+            .iter()
+            .map(|(k, t)| (k, t.messages))
+            .filter(|it| it.1 > 300)
+            .collect::<Vec<_>>(),
+        cluster.map().epoch
+    );
+    {
+        let Ok(Reply::Events(e)) = cluster.ask(Request::Query(Query::Events { after: 0 })) else {
+            panic!()
+        };
+        println!(
+            "EVENTS {:?}",
+            e.iter().map(|e| (e.unix_ms % 1000000 / 100, e.kind)).skip(28).collect::<Vec<_>>()
+        );
+    } // DEBUG
+    assert!(served >= 0.8 * peak && retried <= 0.1 && spare <= 0.1 * datagrams);
+    assert!(longest <= 3 * OVERLOAD);
+
+    load.profile.requests_per_second = rate / 20.0;
+    load.run(&mut cluster, seconds(5));
+    assert!(load.run(&mut cluster, seconds(3)).quantile(0.99) <= 2 * calm);
+    let answer = cluster.ask(Request::Query(Query::Events { after: 0 }));
+    let Ok(Reply::Events(mut events)) = answer else { panic!("the monitors answered {answer:?}") };
+    events.retain(|event| [EventKind::Down, EventKind::Sidelined].contains(&event.kind));
+    assert!(events.is_empty(), "{events:?}");
+    cluster.history.check();
+}
+
+#[test]
+fn when_disks_are_the_limit() {
+    overload(6000.0, |cluster, peer| {
+        let Peer::Node(node) = peer else { unreachable!("only nodes are limited") };
+        let model = &mut cluster.disk_mut(node).model;
+        (model.operations_per_second, model.bytes_per_second) = (Some(500), Some(4 << 20));
+    });
+}
+
+#[test]
+fn when_processors_are_the_limit() {
+    overload(12_000.0, |cluster, node| cluster.cpu(node).each_input = micros(1500));
+}
+
+#[test]
+fn when_the_network_is_the_limit() {
+    overload(6000.0, |cluster, node| cluster.network.port(node).bytes_per_second = Some(2 << 20));
+}
