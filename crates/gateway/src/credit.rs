@@ -76,11 +76,11 @@ impl Credits {
         self.accounts.get(&route.node).is_none_or(is_free) && !self.stalls.contains_key(&route.flow)
     }
 
-    /// Lets a command wait for credit, behind the others or, if it has begun, ahead of them.
-    pub fn wait(&mut self, now: Time, route: Route, job: JobSlot, has_begun: bool) {
+    /// Lets a command wait for credit, behind the others or ahead of them.
+    pub fn wait(&mut self, now: Time, route: Route, job: JobSlot, goes_first: bool) {
         let waiting = &mut self.account(now, route.node).waiting;
         let is_first = waiting.is_empty();
-        if has_begun {
+        if goes_first {
             waiting.push_front(job);
         } else {
             waiting.push_back(job);

@@ -53,26 +53,6 @@ fn overload(rate: f64, limit: impl Fn(&mut Cluster, Peer)) {
         "peak {peak}, served {served}, retried {retried:.3}, probes and repeats {:.3}, longest {longest:?}",
         spare / datagrams
     );
-    println!(
-        "KINDS {:?} epoch {}",
-        cluster
-            .traffic
-            .by_kind
-            .iter()
-            .map(|(k, t)| (k, t.messages))
-            .filter(|it| it.1 > 300)
-            .collect::<Vec<_>>(),
-        cluster.map().epoch
-    );
-    {
-        let Ok(Reply::Events(e)) = cluster.ask(Request::Query(Query::Events { after: 0 })) else {
-            panic!()
-        };
-        println!(
-            "EVENTS {:?}",
-            e.iter().map(|e| (e.unix_ms % 1000000 / 100, e.kind)).skip(28).collect::<Vec<_>>()
-        );
-    } // DEBUG
     assert!(served >= 0.8 * peak && retried <= 0.1 && spare <= 0.1 * datagrams);
     assert!(longest <= 3 * OVERLOAD);
 

@@ -42,8 +42,9 @@ impl Commands {
     /// Gives back the credit that `piece` held.
     pub(super) fn repay(&mut self, lane: &mut Lane, now: Time, piece: &Piece) {
         let Some(debit) = piece.debit else { return };
-        for job in lane.volumes[piece.volume].backlog.credits.repay(debit) {
-            self.wait_for_credit(lane, now, job, false);
+        // They are older than any that wait, and stay so.
+        for job in lane.volumes[piece.volume].backlog.credits.repay(debit).into_iter().rev() {
+            self.wait_for_credit(lane, now, job, true);
         }
         let credits = &mut lane.volumes[piece.volume].backlog.credits;
         credits.tidy(debit);
@@ -125,10 +126,10 @@ impl Commands {
         }
     }
 
-    fn wait_for_credit(&mut self, lane: &mut Lane, now: Time, slot: JobSlot, has_begun: bool) {
+    fn wait_for_credit(&mut self, lane: &mut Lane, now: Time, slot: JobSlot, goes_first: bool) {
         let job = &self.jobs[slot.0];
         let route = self.route(lane, job);
-        lane.volumes[job.volume].backlog.credits.wait(now, route, slot, has_begun);
+        lane.volumes[job.volume].backlog.credits.wait(now, route, slot, goes_first);
     }
 
     /// Moves one of the volume's commands on, if any has credit. Returns the cost of what was sent.

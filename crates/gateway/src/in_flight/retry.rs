@@ -50,7 +50,7 @@ impl Slowest {
     }
 }
 
-/// Allows one retry for every twenty pieces, and a trickle besides.
+/// Allows one retry for every fifty pieces, and a trickle besides.
 #[derive(Default)]
 pub struct Budget {
     /// When all retries so far will have been paid for.
@@ -59,10 +59,10 @@ pub struct Budget {
 
 impl Budget {
     /// The trickle is one retry in this long.
-    const PRICE: Duration = Duration::from_millis(40);
+    const PRICE: Duration = Duration::from_millis(100);
     /// Enough for all that is in flight at a node as it fails.
     const BURST: u32 = 256;
-    const PIECES_FOR_EACH: u32 = 20;
+    const PIECES_FOR_EACH: u32 = 50;
 
     /// A piece has been sent for the first time.
     pub fn earn(&mut self) {
@@ -196,7 +196,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn when_everything_is_late_about_one_piece_in_twenty_is_tried_again() {
+    fn when_everything_is_late_about_one_piece_in_fifty_is_tried_again() {
         let (mut budget, mut retries) = (Budget::default(), 0);
         // A minute of 2,000 pieces a second, each of which would like three more tries.
         for piece in 0..120_000 {
@@ -204,6 +204,6 @@ mod tests {
             budget.earn();
             retries += (0..3).filter(|_| budget.spend(now)).count();
         }
-        assert!((6000..8000).contains(&retries), "{retries}");
+        assert!((2400..3400).contains(&retries), "{retries}");
     }
 }
