@@ -69,6 +69,13 @@ struct Record {
     timings: Timings,
 }
 
+impl Record {
+    /// For how long its heartbeats have shown no write.
+    fn idle(&self) -> Duration {
+        self.heard - self.written.1
+    }
+}
+
 impl Health {
     pub fn handle_heartbeat(
         &mut self,
@@ -99,7 +106,7 @@ impl Health {
             let Some(record) = self.records.get_mut(&delay.node).filter(|_| is_judged) else {
                 continue;
             };
-            let is_excused = self.overload.excuses(now, record.written.1);
+            let is_excused = self.overload.excuses(now, record.idle());
             if !is_excused && record.reflex.may_be_charged(now - delay.age) {
                 let charged = record.account.charge(now, accuser, delay.overdue);
                 self.accusers.charge(accuser, charged);
@@ -225,9 +232,7 @@ impl Health {
         let lags = match state.map.state_of(node) {
             _ if !state.map.settings.isolation => false,
             NodeState::Sidelined => record.reflex.is_unsteady(now),
-            _ if self.overload.excuses(now, record.written.1) && !state.map.is_lagging(node) => {
-                false
-            }
+            _ if self.overload.excuses(now, record.idle()) && !state.map.is_lagging(node) => false,
             _ => record.reflex.lags(now),
         };
         (state.map.is_alive(node) && lags != state.map.is_lagging(node)).then_some(lags)
@@ -239,7 +244,7 @@ impl Health {
             record.conduct.excuse();
         }
         record.conduct.follow(record.reflex.lags(now));
-        if self.overload.excuses(now, record.written.1) {
+        if self.overload.excuses(now, record.idle()) {
             record.conduct.forget();
         }
         if self.change_of(now, state, node).is_some() {

@@ -2,7 +2,7 @@
 //!
 //! Under overload the busiest node's queue grows far longer than the others', so it looks stuck. But
 //! as a learner it is sent just as much, and each drop and return has all that its groups hold sent
-//! again. So only a node that has stopped writing is dropped, or one that stops answering altogether.
+//! again. So only a node that has stopped writing lags. One that falls silent is found down.
 
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ use ballast_map::Time;
 const QUEUEING: Duration = Duration::from_millis(50);
 /// It stays so for this long, since queues move from node to node.
 const LINGERS: Duration = Duration::from_secs(1);
-/// A node is working if its heartbeats have shown a write within this long.
-const WORKING: Duration = Duration::from_secs(1);
+/// A node has stopped working once its heartbeats have shown no write for this long.
+const STOPPED: Duration = Duration::from_secs(1);
 
 /// Whether the fleet is overloaded.
 #[derive(Default)]
@@ -29,8 +29,8 @@ impl Overload {
         }
     }
 
-    /// Whether load accounts for any lateness of a node that was last seen to write `then`.
-    pub fn excuses(&self, now: Time, then: Time) -> bool {
-        now < self.until && now - then < WORKING
+    /// Whether load accounts for the lateness of a node that has been seen `idle` for so long.
+    pub fn excuses(&self, now: Time, idle: Duration) -> bool {
+        now < self.until && idle < STOPPED
     }
 }

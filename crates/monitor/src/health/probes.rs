@@ -16,6 +16,8 @@ use crate::state::State;
 
 /// With two, one more sick node hides nothing.
 const CONTROLS: usize = 2;
+/// If none of so many nodes is free to be one, their own probes will serve.
+const MAX_CANDIDATES: usize = 256;
 /// A probe or its answer may have been lost. The wait for it doubles from the first of these to the
 /// second, since more often it is the leader that is behind with its reading.
 const REPEAT: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
@@ -70,7 +72,8 @@ impl Probes {
         let present = self.iter().filter(is_fresh).take(CONTROLS).count();
         let is_free = |other: &NodeId| !self.is_probing(*other) && may_control(state, *other, node);
         let (before, after) = (..=self.last_control, NodeId(self.last_control.0.wrapping_add(1))..);
-        let in_turn = state.nodes.range(after).chain(state.nodes.range(before));
+        let in_turn =
+            state.nodes.range(after).chain(state.nodes.range(before)).take(MAX_CANDIDATES);
         let free = in_turn.filter(|(other, _)| is_free(other));
         // Where most nodes lag, they are the standard.
         let prompt = free.clone().filter(|(other, _)| !state.map.is_lagging(**other));
@@ -93,9 +96,10 @@ impl Probes {
 
     /// The node `other` has answered.
     pub fn compare(&mut self, state: &State, other: NodeId, control: Control) {
-        for (_, probe) in
-            self.pending.iter_mut().filter(|(node, _)| may_control(state, other, **node))
-        {
+        // Every node may have a probe pending, so the cheap test goes first.
+        let is_news = |probe: &Probe| probe.control.is_none_or(|best| control.hiccup < best.hiccup);
+        let pending = self.pending.iter_mut().filter(|(_, probe)| is_news(probe));
+        for (_, probe) in pending.filter(|(node, _)| may_control(state, other, **node)) {
             let best = probe.control.get_or_insert(control);
             best.hiccup = best.hiccup.min(control.hiccup);
         }

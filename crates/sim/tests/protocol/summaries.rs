@@ -93,7 +93,8 @@ fn a_gateway_passes_over_a_primary_that_it_knows_to_be_dead() {
     let a = s.cast[0];
     s.quietly(|it| {
         it.kill(a);
-        it.run_for(seconds(4));
+        assert!(it.run_until(seconds(5), |it| !it.map().is_alive(a)));
+        it.run_for(millis(50));
     });
     assert_eq!(s.gateway(gateway(0)).expect("it is up").map().groups[0].primary(), a);
     let write = s.begin_write(block(0, 0));
