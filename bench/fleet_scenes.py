@@ -152,14 +152,6 @@ class Scene:
             for spinner in [subprocess.Popen(spin) for _ in range(os.cpu_count())]:
                 spinner.wait()
 
-    def lossy(self):
-        if self.from_last == 0:
-            change = lambda verb, *how: subprocess.run(["tc", "qdisc", verb, "dev", self.options.interface, "root", *how], check=True)
-            sleep_until(self.onset)
-            change("add", "netem", "loss", "5%")
-            sleep_until(self.end)
-            change("del")
-
     def stalls(self):
         sick = self.nodes[:1] if self.from_last < 5 else []
         steps = [(self.onset, sick, SICK), (self.end, sick, "heal")]
@@ -264,7 +256,6 @@ SCENES = {
     "sick": Kind("one disk is 50 ms slow", Scene.sick),
     "slow-host": Kind("so are all of one machine's", Scene.slow_host, victims=1),
     "starved": Kind("two machines are starved of processor time", Scene.starved, victims=2),
-    "lossy": Kind("one machine loses 5% of the packets that it sends", Scene.lossy, victims=1),
     "stalls": Kind("every disk stalls 0.3% of the time, for 10 to 300 ms, and five are sick", Scene.stalls),
     "stalls-bursts": Kind("the same, and writes come 16 at a time", Scene.stalls, BURSTS),
     "pause": Kind("one node is paused for 5 s", Scene.pause),

@@ -11,7 +11,7 @@ use ballast_map::Time;
 /// The fleet is overloaded if the median node's entries queue for this long.
 const QUEUEING: Duration = Duration::from_millis(50);
 /// It stays so for this long, since queues move from node to node.
-const LINGERS: Duration = Duration::from_secs(1);
+const LINGERS: Duration = Duration::from_secs(3);
 /// A node has stopped working once its heartbeats have shown no write for this long.
 const STOPPED: Duration = Duration::from_secs(1);
 

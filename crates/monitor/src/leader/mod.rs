@@ -343,7 +343,8 @@ impl Leader {
         self.gateways.remind(world);
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
-        self.steps.peering = self.progress.peering();
+        let (then, peering) = self.progress.peering();
+        self.steps.handle_count(then, peering);
         if self.steps.is_behind() {
             self.health.excuse_all();
         }

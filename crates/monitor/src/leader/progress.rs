@@ -101,9 +101,9 @@ impl Progress {
         epochs.min().unwrap_or_default()
     }
 
-    /// How many groups were peering at the last sample.
-    pub fn peering(&self) -> u32 {
-        self.peering
+    /// When the last sample was taken, and how many groups were peering.
+    pub fn peering(&self) -> (Time, u32) {
+        (self.samples.back().map_or(Time(0), |(at, _)| *at), self.peering)
     }
 
     /// As of the last sample.

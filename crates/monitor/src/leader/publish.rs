@@ -227,7 +227,10 @@ impl Publisher {
         if let Some(subscriber) = self.subscribers.get_mut(&peer)
             && !std::mem::replace(&mut subscriber.is_held_up, true)
         {
-            self.held_up.push_back(peer);
+            // A gateway that waits holds up its own tenants, and a node those of every gateway.
+            let is_ahead =
+                |other: &Peer| matches!(other, Peer::Node(_)) || !matches!(peer, Peer::Node(_));
+            self.held_up.insert(self.held_up.partition_point(is_ahead), peer);
         }
     }
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{NodeId, Time};
 
 use crate::state::{Command, NodeCommand, State};
@@ -23,7 +24,9 @@ const LAG_STEP: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Steps {
     /// How many groups have only live members, and are not yet known to be active.
-    pub peering: u32,
+    peering: u32,
+    /// When that was counted, and how many groups the lags since then have added.
+    counted: (Time, usize),
     next_lag: Time,
     /// The lags that were let through last time, for which the roll may still be being called.
     lagging: BTreeSet<NodeId>,
@@ -32,6 +35,13 @@ pub struct Steps {
 }
 
 impl Steps {
+    /// Takes the number of groups that were peering `then`.
+    pub fn handle_count(&mut self, then: Time, peering: u32) {
+        if then != self.counted.0 {
+            (self.peering, self.counted) = (peering, (then, 0));
+        }
+    }
+
     /// Whether so many groups are peering that it makes nodes late, through no fault of theirs.
     pub fn is_behind(&self) -> bool {
         self.peering > MAX_PEERING
@@ -52,7 +62,8 @@ impl Steps {
         let earlier = std::mem::take(&mut self.lagging);
         commands.retain_mut(|command| match command {
             Command::Lag { lagging, keeping_up } => {
-                lagging.retain(|(node, _)| earlier.contains(node) || self.may_lag(now));
+                lagging
+                    .retain(|(node, _)| earlier.contains(node) || self.may_lag(now, state, *node));
                 self.lagging.extend(lagging.iter().map(|(node, _)| *node));
                 keeping_up.retain(|(node, _)| self.admit(now, state, *node));
                 !lagging.is_empty() || !keeping_up.is_empty()
@@ -66,12 +77,16 @@ impl Steps {
         });
     }
 
-    fn may_lag(&mut self, now: Time) -> bool {
+    fn may_lag(&mut self, now: Time, state: &State, node: NodeId) -> bool {
         let is_due = now >= self.next_lag;
         if is_due {
             self.next_lag = now + LAG_STEP;
         }
-        is_due || !self.is_behind()
+        let has_room = self.peering.saturating_add(self.counted.1.clamped()) <= MAX_PEERING;
+        if is_due || has_room {
+            self.counted.1 += state.groups_of(node).count();
+        }
+        is_due || has_room
     }
 
     fn admit(&mut self, now: Time, state: &State, node: NodeId) -> bool {

@@ -96,7 +96,8 @@ fn a_gateway_passes_over_a_primary_that_it_knows_to_be_dead() {
         assert!(it.run_until(seconds(5), |it| !it.map().is_alive(a)));
         it.run_for(millis(50));
     });
-    assert_eq!(s.gateway(gateway(0)).expect("it is up").map().groups[0].primary(), a);
+    let known = &s.gateway(gateway(0)).expect("it is up").map().groups[0];
+    assert_eq!(known.primary(), a, "it knows {known:?} of {:?}", s.group());
     let write = s.begin_write(block(0, 0));
     assert!(s.is_answered(write));
     s.read(block(0, 0));
