@@ -91,13 +91,14 @@ fn a_lag_that_is_over_costs_a_gateway_no_refusal() {
 fn a_gateway_passes_over_a_primary_that_it_knows_to_be_dead() {
     let mut s = begin();
     let a = s.cast[0];
+    let roles = s.lose(Route::default().only("Roles"));
     s.quietly(|it| {
         it.kill(a);
         assert!(it.run_until(seconds(5), |it| !it.map().is_alive(a)));
         it.run_for(millis(50));
     });
-    let known = &s.gateway(gateway(0)).expect("it is up").map().groups[0];
-    assert_eq!(known.primary(), a, "it knows {known:?} of {:?}", s.group());
+    assert_eq!(s.gateway(gateway(0)).expect("it is up").map().groups[0].primary(), a);
+    s.mend(roles);
     let write = s.begin_write(block(0, 0));
     assert!(s.is_answered(write));
     s.read(block(0, 0));
