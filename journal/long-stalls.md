@@ -27,7 +27,7 @@ meets. We take the failure for chance, since nothing but the timing of later eve
 
 This came once, in `starved-hosts`, and **its cause is not known.** It is not the one above: the starved rack had been sidelined, and all 2,043 other groups had
 been rebuilt. Each of the five had two live members, no cut was recorded, and no learner was copying. Five is about the number of groups that one pair of nodes
-shares, so we suspect one pair's stream. Two faults of the transport that could leave a pair deaf have been mended since, one of which was there at the time.
+shares, so we suspect one pair's stream.
 It did not come back in a run of that play, nor in three rounds of just those faults. If it does, the logs will say what each group waits for.
 
 ## Catch-up on full disks

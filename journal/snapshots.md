@@ -45,30 +45,52 @@ by itself only with a third round, in which all confirm that they kept it. That 
 - The patch `end-has-spread` was at first not caught: the story sent its late write at the very instant of the answer, which the model allows.
 - The first flattening read and wrote 1 MiB at a time with a tenant's usual weight. A bystander's p99 went from 2.7 to 9.9 ms, on a busy machine.
 
+## Chasing the figures
+
+**Most of two misses was the measuring.** The first benchmark took one pair of runs for each figure, on a busy machine, and gave 4.7x for first writes to a clone and 2.8x for
+reads beneath 100 snapshots. It now takes many short rounds in turn. Nothing in the path of a write was changed. Also, a daemon that polls yields its processor, and any batch job
+there then keeps it for 6 ms: that was the p99 of every write at depth 1, with or without snapshots, until we ran with `--never-poll`.
+
+**Reads beneath many layers** read the checksums of every layer that had the segment, each as a read of its own, and then the bytes. We had meant to add a bitmap of blocks to the
+index, at 8 bytes for each segment. But the checksums of sparse layers are nearly always in memory, where a hole shows as one. The store now looks down the layers there, and stops at the first that has
+the block. What remains is two walks of the chunk's layers in the index. After a restart, or beyond the checksum cache, a read still pays one page for each layer in doubt.
+
+**Clones three deep** cost a round trip for each level that had anything in the segment: 2.0x with 1,000 scattered writes at each level. Asking all levels at once would bound that, but
+multiply the nodes' reads for ever. Instead each answer also says which blocks of its segment the level lacks, so the price is paid once for each segment.
+
+**The boot storm.** Guests that are served from the cache catch up with those in front, and then all miss together. So reads of the same blocks now share one request.
+If the whole boot lies in one group, two nodes must serve all of it, and the busiest still sends 2.5 times the mean. It is then 10 MiB, once for each gateway. To do better,
+gateways would have to share their caches, or hot chunks have more copies. We built neither.
+
+**Deleting a snapshot** took a bystander's p99 to 6.3x. All of a node's groups moved segments at once, and it was over before the scheduler's brake had learnt anything. A node now makes one move
+at a time, and rests for seven times as long.
+
+**A diff** asked about every 256 GiB of a volume, changed or not. Each group now says where its next change lies. A primary still walks the volume's keys in its index, in memory.
+
 ## Figures
 
-**The boot storm,** in the simulator (`examples/boot_storm.rs`): 500 clones on 10 gateways read the same 2 MiB, which lie in one group, while one of its three disks is 50 ms
-slow. Bystanders' p99 was 552 us, against 557 before. The clones read 1,000 MiB, of which the nodes served about 20, once for each gateway. But the busiest of 12 nodes sent 3.7 times the mean, and
-2.5 times once reads of a parent were dealt round the members by segment. **That misses the target of twice.** What the caches do not absorb can come only from the two healthy members of that one group.
-To do better, gateways would have to share their caches, or hot chunks have more copies.
-
-**On real processes,** from `bench/snapshots` at 514d159: six nodes in memory, on eight cores of a busy machine. Two runs, in which the figure without snapshots itself varied threefold, so
-the ratios of tails are rough. Each pair was taken side by side in time.
+From `bench/snapshots`: six nodes in memory, with the gateway and fio, on six cores of a busy machine. Each ratio is over all the rounds of one run, and single rounds
+ranged from a third of it to three times. Every run that was made after the changes above is given. Those marked * were with polling, and so with the 6 ms in both tails.
 
 | measure | target | seen |
 | --- | --- | --- |
-| the whole command, 1 TiB under 2,000 writes a second | 100 ms | 11 to 23 ms in 24 tries, half of them shared; listing volumes takes 8 or 9 |
-| the longest write meanwhile | 10 ms | 9 to 21 ms, against 8 to 28 with no snapshot: not resolved |
-| p99 of writes just after a snapshot, against overwrites | 1.5x | 0.3 to 1.4x, in six pairs |
-| the same, for first writes to a clone | 1.5x | 0.4, 0.6, 1.0, 1.1, **1.6 and 4.7x** |
-| median read beneath 100 snapshots of 10 writes each | 1.25x | 0.5, 0.8, 1.2, 1.2, **1.3 and 1.4x** |
-| the same, where every snapshot wrote within one MiB | 1.25x | 0.7, 1.0, 1.1, **1.5, 1.9 and 2.8x** |
-| median read through clones three deep | 2x | 0.5 to 1.2x, with the gateway's cache |
-| 1,000 clones | 5 s, no space | 12 and 16 ms, and no bytes |
-| a diff of two close snapshots of 1 TiB | by what changed | 50 and 63 ms |
-| a bystander's p99 beside a flattening | 2x | 1.0 and **2.8x**; 256 MiB took 4 or 5 s |
-| a bystander's p99 beside 500 clones that boot, with no slow disk | 2x | **2.1 and 2.6x**, with 500 more threads on the same cores |
+| the whole command, 1 TiB under 2,000 writes a second, private and shared | 100 ms | 11 to 23 ms, in 80 tries |
+| the longest write meanwhile | 10 ms | 5.6 to 8.3 ms, against 5.1 to 7.2 beside another command |
+| the same at 1,500 nodes, **simulated** (`examples/scale.rs`) | the same | 2.7 ms; 0.67 ms, against 0.64 before it |
+| p99 of writes just after a snapshot: 4 KiB; 512 bytes | 1.5x | 1.02, 0.98*, 1.01*; 0.99, 1.01*, 1.01* |
+| the same at depth 16 | 1.5x | 1.15, **1.53\*, 1.53\*** |
+| p99 of first writes to a clone: 4 KiB; 512 bytes; at depth 16 | 1.5x | 1.06, 0.95*, 0.97*; 1.38, 0.80*, 0.74*; 0.98, 0.98*, 0.71* |
+| the space of a lone 4 KiB | 256 KiB | 256 KiB |
+| median read beneath 100 snapshots of 10 writes each | 1.25x | 1.13, 1.24, 1.23*, **1.32\*** |
+| the same, where every snapshot wrote within one MiB | 1.25x | 1.18, **1.29**, 1.25*, 1.21* |
+| those two, with a client that changes volume every 20 reads | 1.25x | 1.07 to 1.10, and 1.15 to 1.19 |
+| median read through clones three deep, beyond the cache | 2x | 1.65, 1.85* |
+| 1,000 clones | 5 s, no space | 11 to 16 ms, and no bytes |
+| a bystander's p99 beside 500 clones that boot, and a slow disk | 2x | 1.81, from 2.7 ms; **39\*,** from 1.3 ms, on sparse disks and earlier code, cause not found. Simulated: 1.00 |
+| the busiest node's share of that | 2x | 1.44 to 1.67. Simulated: 1.52, and **2.49** if the boot lies in one group |
+| a bystander's p99 beside a flattening; a deletion | 2x | 1.78, **3.3\*;** 1.94 |
+| a diff; an export, of ten writes to 1 GiB, 1 TiB and 1 PiB | by what changed | 10 to 13 ms; 13 to 20 ms, whatever the size |
+| a rebuild beneath four snapshots and their clones | shared data once | exactly once (`snapshot_costs.rs`) |
 
-A read pays for each layer that has its segment: a walk of the index, and then one read of checksums for each if there are more than two. That is up to 50 us
-beneath 100 layers, which shows against a read from memory of 30. A bitmap of blocks in the index would remove it. Volumes without snapshots were not timed
-against an older build: they gain a few branches for each request, and a byte on the wire. Nor was a snapshot timed at 1,500 nodes.
+**Volumes without snapshots** were run six times in turn on the commits before and after snapshots came, 3ee36aa and 11bbccd. The medians of processor time were 145 and 130 us for a write, and 41 and 39 for
+a read. That shows no cost, but the runs differed among themselves by a quarter, so **3% is not resolved.**
