@@ -86,11 +86,15 @@ ranged from a third of it to three times. Every run that was made after the chan
 | those two, with a client that changes volume every 20 reads | 1.25x | 1.07 to 1.10, and 1.15 to 1.19 |
 | median read through clones three deep, beyond the cache | 2x | 1.65, 1.85* |
 | 1,000 clones | 5 s, no space | 11 to 16 ms, and no bytes |
-| a bystander's p99 beside 500 clones that boot, and a slow disk | 2x | 1.81, from 2.7 ms; **39\*,** from 1.3 ms, on sparse disks and earlier code, cause not found. Simulated: 1.00 |
-| the busiest node's share of that | 2x | 1.44 to 1.67. Simulated: 1.52, and **2.49** if the boot lies in one group |
-| a bystander's p99 beside a flattening; a deletion | 2x | 1.78, **3.3\*;** 1.94 |
+| a bystander's p99 beside 500 clones that boot, and a slow disk | 2x | 1.81, from a baseline of 2.7 ms; **5.5 and 6.5\*,** from 1.2 ms; **39\*** on sparse disks and earlier code. Simulated: 1.00 |
+| the busiest node's share of that | 2x | 1.30 to 1.98. Simulated: 1.52, and **2.49** if the boot lies in one group |
+| a bystander's p99 beside a flattening; a deletion | 2x | 1.78, **3.6, 3.3\*;** 1.94, **2.7** |
 | a diff; an export, of ten writes to 1 GiB, 1 TiB and 1 PiB | by what changed | 10 to 13 ms; 13 to 20 ms, whatever the size |
 | a rebuild beneath four snapshots and their clones | shared data once | exactly once (`snapshot_costs.rs`) |
+
+**The bystander's figures are misses on real processes, and their cause is only partly known.** The storm's 500 client threads share the six cores, and the bystander's gateway. With
+those threads moved to other cores, and no slow disk, one run gave 1.9x where it had been 5.0x. With the slow disk it gave 6.8x, but the machine had by then grown so busy that
+the bystander alone had 4.8x. In that state a flattening cost it about what a tenant did who wrote 64 MiB/s. These need a quiet machine, with the guests on cores of their own.
 
 **Volumes without snapshots** were run six times in turn on the commits before and after snapshots came, 3ee36aa and 11bbccd. The medians of processor time were 145 and 130 us for a write, and 41 and 39 for
 a read. That shows no cost, but the runs differed among themselves by a quarter, so **3% is not resolved.**
