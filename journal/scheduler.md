@@ -2,6 +2,7 @@
 
 **The problem.** Four control laws shared a disk, and each missed. On real processes a flood of small writes took quiet tenants' p99 to
 47 times its baseline, and a flood of large ones kept under a third of its speed. [docs/concepts/scheduler.md](../docs/concepts/scheduler.md) describes what replaced them.
+It took two attempts. The first, up to `c4772ed`, comes first here, and [the second](#the-second-attempt) kept its windows and credits and replaced the rest.
 
 Unless it says otherwise, a figure here is **simulated, and from one run** of one or two seconds (`examples/floods.rs` and `examples/repair.rs`):
 nine disks of 200 MiB/s and 20,000 operations a second, and 16 quiet volumes at 4,000 requests a second.
@@ -120,8 +121,42 @@ and 1.52x with 300, and the calm scrub alone varies from 98 to 163 s with the se
 Neither the burst nor the arrears made any difference. Allowing floods a queue of 0.2 latencies in place of 0.3 gives 1.92x to 1.96x, and leaves them 52% of their lone
 speed in place of 56%; 0.1 gives 1.86x to 1.96x and 51%. This is tuning, and both targets are only just met. The other floods' figures were taken at 0.3.
 
+## The second attempt
+
+**How we knew.** The first judged every volume at every node, by whether it was *heavy*. In a healthy cluster of equals everyone is, so everyone passed through credits and windows,
+and each failed run added a condition for leaving them alone. It also put every checkpoint and append through a window that shrank whenever the disk or the machine was noisy.
+With every disk 50 ms slow that made p99 364x, where the disks alone account for about 150x.
+
+**The change** (`68eac12`). The gateway sees a volume whole, so it decides what is a flood, and marks each request. Only excess is ever held, and a node with no flood and no repair holds nothing back.
+Every disk slow gave 163x. A rebuild on 20 MiB/s disks at 60% gave 3.8x in place of 5,800x. We think that it had collapsed because a saturated node gave repair a flood's share, and held its own checkpoints back; both are gone, and we did not try them apart.
+
+### Three more falls into the trap
+
+Each was a busy tenant that started cold, so that nothing was known of its usual load, and each showed only on real processes.
+
+1. **A backlog of 64 requests was a flood at once.** Any hiccup of 5 ms leaves that at 12,000 a second, and being held then kept it there: a p99 of 3 s. The test must be made while the volume is *not* held. Only 3 MiB now counts at once.
+2. **Leeway started again from nothing** whenever one of sixteen equal volumes turned quiet for a moment: 113 ms at 200,000 a second. It now stays at its greatest while nobody is quiet.
+3. **A backlog stood if its mean was two thirds of its peak,** after CoDel. But on a slow cluster any busy tenant's is that even. On separate machines with a latency of 20 ms, at 43% of the peak, the hottest volume's writes waited
+   until the load ended. At 60% on eight busy cores the healthy p99 was 10 s. What a flood has and such a tenant lacks is a *ceiling*: the same peak, window after window. Held back, the tenant's backlog grows, and that now ends the hold.
+   The same run then gave 21 ms (`5ef0dca`).
+
+The price is that a load which comes at its own pace is never held back until it fills its guest's queue, and has by then earned some allowance.
+
+### What else went wrong
+
+- **The start of a flood became the norm.** Its first requests are marked quiet, and took the unloaded latency from 0.44 to 1.9 ms: eight floods gave 3.6x. That estimate now rises slowly in time, however many requests there are.
+- **Releasing checkpoints at one generation of arrears** was a cliff. They queued 10 ms in the disk, and healthy nodes lagged. Never holding them is simpler, and worse: eight large floods got 161 MiB/s at 2.22x, against 195 at 1.91x.
+- **Backups did not know of a flood.** A node that led no groups let its checkpoints run free, and took quiet tenants from 1.6x to 2.1x. We first blamed the brake's quick start. Entries now carry word of the flood.
+- **The brakes drifted apart,** as [pacing.md](pacing.md) had already found, and the first attempt had forgotten. On a quiet machine the floods' brakes stood between 0.26 and 4.2 at one moment, equal floods were 93% apart, and a large write
+  waited 14 s at the strictest node. A rebuild's stood between 0.7 and 4.6, and it ran at 90 MiB/s. That, and needless lags, are the likeliest causes of the first attempt's 118. Nodes now draw each other together.
+- **Borrowing the usual p99 by copying it** made all nodes agree on one node's rough figure, 2.7 ms in one run and 3.4 in the next. It looked like a scrub that stalls slowed by 1.8x. They now average.
+- **A node that returns had no tenants to speed it up,** so it caught up at the starting pace: 15 s. Letting it speed up freely gave 3.6x behind narrow links. Its own pieces now stand in for tenants.
+- **Without the 150 ms after a lag** a rebuild among stalls failed its test again, so that rule stays. The two rules for old questions became one: a question is withdrawn when its source is down or its group has become more urgent.
+
+FIGURES
+
 ## Left undone
 
-- **Large writes** are written twice once they are cut small. Every member could write a whole piece to a spare extent, in slices, before the primary numbers it. That should give both the speed and the tail.
+- **Large writes** are written twice once they are cut small, so half of what the disks give a flood alone is the most that it can keep. Every member could write a whole piece to a spare extent, in slices, before the primary numbers it.
 - **A gateway's own link** is not shared: a volume may always have one piece at each node.
-- **One late burst ends the brake's slow start,** and it then takes several seconds to reach full speed.
+- **Credits and marks** were compared only in the simulator.
