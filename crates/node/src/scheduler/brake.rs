@@ -73,6 +73,10 @@ impl Brake {
         self.peer = (f64::from(told) / PARTS, PULLS);
     }
 
+    pub fn is_starting(&self) -> bool {
+        self.falls_to_end_start > 0
+    }
+
     /// Whether it has done about all that it can.
     pub fn is_at_floor(&self) -> bool {
         self.pace <= 1.5 * self.range.start()
@@ -91,8 +95,7 @@ impl Brake {
             }
             self.pace = (self.pace * (1.0 - STEP * lateness)).max(self.fall.1 * (1.0 - MAX_FALL));
         } else if is_in_use {
-            self.pace *=
-                1.0 + if self.falls_to_end_start > 0 { START_RISE } else { STEP * LATE_SHARE };
+            self.pace *= 1.0 + if self.is_starting() { START_RISE } else { STEP * LATE_SHARE };
         }
         if let (peer, pulls @ 1..) = self.peer {
             self.pace *= 1.0 + PULL * (peer - self.pace) / (peer + self.pace);

@@ -15,8 +15,8 @@ const START: f64 = 4.0 * FLOOR;
 const OVER_AFTER: Duration = Duration::from_secs(5);
 /// The pace that is really used is averaged over about this long.
 const RECENT: Duration = Duration::from_millis(100);
-/// A node that has had no request for this long has no tenants to go by.
-const UNFELT_AFTER: Duration = Duration::from_millis(250);
+/// A node that has had no request for this long has too few tenants to go by.
+const UNFELT_AFTER: Duration = Duration::from_millis(10);
 /// However slow the device has been, repair never pauses for longer.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// A late timer may be made up for by this much.
@@ -58,10 +58,10 @@ impl Pacer {
         self.last_request = now;
     }
 
-    /// A piece `took` so long to fetch. A node that has just joined or returned has no tenants yet, so
+    /// A piece `took` so long to fetch. A node that has just joined or returned has few tenants, so at first
     /// its pieces stand in for them: one that would not have been late cannot have made anyone so.
     pub fn observe_piece(&mut self, now: Time, took: Duration, limit: Duration) {
-        if now - self.last_request > UNFELT_AFTER && took <= limit {
+        if self.brake.is_starting() && now - self.last_request > UNFELT_AFTER && took <= limit {
             self.observe(now, took, limit);
         }
     }
