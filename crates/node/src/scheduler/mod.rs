@@ -51,7 +51,7 @@ const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
 
 /// The queueing that floods, and repair, may cause, against quiet tenants' usual p99.
 const FLOOD_QUEUE: f64 = 0.25;
-const REPAIR_QUEUE: f64 = 0.25;
+const REPAIR_QUEUE: f64 = 0.12;
 /// How many times as long its brake may make the first.
 const FLOOD_PACES: RangeInclusive<f64> = 0.25..=8.0;
 /// How long a backup expects more of a flood that a primary has told it of.
@@ -63,8 +63,8 @@ const LAG_IS_FELT: Duration = Duration::from_millis(150);
 /// A p99 is taken to be at most this many times the unloaded latency. A longer one is of another cause.
 const MAX_TAIL: u32 = 32;
 /// How many times their usual p99 quiet tenants may take, among floods and during repair.
-const FLOOD_LIMIT: f64 = 1.9;
-const REPAIR_LIMIT: f64 = 1.6;
+const FLOOD_LIMIT: f64 = 1.8;
+const REPAIR_LIMIT: f64 = 1.7;
 /// For a group that is slow or stalled until it is repaired.
 const URGENT_LIMIT: f64 = 1.9;
 /// What repair may add to a latency that it cannot be the cause of.
