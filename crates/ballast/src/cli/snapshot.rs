@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, IsTerminal, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, BufWriter, IsTerminal, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
@@ -18,6 +18,8 @@ use super::volume::{patiently, yes_or_no};
 use super::{Options, wait};
 use crate::backup::{self, Format};
 use crate::output::note;
+
+const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
 
 #[derive(clap::Subcommand)]
 pub enum Snapshot {
@@ -238,7 +240,12 @@ impl Import {
             .map_or((&*self.target, None), |(it, name)| (it, Some(name)));
         let (gateway, bar) =
             (self.gateway.uri(options)?, wait::transfer_bar(self.size.or(length))?);
-        let input = BufReader::new(bar.wrap_read(input));
+        let mut input = BufReader::new(bar.wrap_read(input));
+        anyhow::ensure!(
+            self.size.is_some() || !input.fill_buf()?.starts_with(QCOW2_MAGIC),
+            "this is a qcow2 image. Convert it first, with `qemu-img convert -O raw`. To import its \
+             bytes as they are, pass --raw and --size"
+        );
         let taken = backup::import((client, &gateway), target, input, format);
         bar.finish_and_clear();
         options.done(match &taken?[..] {
