@@ -160,7 +160,9 @@ impl Context {
 
     /// When a primary may next take a step to win back space.
     pub fn next_reclaim(&mut self) -> Time {
-        self.scheduler.next_piece(self.now, Urgency::Rebalance).max(self.next_merge)
+        let due = self.scheduler.next_piece(self.now, Urgency::Rebalance);
+        // The rest between merges is for the sake of tenants.
+        if self.scheduler.expects_tenants(self.now) { due.max(self.next_merge) } else { due }
     }
 
     pub fn charge_reclaim(&mut self, blocks: u16) {

@@ -339,7 +339,8 @@ impl Scheduler {
         self.shares.is_flooded(now)
     }
 
-    fn expects_tenants(&self, now: Time) -> bool {
+    /// Whether the node has tenants, or will have once its repair is done.
+    pub fn expects_tenants(&self, now: Time) -> bool {
         self.shares.has_tenants(now) || now < self.tenants_expected_until
     }
 
