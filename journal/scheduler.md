@@ -153,7 +153,32 @@ The price is that a load which comes at its own pace is never held back until it
 - **A node that returns had no tenants to speed it up,** so it caught up at the starting pace: 15 s. Letting it speed up freely gave 3.6x behind narrow links. Its own pieces now stand in for tenants.
 - **Without the 150 ms after a lag** a rebuild among stalls failed its test again, so that rule stays. The two rules for old questions became one: a question is withdrawn when its source is down or its group has become more urgent.
 
-FIGURES
+### Figures of the second attempt
+
+Real processes on a quiet machine of 32 cores, **one run each**, built with thin link-time optimisation and with tracing compiled in. All but the last flood are short runs of 15 to 20 s, and the rebuilds moved 3.4 GiB at most.
+They are of `5ef0dca` and one small change. The floods' brake was then at 1.9 and repair's at 1.6, with a queue of a quarter of the usual p99.
+
+| incident | worst volume's p99 | speed | other |
+| --- | --- | --- | --- |
+| healthy, 200,000 a second on six nodes, three runs | writes 2.7, 2.3 and 2.2 ms | | the first attempt gave 178 to 798 ms, and `f130ff7` 2.1 to 2.4. Needless lags were mended meanwhile too |
+| `flood-small` | **2.14x** | 60% kept | shares 3% apart; the longest wait 0.4 s. The flood's unheld start is much of a short run's tail |
+| `flood-small-eight`, 60 s | 1.96x | 67% kept | shares **52%** apart, for a cause that we have not found |
+| `flood-large` | 1.74x | **46%** kept | shares 2% apart; the longest wait 3.8 s |
+| `rebuild` | **1.71x** | **115 MiB/s** | 16 lags, while the host took processor time |
+| the same with half the queue, and the brake at 2.1 | 1.47x | 336 MiB/s | 3 lags. The brake was not binding, and nodes saw 1.5 times their usual p99 |
+| `return-killed` | 0.94x | **not clean within 8 s** | 77 MiB, nearly all in single blocks |
+
+The two rebuilds say again that latency depends on whether something is in the way: the shorter queue was three times as fast and no worse felt, though the host may have spoilt the first.
+We kept that queue, with the brake at 1.7 so that promise 5 has some slack on lesser hardware, and set the floods' brake to 1.8 (`8ae2136`). Those two settings were not run on real processes before they were chosen.
+
+A returning node fetches each run of changed blocks with a question of its own, and few runs are longer than a block. Its sources were not braked, so we think that the number of questions is the limit. One question for many runs is the thing to try.
+
+A node's peak memory was 150 and 399 MiB in those rebuilds, and follows the number of lags. The entries that are kept for absent copies explain 64 MiB of it. We have not found the rest.
+
+Simulated rebuilds at 60% of the peak gave 1.80x on the usual disks, where the loss of the node alone gives 1.71x. They gave 1.89x on disks that stall as they fill, and 1.55x behind narrow links.
+
+**Overload got worse with the ceiling.** A load beyond the cluster's peak has a growing backlog, so it is learnt as usual, and retries in the simulator rose from at most 0.19 for each request to as many as 5.
+`7d53e96` stops learning above a backlog of 3 MiB. It was taken out again unmeasured: the three tests of saturation fail with it and without it.
 
 ## Left undone
 

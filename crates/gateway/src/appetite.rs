@@ -123,9 +123,6 @@ impl Appetite {
         self.ceiling = peak;
         if is_deep && is_even && !self.is_standing() {
             (self.even_windows, self.unconfirmed) = (self.even_windows + 1, Default::default());
-        } else if self.backlog > VAST {
-            // A load that is more than the cluster can serve must not become the usual one.
-            (self.even_windows, self.unconfirmed) = Default::default();
         } else {
             self.even_windows = 0;
             let (sent, length) = std::mem::replace(&mut self.unconfirmed, (sent, now - began));
@@ -219,13 +216,6 @@ mod tests {
         rig.run(500, |step| (if step < 3 { 0 } else { 50 }, 50));
         let unheld = 50_000 - rig.run(1000, |_| (50, 50));
         assert!((18_000..23_000).contains(&unheld), "{unheld}");
-    }
-
-    #[test]
-    fn a_load_that_is_more_than_is_served_does_not_become_the_usual() {
-        let mut rig = Rig::default();
-        rig.run(500, |_| (10, 20));
-        assert!(rig.run(1000, |_| (10, 20)) > 19_000);
     }
 
     #[test]
