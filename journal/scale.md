@@ -48,3 +48,22 @@ the cold starts took 31, 39 and 52 s. There was no false verdict. Peering and pa
 | | noisy, in 8 s | 4.3, 9.3 | 7.5, 18 | 7.4, 17 | **2.55x** | 88 |
 | 1,500 | a node pauses for 40 s as four drains move 2.1 GiB | 2.3, 3.9 | 3.1, 7.8 | 3.3, 6.9 | **3.40x** | 321; 13 on its return |
 | | noisy | 3.9, 6.7 | 6.0, 17 | 6.0, 14 | **2.92x** | 347; 8 on its return |
+
+## The true shape: 1,000 gateways and 60,000 open volumes
+
+The runs are in `results/fleet.json`, and each figure here is of one run. Calm, the first try worked. Every incident failed, and the simulator had shown none of it, since it has no limit on packets.
+
+| found | cause | cure | effect |
+| --- | --- | --- | --- |
+| a reboot of 20 nodes held requests for 1.5 s, and 80 returning for 6.1 s | a death or a return changed each group's list of learners, and so went to all 2,500 processes: about 160 MB, by arithmetic. Small urgent news waited behind it | a group's home counts among its own nodes, so these are changes of role. Small news passes large | 0.63 and 1.1 s, on other machines |
+| 78 of those 80 were sidelined | they were probed while they waited for the map | a node with no map is waiting for the leader, and comes back only once it has one | 6 of 80, before the second half of that cure |
+| under stalls, a quarter of all requests were refused once | each lag outdates the interval that every gateway knows, for 130 groups, and moved the primaries for 5 s | requests name an epoch that every node has, and a first lag gives the primaries back at once | 0.25 to 0.12 retries for each request, of which 0.08 were left from the cold start |
+| **an idle cluster never finished its cold start**, and turning isolation off did not cure it | a million packets a second, of 150 bytes each. Late groups repeated their questions, which made more nodes lag, which began more intervals. The network queued and lost nothing, so no window ever closed | a session holds new messages while an acknowledgement is 50 ms overdue. Drops and returns go in steps | clean in 33 s, and nobody sidelined where 459 had been |
+| the leader lost election after election | each probe's answer was compared with every pending probe, by the names of their hosts: 56% of its time | the cheap test goes first | 4% |
+
+We thought of letting a node serve a request from an older interval, which would end the refusals altogether. But a try that the gateway has reported as failed could then land later. Naming a later epoch needs no new rule, since a grant already does that.
+
+**Holding messages made pairs deaf.** Its first form held repeats too. If the timed packet lay beyond a gap that had yet to be sent again, nothing ended the hold. Ten minutes on real disks found it, and the transport's 450 storms had not. It now has a test.
+
+**Still wrong.** On 75 machines a cold start takes about a minute, where f130ff7 took 3 s with 72 gateways. Some nodes wait that long for the map, and lag meanwhile. The leader's history then held 28,000 changes for everyone, which we take to be substitutes for those nodes.
+Capping a burst of lags, and serving nodes before gateways, did not cure it. And at 375,000 requests a second the leader uses its whole core, on no one thing: the largest is the ledger of delays, at 9%. Under such load, and while 58,500 volumes were being created or opened, the lead changed 27 times in six minutes, and some volumes could not be opened. We did not find which rule hands it over.

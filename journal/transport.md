@@ -110,3 +110,27 @@ Each now has a test, which failed first.
 
 - **Couriers** took TCP and TLS off a node's thread. They raised one node's peak by a fifth and cost a quarter of the work for each core, and there is no TCP left to take.
 - **Our own TLS record layer** ([tls-records.md](tls-records.md)) never showed a gain from end to end, and no block passes through TLS now. In its place we have other security code of our own, `cipher.rs` and `keys.rs`.
+
+## Gathering packets from host to host, again
+
+On 75 machines the peak is 942,000 a second at 3.6 packets each, where relays had 2.08 million at 1.1. We did not bring gathering back, since the target gives it nothing to gather. A gateway sends each storage host 27 requests a second.
+One storage host sends another about 1,000 packets a second, so halving those means holding each for a millisecond, twice in a write whose whole budget is two. And an MTU of 9,000 holds only two blocks. Gathering pays only where one thread carries a machine's packets, as here.
+
+## Overload, in the simulator
+
+`sim/tests/saturation.rs` offers twice the peak. These are its retries for each request, where the target is 0.1. The runs are chaotic: unrelated changes have moved a figure threefold.
+
+| limit | processors | disks | network |
+| --- | --- | --- | --- |
+| at c4772ed | 1.07 | 0.17 | 3.9 |
+| with messages held on a full path, and fewer false lags | 0.74 | 0.18 | 0.24 |
+| and no working node lags under overload | 0.05 to 0.09 | 0.08 to 0.19 | 0.06 to 0.20 |
+| and a backlog that grows is not taken for a flood (5ef0dca) | 0.09, and one node sidelined | **5.0** | **0.54** |
+
+Most retries came from new intervals: the busiest node's queue looks like a stall, and each drop and return has all that its groups hold sent again. The last row took away the one thing that kept an open loop's backlog at its gateway.
+What is missing is a queue at the source that does not depend on being taken for a flood. We sketched windows by delay, for a volume and for each of its groups, and built neither. The first lets one slow group block a volume, and the second leaves too much in flight.
+
+## The stall of 8.5 s
+
+It came back on seven machines with no fault, as a p99 of 15 s. Only writes waited, only those of each gateway's hottest volume, and until the load ended. At 25 ms a request, that volume's backlog was even enough to pass for a flood's, and it was then served at a fraction of its load.
+5ef0dca tells the two apart, and the same scenes then had a p99 of 45 to 52 ms. The first stall has the same marks in its reports, but we did not run that build again.
