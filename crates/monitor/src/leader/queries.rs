@@ -71,7 +71,9 @@ impl Leader {
     ) -> Result<StopAdvice, Error> {
         let (state, nodes) = (world.state, world.state.find_nodes(names)?);
         let at_risk = state.map.all_groups().filter(|(id, group)| {
-            let stays = |node: &&NodeId| !nodes.contains(node) && state.map.is_alive(**node);
+            // A member that lags is still there only because the group could not drop it.
+            let is_prompt = |node| state.map.is_alive(node) && !state.map.is_lagging(node);
+            let stays = |node: &&NodeId| !nodes.contains(node) && is_prompt(**node);
             let is_safe =
                 group.acting.iter().filter(stays).count() >= 2 && self.groups.is_active(*id, group);
             !is_safe && group.acting.iter().any(|node| nodes.contains(node))

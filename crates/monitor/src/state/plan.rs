@@ -137,7 +137,8 @@ pub fn promote(group: &Group, learner: NodeId, doubts: &Doubts, fleet: &Fleet) -
     if acting.is_full() {
         let unwanted = |&node: &NodeId| {
             let away = !group.home.contains(&node);
-            (!draft.is_usable(node), fleet.grade(node), away, fleet.share_domain(node, learner))
+            let is_succeeded = away && fleet.share_domain(node, learner);
+            (!draft.is_usable(node), is_succeeded, fleet.grade(node), away)
         };
         let worst = acting.iter().copied().max_by_key(unwanted)?;
         if !draft.may_go(worst) {
@@ -195,9 +196,20 @@ impl Draft<'_> {
         }
     }
 
+    /// While a home moves, two members may share a failure domain. The third is then waited for
+    /// however slow it is, or one fault could take every copy of a write.
+    fn is_last_of_another_domain(&self, node: NodeId) -> bool {
+        let primary = self.group.primary();
+        let is_apart = |member| !self.fleet.share_domain(member, primary);
+        self.is_usable(node)
+            && self.fleet.fitness(node) != Fitness::Leaving
+            && self.members().filter(|&member| is_apart(member)).eq([node])
+    }
+
     fn member_to_drop(&self, is_witnessed: bool) -> Option<NodeId> {
         let badness = |&node: &NodeId| (!self.is_usable(node), self.fleet.grade(node));
-        let worst = self.members().skip(1).max_by_key(badness)?;
+        let is_spare = |node: &NodeId| !self.is_last_of_another_domain(*node);
+        let worst = self.members().skip(1).filter(is_spare).max_by_key(badness)?;
         let rest = || self.members().filter(|&node| node != worst && self.is_usable(node));
         let witnessed = is_witnessed || rest().all(|node| !self.doubts.unproved.contains(&node));
         let no_use_waiting = match self.fleet.fitness(worst) {
@@ -309,5 +321,44 @@ impl Draft<'_> {
             self.may_learn(node)
                 && beside.iter().all(|&other| !self.fleet.share_domain(node, other))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes 0 and 3 share a domain, and the home has moved from the first to the second.
+    fn moving(acting: &[u32], lagging: u32) -> (Group, Fleet) {
+        let standing = |node| Standing {
+            fitness: Fitness::Good,
+            lagging: node == lagging,
+            domain: node % 3,
+            has_room: true,
+            ..Standing::default()
+        };
+        let standings = (0..4).map(|node| (NodeId(node), standing(node))).collect();
+        let group = Group {
+            home: [3, 1, 2].map(NodeId).into(),
+            acting: acting.iter().copied().map(NodeId).collect(),
+            ..Group::default()
+        };
+        (group, Fleet { standings, ..Fleet::default() })
+    }
+
+    #[test]
+    fn a_lag_never_leaves_every_member_in_one_failure_domain() {
+        for acting in [[0, 1, 3], [1, 0, 3], [3, 0, 1]] {
+            let (group, fleet) = moving(&acting, 1);
+            let planned = plan(GroupId(0), &group, &Doubts::default(), true, &fleet);
+            assert!(planned.acting.contains(&NodeId(1)), "{acting:?}");
+        }
+    }
+
+    #[test]
+    fn a_learner_takes_the_place_of_the_old_member_in_its_own_domain() {
+        let (group, fleet) = moving(&[0, 1, 2], 1);
+        let acting = promote(&group, NodeId(3), &Doubts::default(), &fleet);
+        assert_eq!(acting, Some([1, 2, 3].map(NodeId).into()));
     }
 }
