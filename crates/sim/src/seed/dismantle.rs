@@ -38,8 +38,8 @@ fn volumes(cluster: &mut Cluster) -> Vec<String> {
     all.into_iter().map(|volume| volume.name).collect()
 }
 
-/// A block that is lost from a snapshot cannot be overwritten, so every volume is read and replaced.
-fn start_afresh(cluster: &mut Cluster, workload: &mut Workload) {
+/// Reads and replaces every volume. Nothing less gets rid of a block that is lost from a snapshot.
+pub(super) fn start_afresh(cluster: &mut Cluster, workload: &mut Workload) {
     volumes(cluster).iter().for_each(|name| read_all_of(cluster, name, workload));
     for order in workload.replace_volumes(cluster) {
         if let Order::CreateVolumes(_) = order {

@@ -44,7 +44,13 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
         dismantle::finish_with_snapshots(cluster, workload);
     }
     read_back(cluster, workload);
-    come_to_rest(cluster);
+    if let Err(complaint) = try_to_rest(cluster) {
+        // Snapshots and clones can outgrow disks that were meant to be tight.
+        assert!(workload.is_out_of_room(cluster) && padding::is_outgrown(cluster), "{complaint}");
+        dismantle::start_afresh(cluster, workload);
+        read_back(cluster, workload);
+        come_to_rest(cluster);
+    }
     judge_answers(cluster, workload);
     cluster.ledger.may_have_lost_blocks = false;
     // No scrub reaches a node that has been removed, so its disk stays as damaged as it is.
@@ -111,16 +117,23 @@ fn salvage(cluster: &mut Cluster) {
 }
 
 pub(super) fn come_to_rest(cluster: &mut Cluster) {
+    try_to_rest(cluster).unwrap_or_else(|complaint| panic!("{complaint}"));
+}
+
+fn try_to_rest(cluster: &mut Cluster) -> Result<(), String> {
     let limit = cluster.now() + PATIENCE;
     while !(cluster.becomes_clean(seconds(1))
         && cluster.run_until(seconds(1), |it| it.unrest().is_none()))
     {
         let unrest = cluster.unrest().unwrap_or("the monitors do not see it".into());
-        assert!(cluster.now() < limit, "no convergence: {unrest}\n{}", cluster.describe());
+        if cluster.now() >= limit {
+            return Err(format!("no convergence: {unrest}\n{}", cluster.describe()));
+        }
         // A probation may outlast any patience, and is no concern of this test.
         readmit(cluster);
         revive(cluster);
     }
+    Ok(())
 }
 
 pub(super) fn revive(cluster: &mut Cluster) {

@@ -1,6 +1,7 @@
 //! A volume that nobody uses, and that takes up nearly all the space, as in a cluster that is full.
 
-use ballast_map::{CHUNK_SIZE, NodeId};
+use ballast_map::{CHUNK_SIZE, GroupId, NodeId};
+use ballast_store::{Segment, Store};
 
 use super::mix::{Mix, segments_per_chunk};
 use crate::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
@@ -42,4 +43,22 @@ pub fn is_overflowing(cluster: &Cluster) -> bool {
             store.free_segments() <= kept
         })
     })
+}
+
+/// What the primaries hold of some node's own groups is more than repair may put on its disk.
+pub fn is_outgrown(cluster: &Cluster) -> bool {
+    let store = |id| Some(cluster.node(id)?.store());
+    cluster.nodes().any(|id| {
+        let own = cluster.map().all_groups().filter(|(_, group)| group.home.contains(&id));
+        let sizes = own.filter_map(|(id, group)| Some(size_of_copy(store(group.primary())?, id)));
+        let (chunks, segments) = sizes.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        let capacity = store(id).map_or(u32::MAX, Store::capacity_segments);
+        chunks.max(segments) >= (capacity - capacity / 64) as usize
+    })
+}
+
+/// In chunks, and in stored segments.
+fn size_of_copy(store: &Store, group: GroupId) -> (usize, usize) {
+    let segments = store.chunks(group, None).flat_map(|(key, _)| store.segments(key));
+    (store.chunks(group, None).count(), segments.filter(|it| *it == Segment::Stored).count())
 }
