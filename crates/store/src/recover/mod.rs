@@ -133,8 +133,8 @@ impl Store {
             state.distrust();
         }
         let mut findings = Vec::from_iter(state.damaged.then_some(Record::Damaged));
-        outside::load_tails(device, &layout, &mut state)?;
-        findings.extend(outside::check_patches(device, &layout, &state)?);
+        outside::load_tails(device, &layout, &mut state);
+        findings.extend(outside::check_patches(device, &layout, &state));
         // They are applied before they are journalled, as a full journal means a checkpoint first.
         findings.iter().for_each(|record| state.apply(record.clone()));
 

@@ -8,7 +8,6 @@ use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE, Span};
 use ballast_wire::{Blocks, Checksum, CopyState, Position};
 use bytes::Bytes;
 
-use super::salvage;
 use crate::claims::Grants;
 use crate::device::Device;
 use crate::dirty::Generation;
@@ -19,7 +18,7 @@ use crate::state::State;
 
 /// Reads the bytes of the large entries that are still in tails. They were durable before their
 /// records, so a mismatch is rot. That costs the entry its bytes, and the log nothing.
-pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) -> io::Result<()> {
+pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) {
     for (group, log) in &mut state.logs {
         for entry in &mut Arc::make_mut(log).tail {
             let (Some(holding), Some((key, blocks))) =
@@ -27,30 +26,25 @@ pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) -
             else {
                 continue;
             };
-            blocks.data = read_extent(device, layout, holding.extent)?;
+            blocks.data = read_extent(device, layout, holding.extent).unwrap_or_default();
             if !blocks.verify(key) {
                 tracing::warn!(%group, "the bytes of a write in the log have rotted");
                 blocks.data = Bytes::new();
             }
         }
     }
-    Ok(())
 }
 
 /// Undoes the direct patches that never reached their extents. A complete copy had them all, so a
 /// mismatch there is rot like any other. Returns the records that put right what it found.
-pub fn check_patches(
-    device: &mut dyn Device,
-    layout: &Layout,
-    state: &State,
-) -> io::Result<Vec<Record>> {
+pub fn check_patches(device: &mut dyn Device, layout: &Layout, state: &State) -> Vec<Record> {
     let mut records = Vec::new();
     for key in state.dirty.newest_first().flat_map(Generation::touched) {
         let log = state.logs.get(&key.group(state.index.group_bits()));
         if log.is_some_and(|log| log.state == CopyState::Complete) {
             continue;
         }
-        let missing = missing_blocks(device, layout, state, key)?;
+        let missing = missing_blocks(device, layout, state, key);
         if !missing.is_empty() {
             // First, so that no crash leaves the chunk synced with a block marked damaged.
             records.push(Record::SetVersion { key, version: Position::UNSYNCED });
@@ -60,7 +54,7 @@ pub fn check_patches(
             Record::Patch { key, blocks, grants: Grants::new() }
         }));
     }
-    Ok(records)
+    records
 }
 
 fn missing_blocks(
@@ -68,7 +62,7 @@ fn missing_blocks(
     layout: &Layout,
     state: &State,
     key: ChunkKey,
-) -> io::Result<Vec<u16>> {
+) -> Vec<u16> {
     let mut missing = Vec::new();
     for (mapping, first) in
         state.index.get(key).segments.iter().zip((0..).step_by(SEGMENT_BLOCKS.into()))
@@ -81,18 +75,22 @@ fn missing_blocks(
         if outside.peek().is_none() {
             continue;
         }
-        let data = read_extent(device, layout, extent)?;
+        let data = read_extent(device, layout, extent);
         for (at, block) in outside {
-            let bytes = &data[usize::from(at) * BLOCK_SIZE..][..BLOCK_SIZE];
-            let number = first + u16::from(at);
-            if Checksum::of(key, number, bytes) != block.sum {
+            let (start, number) = (usize::from(at) * BLOCK_SIZE, first + u16::from(at));
+            let bytes = match &data {
+                Ok(data) => Ok(data.slice(start..start + BLOCK_SIZE)),
+                Err(_) => device.read(layout.offset_of(extent.place(at.into())), BLOCK_SIZE),
+            };
+            if !bytes.is_ok_and(|bytes| Checksum::of(key, number, &bytes) == block.sum) {
                 missing.push(number);
             }
         }
     }
-    Ok(missing)
+    missing
 }
 
+/// Not with zeroes in place of bad sectors: a guest's block may be all zeroes, and would then pass.
 fn read_extent(device: &mut dyn Device, layout: &Layout, extent: Extent) -> io::Result<Bytes> {
-    salvage::read(device, layout.offset_of(extent.place(0)), SEGMENT_SIZE.exact::<usize>())
+    device.read(layout.offset_of(extent.place(0)), SEGMENT_SIZE.exact::<usize>())
 }

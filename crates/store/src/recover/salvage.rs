@@ -1,6 +1,6 @@
 //! Reading around bad sectors, so that each costs only what it held.
 //!
-//! An unreadable sector reads as zeroes, which fail whatever checksum covered it. It then counts as
+//! An unreadable sector reads as zeroes, which fail the checksum of any record. It then counts as
 //! rot would, and is mended when it is next written.
 
 use std::io;

@@ -449,3 +449,15 @@ fn random_harm_never_gives_a_wrong_answer() {
         }
     });
 }
+
+#[test]
+fn a_direct_patch_of_zeroes_has_not_landed_if_its_sector_is_unreadable() {
+    let mut rig = Rig::tiny();
+    rig.store.set_state(GROUP, CopyState::Incomplete);
+    rig.store.set_version(KEY, Position::UNSYNCED).unwrap();
+    let zeroes = ballast_store::device::aligned_zeroes(4096).freeze();
+    rig.store.patch(KEY, ballast_wire::Blocks::checksummed(KEY, ONE.first, zeroes)).unwrap();
+    let patch = watch(&mut rig, IoClass::Background, 0)[0];
+    rig.disk.spoil_sector(patch);
+    assert_eq!(sum(&mut rig.after_power_cut(0), ONE, Want::Sums), Checksum::DAMAGED);
+}
