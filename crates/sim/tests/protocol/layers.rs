@@ -220,3 +220,21 @@ fn trims_that_make_more_chunks_than_a_member_has_room_for_are_refused_and_hold_n
     }
     assert!(cluster.is_clean(), "a member was dropped for want of room");
 }
+
+#[test]
+fn a_catch_up_neither_fetches_nor_stores_what_is_masked() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    move_to_a_clone(&mut s);
+    // Until the third member has applied the parent's write, and has that on its disk.
+    s.run_for(seconds(2));
+    s.kill(c);
+    s.until_active(&[a, b]);
+    let (guest, used) = (s.guest, s.node(a).expect("it is up").store().used_segments());
+    s.perform(guest, Intent::Zero, block(0, 0).start..block(1, 0).start);
+    s.start(c);
+    s.until_active(&[a, b, c]);
+    assert_eq!(s.node(c).expect("it is up").store().used_segments(), used);
+    assert!(!s.traffic.by_kind.contains_key("AskData"));
+    s.end();
+}

@@ -344,10 +344,16 @@ impl ChunkRepair {
             Purpose::CatchUp => opinion::follow(ours, self.opinions.first()?),
             Purpose::Scrub | Purpose::Mend => opinion::vote(ours, &self.opinions),
         };
+        let source = self.opinions.first().filter(|_| self.purpose == Purpose::CatchUp);
+        let masked: Vec<_> = source.into_iter().flat_map(Opinion::masked_segments).collect();
         self.needed = self.needed.with(wrong).without(self.fresh);
         self.tally.corrupt = self.needed.len();
         self.compared = true;
         self.install(cx, holes, |run| Blocks::filled(run, Checksum::HOLE));
+        // A masked segment takes no space if it comes whole. Fetched in pieces, it would take an extent.
+        for segment in masked {
+            self.install(cx, segment.into(), |run| Blocks::filled(run, Checksum::ZEROED));
+        }
         Some(())
     }
 

@@ -1,6 +1,6 @@
 //! Which of our blocks are wrong, given what other members say that a chunk holds.
 
-use ballast_map::NodeId;
+use ballast_map::{NodeId, Span};
 use ballast_wire::{Blocks, Checksum, Position};
 
 use super::block_set::BlockSet;
@@ -10,6 +10,14 @@ pub(super) struct Opinion {
     pub version: Position,
     /// Of the whole chunk.
     pub sums: Blocks,
+}
+
+impl Opinion {
+    /// The segments in which every block is zeroed.
+    pub fn masked_segments(&self) -> impl Iterator<Item = Span> {
+        let segments = self.sums.span().segments().map(|(_, span)| span);
+        segments.filter(|span| self.sums.sums_of(*span).iter().all(|sum| *sum == Checksum::ZEROED))
+    }
 }
 
 #[derive(Debug, Default, PartialEq)]
