@@ -151,3 +151,10 @@ That did not recur in two runs once checkpoints no longer waited in the schedule
 | a lossy gateway | 3.3 | 4.4 | 0% |
 | a gateway that keeps pausing* | 307 | not run | 0.1% |
 | a node cut off from all other nodes* | 2.2 | not run | **33%**: it can hold no copy |
+
+### Two copies in one rack
+
+The independent check met a stall of two minutes, twice, and the second time the logs showed why. While a home moved within a rack, a group's members were the old holder, the new one and a third node.
+The third lagged and was dropped, so writes were acknowledged in one rack alone, and that rack was then cut off. Had it been lost, so would they. No seed had found it, since no checker looked at failure domains.
+A group now keeps its last member in another domain, however slow that is, and a learner takes the place of the old member in its own domain first.
+A group whose third member is dead or leaving still goes on with two in one rack.
