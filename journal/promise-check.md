@@ -2,8 +2,75 @@
 
 The check is written apart from the system, from its documents alone, and sees it only through NBD, vhost-user-blk, the command
 line and `cluster.json`. There are two, which share no code. *Scenarios* belong to `ballast verify`, and
-[guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* belong to `crates/verify/outside/check`, which uses libnbd
-and has a judge of its own. Every play ends with all read back, a scrub, and no panic in any log.
+[guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
+and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
+
+## The fifth check: version 0.2
+
+The list was made afresh from the design, the README and `docs/`, by someone who wrote none of the code. It gained NVMe over TCP, reloads, maintenance and
+self-renewal. New plays use the fourth check's tenants and judge, with an NVMe host of the check's own beside libnbd. It sends half of its writes' data only when asked, which Linux never does.
+The one-machine runs shared 32 cores with the test suite and a search of seeds, so waits there are not timings.
+
+**No run returned wrong bytes or lost a write, but for the one that was built to** (finding 24). No limit or seed was changed.
+
+| commit | scenarios that passed | plays that passed | on separate machines |
+| --- | --- | --- | --- |
+| `e2a17c2` | **15 of 16:** finding 22 | **6 of 10:** findings 22 to 25 | 2.2 million answers and 177 snapshots, none wrong |
+| `0d01807` | 9 of 9 | **4 of 5:** finding 22 | 1.5 million answers and 114 snapshots, none wrong |
+| `01acfc5`, the last code | 9 of 9 | 4 of 4, but see finding 22 | 1.5 million answers and 114 snapshots, none wrong |
+
+Three runs were stopped unfinished at each change of build. The two plays that fail for what is not mended were not run on the last code.
+
+| promise | checked by | result |
+| --- | --- | --- |
+| (1) An acknowledged write is durable on two disks at least | power loss on separate machines; `hiccups-and-blackouts`, `starved-blackouts` | held |
+| (2) Each block is linearizable, over NBD, vhost-user-blk and NVMe, on one gateway or two | every run | held |
+| (3) No single fault loses data; an old or empty disk catches up first | a machine that returned blank; `all-rewound`, `storm-when-full` | held |
+| No two copies of a group share a failure domain | `starved-hosts`, and then two new plays | **no,** and not yet: finding 22 |
+| (4) No two copies disagree | the scrub that ends every run. Rot was left to the test suite | held |
+| (5) Repair completes | `repair-at-peak`, `storm-when-full`, a drain on separate machines | held |
+| (5) p99 stays within 2x meanwhile | not here | see [results.md](../docs/results/results.md) |
+| A snapshot is one moment, and never changes; so with clones, rollbacks, diffs and backups | the curator on separate machines; `snapshots-*` | held |
+| An NVMe host's former self never overwrites it, and a host that is allowed is never told to give up | a host that keeps changing gateways, among crashes and power cuts | held |
+| An NVMe host reaches only volumes that name it, and is cut off when disallowed; garbage harms nobody | eight wrong names, and 25 s of random commands beside checked tenants | held |
+| A reload keeps its guests; renewal breaks no connection | some 40 reloads and five renewals of every daemon in 50 s, while nodes stall and die | held, but for finding 25 |
+| `ok-to-stop` and `maintenance begin` are right | `hasty-restarts` and its twin; a new play that asks while a disk hangs; power cuts in maintenance | held, after finding 23 |
+
+**On separate machines** the layout and the faults were those of the fourth check. Added were two NVMe tenants, reloads, a renewal of every daemon, maintenance and, after the first run, a drain.
+The longest wait was always the 8 s of the even split. Every cluster became healthy unaided, and its scrub found nothing. Finding 18 stands:
+8 of 15 verdicts in the first two runs fell on nodes that we were not touching, all on the two machines that also ran a gateway.
+
+### What it found
+
+| | found by | what went wrong | what became of it |
+| --- | --- | --- | --- |
+| 22 | `starved-hosts`, on `e2a17c2` | a rack was cut off, and ten groups stalled for over 120 s. The four that the log describes had **both members in that rack, so losing it for good would have lost writes.** While a copy moves within a domain, the old and the new node both act, and a lag then dropped the third. Sideline one rack of three, drain a node of the second and hang the third's disks: half the chunks took writes in one rack | `0d01807`: a lag no longer drops the last member of another domain, and that play passes. **Not wholly mended: if that member is down instead, it still happens.** [guarantees.md](../docs/concepts/guarantees.md) now says so |
+| 23 | the play that asks while a disk hangs | `ok-to-stop` agreed to stop one node of three while another lagged. It counted any acting member, and this one could not be dropped, since an earlier hang had been taken for a cut between the other two | `0d01807`. That a hung disk is reported as a cut, for a few seconds, is not mended |
+| 24 | `all-rewound`, once | a stale read after `node salvage`: see below. `status` had listed the node that held *least* as the likeliest, and had advised putting back disks that were already back | `0a7eb4a` mends the advice. The order of the list is unchanged |
+| 25 | reloads under load | a reload disconnects an NVMe queue that has been asked for a write's data: 15 times in 43 reloads. With all data sent along with its command, none was | **not mended.** [upgrades.md](../docs/operating/upgrades.md) now says so |
+| 26 | `storm-when-full` | the scoreboard cannot read back its own `scenarios.json` once a run in it has had an error such as ENOSPC | **not mended,** so that file is not among the results |
+
+Finding 22 is not finding 20, whose groups had two live members. That did not recur, and is still unexplained. After the fix `starved-hosts` passed twice, with **waits of 28 s and 22 s.** The first
+kept no logs. In the second, on the last code, three groups had been left on two nodes of one rack when their third was down for 5 s, and that rack was then starved. So the remainder of finding 22 needs no contriving.
+
+Reading the NVMe target, `/v1/renewal` and the gateway's request to share a migrating volume, as an attacker would, found nothing that [security.md](../docs/operating/security.md#what-is-not-defended) does not admit.
+
+### The tests that were changed
+
+Every test that was changed since `c4772ed` was read against its diff, and the numbers and assertions of all tests were compared by a script. No loosening was found beyond these.
+
+- **`all-rewound` was a wrong test, and its replacement is as strict.** It salvaged a node that it took for current. Pausing that node for 80 ms before the kill gives the same stale read, two times
+  of two, and the same gap in the monitors' log. Salvaging one of the other two gave none in 6 rounds, and nor did the old test with lagging off in 12.
+- **`hasty-restarts` is not as strict.** Advice cannot foresee a lag, so the old test was wrong. But a fresh lag of *any* node now excuses every group on one copy, and its twin has no laggards at all. Neither
+  would catch finding 23, which **may have been the cause of the failure that led to the change.** The suite still has no test of it.
+- **The simulator's operator is as strict about answers, and less so about service,** in three cases that the guarantees already except. It salvages after two disks go back just as the third lags. It gives up a flattening
+  on disks that really are full. And it frees space when a node's groups really exceed its disk. Each reads everything back, and the 60 s are unchanged.
+- **The plays that became scenarios** keep their tenants, judge and limits, but a seed now draws other faults. The storms, the overloads and the rewinds were compared line by line, and the rest were not.
+- **Three tests changed with a policy,** and are as strict about the new one: rot in a tail costs one block, a gateway repeats fewer requests, and a sick disk is told from a queue at 200 ms, where it was 50.
+- `slow_monitors`, the story of a block whose one good copy lags, and the test of versions became stricter. The rest are renamings, or follow an interface.
+- Two new tests demand less than we want. `saturation.rs` fails and is ignored. A guest on NVMe has no reader beside its faults, since Linux logs an error for cancelled read-ahead ([nvme.md](nvme.md)).
+
+**Not covered:** upgrades, restores of the monitors, libvirt, Cinder and NVMe's secrets, which only the test suite tries; the long scenarios that are not named here; and all that the fourth check left out.
 
 ## The fourth check: lagging, datagrams, segments and snapshots
 
