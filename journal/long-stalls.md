@@ -29,7 +29,7 @@ This came once, in `starved-hosts`, and **its cause is not known.** It is not th
 been rebuilt. Each of the five had two live members, no cut was recorded, and no learner was copying. Five is about the number of groups that one pair of nodes
 shares, so we suspect one pair's stream.
 It did not come back in a run of that play, nor in three rounds of just those faults. If it does, the logs will say what each group waits for.
-A like stall came later, and they did: [two copies in one rack](reflex.md#two-copies-in-one-rack). We cannot prove that the first was the same.
+A like stall came later, and they did: [two copies in one rack](reflex.md#two-copies-in-one-rack). That does not explain this one, whose members were alive.
 
 ## Catch-up on full disks
 

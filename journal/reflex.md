@@ -154,7 +154,7 @@ That did not recur in two runs once checkpoints no longer waited in the schedule
 
 ### Two copies in one rack
 
-The independent check met a stall of two minutes in `starved-hosts`, and the logs showed why. [An earlier one](long-stalls.md) in the same play may have had the same cause. While a home moved within a rack, a group's members were the old holder, the new one and a third node.
+The independent check met a stall of two minutes in `starved-hosts`, and the logs showed why. [An earlier one](long-stalls.md) in the same play had live members, and is still unexplained. While a home moved within a rack, a group's members were the old holder, the new one and a third node.
 The third lagged and was dropped, so writes were acknowledged in one rack alone, and that rack was then cut off. Had it been lost, so would they. No seed had found it, since no checker looked at failure domains.
 A group now keeps its last member in another domain, however slow that is, and a learner takes the place of the old member in its own domain first.
 A group whose third member is dead or leaving still goes on with two in one rack.
