@@ -158,7 +158,9 @@ fn the_commands_that_a_ceph_operator_reaches_for_work() {
     }
     soon(&cluster, "health");
     let top = format!("{PROGRAM} --cluster {} top", cluster.dir().display());
-    sh(&cluster, &format!("yes q | timeout 60 script -qec '{top}' /dev/null"));
+    // At a person's pace: `script` hangs if it has filled the terminal by the time that `top` ends.
+    let keys = "while echo q; do sleep 0.5; done";
+    sh(&cluster, &format!("{keys} | timeout 60 script -qec '{top}' /dev/null"));
     cluster.down().unwrap();
     refused(&mut cluster.command("status"), "No monitor is running");
 }
