@@ -1,6 +1,6 @@
 # Making the search clean, and cheap enough to be long
 
-One seed in about 3,000 failed at c4772ed, in seven ways, and three of those had no known cause.
+One seed in about 3,800 failed at c4772ed, in eight ways, and three of those had no known cause.
 A search of a million was out of reach at a quarter of a second a seed.
 
 ## What the failures were
@@ -15,7 +15,43 @@ A search of a million was out of reach at a quarter of a second a seed.
 | a group has two stale members and a complete learner | 1500030000665, 100008869, 1000100007122 | Not rot, as first guessed. A lag had passed its roll call just before two nodes died and came back with old disks. That needs a salvage by design, and the simulated operator knew only of the case with a sidelining. | The operator salvages if the first drop was a lag. |
 | a flattening never ends | 500100005041, 500100006333 | A disk really was full, and the volume said so. | The operator deletes the clone, after the same minute. |
 
+The eighth, a read that waited 20 s for a sidelined learner, was cured by fetching the block from that learner.
 The blank copy looked the most harmless of these, and was the worst.
+
+## What the search went on to find
+
+The code changed under the search, so each seed fails only on the commit of its day. None gave a guest a wrong answer or lost a write.
+
+| what failed | seed | cause | cure |
+| --- | --- | --- | --- |
+| a learner never returns | 1000100011990 | Our first cure for the full learner. It told the primary by a report, which ended only a feed that had been acknowledged. | The learner quits the feed by its number. |
+| a catch-up on a full disk never ends | 500030000003, a third time | Its log waited for room, its chunks waited for the log, and so it never came to the chunks that the group had trimmed. | It sets the waiting chunks aside. |
+| a group of two has no sound primary | 1500020003537 | One member was marked stale for having been full, and the other really was. The monitor could not tell them apart, and left the wrong one to lead. | The mark says which it is. |
+| a read of a rotten block waits for ever | 100023631, and three more | The mend waited for a learner's catch-up, and its questions were charged to the pace of repair, which starved that catch-up. | A mend is not charged. |
+| the same | 1500100016731 | We first blamed a mend that was still being charged, and mended that to no effect. A merge that kept meeting a damaged block took every turn. | Merges and repair take turns. |
+| a group begins 130 intervals a second | 1000200009075 | A substitute for two long laggards was wanted though it had no place, and each refusal began an interval. | A learner is wanted only where it has a place. |
+| space is not won back in a minute | 1500200018352 | Merges rested seven eighths of the time on a node that had no tenants. | They rest only beside tenants. |
+| a member has a damaged block after a power cut | 1000900002281 | Recovery read a garbled sector as zeroes. The rebuild had been writing a block of zeroes there, so the checksum passed. | An unreadable block fails by itself. |
+| ENOSPC on disks with ample room | 500900009728 | A catch-up fetched masked segments in pieces, and each took an extent: 504 where the source had 86. | They are taken whole, from the checksums. |
+| a scrub never ends | 1000100018706 | A pair was deaf after a loss, on a commit between 23dc13f and its cure in f160b70. | That cure. |
+| a group is stranded, or not clean | 1500100011538, 500900001401 | The simulated operator looked for the stranded group too early, and did not free space when clones had outgrown a disk. | It does. |
+
+Two of the cures have no test of their own that fails without them, and were shown only on their seeds: merges taking turns, and merges not resting.
+
+## The searches
+
+All were of new seeds, in all four ranges, on one machine that was busy with other work.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| c4772ed | 45,500 | 12 |
+| dadf2be | 8,000 | 2 |
+| fcbb944 | 31,750 | 2 |
+| five states between 2459b93 and 73d1ad2 | 172,750 | 7 |
+| e2a17c2 | 68,000 | 3 |
+| 01acfc5 | 318,000 | 3, which are [open](../docs/internals/simulator.md#long-searches) |
+
+So 200,000 seeds have not passed without a failure, and the million has not been run: it takes 22 hours of one core.
 
 ## Rot in a tail
 
@@ -36,3 +72,16 @@ that finds no source calls its blocks lost, though 63 of the 64 may be good here
 
 The profile is flat. Copying memory was 15%, the allocator 15%, and looking processes up in a tree 3%; no function of the product was over 2%.
 Checksums were 1% and encryption 2%, so there was nothing to gain by faking either.
+
+We changed the allocator, kept processes in arrays, stopped copying written blocks three times, and made recovery read no more of an image than it holds.
+The digests of runs stayed the same. These are processor times for one seed, on a busy machine, one run each.
+
+| build | plain seeds | with snapshots and the transport |
+| --- | --- | --- |
+| c4772ed in the release profile, which checks no overflow and cannot report a failure | 100 ms | 183 ms |
+| the same 60 seeds after the first three changes, in the `sim` profile | 121 ms | 244 ms |
+| and built for the machine from a profile | 87 ms | 141 ms |
+| 100 other seeds near the end, in the `sim` profile | 98 ms | 152 ms |
+| and by `scripts/search` | 61 ms | 97 ms |
+
+We had hoped for several times, and got less than twice against the release build. What is left is the work of the real code: a seed is 900 requests and 290 changes of acting sets, in 13 simulated seconds.
