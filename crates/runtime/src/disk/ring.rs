@@ -3,16 +3,17 @@
 //! The kernel first tries each operation on the submitting thread, unless told to leave it to a
 //! worker. [`Admission`] says which, and when.
 
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::{io, mem, thread};
 
 use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoResult};
 use io_uring::squeue::{Entry, Flags};
-use io_uring::types::{Fixed, FsyncFlags};
-use io_uring::{EnterFlags, IoUring, Probe, opcode};
-use rustix::event::{EventfdFlags, eventfd};
+use io_uring::types::{Fd, FsyncFlags};
+use io_uring::{IoUring, Probe, opcode};
 use slab::Slab;
 
 use super::admission::{Admission, DEPTH, Load, Thread};
@@ -27,8 +28,7 @@ const MAX_RETRIES: u8 = 16;
 
 pub struct Ring {
     ring: IoUring,
-    /// The kernel rings it when it has a completion.
-    _bell: OwnedFd,
+    file: Arc<File>,
     alignment: usize,
     /// The kernel holds pointers into these until they complete.
     in_flight: Slab<InFlight>,
@@ -53,27 +53,22 @@ unsafe impl Send for InFlight {}
 impl Ring {
     /// Fails where io_uring is forbidden or too old.
     pub fn new(disk: &Disk, reactor: &Reactor) -> io::Result<Self> {
-        // A completion then interrupts nobody, and waits until this thread asks for it.
-        let mut deferring = IoUring::builder();
-        deferring.setup_single_issuer().setup_defer_taskrun().setup_taskrun_flag();
-        let ring = deferring.build(DEPTH.exact::<u32>());
-        let ring = ring.or_else(|_before_linux_6_1| IoUring::new(DEPTH.exact::<u32>()))?;
+        // A thread that is awake will see a completion soon enough without being interrupted for it.
+        let ring = IoUring::builder().setup_coop_taskrun().build(DEPTH.exact::<u32>());
+        let ring = ring.or_else(|_before_linux_5_19| IoUring::new(DEPTH.exact::<u32>()))?;
         let mut probe = Probe::new();
         ring.submitter().register_probe(&mut probe)?;
         if !probe.is_supported(opcode::Read::CODE) {
             return Err(io::ErrorKind::Unsupported.into());
         }
         ring.submit()?;
-        ring.submitter().register_files(&[disk.file.as_raw_fd()])?;
-        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        ring.submitter().register_eventfd(bell.as_raw_fd())?;
-        reactor.wake_on(&bell)?;
+        reactor.wake_on(&ring)?;
         let medium = if disk.is_direct { disk.medium } else { Medium::Other };
         let may_poll = medium != Medium::Other
             && thread::available_parallelism().is_ok_and(|count| count.get() >= AMPLE_PROCESSORS);
         Ok(Self {
             ring,
-            _bell: bell,
+            file: disk.file.clone(),
             alignment: disk.alignment(),
             in_flight: Slab::new(),
             admission: Admission::new(medium),
@@ -104,29 +99,11 @@ impl Ring {
     }
 
     fn submit(&mut self, key: usize, flags: Flags) {
-        let entry = self.in_flight[key].entry(Fixed(0));
+        let entry = self.in_flight[key].entry(Fd(self.file.as_raw_fd()));
         let entry = entry.flags(flags).user_data(key as u64);
         // SAFETY: the entry points to heap memory that `in_flight` keeps until the completion.
         unsafe { self.ring.submission().push(&entry) }.expect("there is an entry for each flight");
         self.is_unsubmitted = true;
-    }
-
-    /// Has the kernel post what it has kept back. That would ring the bell again, so it is muffled.
-    fn fetch_completions(&mut self) {
-        if self.ring.completion().is_empty() && self.ring.submission().taskrun() {
-            self.ring.completion().disable_eventfd();
-            self.post_completions();
-            self.ring.completion().enable_eventfd();
-            std::sync::atomic::fence(std::sync::atomic::Ordering::SeqCst);
-            if self.ring.submission().taskrun() {
-                self.post_completions();
-            }
-        }
-    }
-
-    fn post_completions(&self) {
-        // SAFETY: it submits nothing, and has no argument.
-        _ = unsafe { self.ring.submitter().enter::<()>(0, 0, EnterFlags::GETEVENTS.bits(), None) };
     }
 }
 
@@ -138,7 +115,7 @@ impl InFlight {
         matches!(-result, libc::EAGAIN | libc::EINTR) && self.retries <= MAX_RETRIES
     }
 
-    fn entry(&mut self, fd: Fixed) -> Entry {
+    fn entry(&mut self, fd: Fd) -> Entry {
         match &mut self.operation {
             Operation::Read { offset, len, buffer } => {
                 let room = buffer.as_mut_ptr();
@@ -181,7 +158,6 @@ impl Engine for Ring {
     }
 
     fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
-        self.fetch_completions();
         let completion = self.ring.completion().next()?;
         let key = completion.user_data().exact::<usize>();
         if self.in_flight[key].should_retry(completion.result()) {
