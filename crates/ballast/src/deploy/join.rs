@@ -68,11 +68,7 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
         "the name of a host or a rack has at most {} bytes",
         admin::MAX_LOCATION
     );
-    let turn = fs::create_dir_all(&args.config_dir)
-        .and_then(|()| tempfile::tempfile_in(&args.config_dir))
-        .and_then(|_| File::open(&args.config_dir))
-        .with_context(|| format!("cannot write in {}", args.config_dir.display()))?;
-    turn.lock()?;
+    let _turn = if args.dry_run { None } else { Some(take_turn(&args.config_dir)?) };
     if role == Role::Gateway {
         return args.join_one(role, None);
     }
@@ -88,6 +84,16 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
         bail!(failures.join("\n"));
     }
     Ok(joined.join("\n"))
+}
+
+/// Waits for any other join on this machine, which goes on only once the file is closed.
+fn take_turn(config_dir: &Path) -> anyhow::Result<File> {
+    let turn = fs::create_dir_all(config_dir)
+        .and_then(|()| tempfile::tempfile_in(config_dir))
+        .and_then(|_| File::open(config_dir))
+        .with_context(|| format!("cannot write in {}", config_dir.display()))?;
+    turn.lock()?;
+    Ok(turn)
 }
 
 fn hostname() -> io::Result<String> {

@@ -1,7 +1,8 @@
 //! Plays incidents on any build of Ballast, and scores them. See `docs/results/measuring.md`.
 
+use std::fmt::Display;
 use std::fs;
-use std::io;
+use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -147,23 +148,30 @@ fn run(Arguments { incidents, baseline, command }: Arguments) -> anyhow::Result<
         Command::Play(play) => play.run(&standard)?,
         Command::Verify(verify) => verify.run()?,
         Command::List => standard.catalogue.incidents().iter().for_each(describe),
-        Command::Figures => FIGURES.iter().for_each(|(name, what)| println!("{name:<21}{what}")),
+        Command::Figures => {
+            FIGURES.iter().for_each(|(name, what)| say(format!("{name:<21}{what}")))
+        }
         Command::Import { results, labels } => import(&standard, &results, &labels)?,
         Command::Tables => renew_tables()?,
     }
     Ok(())
 }
 
+/// A reader that has gone, as in `scoreboard list | head`, must not cut a run short.
+fn say(line: impl Display) {
+    _ = writeln!(io::stdout(), "{line}");
+}
+
 fn describe(incident: &Incident) {
     let targets = Vec::from_iter(incident.targets.iter().map(ToString::to_string));
     let core = if incident.core { " (core)" } else { "" };
-    println!("{}{core}\n    {}\n    {}", incident.name, incident.about, targets.join(", "));
+    say(format!("{}{core}\n    {}\n    {}", incident.name, incident.about, targets.join(", ")));
 }
 
 fn renew_tables() -> anyhow::Result<()> {
     for (path, text) in scoreboard::stale_files(Path::new("."))? {
         fs::write(&path, text)?;
-        println!("renewed {}", path.display());
+        say(format!("renewed {}", path.display()));
     }
     Ok(())
 }
@@ -233,7 +241,7 @@ impl Verify {
         results.build = self.labels.build.unwrap_or(results.build);
         results.machine = self.labels.machine.unwrap_or_else(this_machine);
         let jobs = self.jobs.map_or_else(Scenario::at_once, NonZeroUsize::get);
-        let runs = scenario::play_all(&scenarios, &setting, jobs, |run| println!("{run}"));
+        let runs = scenario::play_all(&scenarios, &setting, jobs, |run| say(run));
         let failed = runs.iter().filter(|run| run.has_failed()).count();
         results.runs.extend(runs);
         results.save(&path)?;
@@ -258,7 +266,7 @@ impl Play {
                 let number = results.runs_of(&incident.name).count() + 1;
                 let folder = self.output.join(format!("{}.{number}", incident.name));
                 let run = self.play(incident, &Settings { seed, ..settings.clone() }, &folder);
-                println!("{run}");
+                say(&run);
                 results.runs.push(run);
                 standard.save(&results, &path)?;
             }

@@ -10,6 +10,8 @@
 //! `targets` gives a row to each target of the incidents named, and `summary` one to each incident.
 //! `noise` gives each run's latencies, and `builds` says what was played, and where.
 //! `scenarios` gives the verdict of each fault scenario.
+//!
+//! An incident that the current build has not played in full shows its shortened runs, marked as such.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -24,6 +26,8 @@ const OPENING: &str = "<!-- scoreboard ";
 const CLOSING: &str = "<!-- end -->\n";
 /// The files in `results/`, and the heading of the column that each fills.
 const BUILDS: [(&str, &str); 2] = [("baseline.json", "before"), ("current.json", "now")];
+/// The current build's runs that were altered, as by `--quick`.
+const SHORTENED: &str = "shortened.json";
 const NOISE: [&str; 9] = [
     "healthy_p99_ms",
     "p99_x",
@@ -41,6 +45,7 @@ struct Tables {
     catalogue: Catalogue,
     /// In the order of [`BUILDS`]. A build that has not been played has no runs.
     builds: [Results; 2],
+    shortened: Results,
     scenarios: ScenarioResults,
 }
 
@@ -52,6 +57,7 @@ pub fn stale_files(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
     let tables = Tables {
         catalogue: Catalogue::built_in(),
         builds: [load(&paths[0])?, load(&paths[1])?],
+        shortened: load(&root.join("results").join(SHORTENED))?,
         scenarios: ScenarioResults::load(&root.join("results/scenarios.json"))?,
     };
     let mut files = BTreeMap::new();
@@ -136,21 +142,28 @@ impl Tables {
         })
     }
 
-    /// For each build, unless it has not played the incident.
+    /// What each column is filled from, unless its build has not played the incident.
+    fn sources(&self, incident: &Incident) -> [Option<&Results>; 2] {
+        let [before, now, shortened] = [&self.builds[0], &self.builds[1], &self.shortened]
+            .map(|results| results.runs_of(&incident.name).next().map(|_| results));
+        [before, now.or(shortened)]
+    }
+
     fn judge(&self, incident: &Incident, target: &Target) -> [Option<Judgement>; 2] {
-        self.builds.each_ref().map(|results| {
-            let is_played = results.runs_of(&incident.name).next().is_some();
-            is_played.then(|| target.judge(&incident.name, results, Some(&self.builds[0])))
-        })
+        let judge = |results| target.judge(&incident.name, results, Some(&self.builds[0]));
+        self.sources(incident).map(|results| results.map(judge))
     }
 
     fn target_row(&self, title: String, incident: &Incident, target: &Target) -> Vec<String> {
-        let [before, now] = self.judge(incident, target).map(|it| cell(target, it));
+        let [before, mut now] = self.judge(incident, target).map(|it| cell(target, it));
+        if self.sources(incident)[1].is_some_and(|it| std::ptr::eq(it, &self.shortened)) {
+            now += " (shortened)";
+        }
         vec![title, describe(target.figure()).into(), target.bound_in_words(), before, now]
     }
 
     fn target_rows(&self, incident: &Incident) -> Vec<Vec<String>> {
-        let is_played = self.builds.iter().any(|it| it.runs_of(&incident.name).next().is_some());
+        let is_played = self.sources(incident).iter().any(Option::is_some);
         let shown = if is_played { &incident.targets[..] } else { &incident.targets[..1] };
         let mut title = format!("`{}`: {}", incident.name, incident.about);
         shown.iter().map(|it| self.target_row(std::mem::take(&mut title), incident, it)).collect()
@@ -183,8 +196,10 @@ impl Tables {
     }
 
     fn build_rows(&self) -> impl Iterator<Item = Vec<String>> {
-        BUILDS.iter().zip(&self.builds).map(|((_, heading), Results { build, machine, runs })| {
-            vec![heading.to_string(), build.clone(), machine.clone(), runs.len().to_string()]
+        let full = BUILDS.map(|(_, heading)| heading).into_iter().zip(&self.builds);
+        let all = full.chain([("now (shortened)", &self.shortened)]);
+        all.filter(|(_, it)| !it.runs.is_empty()).map(|(heading, it)| {
+            vec![heading.into(), it.build.clone(), it.machine.clone(), it.runs.len().to_string()]
         })
     }
 }
@@ -220,17 +235,21 @@ mod tests {
     fn a_table_is_replaced_and_the_page_around_it_is_kept() {
         let runs = vec!["run slow extra_wait_ms=87.21/12".parse().unwrap()];
         let builds = [Results { runs, ..Results::default() }, Results::default()];
+        let runs = vec!["run hung altered extra_wait_ms=3".parse().unwrap()];
         let tables = Tables {
             catalogue: Catalogue::built_in(),
             builds,
+            shortened: Results { runs, ..Results::default() },
             scenarios: ScenarioResults::default(),
         };
-        let page =
-            tables.fill("a\n<!-- scoreboard summary slow -->\nold\n<!-- end -->\nb\n").unwrap();
+        let page = tables
+            .fill("a\n<!-- scoreboard summary slow hung -->\nold\n<!-- end -->\nb\n")
+            .unwrap();
         assert!(page.starts_with("a\n<!-- scoreboard") && page.ends_with("|\n<!-- end -->\nb\n"));
         assert!(page.contains(
             "| at most 20 ms | **87.2 ms (12 ms without freezes), missed** | not played |"
         ));
+        assert!(page.contains("| not played | 3 ms, met (shortened) |"));
         assert!(!page.contains("old"));
         assert_eq!(tables.fill(&page).unwrap(), page);
         assert!(tables.fill("<!-- scoreboard summary slow -->\n").is_err());
