@@ -162,7 +162,7 @@ Half is the kernel's. To gain half as much again, two thirds of our own code wou
 | a lane with no time to spare hands 32 KiB of replies to its writer, and not only 128 (`442cfa0`) | built, and removed. One volume did 94,000 to 123,000 a second with it, and 123,000 to 137,000 without. The runs with it also had `never-poll`, which a deep queue does not use |
 | io_uring for the sockets | not built. It would save the entry to the kernel, and no part of the network's work. A turn already makes one call to send and one to receive |
 | writing a block to its extent as soon as it commits, while it is still in the cache | not built. It might save 9%, but a hot block would be written every time, and neighbours would no longer share a write. That costs operations on a real disk under uneven traffic, which is the main job |
-| deferring io_uring's completions until the node asks, with a registered file (`DEFER`) | built, and removed. On eight cores of a busy machine a write cost 157 and 157 µs with it, and 153 and 155 without. Reads were 32 and 34 against 28 and 33. The kernel's flag for waiting work can also stay set with none waiting, and our first loop on it hung the node |
+| deferring io_uring's completions until the node asks, with a registered file (`d1fc7c9`) | built, and removed. On eight cores of a busy machine a write cost 157 and 157 µs with it, and 153 and 155 without. Reads were 32 and 34 against 28 and 33. The kernel's flag for waiting work can also stay set with none waiting, and our first loop on it hung the node |
 | registered buffers | not built. All that they save is pinning pages, which is 2 to 3% of a write on the real disk and about 1% of a read. The pool would have to be one locked range, of the journal's size |
 
 ## What would come next
