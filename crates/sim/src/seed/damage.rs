@@ -171,11 +171,13 @@ impl Saboteur {
     /// Whether a group may have been left to the two old disks in this round, which it then forgets.
     ///
     /// That takes a drop that was decided while the two were thought alive: by an order, or by a lag
-    /// whose roll call they had answered. A verdict of death is no excuse.
-    pub fn may_have_stranded(&mut self, cluster: &Cluster) -> bool {
-        let went_back = self.went_back.take();
-        went_back
-            .is_some_and(|(epoch, by_order)| by_order || cluster.ledger.next_drop_was_a_lag(epoch))
+    /// whose roll call they had answered. A verdict of death is no excuse, unless one of the two was
+    /// a witness then, and was damaged anew while it was the only one.
+    pub fn may_have_stranded(&mut self, cluster: &mut Cluster) -> bool {
+        let (went_back, lost_witness) = (self.went_back.take(), cluster.ledger.take_lost_witness());
+        went_back.is_some_and(|(epoch, by_order)| {
+            by_order || cluster.ledger.next_drop_was_a_lag(epoch) || lost_witness
+        })
     }
 
     pub fn image_two(&mut self, cluster: &mut Cluster) -> Option<TwoImages> {

@@ -21,6 +21,7 @@ pub(super) const PATIENCE: Duration = seconds(60);
 pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut Nemesis) {
     cluster.note(format_args!("the faults end"));
     nemesis.end_round(cluster);
+    cluster.ledger.links_clear_at = cluster.network.clear_at();
     revive(cluster);
     if nemesis.saboteur.may_have_stranded(cluster) {
         salvage(cluster);
@@ -57,16 +58,7 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     let victim = nemesis.saboteur.victim().filter(|node| cluster.map().nodes.contains_key(node));
     if let Some(victim) = victim.filter(|node| cluster.ledger.is_excused(*node)) {
         cluster.audit(victim);
-        // A node that is sidelined for its read errors meanwhile does not finish its part.
-        let is_scrubbed = (0..10).any(|_| {
-            let epoch = cluster.map().epoch;
-            scrub(cluster);
-            // Its repairs are counted before they are durable.
-            cluster.run_for(seconds(1));
-            come_to_rest(cluster);
-            cluster.map().epoch <= epoch.next()
-        });
-        assert!(is_scrubbed, "no convergence: the map changes during every scrub");
+        scrub_undisturbed(cluster);
         // One that has been removed takes no part in a scrub.
         if cluster.map().nodes.contains_key(&victim) {
             cluster.ledger.trust(victim.into());
@@ -120,8 +112,10 @@ pub(super) fn come_to_rest(cluster: &mut Cluster) {
     try_to_rest(cluster).unwrap_or_else(|complaint| panic!("{complaint}"));
 }
 
+/// A group cannot be clean while a link between its members is held up, so the time counts from when
+/// that fault has really ended.
 fn try_to_rest(cluster: &mut Cluster) -> Result<(), String> {
-    let limit = cluster.now() + PATIENCE;
+    let limit = cluster.now().max(cluster.ledger.links_clear_at) + PATIENCE;
     while !(cluster.becomes_clean(seconds(1))
         && cluster.run_until(seconds(1), |it| it.unrest().is_none()))
     {
@@ -247,6 +241,24 @@ fn readmit(cluster: &mut Cluster) {
     let sidelined = nodes.filter(|(_, node)| node.state == NodeState::Sidelined);
     for name in sidelined.map(|(id, _)| name_of(*id)).collect::<Vec<_>>() {
         _ = cluster.ask(Request::Order(Order::Node { name, order: NodeOrder::Readmit }));
+    }
+}
+
+/// A node that is sidelined for its read errors meanwhile does not finish its part. It gets ten
+/// tries once the links are clear: until then, one that is held up rightly makes a node lag.
+fn scrub_undisturbed(cluster: &mut Cluster) {
+    let mut tries = 0;
+    loop {
+        tries += u32::from(cluster.now() >= cluster.ledger.links_clear_at);
+        let epoch = cluster.map().epoch;
+        scrub(cluster);
+        // Its repairs are counted before they are durable.
+        cluster.run_for(seconds(1));
+        come_to_rest(cluster);
+        if cluster.map().epoch <= epoch.next() {
+            return;
+        }
+        assert!(tries < 10, "no convergence: the map changes during every scrub");
     }
 }
 

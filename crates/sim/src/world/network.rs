@@ -131,6 +131,12 @@ impl Network {
         self.paths.entry(pair(one.into(), other.into())).or_default()
     }
 
+    /// When every link has delivered what is on it. Until then, it holds up all that follows.
+    pub fn clear_at(&self) -> Time {
+        let links = self.sockets.values().flat_map(|it| [&it.links, &it.last_datagrams]);
+        links.flat_map(FxHashMap::values).copied().max().unwrap_or_default()
+    }
+
     pub(super) fn cut_on(&self, from: Peer, to: Peer, kind: &str) -> Option<Cut> {
         self.cuts.iter().find(|(route, _)| route.matches(from, to, kind)).map(|(_, cut)| *cut)
     }
