@@ -74,8 +74,11 @@ impl Leader {
             // A member that lags is still there only because the group could not drop it.
             let is_prompt = |node| state.map.is_alive(node) && !state.map.is_lagging(node);
             let stays = |node: &&NodeId| !nodes.contains(node) && is_prompt(**node);
-            let is_safe =
-                group.acting.iter().filter(stays).count() >= 2 && self.groups.is_active(*id, group);
+            let rest = || group.acting.iter().filter(stays).copied();
+            let reaches = |from: NodeId, to| !state.cuts.contains(&(from.into(), to));
+            let can_talk = |one, other| reaches(one, other) && reaches(other, one);
+            let has_pair = rest().any(|one| rest().any(|it| it != one && can_talk(one, it)));
+            let is_safe = has_pair && self.groups.is_active(*id, group);
             !is_safe && group.acting.iter().any(|node| nodes.contains(node))
         });
         let groups_at_risk = at_risk.count().clamped::<u32>();

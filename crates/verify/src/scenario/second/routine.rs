@@ -1,5 +1,6 @@
 //! An operator's routine work, done under load and at bad moments.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::symlink;
@@ -7,11 +8,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::Signal;
+use serde::Deserialize;
 
 use super::client::Tenant;
 use super::faults::{Fault, plain_storm, start_operator};
 use super::second;
-use super::trial::{Trial, USUAL_LIMIT, after, is_raised, sleep, without};
+use super::trial::{CHUNK, Trial, USUAL_LIMIT, after, is_raised, sleep, without};
 use crate::cluster::output_of;
 use crate::scenario::{Result, Scenario, require};
 
@@ -29,9 +31,11 @@ pub const ALL: &[Scenario] = &[
 ];
 
 /// Nobody waits for repair, and yet no group may be left with one copy. But the advice cannot foresee
-/// a node that begins to lag afterwards. Its groups must then regain a second copy unaided.
+/// a node that begins to lag afterwards. Only the groups that it shares with a stopped node are
+/// excused, and they must regain a second copy unaided.
 fn hasty_restarts(trial: &Trial) -> Result {
     trial.admit_usual()?;
+    let homes = homes(trial)?;
     let (mut stopped, mut approvals, is_over) = (Vec::<String>::new(), 0, after(30));
     while !is_over() {
         let names = trial.sample(&without(&trial.nodes(), &stopped), trial.pick(&[1, 2]));
@@ -44,12 +48,15 @@ fn hasty_restarts(trial: &Trial) -> Result {
                 stopped.iter().all(|name| status.is(name, "down"))
             })?;
             if status.groups.one_copy > 0 {
-                let has_lagged = before.nodes.iter().zip(&status.nodes).any(|(then, now)| {
+                let fresh = before.nodes.iter().zip(&status.nodes).filter(|(then, now)| {
                     now.times_lagging > then.times_lagging && !stopped.contains(&now.name)
                 });
+                let fresh = Vec::from_iter(fresh.map(|(_, now)| now.name.clone()));
+                let has = |home: &[String], any: &[String]| home.iter().any(|it| any.contains(it));
+                let excused = homes.values().filter(|it| has(it, &stopped) && has(it, &fresh));
                 require(
-                    has_lagged,
-                    format!("it was unsafe to stop {names:?}: {:?}", status.groups),
+                    status.groups.one_copy <= excused.count() as u64,
+                    format!("it was unsafe to stop {names:?} before {fresh:?} lagged: {status:?}"),
                 )?;
                 trial.wait_until("a second copy", USUAL_LIMIT, |it| it.groups.one_copy == 0)?;
             }
@@ -60,6 +67,26 @@ fn hasty_restarts(trial: &Trial) -> Result {
     }
     trial.restart(&stopped)?;
     require(approvals > 3, "it hardly ever said yes")
+}
+
+/// The home of every group.
+fn homes(trial: &Trial) -> Result<BTreeMap<u32, Vec<String>>> {
+    #[derive(Deserialize)]
+    struct Location {
+        group: u32,
+        home: Vec<String>,
+    }
+    trial.run("volume create atlas --size 1T")?;
+    let (total, mut homes) = (trial.wait_healthy()?.groups.total, BTreeMap::new());
+    let mut offset = 0;
+    while (homes.len() as u64) < total {
+        let Location { group, home } =
+            trial.cluster.json(&format!("volume locate atlas {offset}"))?;
+        homes.insert(group, home);
+        offset += CHUNK;
+    }
+    trial.run("volume delete atlas --yes")?;
+    Ok(homes)
 }
 
 /// With isolation off there is no excuse for a group with one copy.
