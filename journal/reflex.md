@@ -156,5 +156,17 @@ That did not recur in two runs once checkpoints no longer waited in the schedule
 
 The independent check met a stall of two minutes in `starved-hosts`, and the logs showed why. [An earlier one](long-stalls.md) in the same play had live members, and is still unexplained. While a home moved within a rack, a group's members were the old holder, the new one and a third node.
 The third lagged and was dropped, so writes were acknowledged in one rack alone, and that rack was then cut off. Had it been lost, so would they. No seed had found it, since no checker looked at failure domains.
-A group now keeps its last member in another domain, however slow that is, and a learner takes the place of the old member in its own domain first.
-A group whose third member is dead or leaving still goes on with two in one rack.
+
+| option | verdict |
+| --- | --- |
+| Keep the last member of another domain, however slow it is (0d01807) | Tenants waited 22 s for a starved one. And if it was down instead, the two in one rack still went on alone |
+| Refuse to drop that member even when it is dead | Every move within a rack would turn one death into a stall, until a whole copy had been made |
+| **Never let two members share a domain** | Chosen. The rule above is deleted, since any member can now be dropped |
+
+Two in one domain arose only where a group of two took a learner into its empty place. That learner now takes the place of its neighbour, so the group stays on two members
+until one comes from a third domain. It gives up a third copy that would have died with the second. The neighbour is remembered as the former member.
+
+The siblings were all ways of counting nodes where domains were meant. A stalled group took a learner in its survivor's rack for its second copy, and recruited nobody. A long lag
+was not recorded, for the same reason. A salvage added the former member beside its successor, and a restore took any three equal copies. The simulator now checks every map of every seed.
+
+New labels can put two members in one domain without any promotion. Such a group goes on as it was until its copies have moved: to stop it would make an outage of a change of setting.

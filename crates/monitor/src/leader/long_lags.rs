@@ -40,7 +40,8 @@ impl LongLags {
     }
 }
 
-/// Whether one of the laggard's groups has fewer than two nodes to count on, without the `long` ones.
+/// Whether one of the laggard's groups has nodes to count on in fewer than two failure domains,
+/// without the `long` ones.
 fn is_needed(state: &State, laggard: NodeId, long: &[NodeId]) -> bool {
     let counts = |node: &NodeId| {
         state.map.state_of(*node) == NodeState::Up
@@ -49,5 +50,8 @@ fn is_needed(state: &State, laggard: NodeId, long: &[NodeId]) -> bool {
             && state.cuts.iter().all(|(_, to)| to != node)
     };
     let mut groups = state.groups_of(laggard).filter_map(|id| state.map.group(id));
-    groups.any(|group| group.nodes().filter(counts).count() < 2)
+    groups.any(|group| {
+        let mut domains = group.nodes().filter(counts).map(|it| state.domain_of(&state.nodes[&it]));
+        domains.next().is_none_or(|first| domains.all(|other| other == first))
+    })
 }

@@ -141,7 +141,12 @@ impl State {
             }
             GroupCommand::Salvage(node) => {
                 if !group.acting.contains(&node) {
-                    group.acting.push(node);
+                    let mut members = group.acting.iter();
+                    let rival = members.position(|other| fleet.clash(group, node, *other));
+                    match rival {
+                        Some(at) => group.acting[at] = node,
+                        None => group.acting.push(node),
+                    }
                 }
                 doubts.stale.retain(|stale| *stale != node);
                 doubts.salvage_in = self.step.epoch;
@@ -163,7 +168,7 @@ impl State {
         }
         let progress = &mut self.node_mut(learner).progress;
         progress.bytes_copied = progress.bytes_copied.max(asked.bytes_copied);
-        let primary = group.primary();
+        let (primary, before) = (group.primary(), group.acting.clone());
         if !group.acting.contains(&learner) {
             let is_wanted = group.learner(learner).is_some_and(|learner| learner.wanted);
             let acting = plan::promote(group, learner, doubts, fleet).filter(|_| is_wanted);
@@ -174,6 +179,7 @@ impl State {
         for list in [&mut doubts.stale, &mut doubts.unproved] {
             list.retain(|node| *node != learner && *node != primary);
         }
+        doubts.note_members(&before, &group.acting, self.step.epoch);
     }
 
     /// Whether a member is alive, and nothing is known against its copy.

@@ -6,6 +6,9 @@
 //! the group turns out to need: a member goes only while two others are alive and not stale, and
 //! unless one of those is a witness, only on an operator's word.
 //!
+//! No two members share a failure domain, since a learner takes the place of the member in its own.
+//! So any member can be dropped, and whichever two remain, one fault cannot take both.
+//!
 //! Within that, a group leaves out its worst member. Lagging makes a node worse for the moment, and
 //! decides who acts and who leads. It moves no data, unless it has gone on for seconds and leaves a
 //! group without two prompt copies.
@@ -102,8 +105,11 @@ impl Fleet {
         self.detours.iter().filter(is_taken).count()
     }
 
-    fn share_domain(&self, one: NodeId, other: NodeId) -> bool {
+    /// Whether the two may not both act, as they share a failure domain. A home has two such nodes
+    /// only if new labels have left the cluster with too few domains.
+    pub fn clash(&self, group: &Group, one: NodeId, other: NodeId) -> bool {
         self.standing(one).domain == self.standing(other).domain
+            && !(group.home.contains(&one) && group.home.contains(&other))
     }
 }
 
@@ -133,21 +139,9 @@ pub fn plan(
 /// The acting set with a caught-up `learner` in it, unless the group is better off without.
 pub fn promote(group: &Group, learner: NodeId, doubts: &Doubts, fleet: &Fleet) -> Option<Members> {
     let draft = Draft { group: group.clone(), doubts, fleet };
-    let mut acting = group.acting.clone();
-    if acting.is_full() {
-        let unwanted = |&node: &NodeId| {
-            let away = !group.home.contains(&node);
-            let is_succeeded = away && fleet.share_domain(node, learner);
-            (!draft.is_usable(node), is_succeeded, fleet.grade(node), away)
-        };
-        let worst = acting.iter().copied().max_by_key(unwanted)?;
-        if !draft.may_go(worst) {
-            return None;
-        }
-        acting.retain(|node| *node != worst);
-    }
-    acting.push(learner);
-    Some(acting)
+    let displaced = draft.displaced_by(learner);
+    let rest = draft.members().filter(|&node| Some(node) != displaced);
+    displaced.is_none_or(|node| draft.may_go(node)).then(|| rest.chain([learner]).collect())
 }
 
 struct Draft<'a> {
@@ -170,9 +164,23 @@ impl Draft<'_> {
         self.is_sound(node) && self.fleet.reaches(self.group.primary(), node)
     }
 
-    /// Whether a member would make way for a healthy learner.
+    /// The member whose place `learner` would take: the one in its failure domain, or else the worst
+    /// of three.
+    fn displaced_by(&self, learner: NodeId) -> Option<NodeId> {
+        let (group, fleet) = (&self.group, self.fleet);
+        let badness = |node: &NodeId| {
+            (!self.is_usable(*node), fleet.grade(*node), !group.home.contains(node))
+        };
+        let rival =
+            self.members().filter(|&it| fleet.clash(group, it, learner)).max_by_key(badness);
+        rival.or_else(|| self.members().max_by_key(badness).filter(|_| group.acting.is_full()))
+    }
+
+    /// Whether a member would make way for a healthy learner. The only sound one does not.
     fn may_go(&self, node: NodeId) -> bool {
-        !self.is_usable(node) || self.fleet.grade(node) != BEST || !self.group.home.contains(&node)
+        let is_unwanted = self.fleet.grade(node) != BEST || !self.group.home.contains(&node);
+        let has_company = self.members().any(|other| other != node && self.is_sound(other));
+        !self.is_usable(node) || is_unwanted && has_company
     }
 
     /// Only the primary must reach the others, so a cut between two members is cured by making the
@@ -196,20 +204,9 @@ impl Draft<'_> {
         }
     }
 
-    /// While a home moves, two members may share a failure domain. The third is then waited for
-    /// however slow it is, or one fault could take every copy of a write.
-    fn is_last_of_another_domain(&self, node: NodeId) -> bool {
-        let primary = self.group.primary();
-        let is_apart = |member| !self.fleet.share_domain(member, primary);
-        self.is_usable(node)
-            && self.fleet.fitness(node) != Fitness::Leaving
-            && self.members().filter(|&member| is_apart(member)).eq([node])
-    }
-
     fn member_to_drop(&self, is_witnessed: bool) -> Option<NodeId> {
         let badness = |&node: &NodeId| (!self.is_usable(node), self.fleet.grade(node));
-        let is_spare = |node: &NodeId| !self.is_last_of_another_domain(*node);
-        let worst = self.members().skip(1).filter(is_spare).max_by_key(badness)?;
+        let worst = self.members().skip(1).max_by_key(badness)?;
         let rest = || self.members().filter(|&node| node != worst && self.is_usable(node));
         let witnessed = is_witnessed || rest().all(|node| !self.doubts.unproved.contains(&node));
         let no_use_waiting = match self.fleet.fitness(worst) {
@@ -234,7 +231,8 @@ impl Draft<'_> {
         learners
     }
 
-    /// Adds substitutes until the group has two healthy holders among the nodes that `count`.
+    /// Adds substitutes until the group has two healthy holders that could act together, among the
+    /// nodes that `count`.
     fn recruit(
         &self,
         id: GroupId,
@@ -250,6 +248,7 @@ impl Draft<'_> {
             .filter(|&node| fleet.reaches(group.primary(), node) && counts(node))
             .filter(|&node| fleet.fitness(node) != Fitness::Sick)
             .collect();
+        healthy.dedup_by(|one, other| fleet.clash(group, *one, *other));
         while healthy.len() < 2 && self.is_sound(group.primary()) {
             let Some(node) = self.substitute(id, &healthy, &counts) else { break };
             if learners.is_full() {
@@ -266,13 +265,18 @@ impl Draft<'_> {
     fn learner(&self, node: NodeId) -> Learner {
         let stalled = self.members().filter(|&node| self.is_usable(node)).count() < 2;
         let lags = |member| matches!(self.fleet.grade(member), Grade::Lagging(_));
+        let displaced = self.displaced_by(node);
         // Otherwise its promotion would be refused, and asked for again, in one interval after another.
-        let has_place = !self.group.acting.is_full() || self.members().any(|it| self.may_go(it));
-        let wanted = match self.fleet.grade(node) {
-            BEST => has_place,
-            Grade::Prompt(_) if !self.group.acting.is_full() => stalled || self.members().any(lags),
-            _ => stalled,
-        };
+        let has_place = displaced.is_none_or(|member| self.may_go(member));
+        let is_needed = stalled && displaced.is_none_or(|member| !self.is_usable(member));
+        let wanted = has_place
+            && match self.fleet.grade(node) {
+                BEST => true,
+                Grade::Prompt(_) if !self.group.acting.is_full() => {
+                    is_needed || displaced.map_or_else(|| self.members().any(lags), lags)
+                }
+                _ => is_needed,
+            };
         Learner { node, wanted }
     }
 
@@ -319,7 +323,7 @@ impl Draft<'_> {
         let begun = begun.filter(|node| pool.binary_search(node).is_ok());
         begun.chain(after).chain(before).copied().filter(|node| counts(*node)).find(|&node| {
             self.may_learn(node)
-                && beside.iter().all(|&other| !self.fleet.share_domain(node, other))
+                && beside.iter().all(|&other| !self.fleet.clash(&self.group, node, other))
         })
     }
 }
@@ -346,19 +350,35 @@ mod tests {
         (group, Fleet { standings, ..Fleet::default() })
     }
 
-    #[test]
-    fn a_lag_never_leaves_every_member_in_one_failure_domain() {
-        for acting in [[0, 1, 3], [1, 0, 3], [3, 0, 1]] {
-            let (group, fleet) = moving(&acting, 1);
-            let planned = plan(GroupId(0), &group, &Doubts::default(), true, &fleet);
-            assert!(planned.acting.contains(&NodeId(1)), "{acting:?}");
-        }
+    fn promoted(group: &Group, fleet: &Fleet) -> Option<Vec<u32>> {
+        let acting = promote(group, NodeId(3), &Doubts::default(), fleet)?;
+        Some(acting.iter().map(|node| node.0).collect())
     }
 
     #[test]
-    fn a_learner_takes_the_place_of_the_old_member_in_its_own_domain() {
-        let (group, fleet) = moving(&[0, 1, 2], 1);
-        let acting = promote(&group, NodeId(3), &Doubts::default(), &fleet);
-        assert_eq!(acting, Some([1, 2, 3].map(NodeId).into()));
+    fn a_learner_takes_the_place_of_the_member_in_its_own_domain() {
+        let (group, fleet) = moving(&[0, 1, 2], 2);
+        assert_eq!(promoted(&group, &fleet), Some(vec![1, 2, 3]));
+        let (group, fleet) = moving(&[0, 1], 2);
+        assert_eq!(promoted(&group, &fleet), Some(vec![1, 3]));
+    }
+
+    #[test]
+    fn two_nodes_of_one_domain_are_one_copy_to_a_stalled_group() {
+        let (group, mut fleet) = moving(&[0, 1], 9);
+        fleet.standings.insert(NodeId(4), fleet.standing(NodeId(1)));
+        fleet.standings.retain(|node, _| ![1, 2].contains(&node.0));
+        fleet.substitutes = [0, 3, 4].map(NodeId).into();
+        let planned = plan(GroupId(0), &group, &Doubts::default(), true, &fleet);
+        let learners: Vec<_> = planned.learners.iter().map(|it| (it.node.0, it.wanted)).collect();
+        assert_eq!(learners, [(3, false), (4, true)]);
+        assert_eq!(promoted(&planned, &fleet), None);
+    }
+
+    #[test]
+    fn a_home_that_new_labels_have_crowded_still_gets_three_members() {
+        let (mut group, fleet) = moving(&[0, 1], 9);
+        group.home = [0, 1, 3].map(NodeId).into();
+        assert_eq!(promoted(&group, &fleet), Some(vec![0, 1, 3]));
     }
 }

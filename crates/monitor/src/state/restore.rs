@@ -11,8 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ballast_map::{
-    COPIES, Change, ClusterId, Epoch, Group, GroupId, MAX_REWRITES, Members, NodeId, Rewrite,
-    Rewrites,
+    Change, ClusterId, Epoch, Group, GroupId, MAX_REWRITES, Members, NodeId, Rewrite, Rewrites,
 };
 use ballast_wire::control::Boot;
 use ballast_wire::{Mark, Position};
@@ -173,8 +172,9 @@ impl State {
         }
         for (id, holders) in (0..).map(GroupId).zip(holders) {
             let everyone = inventories.iter().map(|it| it.node);
+            let domain = |node| self.nodes.get(&node).map(|node| self.domain_of(node));
             let (acting, stale) =
-                choose_members(holders, everyone).ok_or(RestoreError::NoCopy(id))?;
+                choose_members(holders, everyone, domain).ok_or(RestoreError::NoCopy(id))?;
             self.doubts[id.0 as usize] =
                 Doubts { stale, unproved: acting.clone(), ..Doubts::default() };
             let home = self.map.groups[id.0 as usize].home.clone();
@@ -185,20 +185,25 @@ impl State {
     }
 }
 
-/// The copies that are furthest on. If there is only one, also a second member, which is stale.
-fn choose_members(
+/// The copies that are furthest on, one in each failure domain. If there is only one, also a second
+/// member, which is stale.
+fn choose_members<Domain: PartialEq>(
     mut holders: Vec<(Reverse<Position>, NodeId)>,
     everyone: impl Iterator<Item = NodeId>,
+    domain: impl Fn(NodeId) -> Domain,
 ) -> Option<(Members, Members)> {
     holders.sort_unstable();
     let (best, first) = *holders.first()?;
-    let equals = holders.iter().take_while(|(last, _)| *last == best);
-    let mut acting: Members = equals.map(|(_, node)| *node).take(COPIES).collect();
-    let mut stale = Members::new();
+    let (mut acting, mut stale) = (Members::new(), Members::new());
+    for &(_, node) in holders.iter().take_while(|(last, _)| *last == best) {
+        if !acting.is_full() && acting.iter().all(|other| domain(*other) != domain(node)) {
+            acting.push(node);
+        }
+    }
     if acting.len() == 1 {
-        stale.push(
-            holders.iter().map(|(_, node)| *node).chain(everyone).find(|node| *node != first)?,
-        );
+        let others = holders.iter().map(|(_, node)| *node).chain(everyone);
+        let others = others.filter(|node| *node != first);
+        stale.push(others.min_by_key(|node| domain(*node) == domain(first))?);
         acting.push(stale[0]);
     }
     Some((acting, stale))
@@ -212,8 +217,8 @@ mod tests {
         let holder = |&(interval, sequence, node)| {
             (Reverse(Position { interval: Epoch(interval), sequence }), NodeId(node))
         };
-        let (acting, stale) =
-            choose_members(holders.iter().map(holder).collect(), (0..9).map(NodeId))?;
+        let (holders, domain) = (holders.iter().map(holder).collect(), |node: NodeId| node.0 % 7);
+        let (acting, stale) = choose_members(holders, (0..9).map(NodeId), domain)?;
         Some([acting, stale].map(|members| members.iter().map(|node| node.0).collect()))
     }
 
@@ -223,5 +228,11 @@ mod tests {
         assert_eq!(choose(&[(3, 9, 1), (5, 8, 4), (5, 7, 6)]), Some([vec![4, 6], vec![6]]));
         assert_eq!(choose(&[(5, 8, 0)]), Some([vec![0, 1], vec![1]]));
         assert_eq!(choose(&[]), None);
+    }
+
+    #[test]
+    fn no_two_members_share_a_failure_domain() {
+        assert_eq!(choose(&[(5, 7, 1), (5, 7, 2), (5, 7, 8)]), Some([vec![1, 2], vec![]]));
+        assert_eq!(choose(&[(5, 7, 1), (5, 6, 2), (5, 7, 8)]), Some([vec![1, 2], vec![2]]));
     }
 }

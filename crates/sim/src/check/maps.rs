@@ -1,12 +1,13 @@
 //! No two monitors ever hold different maps for one epoch, and acting sets keep their shape.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use ballast_map::{Group, GroupId, Map, MonitorId, NodeId};
 use rustc_hash::FxBuildHasher;
 
 use super::{Ledger, copies, returns};
-use crate::world::{Cluster, terse};
+use crate::world::{Cluster, Spec, terse};
 
 /// Called after each turn of a monitor.
 pub(crate) fn monitor_map(cluster: &mut Cluster, id: MonitorId) {
@@ -43,6 +44,7 @@ fn adopt(cluster: &mut Cluster, map: Map) {
     for (id, group) in map.all_groups().filter(|(id, group)| old.group(*id) != Some(group)) {
         cluster.trace.note(now, format_args!("epoch {epoch}: group {id} is {}", Shown(group)));
         check_shape(id, group, old.group(id));
+        check_domains(&cluster.spec, id, group);
         let before = old.group(id).into_iter().flat_map(|it| it.acting.iter().copied());
         let dropped = before.clone().filter(|node| !group.acting.contains(node));
         cluster.ledger.drops.extend(dropped.map(|node| (epoch, map.is_lagging(node))));
@@ -73,6 +75,12 @@ fn check_shape(id: GroupId, group: &Group, before: Option<&Group>) {
         before.is_none_or(|it| it.interval < group.interval || it.acting == *acting),
         "group {id} changed its acting set within an interval"
     );
+}
+
+/// Any two members may be left to acknowledge a write, so one fault must not be able to take both.
+fn check_domains(spec: &Spec, id: GroupId, Group { acting, .. }: &Group) {
+    let domains: BTreeSet<_> = acting.iter().map(|node| spec.domain_of(*node)).collect();
+    assert!(domains.len() == acting.len(), "two members of group {id} share a failure domain");
 }
 
 fn digest(map: &Map) -> u64 {

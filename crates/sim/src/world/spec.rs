@@ -84,6 +84,11 @@ impl Default for Spec {
 }
 
 impl Spec {
+    /// A number for the node's failure domain.
+    pub fn domain_of(&self, node: NodeId) -> u32 {
+        node.0.checked_rem(self.racks).unwrap_or(node.0)
+    }
+
     pub(super) fn node_config(
         &self,
         id: NodeId,

@@ -3,6 +3,7 @@
 
 mod advice;
 mod catch_up;
+mod domains;
 mod former;
 mod gateways;
 mod hindered;
