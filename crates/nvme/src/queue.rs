@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 
 use ballast_gateway::Segment;
 use ballast_wire::send_queue::SendQueue;
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::Connect;
-use crate::command::{Capsule, Direction, Entry, Reply, Status, Ticket};
+use crate::command::{Capsule, Direction, ENTRY_LEN, Entry, Reply, Status, Ticket};
 use crate::fields::{Fields, FieldsMut};
 use crate::pdu::{Framing, Header, SHORT_LEN, StreamError, flag, kind};
 
@@ -30,8 +30,8 @@ const MAX_ASKED: usize = 8;
 const IN_CAPSULE: u8 = 0x01;
 const IN_PDUS: u8 = 0x5a;
 
-/// A connection's state, from its first byte on. It can be saved unless it [awaits
-/// data](Self::awaits_data).
+/// A connection's state, from its first byte on. The commands that await data are [saved
+/// apart](Self::save_transfers), since they may hold megabytes.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Queue {
     /// Nothing until the host's greeting.
@@ -94,9 +94,29 @@ impl Queue {
         self.max_from_host = MAX_BYTES;
     }
 
-    /// Whether some command's data has yet to come in PDUs of its own.
-    pub fn awaits_data(&self) -> bool {
-        !self.transfers.is_empty()
+    /// The commands whose data has yet to come, with what there is of it.
+    pub fn save_transfers(&self) -> Vec<u8> {
+        let mut saved = Vec::new();
+        for Transfer { entry, data, is_damaged } in &self.transfers {
+            saved.put_slice(&entry.0);
+            saved.put_u8((*is_damaged).into());
+            saved.put_u64_le(data.len() as u64);
+            saved.put_slice(data);
+        }
+        saved
+    }
+
+    /// Takes back what [`Self::save_transfers`] gave. Nothing if that has been cut short.
+    pub fn with_transfers(mut self, mut saved: &[u8]) -> Option<Self> {
+        while !saved.is_empty() {
+            let entry = Entry(saved.split_off(..ENTRY_LEN)?.array_at(0));
+            let is_damaged = saved.try_get_u8().ok()? != 0;
+            let len = usize::try_from(saved.try_get_u64_le().ok()?).ok()?;
+            let transfer = Transfer { entry, data: saved.split_off(..len)?.into(), is_damaged };
+            self.held += if len == 0 { 0 } else { transfer.len() };
+            self.transfers.push_back(transfer);
+        }
+        Some(self)
     }
 
     /// Bytes of data that wait here for the rest of their commands' data.

@@ -127,6 +127,39 @@ fn a_reload_keeps_a_host_in_mid_request_and_can_still_end_its_controller() {
 }
 
 #[test]
+fn a_reload_keeps_a_host_that_has_been_asked_for_data() {
+    let cluster = start();
+    let (_admin, mut queue) = Host { has_digests: true, ..export(&cluster, SIZE) }.open().unwrap();
+    let (data, len) = (noise(1, 10 << 16), 1 << 16);
+    for id in 0..10 {
+        queue.submit(Entry::io(WRITE, u64::from(id) << 16, len).numbered(id), &[]);
+    }
+    let send_half = |queue: &mut Queue, id: u16, half: u32| {
+        let mut fields = [id, id].map(u16::to_le_bytes).concat();
+        [half << 15, 1 << 15, 0].into_iter().for_each(|field| fields.put_u32_le(field));
+        queue.put(6, &fields, &data[usize::from(id) * len + half as usize * len / 2..][..len / 2]);
+    };
+    // The gateway reloads with some writes asked for, some not yet, and one half sent.
+    let mut completed = 0;
+    while completed < 10 {
+        let pdu = queue.receive().unwrap();
+        if pdu[0] != 9 {
+            assert_eq!(pdu[22..24], [0, 0]);
+            completed += 1;
+            continue;
+        }
+        let id = (&pdu[8..]).get_u16_le();
+        send_half(&mut queue, id, 0);
+        if id == 0 {
+            queue.flush().unwrap();
+            reload(&cluster);
+        }
+        send_half(&mut queue, id, 1);
+    }
+    assert_holds(&mut queue, 0, &data);
+}
+
+#[test]
 fn only_a_host_that_the_volume_names_may_connect_or_stay() {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     let host = export(&cluster, SIZE);

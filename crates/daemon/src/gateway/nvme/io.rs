@@ -35,8 +35,14 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(channel: Channel, connect: Connect, mut queue: Queue, output: SendQueue) -> Self {
+    pub fn new(
+        mut channel: Channel,
+        connect: Connect,
+        mut queue: Queue,
+        output: SendQueue,
+    ) -> Self {
         queue.begin_io();
+        channel.unfinished = queue.held();
         Self { channel, connect, queue, output, pending: Slab::new(), pending_bytes: 0 }
     }
 

@@ -6,7 +6,7 @@
 use std::io;
 use std::os::fd::OwnedFd;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use ballast_nvme::{Connect, Controller, Queue};
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,8 @@ pub const ADMIN: &str = "nvme-admin";
 /// An I/O queue's.
 pub const IO: &str = "nvme-io";
 
-/// Beside it go the socket, and a file of what has been read from that but not yet taken.
+/// Beside it go the socket, a file of what has been read from that but not yet taken, and one of
+/// the commands that await data.
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
     pub connect: Connect,
@@ -29,24 +30,31 @@ pub struct Saved {
 }
 
 impl Saved {
-    /// Nothing if the queue waits for a command's data.
+    /// Nothing if the queue serves no volume.
     pub fn pack(self, socket: &Socket, input: &[u8]) -> io::Result<Option<SavedGuest>> {
-        let Some(volume) = self.connect.volume().filter(|_| !self.queue.awaits_data()) else {
+        let Some(volume) = self.connect.volume() else {
             return Ok(None);
         };
         Ok(Some(SavedGuest {
             volume: volume.to_owned(),
             transport: if self.controller.is_some() { ADMIN } else { IO }.into(),
             state: serde_json::to_value(&self)?,
-            files: vec![socket.try_clone()?.into(), file_of(input)?],
+            files: vec![
+                socket.try_clone()?.into(),
+                file_of(input)?,
+                file_of(&self.queue.save_transfers())?,
+            ],
         }))
     }
 
     /// With the socket and the input.
     pub fn unpack(guest: SavedGuest) -> anyhow::Result<(Self, OwnedFd, BytesMut)> {
-        let Ok([socket, input]) = <[_; 2]>::try_from(guest.files) else {
+        let Ok([socket, input, transfers]) = <[_; 3]>::try_from(guest.files) else {
             bail!("files are missing")
         };
-        Ok((serde_json::from_value(guest.state)?, socket, contents_of(input)?[..].into()))
+        let saved: Self = serde_json::from_value(guest.state)?;
+        let queue = saved.queue.with_transfers(&contents_of(transfers)?);
+        let queue = queue.context("its unfinished commands are cut short")?;
+        Ok((Self { queue, ..saved }, socket, contents_of(input)?[..].into()))
     }
 }
