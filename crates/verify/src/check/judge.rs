@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use ballast_cast::Cast;
 use ballast_history::{Kind, Op, Outcome, SECTORS, Stamp, check_block};
-use serde::Serialize;
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{Answer, Event, History, Moment};
 use crate::nbd::Command;
@@ -49,7 +49,7 @@ pub enum Violation {
 }
 
 /// What a record that passed holds.
-#[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     /// How many reads it has.
     pub reads: usize,
@@ -62,9 +62,16 @@ pub struct Summary {
     /// The longest wait for an answer.
     pub longest_stall_ms: f64,
     /// How often each error number was the answer.
+    #[serde(deserialize_with = "by_number")]
     pub errors: BTreeMap<u32, usize>,
     /// How many connections ended against their client's will.
     pub broken_connections: usize,
+}
+
+/// JSON's keys are strings, which serde does not take for numbers inside a flattened field.
+fn by_number<'a, D: Deserializer<'a>>(input: D) -> Result<BTreeMap<u32, usize>, D::Error> {
+    let counts = BTreeMap::<String, usize>::deserialize(input)?.into_iter();
+    counts.map(|(key, count)| Ok((key.parse().map_err(de::Error::custom)?, count))).collect()
 }
 
 impl History {

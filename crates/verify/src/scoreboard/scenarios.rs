@@ -32,10 +32,12 @@ impl ScenarioResults {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Writes them to `path`.
+    /// Writes them to `path`. If that fails, the earlier ones stay.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let json = serde_json::to_string_pretty(self)? + "\n";
-        fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+        let draft = path.with_extension("new");
+        let written = fs::write(&draft, json).and_then(|()| fs::rename(&draft, path));
+        written.with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// A row for each scenario that has been played. The figures are of the runs that passed.
@@ -71,4 +73,22 @@ pub fn select_scenarios(word: &str) -> anyhow::Result<Vec<&'static Scenario>> {
     let found = Vec::from_iter(Scenario::all().filter(is_meant));
     anyhow::ensure!(!found.is_empty(), "there is no scenario {word}; see `ballast verify --list`");
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::Summary;
+
+    #[test]
+    fn a_run_whose_clients_got_errors_can_be_read_back() {
+        let summary = Summary { errors: [(28, 3)].into(), ..Summary::default() };
+        let verdict = Verdict::Passed(summary);
+        let runs = vec![Played { scenario: "full".into(), seconds: 1.0, verdict }];
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("scenarios.json");
+        ScenarioResults { runs, ..ScenarioResults::default() }.save(&path).unwrap();
+        let runs = ScenarioResults::load(&path).unwrap().runs;
+        assert!(matches!(&runs[0].verdict, Verdict::Passed(it) if it.errors[&28] == 3));
+    }
 }
