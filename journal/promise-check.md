@@ -44,11 +44,11 @@ The longest wait was always the 8 s of the even split. Every cluster became heal
 
 | | found by | what went wrong | what became of it |
 | --- | --- | --- | --- |
-| 22 | `starved-hosts`, on `e2a17c2` | a rack was cut off, and ten groups stalled for over 120 s. The four that the log describes had **both members in that rack, so losing it for good would have lost writes.** While a copy moves within a domain, the old and the new node both act, and a lag then dropped the third. Sideline one rack of three, drain a node of the second and hang the third's disks: half the chunks took writes in one rack | `0d01807`: a lag no longer drops the last member of another domain, and that play passes. **Not wholly mended: if that member is down instead, it still happens.** [guarantees.md](../docs/concepts/guarantees.md) now says so |
+| 22 | `starved-hosts`, on `e2a17c2` | a rack was cut off, and ten groups stalled for over 120 s. The four that the log describes had **both members in that rack, so losing it for good would have lost writes.** While a copy moves within a domain, the old and the new node both act, and a lag then dropped the third. Sideline one rack of three, drain a node of the second and hang the third's disks: half the chunks took writes in one rack | `0d01807`: a lag no longer drops the last member of another domain, and that play passes. It still happened if that member was down instead. **Mended since:** [no two members share a domain](reflex.md#two-copies-in-one-rack) |
 | 23 | the play that asks while a disk hangs | `ok-to-stop` agreed to stop one node of three while another lagged. It counted any acting member, and this one could not be dropped, since an earlier hang had been taken for a cut between the other two | `0d01807`. That a hung disk is reported as a cut, for a few seconds, is not mended |
-| 24 | `all-rewound`, once | a stale read after `node salvage`: see below. `status` had listed the node that held *least* as the likeliest, and had advised putting back disks that were already back | `0a7eb4a` mends the advice. The order of the list is unchanged |
-| 25 | reloads under load | a reload disconnects an NVMe queue that has been asked for a write's data: 15 times in 43 reloads. With all data sent along with its command, none was | **not mended.** [upgrades.md](../docs/operating/upgrades.md) now says so |
-| 26 | `storm-when-full` | the scoreboard cannot read back its own `scenarios.json` once a run in it has had an error such as ENOSPC | **not mended,** so that file is not among the results |
+| 24 | `all-rewound`, once | a stale read after `node salvage`: see below. `status` had listed the node that held *least* as the likeliest, and had advised putting back disks that were already back | `0a7eb4a` mends the advice. Members whose current disks have been put back are now listed first |
+| 25 | reloads under load | a reload disconnects an NVMe queue that has been asked for a write's data: 15 times in 43 reloads. With all data sent along with its command, none was | mended since: such commands pass to the new program, with the data that has come |
+| 26 | `storm-when-full` | the scoreboard cannot read back its own `scenarios.json` once a run in it has had an error such as ENOSPC | mended since: the error numbers were written as strings and read as numbers. That run's file is not among the results |
 
 Finding 22 is not finding 20, whose groups had two live members. That did not recur, and is still unexplained. After the fix `starved-hosts` passed twice, with **waits of 28 s and 22 s.** The first
 kept no logs. In the second, on the last code, three groups had been left on two nodes of one rack when their third was down for 5 s, and that rack was then starved. So the remainder of finding 22 needs no contriving.
@@ -62,7 +62,7 @@ Every test that was changed since `c4772ed` was read against its diff, and the n
 - **`all-rewound` was a wrong test, and its replacement is as strict.** It salvaged a node that it took for current. Pausing that node for 80 ms before the kill gives the same stale read, two times
   of two, and the same gap in the monitors' log. Salvaging one of the other two gave none in 6 rounds, and nor did the old test with lagging off in 12.
 - **`hasty-restarts` is not as strict.** Advice cannot foresee a lag, so the old test was wrong. But a fresh lag of *any* node now excuses every group on one copy, and its twin has no laggards at all. Neither
-  would catch finding 23, which **may have been the cause of the failure that led to the change.** The suite still has no test of it.
+  would catch finding 23, which **may have been the cause of the failure that led to the change.** A story in `returns.rs` now tests it.
 - **The simulator's operator is as strict about answers, and less so about service,** in three cases that the guarantees already except. It salvages after two disks go back just as the third lags. It gives up a flattening
   on disks that really are full. And it frees space when a node's groups really exceed its disk. Each reads everything back, and the 60 s are unchanged.
 - **The plays that became scenarios** keep their tenants, judge and limits, but a seed now draws other faults. The storms, the overloads and the rewinds were compared line by line, and the rest were not.

@@ -77,7 +77,7 @@ fn salvageable(status: &Status) -> Option<Finding> {
         "Requests to these groups wait.",
         "Put a current disk back. If there is none, `ballast node salvage NAME` goes on from what \
          that node has, and loses the rest: name the node with the newest disk first. \
-         They are listed with the likeliest first. But if you have put the members' current disks \
+         They are listed with the likeliest first. If you have put the members' current disks \
          back and this remains, salvage one of those: a node that was dropped holds less.",
     ))
 }

@@ -222,6 +222,7 @@ fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
                 _ if state.nodes[&node].age == DiskAge::Blank => Prospect::Blank,
                 Some(former) if former.may_be_needed || is_sidelined => Prospect::JustDropped,
                 Some(_) => Prospect::LongGone,
+                None if state.nodes[&node].is_put_back => Prospect::PutBack,
                 None => Prospect::Member,
             };
             let known = best.entry(node).or_insert(prospect);
@@ -235,6 +236,8 @@ fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
 /// How new a copy of a stranded group is likely to be, from best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Prospect {
+    /// A member whose current disk is back.
+    PutBack,
     /// Or it has followed the log since.
     JustDropped,
     Member,

@@ -28,6 +28,10 @@ pub struct Node {
     /// Of the latest boot, and what the monitor made of its disk then.
     pub nonce: u64,
     pub age: DiskAge,
+    /// It is stale only because the node has since run on an older disk, whose place it has taken again.
+    pub is_put_back: bool,
+    /// A disk from an earlier life that is beyond this mark is newer than the last that passed for current.
+    put_back_beyond: Mark,
     /// The lineage of the latest boot, and the epoch in which a boot last had a stale or unproved disk.
     pub(super) lineage: Option<Lineage>,
     pub unbroken_since: Epoch,
@@ -87,6 +91,8 @@ impl Node {
             disk: boot.disk,
             nonce: boot.nonce,
             age: DiskAge::Current,
+            is_put_back: false,
+            put_back_beyond: Mark::default(),
             lineage: None,
             unbroken_since: Epoch(0),
             progress: Progress::default(),
@@ -141,6 +147,11 @@ impl Node {
     ) -> Continuity {
         let Self { disk, lineage, progress: Progress { mark, .. }, .. } = *self;
         let (age, continuity) = judge(LastSeen { disk, mark, lineage, incarnation: last }, boot);
+        self.is_put_back = boot.mark.incarnation < last && boot.mark > self.put_back_beyond;
+        if self.age == DiskAge::Current {
+            let below_saved = Mark { records: mark.records.saturating_sub(1), ..mark };
+            self.put_back_beyond = boot.mark.max(below_saved);
+        }
         (self.age, self.lineage) = (age, Some(boot.lineage));
         // A stale disk stays stale, however often it restarts, until it has written in this
         // incarnation; and it does that only after marking its copies incomplete.

@@ -150,6 +150,32 @@ fn as_a_learner_it_knows_of_what_the_two_wrote_without_it() {
 }
 
 #[test]
+fn members_whose_current_disks_are_put_back_are_listed_before_it() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    let images = write_to_be_forgotten(&mut s);
+    s.write(block(0, 1));
+    s.lose(Route::towards(c).only("Append"));
+    sideline_third(&mut s);
+    s.write(block(0, 0));
+    lose_power(&mut s);
+    let current = [a, b].map(|node| (node, s.image(node)));
+    let read = return_old(&mut s, images);
+    assert!(!s.is_answered(read), "the group has gone on from old disks");
+    for (node, image) in current {
+        s.replace_disk(node, Some(image));
+        s.start(node);
+    }
+    s.mend_all();
+    s.run_for(seconds(5));
+    let listed = s.status().expect("there is a quorum").salvageable;
+    assert_eq!(listed.last(), Some(&name_of(c)));
+    s.order(Order::Node { name: listed[0].clone(), order: NodeOrder::Salvage });
+    s.await_answer(read);
+    s.end();
+}
+
+#[test]
 fn it_resumes_without_cutting_the_write_that_the_two_will_forget() {
     let mut s = Script::retaining(1 << 20);
     let c = s.cast[2];
