@@ -24,6 +24,12 @@ pub const ALL: &[Scenario] = &[
         .on_three_nodes(),
     scenario("two-of-six", "two members are down: no write until a second copy", two_of_six),
     scenario(
+        "one-rack-left",
+        "a copy moves within the last rack: no write is taken",
+        one_rack_left,
+    )
+    .in_racks(3),
+    scenario(
         "one-after-another",
         "the last to hold the newest data returns last",
         one_after_another,
@@ -161,6 +167,24 @@ fn two_of_six(trial: &Trial) -> Result {
     trial.cluster.kill(&members[2])?;
     trial.audit("with all three first members dead")?;
     trial.each(&members, Cluster::restart).map(drop)
+}
+
+fn one_rack_left(trial: &Trial) -> Result {
+    let nodes = trial.cluster.names("node");
+    let [[old, new], second, third] = trial.probed()?.map(|member| {
+        let at = nodes.iter().position(|node| *node == member).unwrap_or_default();
+        [member, nodes[(at + 3) % 6].clone()]
+    });
+    trial.strike_at_three_copies(&third)?;
+    trial.cluster.run(&format!("node drain {old}"))?;
+    trial.wait_until("the copy to move", |_| {
+        trial.cluster.acting("probe", 0).is_ok_and(|acting| acting.contains(&new))
+    })?;
+    trial.probe_refuses_writes("in one rack", || trial.each(&second, Cluster::kill).map(drop))?;
+    trial.each(&second, Cluster::restart)?;
+    trial.serves("with two racks")?;
+    trial.cluster.run(&format!("node undrain {old}"))?;
+    trial.each(&third, Cluster::restart).map(drop)
 }
 
 fn one_after_another(trial: &Trial) -> Result {
