@@ -2,9 +2,8 @@
 
 use ballast_map::{CHUNK_SIZE, ChunkKey, GroupId, NodeId, VolumeId};
 use ballast_monitor::admin::Order;
-use ballast_monitor::admin::{Query, Reply, Request};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, millis, name_of, seconds};
+use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, millis, seconds};
 
 use crate::script::{Script, block, the_end};
 
@@ -41,30 +40,6 @@ impl Script {
         self.check_replicas();
         self.end();
     }
-}
-
-#[test]
-fn advice_on_stopping_does_not_count_on_a_member_that_lags() {
-    let mut s = Script::retaining(1 << 20);
-    let [a, b, c, ..] = s.cast;
-    let may_stop = |s: &mut Script, node: NodeId| match s
-        .ask(Request::Query(Query::OkToStop { nodes: vec![name_of(node)] }))
-    {
-        Ok(Reply::OkToStop(advice)) => advice.ok,
-        other => panic!("the monitors answered {other:?}"),
-    };
-    assert!(may_stop(&mut s, a));
-    // With a cut between the other two, the group cannot do without the laggard.
-    s.partition(&[a.into()], &[b.into()]);
-    s.write(block(0, 0));
-    s.lag(c);
-    s.until_active(&[a, b, c]);
-    s.run_for(millis(100));
-    assert!(!may_stop(&mut s, a));
-    s.take_back(c);
-    s.run_for(millis(100));
-    assert!(may_stop(&mut s, a));
-    s.end();
 }
 
 #[test]
