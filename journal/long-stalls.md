@@ -31,6 +31,14 @@ shares, so we suspect one pair's stream.
 It did not come back in a run of that play, nor in three rounds of just those faults. If it does, the logs will say what each group waits for.
 A like stall came later, and they did: [two copies in one rack](reflex.md#two-copies-in-one-rack). That does not explain this one, whose members were alive.
 
+**A second look did not find it.** We read the transport, the feed of the map and peering for states that last. The simulator then played those two faults 48 times over the real transport,
+on 48 nodes, with one rack running a twentieth of the time. No request waited over 0.6 s.
+
+The reading found one way for a pair to stay deaf. A sender gave a peer up only for silence. A receiver that has met a bad frame ignores the rest of that stream, but goes on sending, so the
+sender never began another. A peer is now given up when it has acknowledged nothing for 20 s. We doubt that this was the cause: it needs a bad frame, which is logged, and the pair would have been reported as a cut.
+
+Two members in the starved rack would also fit, since they count as alive, cannot feed a learner, and report no cut. The logs do not say where the members were. That can no longer happen.
+
 ## Catch-up on full disks
 
 In `storm-when-full`, once in four runs, ten catch-ups stood still on a node that was 99% full. There are two ways to that, and the logs could not tell them apart.

@@ -55,6 +55,7 @@ pub(crate) struct Outgoing {
 /// What an acknowledgement has shown.
 #[derive(Default)]
 pub(crate) struct Verdict {
+    pub is_news: bool,
     pub has_advanced: bool,
     pub lost_packets: u32,
 }
@@ -180,7 +181,8 @@ impl Outgoing {
         if ack.stream != self.stream || !is_news || !is_possible {
             return Verdict::default();
         }
-        let mut verdict = Verdict { has_advanced: ack.received > self.acked, lost_packets: 0 };
+        let mut verdict =
+            Verdict { is_news, has_advanced: ack.received > self.acked, lost_packets: 0 };
         if verdict.has_advanced {
             let (bytes, in_flight) = (ack.received - self.acked, self.sent - self.acked);
             self.congestion.handle_delivery(length(bytes), length(in_flight), packet_len);

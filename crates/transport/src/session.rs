@@ -9,8 +9,8 @@
 //! the answerer need not. A request and its reply are thus two packets, with no timer at the node.
 //! A receiver that knows of missing bytes watches too.
 //!
-//! No state makes a session deaf. A watcher probes until it is answered or gives up, any packet from
-//! the peer says where the peer stands.
+//! No state makes a session deaf. A watcher probes until it is answered or gives up, and then begins
+//! another stream. It is not enough that the peer is heard, since it may be refusing the present one.
 //!
 //! # When the path is full
 //!
@@ -36,7 +36,8 @@ use crate::packet::{self, Ack, AckWanted, Body, Control, Header, Kind, MIN_DATAG
 use crate::probing::{ACK_DELAY, ProbeBudget, RoundTrip};
 use crate::{Counters, Sink};
 
-/// A peer is given up after this long a silence, if this process was awake to probe it meanwhile.
+/// A peer is given up once it has taken in nothing of ours for this long, whatever it sends, if this
+/// process was awake to probe it meanwhile.
 const GIVE_UP: (Duration, u8) = (Duration::from_secs(20), 20);
 /// A new message may mean that a cut has healed, so a silent peer is then probed this soon.
 const FRESH_INTEREST: Duration = Duration::from_millis(50);
@@ -80,7 +81,8 @@ pub(crate) struct Session {
     probe_at: Time,
     /// Probes since the peer was last heard.
     unanswered: u8,
-    silent_since: Time,
+    /// When it last showed that it hears us, and how many probes there have been since.
+    unheeded: (Time, u8),
     round_trip: RoundTrip,
     /// The offset whose acknowledgement is being timed, and since when.
     timed: Option<(u64, Time)>,
@@ -108,7 +110,7 @@ impl Session {
             ack_at: Time::NEVER,
             probe_at: Time::NEVER,
             unanswered: 0,
-            silent_since: Time(0),
+            unheeded: (Time(0), 0),
             round_trip: shared.round_trip,
             timed: None,
             packet_len: MIN_DATAGRAM,
@@ -185,7 +187,7 @@ impl Session {
             return Ok(());
         }
         (self.incoming.latest, self.has_been_heard) = (header.number.get(), true);
-        (self.address, self.unanswered, self.silent_since) = (Some(from), 0, now);
+        (self.address, self.unanswered) = (Some(from), 0);
         if key.seals == Kind::FromIssuer {
             self.key = Some(key);
         }
@@ -212,6 +214,9 @@ impl Session {
             return self.rewind();
         }
         let verdict = self.outgoing.handle_ack(ack, self.packet_len);
+        if verdict.is_news {
+            self.unheeded = (now, 0);
+        }
         if verdict.has_advanced {
             (self.probe_at, self.losses_in_a_row) = (Time::NEVER, 0);
         }
@@ -230,9 +235,10 @@ impl Session {
         }
     }
 
-    /// Whether the peer has been silent for so long that it should be given up.
+    /// Whether the peer has heeded nothing for so long that it should be given up.
     pub fn is_hopeless(&self, now: Time) -> bool {
-        now >= self.probe_at && now - self.silent_since >= GIVE_UP.0 && self.unanswered >= GIVE_UP.1
+        let (since, probes) = self.unheeded;
+        now >= self.probe_at && now - since >= GIVE_UP.0 && probes >= GIVE_UP.1
     }
 
     /// Sends what is due, and sets the timer for the next probe.
@@ -240,6 +246,7 @@ impl Session {
         let is_overdue = now >= self.probe_at && self.is_watching();
         if is_overdue {
             self.unanswered = self.unanswered.saturating_add(1);
+            self.unheeded.1 = self.unheeded.1.saturating_add(1);
             self.probe_at = now + self.round_trip.timeout(self.unanswered);
         }
         if let Some(route) = self.address.zip(self.key) {
@@ -257,7 +264,7 @@ impl Session {
         if !self.is_watching() {
             self.probe_at = Time::NEVER;
         } else if self.probe_at == Time::NEVER {
-            (self.probe_at, self.silent_since) = (now + self.round_trip.timeout(0), now);
+            (self.probe_at, self.unheeded) = (now + self.round_trip.timeout(0), (now, 0));
         }
     }
 

@@ -118,8 +118,12 @@ fn a_storm_loses_and_reorders_nothing_and_leaves_nobody_deaf() {
         for fill in 0..120 {
             if fill % 20 == 0 {
                 let mut share = || [0.0, 0.02, 0.3, 0.9][rig.random.random_range(0..4)];
-                rig.conditions =
-                    Conditions { lost: share(), duplicated: share(), late: share(), longest: None };
+                rig.conditions = Conditions {
+                    lost: share(),
+                    duplicated: share(),
+                    late: share(),
+                    ..Conditions::default()
+                };
             }
             let side = rig.random.random_range(0..2);
             let message = bulk(fill, [9, 4200, 70_000][rig.random.random_range(0..3)]);
@@ -158,6 +162,7 @@ fn no_mix_of_cuts_pauses_and_restarts_leaves_anybody_deaf() {
                         duplicated: share() / 4.0,
                         late: share(),
                         longest: None,
+                        deaf: None,
                     };
                 }
                 6..9 => rig.send(peer, to, Message::Ping { token: 0 }),
@@ -210,6 +215,21 @@ fn a_peer_that_stays_silent_is_given_up_and_its_queue_is_freed() {
     rig.run_for(millis(2000));
     assert_eq!(rig.host(LANE).notes.disconnected, [A]);
     assert_eq!(rig.host(LANE).endpoint.held(), 0);
+}
+
+#[test]
+fn a_peer_that_is_heard_but_takes_in_nothing_is_given_up_too() {
+    let mut rig = Rig::new(1, &[A, B]);
+    rig.ping(A, B);
+    rig.conditions.deaf = Some(B);
+    rig.send(A, B, bulk(1, 1_000_000));
+    for token in 0..210 {
+        rig.send(B, A, pong(token));
+        rig.run_for(millis(100));
+    }
+    assert!(rig.host(A).endpoint.held() < 1000);
+    rig.conditions.deaf = None;
+    assert!(rig.ping(A, B) < millis(600));
 }
 
 #[test]

@@ -100,6 +100,8 @@ pub struct Conditions {
     pub late: f64,
     /// Longer datagrams vanish, though the route claims to carry them.
     pub longest: Option<usize>,
+    /// No datagram reaches it.
+    pub deaf: Option<Peer>,
 }
 
 #[derive(Default)]
@@ -279,8 +281,9 @@ impl Rig {
 
     fn carry(&mut self, from: Peer, to: Peer, bytes: Vec<u8>) {
         assert!(bytes.len() <= self.mtu);
-        let Conditions { lost, duplicated, late, longest } = self.conditions;
+        let Conditions { lost, duplicated, late, longest, deaf } = self.conditions;
         let is_lost = self.random.random_bool(lost)
+            || deaf == Some(to)
             || self.doomed.contains(&self.log.len())
             || longest.is_some_and(|longest| bytes.len() > longest);
         for _ in 0..u8::from(!is_lost) + u8::from(self.random.random_bool(duplicated)) {
