@@ -29,8 +29,11 @@ impl History {
     pub fn push(&mut self, mut delta: Delta, state: &State) {
         let map = &state.map;
         if map.settings.summaries {
-            // Summaries cannot span their own beginning or a split, and are not passed from node to
-            // node as large news must be. Everyone gets the whole map instead.
+            if self.left_out_in.is_empty() && !is_large(map, &delta) {
+                self.begin_summaries(map);
+            }
+            // Summaries cannot span a split, and are not passed from node to node as large news
+            // must be. Everyone gets the whole map instead.
             if self.left_out_in.len() != map.groups.len() {
                 return self.forget(map);
             }
@@ -50,6 +53,13 @@ impl History {
         while self.weight > map.groups.len().max(MIN_KEPT) && self.deltas.len() > 1 {
             self.weight -= self.deltas.pop_front().map_or(0, |delta| weight(&delta));
         }
+    }
+
+    /// Whoever has the last large news goes on from there, and needs no whole map.
+    fn begin_summaries(&mut self, map: &Map) {
+        let first = self.deltas.iter().rposition(|it| is_large(map, it)).map_or(0, |at| at + 1);
+        self.weight -= self.deltas.drain(..first).map(|it| weight(&it)).sum::<usize>();
+        self.left_out_in = vec![Epoch(0); map.groups.len()];
     }
 
     fn forget(&mut self, map: &Map) {
@@ -91,6 +101,11 @@ impl History {
 pub fn weight(delta: &Delta) -> usize {
     let of = |change: &Change| if let Change::Found(groups) = change { groups.len() } else { 1 };
     delta.changes.iter().map(of).sum::<usize>().max(1)
+}
+
+fn is_large(map: &Map, delta: &Delta) -> bool {
+    let makes_groups = |change: &Change| matches!(change, Change::Found(_) | Change::Split);
+    is_worth_printing(map, weight(delta)) || delta.changes.iter().any(makes_groups)
 }
 
 /// Anything less is quicker to send than to pass round, and a failover is waiting for it.

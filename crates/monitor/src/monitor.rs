@@ -162,7 +162,7 @@ impl Monitor {
                     let proposal =
                         decode_record(&bytes).expect("an entry is checked as it arrives");
                     if let Some(delta) = self.state.apply(proposal) {
-                        self.leader.iter_mut().for_each(|leader| leader.handle_delta(&delta));
+                        self.leader.iter_mut().for_each(|it| it.handle_delta(&self.state, &delta));
                         self.history.push(delta, &self.state);
                     }
                     self.leader.iter_mut().for_each(Leader::handle_applied);

@@ -5,13 +5,13 @@
 //! that explains it: the one path that carried most of the delay, or else the node. The node is never
 //! blamed for what one accuser alone has said, so an accuser that is sick, or lies, only moves primaries.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{NodeId, Peer, Time};
+use ballast_map::{Peer, Time};
+use rustc_hash::FxHashMap;
 
 use super::fade;
-use crate::state::State;
+use crate::leader::Place;
 
 const MEMORY: Duration = Duration::from_secs(3);
 /// An account runs over at this or at the time of so many entries, plus four times the median node's.
@@ -19,6 +19,8 @@ const LIMIT: Duration = Duration::from_millis(100);
 const ACKS: u32 = 100;
 /// Less than this is forgotten.
 const TRIFLE: Duration = Duration::from_micros(100);
+/// How many accusers an account tells apart. Under load every node has a thousand.
+const MAX_ACCUSERS: usize = 16;
 /// How often one accuser may start a probe, and how many it may start at once.
 const PROBE_GAP: Duration = Duration::from_millis(16);
 const PROBE_BURST: u32 = 16;
@@ -39,99 +41,113 @@ pub enum Culprit {
 /// The delay that one node has lately caused.
 #[derive(Default)]
 pub struct Account {
-    by_accuser: BTreeMap<Peer, Duration>,
+    /// Of the loudest accusers.
+    charges: Vec<Charge>,
+    /// What the others have said.
+    rest: Duration,
     /// A moment counts once here, however many waited through it.
     total: Duration,
     counted_until: Time,
 }
 
+#[derive(Clone, Copy)]
+struct Charge {
+    accuser: Peer,
+    /// Accusers in one place may share one fault, or one liar. The node's own word has no place.
+    place: Option<Place>,
+    amount: Duration,
+}
+
 impl Account {
     /// Returns what was charged.
-    pub fn charge(&mut self, now: Time, accuser: Peer, overdue: Duration) -> Duration {
-        let charged = overdue.min(MEMORY);
-        let uncounted = charged.min(now - self.counted_until);
-        self.counted_until = self.counted_until.max(now - charged) + uncounted;
+    pub fn charge(
+        &mut self,
+        now: Time,
+        (accuser, place): (Peer, Option<Place>),
+        overdue: Duration,
+    ) -> Duration {
+        let amount = overdue.min(MEMORY);
+        let uncounted = amount.min(now - self.counted_until);
+        self.counted_until = self.counted_until.max(now - amount) + uncounted;
         self.total += uncounted;
-        *self.by_accuser.entry(accuser).or_default() += charged;
-        charged
+        if let Some(known) = self.charges.iter_mut().find(|it| it.accuser == accuser) {
+            known.amount += amount;
+        } else {
+            self.make_room();
+            self.charges.push(Charge { accuser, place, amount });
+        }
+        amount
     }
 
-    /// What the account of `node` holds without its loudest accuser. Its own word always counts.
-    pub fn corroborated(&self, state: &State, node: NodeId) -> Duration {
-        let mut by_source = BTreeMap::<_, Duration>::new();
-        for (accuser, charged) in self.accusers().filter(|(it, _)| *it != Peer::Node(node)) {
-            *by_source.entry(Source::of(state, accuser)).or_default() += charged;
+    /// The quietest accuser joins the rest, unless that would let the loudest's place bear itself out.
+    fn make_room(&mut self) {
+        if self.charges.len() == MAX_ACCUSERS {
+            let quietest = (0..MAX_ACCUSERS).min_by_key(|at| self.charges[*at].amount);
+            let Charge { place, amount, .. } = self.charges.swap_remove(quietest.unwrap_or(0));
+            if self.loudest().is_some_and(|loudest| loudest.place != place) {
+                self.rest += amount;
+            }
         }
-        self.total.min(self.sum() - by_source.into_values().max().unwrap_or_default())
+    }
+
+    fn of_others(&self) -> impl Iterator<Item = &Charge> {
+        self.charges.iter().filter(|it| it.place.is_some())
+    }
+
+    fn loudest(&self) -> Option<Charge> {
+        self.of_others().max_by_key(|it| it.amount).copied()
+    }
+
+    /// What the account holds without its loudest place. The node's own word always counts.
+    pub fn corroborated(&self) -> Duration {
+        if self.rest >= self.total {
+            return self.total;
+        }
+        let of_place = |place| self.of_others().filter(move |it| it.place == place);
+        let sums = self.of_others().map(|it| of_place(it.place).map(|it| it.amount).sum());
+        self.total.min(self.sum() - sums.max().unwrap_or_default())
     }
 
     fn sum(&self) -> Duration {
-        self.by_accuser.values().sum()
+        self.rest + self.charges.iter().map(|it| it.amount).sum()
     }
 
     pub fn accusers(&self) -> impl Iterator<Item = (Peer, Duration)> {
-        self.by_accuser.iter().map(|(accuser, charged)| (*accuser, *charged))
+        self.charges.iter().map(|it| (it.accuser, it.amount))
     }
 
     pub fn fade(&mut self, elapsed: Duration) {
         self.total = fade(self.total, elapsed, MEMORY);
-        self.by_accuser.retain(|_, charged| {
-            *charged = fade(*charged, elapsed, MEMORY);
-            *charged >= TRIFLE
+        self.rest = fade(self.rest, elapsed, MEMORY);
+        self.charges.retain_mut(|charge| {
+            charge.amount = fade(charge.amount, elapsed, MEMORY);
+            charge.amount >= TRIFLE
         });
     }
 
-    /// If the account of `node` has run over, says who is to blame, and wipes out that part of it.
-    pub fn settle(
-        &mut self,
-        state: &State,
-        node: NodeId,
-        limit: Duration,
-        accusers: &Accusers,
-    ) -> Option<Culprit> {
+    /// If the account has run over, says who is to blame, and wipes out that part of it.
+    pub fn settle(&mut self, limit: Duration, accusers: &Accusers) -> Option<Culprit> {
         if self.total <= limit {
             return None;
         }
-        if self.corroborated(state, node) > limit {
+        if self.corroborated() > limit {
             *self = Self::default();
             return Some(Culprit::Node);
         }
         // An accuser that finds many nodes slow is itself the cause.
-        let others = self.accusers().filter(|(accuser, _)| *accuser != Peer::Node(node));
-        let (accuser, charged) = others.max_by_key(|(_, charged)| *charged)?;
-        let stands_out =
-            charged > limit && charged * 3 > accusers.total(accuser).max(self.sum() * 2);
+        let Charge { accuser, amount, .. } = self.loudest()?;
+        let stands_out = amount > limit && amount * 3 > accusers.total(accuser).max(self.sum() * 2);
         stands_out.then(|| {
-            self.by_accuser.remove(&accuser);
-            self.total = self.total.saturating_sub(charged);
+            self.charges.retain(|it| it.accuser != accuser);
+            self.total = self.total.saturating_sub(amount);
             Culprit::Path(accuser)
         })
     }
 }
 
-/// Accusers that may share one fault, or one liar.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Source<'a> {
-    Domain(&'a str),
-    Gateway(u32),
-    Unknown,
-}
-
-impl<'a> Source<'a> {
-    fn of(state: &'a State, accuser: Peer) -> Self {
-        match accuser {
-            Peer::Gateway(gateway) => Self::Gateway(gateway.number),
-            Peer::Node(node) if let Some(node) = state.nodes.get(&node) => {
-                Self::Domain(state.domain_of(node))
-            }
-            _ => Self::Unknown,
-        }
-    }
-}
-
 /// What each accuser has lately asked of the leader.
 #[derive(Default)]
-pub struct Accusers(BTreeMap<Peer, Accuser>);
+pub struct Accusers(FxHashMap<Peer, Accuser>);
 
 #[derive(Default)]
 struct Accuser {

@@ -19,6 +19,7 @@ mod reflex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{Incarnation, NodeId, NodeState, Peer, Time};
 use ballast_wire::vitals::{ProbeAnswer, Vitals};
 use ballast_wire::{Delay, Mark, Outbox};
@@ -30,10 +31,19 @@ use self::ledger::{Account, Accusers, Culprit};
 use self::overload::Overload;
 use self::probes::{Control, Probes};
 use self::reflex::{Norms, Reflex};
+use crate::leader::Place;
 use crate::state::{Command, NodeCommand, State};
 
 /// How often evidence fades, and the fleet's norms are taken.
 const REVIEW: Duration = Duration::from_millis(50);
+/// A review looks at every node, so a large fleet has fewer.
+const REVIEW_FOR_EACH: Duration = Duration::from_micros(100);
+/// Under load every node is named all the time. Each probe that an accuser starts costs this much
+/// time, and so much may be owed. Beyond that, only a wait that is as long as the debt starts one.
+const PROBE_PRICE: Duration = Duration::from_millis(1);
+const PROBE_CREDIT: Duration = Duration::from_millis(100);
+/// How many nodes in doubt are probed in one tick, and how many others.
+const MAX_WATCHED: usize = 32;
 /// Routine probes reach every node within so many of the monitor's ticks.
 const TICKS_IN_A_ROUND: usize = 10;
 /// A node that has sent no heartbeat for this long is not running, or is cut off.
@@ -43,6 +53,10 @@ const UNHEARD: Duration = Duration::from_millis(600);
 pub struct Health {
     records: BTreeMap<NodeId, Record>,
     probes: Probes,
+    /// When the probes that accusers have started will have been paid for.
+    probes_paid_at: Time,
+    /// No probe runs out of time before this.
+    next_deadline: Time,
     accusers: Accusers,
     detours: Detours,
     norms: Norms,
@@ -101,6 +115,7 @@ impl Health {
         (accuser, delays): (Peer, Vec<Delay>),
         out: &mut Outbox,
     ) {
+        let place = Place::of(state, accuser);
         for delay in delays.into_iter().take(Delay::MAX_IN_REPORT) {
             let is_judged = state.map.settings.isolation && state.map.is_alive(delay.node);
             let Some(record) = self.records.get_mut(&delay.node).filter(|_| is_judged) else {
@@ -108,27 +123,35 @@ impl Health {
             };
             let is_excused = self.overload.excuses(now, record.idle());
             if !is_excused && record.reflex.may_be_charged(now - delay.age) {
-                let charged = record.account.charge(now, accuser, delay.overdue);
+                let place = (accuser != delay.node.into()).then_some(place);
+                let charged = record.account.charge(now, (accuser, place), delay.overdue);
                 self.accusers.charge(accuser, charged);
                 self.blame(now, state, delay.node);
             }
-            self.suspect(now, state, (accuser, delay.node), out);
+            self.suspect(now, state, (accuser, delay.node, delay.overdue), out);
         }
     }
 
-    /// `accuser` is waiting for `node` now.
+    /// `accuser` is waiting for `node` now, and has for `waited`.
     pub fn suspect(
         &mut self,
         now: Time,
         state: &State,
-        (accuser, node): (Peer, NodeId),
+        (accuser, node, waited): (Peer, NodeId, Duration),
         out: &mut Outbox,
     ) {
         let is_new = state.map.settings.isolation && !self.probes.is_probing(node);
-        if is_new && self.accusers.may_start_probe(accuser) {
+        let debt = self.probes_paid_at - now;
+        if is_new
+            && debt.saturating_sub(PROBE_CREDIT) <= waited
+            && self.accusers.may_start_probe(accuser)
+        {
+            self.probes_paid_at = now + debt + PROBE_PRICE;
             self.probes.start(now, state, node, out);
         }
-        self.probes.mark_awaited(node);
+        if self.probes.mark_awaited(node) {
+            self.next_deadline = self.next_deadline.min(self.deadline_of(node));
+        }
     }
 
     pub fn handle_probed(
@@ -142,7 +165,7 @@ impl Health {
         let Some(probe) = self.probes.finish(node, answer.number) else { return };
         let took = now - probe.sent;
         let excess = record.reflex.excess(took, &self.norms);
-        self.probes.compare(state, node, Control { excess, hiccup: answer.hiccup });
+        let compared = self.probes.compare(state, node, Control { excess, hiccup: answer.hiccup });
         record.reflex.handle_answer(now, took, probe.control, answer, &self.norms);
         tracing::trace!(%node, ?took, ?answer, stuck = record.reflex.is_stuck(), "probed");
         if record.reflex.has_just_stalled() || record.reflex.is_stuck() && acts(state, node) {
@@ -152,17 +175,24 @@ impl Health {
             self.probes.start(now, state, node, out);
         }
         self.note_change(now, state, node);
+        let deadlines = compared.into_iter().map(|other| self.deadline_of(other));
+        self.next_deadline = deadlines.fold(self.next_deadline, Time::min);
     }
 
     /// When [`Health::advance`] must next be called, if that is before the monitor's next tick.
     pub fn poll_timeout(&self) -> Time {
-        self.deadlines().map(|(_, deadline)| deadline).min().unwrap_or(Time::NEVER)
+        self.next_deadline
     }
 
     /// Finds the nodes whose probes have just run out of time.
     pub fn advance(&mut self, now: Time, state: &State) {
-        let overdue = self.deadlines().filter(|(_, deadline)| now >= *deadline);
-        for (node, _) in overdue.collect::<Vec<_>>() {
+        if now < self.next_deadline {
+            return;
+        }
+        let deadlines = self.probes.iter().map(|(node, _)| (self.deadline_of(node), node));
+        let (overdue, rest): (Vec<_>, Vec<_>) = deadlines.partition(|(due, _)| now >= *due);
+        self.next_deadline = rest.iter().min().map_or(Time::NEVER, |(due, _)| *due);
+        for (_, node) in overdue {
             let reflex = &mut self.records.get_mut(&node).expect("it has a deadline").reflex;
             tracing::debug!(%node, ?reflex, norms = ?self.norms, "stuck");
             reflex.stick(now);
@@ -171,8 +201,10 @@ impl Health {
     }
 
     pub fn tick(&mut self, now: Time, state: &State, out: &mut Outbox) {
-        if now - self.last_review >= REVIEW || self.records.is_empty() {
+        let gap = REVIEW.max(REVIEW_FOR_EACH * self.records.len().clamped::<u32>());
+        if now - self.last_review >= gap || self.records.is_empty() {
             self.review(now, state);
+            self.next_deadline = now;
         }
         self.probes.repeat(now, state, out);
         let is_due = |(node, record): &(&NodeId, &Record)| {
@@ -180,9 +212,15 @@ impl Health {
         };
         let due = self.records.iter().filter(is_due).filter(|_| state.map.settings.isolation);
         let due = due.filter(|(node, _)| !self.probes.is_probing(**node));
-        let (urgent, routine): (Vec<_>, Vec<_>) = due.partition(|(_, it)| it.reflex.is_in_doubt());
+        let (mut urgent, routine): (Vec<_>, Vec<_>) =
+            due.partition(|(_, it)| it.reflex.is_in_doubt());
+        if urgent.len() > MAX_WATCHED {
+            urgent.sort_by_key(|(_, it)| it.reflex.next_probe(&self.norms));
+            urgent.truncate(MAX_WATCHED);
+        }
         // Spread over the ticks, so that their answers do not all come at once.
-        let routine = routine.into_iter().take(self.records.len().div_ceil(TICKS_IN_A_ROUND));
+        let share = self.records.len().div_ceil(TICKS_IN_A_ROUND).min(MAX_WATCHED);
+        let routine = routine.into_iter().take(share);
         for (&node, _) in urgent.into_iter().chain(routine) {
             self.probes.start(now, state, node, out);
         }
@@ -217,11 +255,12 @@ impl Health {
         commands.append(&mut self.verdicts);
     }
 
-    fn deadlines(&self) -> impl Iterator<Item = (NodeId, Time)> {
-        self.probes.iter().filter_map(|(node, probe)| {
-            let patience = self.records.get(&node)?.reflex.patience(probe, &self.norms)?;
-            Some((node, probe.sent + patience))
-        })
+    /// When the node's probe runs out of time, if it has one that is being timed.
+    fn deadline_of(&self, node: NodeId) -> Time {
+        let deadline = self.probes.get(node).and_then(|probe| {
+            Some(probe.sent + self.records.get(&node)?.reflex.patience(probe, &self.norms)?)
+        });
+        deadline.unwrap_or(Time::NEVER)
     }
 
     /// Whether the node lags, if the state says otherwise.
@@ -256,7 +295,7 @@ impl Health {
     fn blame(&mut self, now: Time, state: &State, node: NodeId) {
         let record = self.records.get_mut(&node).expect("it has just been charged");
         let limit = ledger::limit(self.usual_delay, self.norms.ack);
-        match record.account.settle(state, node, limit, &self.accusers) {
+        match record.account.settle(limit, &self.accusers) {
             Some(Culprit::Node) => {
                 record.reflex.suspend(now);
                 self.note_change(now, state, node);
@@ -272,11 +311,11 @@ impl Health {
         let elapsed = now - std::mem::replace(&mut self.last_review, now);
         self.follow_nodes(state);
         self.accusers.fade(elapsed);
-        let peers = || self.records.iter().filter(|(node, _)| is_peer(state, **node));
+        let peers: Vec<_> = self.records.iter().filter(|(id, _)| is_peer(state, **id)).collect();
+        let peers = || peers.iter();
         self.norms = Norms::of(peers().map(|(_, record)| &record.reflex));
         self.overload.observe(now, self.norms.queueing());
-        self.usual_delay =
-            median(peers().map(|(id, record)| record.account.corroborated(state, *id)));
+        self.usual_delay = median(peers().map(|(_, record)| record.account.corroborated()));
         let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));
         let cut_off: BTreeSet<_> = state.cuts.iter().map(|(_, node)| *node).collect();
 

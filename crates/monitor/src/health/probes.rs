@@ -5,6 +5,7 @@
 //! too, and is given as much longer as that one took. A node has one probe at a time.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::time::Duration;
 
 use ballast_map::{NodeId, Peer, Time};
@@ -54,6 +55,10 @@ impl Probes {
         self.pending.iter().map(|(node, probe)| (*node, probe))
     }
 
+    pub fn get(&self, node: NodeId) -> Option<&Probe> {
+        self.pending.get(&node)
+    }
+
     pub fn is_probing(&self, node: NodeId) -> bool {
         self.pending.contains_key(&node)
     }
@@ -84,8 +89,9 @@ impl Probes {
         }
     }
 
-    pub fn mark_awaited(&mut self, node: NodeId) {
-        self.pending.get_mut(&node).into_iter().for_each(|probe| probe.is_awaited = true);
+    /// Says whether that is news.
+    pub fn mark_awaited(&mut self, node: NodeId) -> bool {
+        self.pending.get_mut(&node).is_some_and(|probe| !replace(&mut probe.is_awaited, true))
     }
 
     /// Takes the probe that an answer is for.
@@ -94,15 +100,17 @@ impl Probes {
         self.pending.remove(&node)
     }
 
-    /// The node `other` has answered.
-    pub fn compare(&mut self, state: &State, other: NodeId, control: Control) {
+    /// The node `other` has answered. Returns the nodes for which it is now the control.
+    pub fn compare(&mut self, state: &State, other: NodeId, control: Control) -> Vec<NodeId> {
         // Every node may have a probe pending, so the cheap test goes first.
         let is_news = |probe: &Probe| probe.control.is_none_or(|best| control.hiccup < best.hiccup);
         let pending = self.pending.iter_mut().filter(|(_, probe)| is_news(probe));
-        for (_, probe) in pending.filter(|(node, _)| may_control(state, other, **node)) {
+        let compare = |(node, probe): (&NodeId, &mut Probe)| {
             let best = probe.control.get_or_insert(control);
             best.hiccup = best.hiccup.min(control.hiccup);
-        }
+            *node
+        };
+        pending.filter(|(node, _)| may_control(state, other, **node)).map(compare).collect()
     }
 
     pub fn cancel(&mut self, node: NodeId) {

@@ -47,6 +47,7 @@ use crate::health::Health;
 use crate::history::History;
 use crate::state::{Command, NodeCommand, State};
 pub use gateways::LIST_PAGE;
+pub use strain::Place;
 
 /// The most that the leader's clock moves between two looks at it.
 const MAX_STEP: Duration = TICK.saturating_mul(2);
@@ -201,7 +202,8 @@ impl Leader {
             }
             (Peer::Gateway(gateway), Message::FromGateway(request)) => {
                 self.gateways.note(world, gateway, &request);
-                self.barrier.defer(Deferred::Gateway(gateway, request));
+                let can_wait = matches!(request, FromGateway::Renew { .. });
+                self.barrier.defer(Deferred::Gateway(gateway, request), can_wait);
             }
             _ => {}
         }
@@ -269,7 +271,12 @@ impl Leader {
                 Trouble::Disconnected | Trouble::Silent(_) => {
                     if !self.cuts.hear_complaint(world, from, node) {
                         self.liveness.suspect(world, node, trouble == Trouble::Disconnected);
-                        self.health.suspect(world.now, world.state, (from, node), world.outbox);
+                        let waited = match trouble {
+                            Trouble::Silent(waited) => waited,
+                            _ => Duration::ZERO,
+                        };
+                        let suspicion = (from, node, waited);
+                        self.health.suspect(world.now, world.state, suspicion, world.outbox);
                     }
                 }
                 Trouble::Over(lasted) => {
@@ -320,8 +327,8 @@ impl Leader {
         }
     }
 
-    pub fn handle_delta(&mut self, delta: &Delta) {
-        self.publisher.announce(self.clock.1, delta);
+    pub fn handle_delta(&mut self, state: &State, delta: &Delta) {
+        self.publisher.announce(self.clock.1, state, delta);
         self.calm.handle_delta(self.clock.1, delta);
         self.long_lags.handle_delta(delta);
         if delta.changes.iter().any(|it| matches!(it, Change::Node(..))) {
@@ -337,6 +344,7 @@ impl Leader {
 
     pub fn tick(&mut self, world: &mut World) {
         self.has_ticked = true;
+        self.barrier.tick();
         self.lag.ping(world);
         self.liveness.inquire(world);
         self.health.tick(world.now, world.state, world.outbox);

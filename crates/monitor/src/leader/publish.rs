@@ -5,18 +5,20 @@
 //! waiting for one of their nodes. Any other gateway asks when a node refuses it. The rest hear when
 //! they check in, or in rounds. Large news waits for room on the wire, and small news passes it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Change, Delta, Epoch, NodeId, Peer, Time};
+use ballast_map::{Change, Delta, Epoch, GroupId, NodeId, NodeState, Peer, Time};
 use ballast_wire::{LARGE_NEWS, MapMessage, Message};
+use rustc_hash::FxHashMap;
 
 use super::World;
-use super::editions::{EditionId, Editions, Fingerprint, size_of_whole};
+use super::editions::{EditionId, Editions, Fingerprint, Source, size_of_whole};
 use crate::consensus::TICK;
 use crate::history::{is_worth_printing, weight};
+use crate::state::State;
 
 /// How many groups' worth of bytes go out in one turn of the loop, and what a message costs besides.
 const BUDGET: usize = 50_000;
@@ -42,8 +44,8 @@ pub struct Publisher {
     others: VecDeque<Peer>,
     /// Those whose news is large, and has found no room in the window.
     held_up: VecDeque<Peer>,
-    /// The gateways that each node is keeping waiting, and when they last said so.
-    waiting: BTreeMap<NodeId, BTreeMap<Peer, Time>>,
+    /// The gateways that each node is keeping waiting, in the order in which they said so.
+    waiting: FxHashMap<NodeId, VecDeque<(Time, Peer)>>,
     editions: Editions,
     /// Large transfers that have not been acknowledged: when sent, to whom, up to what, how much.
     in_flight: VecDeque<(Time, Peer, Epoch, usize)>,
@@ -62,8 +64,8 @@ struct Subscriber {
     is_held_up: bool,
     /// An edition that is on its way. Nothing that follows it is sent until it has come.
     awaits: Option<EditionId>,
-    /// A gateway is owed the roles in these nodes' groups, which summaries leave out.
-    owed_roles: BTreeSet<NodeId>,
+    /// A gateway is owed the roles in these groups, which summaries leave out.
+    owed_roles: Vec<GroupId>,
     /// It did not get the last from another node, so the next is the leader's to send.
     was_let_down: bool,
 }
@@ -77,10 +79,11 @@ impl Publisher {
         let subscriber = self.subscribers.entry(peer).or_default();
         subscriber.sent = if lost { have } else { subscriber.sent.max(have) };
         (subscriber.polled, subscriber.has_map) = (world.now, have > Epoch(0));
+        let mut neighbours = Vec::new();
         if let Some(title) = subscriber.awaits.take_if(|it| lost || have >= it.epoch) {
             subscriber.was_let_down = have < title.epoch;
             if let (Peer::Node(node), false) = (peer, subscriber.was_let_down) {
-                self.editions.add_holder(world.now, title, node);
+                neighbours = self.editions.add_holder(world, title, node);
             }
         }
         self.in_flight.retain(|&(_, to, epoch, _)| to != peer || epoch > have);
@@ -91,6 +94,8 @@ impl Publisher {
         if subscriber.sent < world.state.map.epoch {
             self.hurry(peer);
         }
+        // They come before anyone from another host.
+        neighbours.into_iter().for_each(|neighbour| _ = self.serve(world, neighbour, false));
     }
 
     pub fn unsubscribe(&mut self, peer: Peer) {
@@ -107,39 +112,48 @@ impl Publisher {
     }
 
     /// A node that is paused or dead sends no refusal, so its gateways must be told unasked. The
-    /// change that they are waiting for may have been made already.
+    /// change that they are waiting for may have been made already. But under load every node is
+    /// named, and one that is in no trouble speaks for itself.
     pub fn handle_waiting(&mut self, world: &World, gateway: Peer, node: NodeId) {
-        if world.state.nodes.contains_key(&node) {
-            self.waiting.entry(node).or_default().insert(gateway, world.now);
-            self.hurry_about(gateway, node);
+        let state = world.state;
+        if !state.nodes.contains_key(&node) {
+            return;
+        }
+        let waiting = self.waiting.entry(node).or_default();
+        while waiting.pop_front_if(|(said, _)| world.now - *said >= WAITS_FOR).is_some() {}
+        waiting.push_back((world.now, gateway));
+        if !state.map.settings.summaries || is_in_trouble(state, node) {
+            self.hurry_about(gateway, state.groups_of(node));
         }
     }
 
-    pub fn announce(&mut self, now: Time, delta: &Delta) {
-        let mut nodes = Vec::new();
+    /// `delta` has just led to `state`.
+    pub fn announce(&mut self, now: Time, state: &State, delta: &Delta) {
+        let mut changed = BTreeMap::<NodeId, Vec<GroupId>>::new();
         for change in &delta.changes {
             match change {
-                Change::Group(_, group) => {
-                    group.nodes().for_each(|node| self.hurry(Peer::Node(node)));
-                    nodes.extend(group.nodes());
+                Change::Group(id, group) => group.nodes().for_each(|node| {
+                    self.hurry(Peer::Node(node));
+                    changed.entry(node).or_default().push(*id);
+                }),
+                Change::Node(node, _) | Change::Lagging(node, _) => {
+                    changed.entry(*node).or_default().extend(state.groups_of(*node));
                 }
-                Change::Node(node, _) | Change::Lagging(node, _) => nodes.push(*node),
                 _ => {}
             }
         }
-        nodes.sort_unstable();
-        nodes.dedup();
-        for node in &nodes {
-            let Some(mut gateways) = self.waiting.remove(node) else { continue };
-            gateways.retain(|_, said| now - *said < WAITS_FOR);
-            gateways.keys().for_each(|gateway| self.hurry_about(*gateway, *node));
-            self.waiting.extend((!gateways.is_empty()).then_some((*node, gateways)));
+        for (node, groups) in changed {
+            let waiting = self.waiting.get(&node).into_iter().flatten();
+            let waiting = waiting.filter(|(said, _)| now - *said < WAITS_FOR);
+            for (_, gateway) in waiting.copied().collect::<Vec<_>>() {
+                self.hurry_about(gateway, groups.iter().copied());
+            }
         }
         self.owes_round = true;
     }
 
-    fn hurry_about(&mut self, gateway: Peer, node: NodeId) {
-        self.subscribers.entry(gateway).and_modify(|it| _ = it.owed_roles.insert(node));
+    fn hurry_about(&mut self, gateway: Peer, groups: impl Iterator<Item = GroupId>) {
+        self.subscribers.entry(gateway).and_modify(|it| it.owed_roles.extend(groups));
         self.hurry(gateway);
     }
 
@@ -260,6 +274,13 @@ impl Publisher {
     }
 }
 
+/// Whether the node may be unable to tell a gateway of its groups' roles.
+fn is_in_trouble(state: &State, node: NodeId) -> bool {
+    state.map.state_of(node) != NodeState::Up
+        || state.map.is_lagging(node)
+        || state.cuts.iter().chain(&state.detours).any(|(_, to)| *to == node)
+}
+
 /// The edition that follows `sent`, if what follows is so large.
 fn next_edition<'a>(
     world: &World,
@@ -284,12 +305,14 @@ impl Subscriber {
         print: &mut Fingerprint,
         has_room: bool,
     ) -> Option<usize> {
-        let referral = if self.was_let_down { None } else { print.refer(world) };
-        let (message, size) = match referral {
-            Some(referral) => (MapMessage::Referral(referral), 1),
-            None if has_room => (MapMessage::Edition(print.edition.clone()), print.size),
-            None => return None,
+        let source = if self.was_let_down { Source::Leader } else { print.source(world, peer) };
+        let (message, size) = match source {
+            Source::Holder(referral) => (MapMessage::Referral(referral), 1),
+            Source::Neighbour => return Some(0),
+            Source::Leader if has_room => (MapMessage::Edition(print.edition.clone()), print.size),
+            Source::Leader => return None,
         };
+        print.note_fetch(world, peer);
         world.outbox.push_back((peer, Message::Map(message)));
         (self.sent, self.awaits) = (print.title.epoch, Some(print.title));
         Some(size)
@@ -297,9 +320,10 @@ impl Subscriber {
 
     fn send_roles(&mut self, world: &mut World, peer: Peer) -> usize {
         let state = world.state;
-        let nodes = std::mem::take(&mut self.owed_roles).into_iter();
-        let groups =
-            nodes.filter(|_| state.map.settings.summaries).flat_map(|it| state.groups_of(it));
+        let mut groups = std::mem::take(&mut self.owed_roles);
+        groups.sort_unstable();
+        groups.dedup();
+        let groups = groups.into_iter().filter(|_| state.map.settings.summaries);
         let roles: Vec<_> = groups.filter_map(|id| state.map.roles(id)).collect();
         let size = roles.len();
         world.outbox.extend((size > 0).then_some((peer, Message::Map(MapMessage::Roles(roles)))));

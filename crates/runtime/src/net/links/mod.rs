@@ -37,6 +37,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
 const BACKOFF_WHEN_REJECTED: Duration = Duration::from_secs(1);
 
+/// A leader may have thousands of links to read. Monitors' come first, and its timers run between.
+const READS_IN_A_TURN: usize = 128;
+
 /// How long a link that was made to ask for a key is kept.
 const BRIEF: Duration = Duration::from_secs(3);
 
@@ -152,7 +155,10 @@ impl Links {
         let Some(open) = self.open.get_mut(key) else { return };
         open.is_ending |= event.is_error() || event.is_read_closed();
         if (event.is_readable() || open.is_ending) && !mem::replace(&mut open.is_unread, true) {
-            self.unread.push_back(key);
+            match open.link.peer {
+                Peer::Monitor(_) => self.unread.push_front(key),
+                _ => self.unread.push_back(key),
+            }
         }
         if event.is_writable() && !open.is_ending {
             let peer = open.link.peer;
@@ -179,7 +185,7 @@ impl Links {
         // The loss of an old link comes before whatever its replacement brings.
         self.report_disconnects(&mut handle);
         self.ration.iter_mut().for_each(|ration| ration.release(now, &mut self.unread));
-        for _ in 0..self.unread.len() {
+        for _ in 0..self.unread.len().min(READS_IN_A_TURN) {
             if let Some(key) = self.unread.pop_front() {
                 self.read(now, key, &mut handle);
                 self.shed_unfinished();
