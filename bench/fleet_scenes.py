@@ -66,7 +66,7 @@ class Scene:
         if not (marker := self.machine.work / f"{prefix}.created").exists():
             names = [f"{prefix}-{number}" for number in range(volumes)]
             for first in range(0, volumes, 250):
-                self.machine.ballast("volume", "create", *names[first : first + 250], "--size", size)
+                self.machine.ballast("volume", "create", *names[first : first + 250], "--size", size, "--json")
             marker.touch()
         through = [word for it in gateways for word in ("--gateway", self.machine.nbd_uri(it))]
         argv = [self.options.ballast, "bench", "--json", *through, "--prefix", prefix, "--volumes", volumes, "--size", size]

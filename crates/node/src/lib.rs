@@ -327,6 +327,9 @@ impl Machine for Node {
         if self.session.advance(&mut self.cx) {
             self.begin_serving();
         }
+        if now >= self.session.next_heartbeat() {
+            self.cx.health.ride_along(now);
+        }
         if now >= self.next_tick {
             self.tick();
         }

@@ -33,6 +33,11 @@ impl Allowance {
         self.next_turn
     }
 
+    /// Lets the next message go at once.
+    pub fn skip_wait(&mut self) {
+        self.next_turn = Time(0);
+    }
+
     /// A packet may also go out of turn, beside something that had to. That runs up no debt.
     pub fn spend(&mut self, now: Time, map: &Map) {
         let gap = match map.nodes.len() + map.gateways.len() {

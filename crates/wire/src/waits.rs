@@ -172,6 +172,15 @@ impl Waits {
         self.report_due = now;
     }
 
+    /// Something else is going to the monitor now, so a report costs no packet. One that comes as
+    /// often as heartbeats do then always goes with them.
+    pub fn ride_along(&mut self, now: Time) {
+        if !self.unreported.is_empty() {
+            self.report_due = now;
+            self.allowance.skip_wait();
+        }
+    }
+
     /// What the monitor is to be told now: the worst few.
     pub fn poll_report(&mut self, now: Time, map: &Map) -> Option<Vec<Delay>> {
         if now < self.next_report() {

@@ -29,6 +29,26 @@ impl Consensus {
         self.campaign_at = now + STAGGER * rank + TICK / 2;
     }
 
+    /// Another monitor, whose log ends at `its_last`, has given up on the leader. Ticks are not in
+    /// step, so one that was about to do the same does so now, and stands if the other cannot win.
+    pub(super) fn handle_candidate(&mut self, now: Time, its_last: (u64, u64)) {
+        let (is_ahead, may_stand) = (self.last_entry() > its_last, self.may_stand(now));
+        let raft = &mut self.raft.raft;
+        if raft.state == StateRole::Follower
+            && raft.leader_id != INVALID_ID
+            && raft.election_elapsed + 1 >= ELECTION_TICKS
+        {
+            raft.become_follower(raft.term, INVALID_ID);
+            if is_ahead && may_stand {
+                self.raft.campaign().ok();
+            }
+        }
+    }
+
+    fn may_stand(&self, now: Time) -> bool {
+        self.is_caught_up() && self.raft.raft.promotable() && !self.stands_back(now)
+    }
+
     /// The tick was `due` a moment ago.
     pub fn tick(&mut self, due: Time, now: Time) {
         self.ticks += 1;
@@ -48,8 +68,7 @@ impl Consensus {
     }
 
     fn tick_raft(&mut self, now: Time) {
-        let may_stand =
-            self.is_caught_up() && self.raft.raft.promotable() && !self.stands_back(now);
+        let may_stand = self.may_stand(now);
         let (leader, raft) = (self.leader(), &mut self.raft.raft);
         // Followers of a silent leader stand in turn. After that it is by chance, which the library
         // would draw from the operating system, and a simulation could not replay.

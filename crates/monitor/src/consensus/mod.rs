@@ -265,7 +265,11 @@ impl Consensus {
             Body::Raft(_) if !(knows_itself && knows_me) => self.send(from, Body::Hello),
             Body::Raft(bytes) => {
                 self.contacts.insert(from, contact(false));
-                self.step(from, Message::parse_from_carllerche_bytes(&bytes).ok()?);
+                let message = Message::parse_from_carllerche_bytes(&bytes).ok()?;
+                if message.msg_type == MessageType::MsgRequestPreVote {
+                    self.handle_candidate(now, (message.log_term, message.index));
+                }
+                self.step(from, message);
             }
             Body::Ask { nonce } => {
                 self.contacts.insert(from, contact(true));

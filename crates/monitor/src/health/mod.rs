@@ -31,6 +31,7 @@ use self::ledger::{Account, Accusers, Culprit};
 use self::overload::Overload;
 use self::probes::{Control, Probes};
 use self::reflex::{Norms, Reflex};
+use crate::consensus::TICK;
 use crate::leader::Place;
 use crate::state::{Command, NodeCommand, State};
 
@@ -44,6 +45,8 @@ const PROBE_PRICE: Duration = Duration::from_millis(1);
 const PROBE_CREDIT: Duration = Duration::from_millis(100);
 /// How many nodes in doubt are probed in one tick, and how many others.
 const MAX_WATCHED: usize = 32;
+/// How long an excuse for all may outlast its cause.
+const MAX_EXCUSE: Duration = Duration::from_secs(10);
 /// Routine probes reach every node within so many of the monitor's ticks.
 const TICKS_IN_A_ROUND: usize = 10;
 /// A node that has sent no heartbeat for this long is not running, or is cut off.
@@ -61,6 +64,7 @@ pub struct Health {
     detours: Detours,
     norms: Norms,
     overload: Overload,
+    excused_until: Time,
     /// The median node's account in the ledger.
     usual_delay: Duration,
     last_review: Time,
@@ -121,7 +125,7 @@ impl Health {
             let Some(record) = self.records.get_mut(&delay.node).filter(|_| is_judged) else {
                 continue;
             };
-            let is_excused = self.overload.excuses(now, record.idle());
+            let is_excused = now < self.excused_until || self.overload.excuses(now, record.idle());
             if !is_excused && record.reflex.may_be_charged(now - delay.age) {
                 let place = (accuser != delay.node.into()).then_some(place);
                 let charged = record.account.charge(now, (accuser, place), delay.overdue);
@@ -226,9 +230,9 @@ impl Health {
         }
     }
 
-    /// A load that all share accounts for whatever lagging there has been.
-    pub fn excuse_all(&mut self) {
-        self.records.values_mut().for_each(|record| record.conduct.forget());
+    /// A trouble that all share accounts for whatever lagging there is, and for as long again after.
+    pub fn excuse_all(&mut self, now: Time) {
+        self.excused_until = (self.excused_until.max(now) + TICK * 2).min(now + MAX_EXCUSE);
     }
 
     pub fn has_news(&self) -> bool {
@@ -283,7 +287,8 @@ impl Health {
             record.conduct.excuse();
         }
         record.conduct.follow(record.reflex.lags(now));
-        if self.overload.excuses(now, record.idle()) {
+        let is_excused = now < self.excused_until || state.map.groups.is_empty();
+        if is_excused || self.overload.excuses(now, record.idle()) {
             record.conduct.forget();
         }
         if self.change_of(now, state, node).is_some() {

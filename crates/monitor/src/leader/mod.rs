@@ -353,8 +353,9 @@ impl Leader {
         self.progress.sample(world, &self.groups);
         let (then, peering) = self.progress.peering();
         self.steps.handle_count(then, peering);
-        if self.steps.is_behind() {
-            self.health.excuse_all();
+        // Probes that wait in the leader's own queue say little of the nodes.
+        if self.steps.is_behind() || !self.lag.get(world.now).is_zero() {
+            self.health.excuse_all(world.now);
         }
         self.tenants.sample(world);
         if world.state.map.settings.summaries {

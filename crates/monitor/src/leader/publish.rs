@@ -30,6 +30,8 @@ const IN_FLIGHT_LIMIT: Duration = Duration::from_millis(75);
 /// Those whom a change does not concern hear of it in rounds, with a rest between that grows with
 /// their number. A rebuild makes a hundred epochs, and each would otherwise wake the whole fleet.
 const REST_FOR_EACH: Duration = Duration::from_micros(200);
+/// Rounds that are further apart would double the leader's packets, and hardly beat checking in.
+const MAX_REST: Duration = Duration::from_millis(250);
 /// How long a gateway counts as waiting for a node that it has named. It says so again meanwhile.
 const WAITS_FOR: Duration = Duration::from_millis(500);
 /// One that has not checked in for this long is sent nothing more until it does.
@@ -169,6 +171,9 @@ impl Publisher {
     fn begin_round(&mut self, now: Time, epoch: Epoch) {
         let rest = (REST_FOR_EACH * self.subscribers.len().clamped::<u32>()).saturating_sub(TICK);
         (self.owes_round, self.next_round) = (false, now + rest);
+        if rest > MAX_REST {
+            return;
+        }
         for (&peer, subscriber) in self.subscribers.iter_mut().filter(|(_, it)| it.sent < epoch) {
             if now - subscriber.last_served < rest {
                 self.owes_round = true;

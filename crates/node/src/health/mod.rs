@@ -112,6 +112,12 @@ impl Health {
         self.probe.begin(store, number);
     }
 
+    /// A heartbeat is about to be sent.
+    pub fn ride_along(&mut self, now: Time) {
+        self.acks.ride_along(now);
+        self.own.ride_along(now);
+    }
+
     /// Names those that are overdue, and answers a probe that is done.
     pub fn advance(&mut self, now: Time, store: &Store, feed: &mut MapFeed, out: &mut Outbox) {
         let map = feed.map();
