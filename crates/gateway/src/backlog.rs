@@ -1,4 +1,4 @@
-//! One volume's commands that wait for its limits or for credit, and how much it has been asking for.
+//! One volume's commands that wait for its limits, its window or credit, and how much it has been asking for.
 
 use std::collections::VecDeque;
 
@@ -13,6 +13,7 @@ use crate::job::Job;
 use crate::limit::Limiter;
 use crate::piece::Piece;
 use crate::slot::JobSlot;
+use crate::window::Window;
 
 /// Commands of more than this many bytes are large.
 const LARGE_BYTES: u64 = 256 << 10;
@@ -21,19 +22,29 @@ const LARGE_BYTES: u64 = 256 << 10;
 pub struct Backlog {
     pub limiter: Limiter,
     pub limited: VecDeque<JobSlot>,
+    pub window: Window,
+    /// Those that wait for the window alone.
+    pub queued: VecDeque<JobSlot>,
     pub credits: Credits,
+    prefers_excess: bool,
     weight: Weight,
     appetite: Appetite,
     /// What it has sent, with a short memory and a long one, as of `last_sent`.
     used: f64,
     long_used: f64,
     last_sent: Time,
-    /// When timers will wake the volume, for its limits and for its credit.
+    /// When timers will wake the volume, for its limits and for its window or credit.
     pub alarm: Time,
     pub credit_alarm: Time,
     /// Some command may have credit.
     pub may_send: bool,
     pub is_ready: bool,
+}
+
+/// A command whose turn has come.
+pub enum Next {
+    Whole(JobSlot),
+    OnCredit(JobSlot),
 }
 
 impl Backlog {
@@ -42,11 +53,44 @@ impl Backlog {
         self.weight = limits.weight;
     }
 
+    /// Whether a command may pass the window without waiting its turn.
+    pub fn is_clear(&mut self, now: Time) -> bool {
+        self.window.has_room(now) && self.queued.is_empty()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.queued.is_empty() || self.credits.is_waiting()
+    }
+
+    /// The next command that may go. Failing that, when one may if nothing is answered.
+    pub fn next(&mut self, now: Time) -> Result<Next, Time> {
+        if !self.is_waiting() {
+            return Err(Time::NEVER);
+        }
+        if !self.window.has_room(now) {
+            return Err(self.window.next_room());
+        }
+        // The two kinds alternate, so that neither starves.
+        self.prefers_excess = !self.prefers_excess;
+        if !self.prefers_excess
+            && let Some(slot) = self.queued.pop_front()
+        {
+            return Ok(Next::Whole(slot));
+        }
+        let on_credit = self.credits.next(now).map(Next::OnCredit);
+        on_credit.or_else(|due| self.queued.pop_front().map(Next::Whole).ok_or(due))
+    }
+
     /// What `piece` tells its node.
-    pub fn demand(&self, piece: &Piece, transit_us: u16) -> Demand {
-        let class = if piece.is_excess { Class::Excess } else { self.appetite.class() };
+    pub fn demand(&self, piece: &Piece, transit_us: u32) -> Demand {
+        let class = match self.appetite.class() {
+            _ if piece.is_excess => Class::Excess,
+            _ if !self.queued.is_empty() => Class::Usual,
+            class => class,
+        };
         let (used, long_used) = (self.used.clamped(), self.long_used.clamped());
-        Demand { weight: self.weight, class, used, long_used, transit_us }
+        let outstanding = self.window.outstanding();
+        Demand { weight: self.weight, class, used, long_used, transit_us, outstanding }
     }
 
     /// Work has been sent. A write costs the disks as much again at its checkpoint.

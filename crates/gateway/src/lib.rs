@@ -33,6 +33,7 @@ mod stats;
 mod tempo;
 mod view;
 mod volume;
+mod window;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -7,7 +7,7 @@ use arrayvec::ArrayVec;
 use ballast_map::{COPIES, ChunkKey, Epoch, Group, Map, NodeId, Time};
 use ballast_wire::client::{Action, Read, Write};
 use ballast_wire::layers::{Level, View};
-use ballast_wire::share;
+use ballast_wire::share::{self, Stamp};
 
 use crate::credit::Debit;
 use crate::divide;
@@ -31,6 +31,8 @@ pub struct Piece {
     pub is_excess: bool,
     /// What it holds of its volume's credit.
     pub debit: Option<Debit>,
+    /// And of its window.
+    pub held: (Stamp, u32),
     /// The nodes that were sent it in `interval`, and when, the latest last.
     pub asked: ArrayVec<(NodeId, Time), COPIES>,
     pub interval: Epoch,
@@ -79,6 +81,7 @@ impl Piece {
             revision: 0,
             is_excess: false,
             debit: None,
+            held: Default::default(),
             asked: ArrayVec::new(),
             interval: Epoch(0),
             tries: 0,

@@ -335,10 +335,10 @@ impl Machine for Node {
         }
         self.settle();
         if self.session.is_serving() {
-            let (Context { id, health, store, feed, out, .. }, groups) =
+            let (Context { id, health, scheduler, store, feed, out, .. }, groups) =
                 (&mut self.cx, &self.groups);
             health.review_waits(now, *id, |id| groups.get(*id).into_iter().flat_map(Group::debts));
-            health.advance(now, store, feed, out);
+            health.advance(now, store, scheduler.is_pressed(now), feed, out);
         }
         self.session.flush(&mut self.cx, &self.groups);
     }

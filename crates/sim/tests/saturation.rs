@@ -67,7 +67,6 @@ fn overload(rate: f64, limit: impl Fn(&mut Cluster, Peer)) {
 }
 
 #[test]
-#[ignore = "the target is missed: docs/results/scale.md has the figures"]
 fn when_disks_are_the_limit() {
     overload(6000.0, |cluster, peer| {
         let Peer::Node(node) = peer else { unreachable!("only nodes are limited") };
@@ -77,13 +76,11 @@ fn when_disks_are_the_limit() {
 }
 
 #[test]
-#[ignore = "the target is missed: docs/results/scale.md has the figures"]
 fn when_processors_are_the_limit() {
     overload(12_000.0, |cluster, node| cluster.cpu(node).each_input = micros(1500));
 }
 
 #[test]
-#[ignore = "the target is missed: docs/results/scale.md has the figures"]
 fn when_the_network_is_the_limit() {
     overload(6000.0, |cluster, node| cluster.network.port(node).bytes_per_second = Some(2 << 20));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{CHUNK_BLOCKS, VolumeId};
+use ballast_map::{CHUNK_BLOCKS, Time, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::MAX_BLOCKS;
@@ -83,25 +83,81 @@ pub struct Demand {
     /// The same with a [`LONG_MEMORY`].
     pub long_used: u32,
     /// How long requests and answers have lately spent between the gateway and this node.
-    pub transit_us: u16,
+    pub transit_us: u32,
+    /// The cost of what it has outstanding at all nodes.
+    pub outstanding: u32,
 }
 
-/// What a node lets a flood send it.
+/// A sum of work that is under way, from which work that has stalled drops out.
+#[derive(Debug, Default)]
+pub struct Outstanding {
+    newer: u32,
+    older: u32,
+    generation: u32,
+    aged: Time,
+}
+
+/// When some work joined an [`Outstanding`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamp(u32);
+
+impl Outstanding {
+    /// All that has been added, and has neither been removed nor aged twice.
+    pub fn total(&self) -> u32 {
+        self.newer + self.older
+    }
+
+    /// Work has begun.
+    pub fn add(&mut self, amount: u32) -> Stamp {
+        self.newer += amount;
+        Stamp(self.generation)
+    }
+
+    /// It has ended.
+    pub fn remove(&mut self, stamp: Stamp, amount: u32) {
+        match self.generation.wrapping_sub(stamp.0) {
+            0 => self.newer = self.newer.saturating_sub(amount),
+            1 => self.older = self.older.saturating_sub(amount),
+            _ => {}
+        }
+    }
+
+    /// Ages all work, but no more than once in `period`.
+    pub fn age(&mut self, now: Time, period: Duration) {
+        if now >= self.next_ageing(period) {
+            self.older = std::mem::take(&mut self.newer);
+            (self.generation, self.aged) = (self.generation.wrapping_add(1), now);
+        }
+    }
+
+    /// When [`Outstanding::age`] will next do anything.
+    pub fn next_ageing(&self, period: Duration) -> Time {
+        self.aged + period
+    }
+}
+
+/// What a node lets a flood send it, and any volume send the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credit {
     cost: u16,
     piece_blocks: u16,
+    /// The most that the volume may have outstanding at all nodes. Nothing unless this one has a standing queue.
+    pub window: Option<u32>,
 }
 
 impl Credit {
     /// What a volume has until a node says otherwise. It is little, in case others would feel more.
-    pub const FIRST: Self = Self { cost: 24, piece_blocks: 2 * MIN_PIECE_BLOCKS };
+    pub const FIRST: Self = Self { cost: 24, piece_blocks: 2 * MIN_PIECE_BLOCKS, window: None };
     /// The most that it can have.
-    pub const AMPLE: Self = Self { cost: 768, piece_blocks: MAX_BLOCKS };
+    pub const AMPLE: Self = Self { cost: 768, piece_blocks: MAX_BLOCKS, window: None };
 
     /// Lets a volume have `cost` outstanding, in pieces of at most `piece_blocks`.
     pub fn new(cost: f64, piece_blocks: usize) -> Self {
-        Self { cost: cost.clamped(), piece_blocks: piece_blocks.try_into().unwrap_or(u16::MAX) }
+        Self {
+            cost: cost.clamped(),
+            piece_blocks: piece_blocks.try_into().unwrap_or(u16::MAX),
+            window: None,
+        }
     }
 
     /// The volume may send another piece while it has less than this outstanding.

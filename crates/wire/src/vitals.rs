@@ -37,6 +37,8 @@ pub struct ProbeAnswer {
     pub load: u32,
     /// Work has lately had to queue for its disk or its processor.
     pub is_saturated: bool,
+    /// Most of its work is for tenants that would send more if they were answered sooner.
+    pub is_pressed: bool,
     /// How long its backups usually take to acknowledge an entry.
     pub usual_ack: Duration,
     /// The longest wait for its own disk and processor that keeps recurring under load.

@@ -1,7 +1,8 @@
 //! Which command goes next.
 //!
-//! A command first waits for its volume's limits, and is then sent at once unless it is excess. Excess
-//! waits for credit at the node that it is bound for, and goes a piece at a time, volumes taking turns.
+//! A command first waits for its volume's limits, and under overload for its window. It is then sent at once
+//! unless it is excess. Excess also waits for credit at the node that it is bound for, and goes a piece at a
+//! time. Volumes that have something waiting take turns.
 
 use std::cmp::Reverse;
 
@@ -10,6 +11,7 @@ use ballast_map::Time;
 use ballast_wire::MAX_BLOCKS;
 
 use super::Commands;
+use crate::backlog::Next;
 use crate::credit::{Flow, Route};
 use crate::divide;
 use crate::in_flight::usual_member;
@@ -39,16 +41,18 @@ impl Commands {
         }
     }
 
-    /// Gives back the credit that `piece` held.
+    /// Gives back what `piece` held of the window and the credit.
     pub(super) fn repay(&mut self, lane: &mut Lane, now: Time, piece: &Piece) {
-        let Some(debit) = piece.debit else { return };
-        // They are older than any that wait, and stay so.
-        for job in lane.volumes[piece.volume].backlog.credits.repay(debit).into_iter().rev() {
-            self.wait_for_credit(lane, now, job, true);
+        if let Some(debit) = piece.debit {
+            // They are older than any that wait, and stay so.
+            for job in lane.volumes[piece.volume].backlog.credits.repay(debit).into_iter().rev() {
+                self.wait_for_credit(lane, now, job, true);
+            }
+            lane.volumes[piece.volume].backlog.credits.tidy(debit);
         }
-        let credits = &mut lane.volumes[piece.volume].backlog.credits;
-        credits.tidy(debit);
-        if credits.is_waiting() {
+        let backlog = &mut lane.volumes[piece.volume].backlog;
+        backlog.window.release(piece.held.0, piece.held.1);
+        if backlog.is_waiting() {
             self.wake_volume(lane, piece.volume);
         }
     }
@@ -110,12 +114,13 @@ impl Commands {
             }
             backlog.limited.pop_front();
             let bytes = job.range.end - job.range.start;
-            if !backlog.begin(now, job) {
-                while let Some(piece) = self.next_piece(lane, now, slot, MAX_BLOCKS) {
-                    launch(lane, piece);
-                }
-                self.complete_if_done(lane, now, slot);
-            } else if bytes <= SMALL_BYTES
+            let (is_excess, is_clear) = (backlog.begin(now, job), backlog.is_clear(now));
+            if !is_excess && is_clear {
+                self.send_whole(lane, launch, now, slot);
+            } else if !is_excess {
+                backlog.queued.push_back(slot);
+            } else if is_clear
+                && bytes <= SMALL_BYTES
                 && lane.volumes[volume].backlog.credits.is_clear(self.route(lane, job))
             {
                 while self.send_piece(lane, launch, now, slot).is_some() {}
@@ -126,13 +131,30 @@ impl Commands {
         }
     }
 
+    /// Sends a command that needs no credit, and returns its cost.
+    fn send_whole(
+        &mut self,
+        lane: &mut Lane,
+        launch: &mut impl FnMut(&mut Lane, Piece),
+        now: Time,
+        slot: JobSlot,
+    ) -> u32 {
+        let mut cost = 0;
+        while let Some(piece) = self.next_piece(lane, now, slot, MAX_BLOCKS) {
+            cost += piece.held.1;
+            launch(lane, piece);
+        }
+        self.complete_if_done(lane, now, slot);
+        cost
+    }
+
     fn wait_for_credit(&mut self, lane: &mut Lane, now: Time, slot: JobSlot, goes_first: bool) {
         let job = &self.jobs[slot.0];
         let route = self.route(lane, job);
         lane.volumes[job.volume].backlog.credits.wait(now, route, slot, goes_first);
     }
 
-    /// Moves one of the volume's commands on, if any has credit. Returns the cost of what was sent.
+    /// Moves one of the volume's commands on, if any may go. Returns the cost of what was sent.
     fn take_turn(
         &mut self,
         lane: &mut Lane,
@@ -141,8 +163,9 @@ impl Commands {
         volume: VolumeSlot,
     ) -> Option<u32> {
         let backlog = &mut lane.volumes[volume].backlog;
-        let slot = match backlog.credits.next(now) {
-            Ok(slot) => slot,
+        let slot = match backlog.next(now) {
+            Ok(Next::Whole(slot)) => return Some(self.send_whole(lane, launch, now, slot)),
+            Ok(Next::OnCredit(slot)) => slot,
             Err(due) => {
                 backlog.may_send = false;
                 if due != Time::NEVER && (backlog.credit_alarm <= now || due < backlog.credit_alarm)
@@ -226,8 +249,10 @@ impl Commands {
         };
         job.cursor = range.end;
         job.pieces += 1;
-        let piece = Piece::new(slot, job.volume, key, range, work);
-        lane.volumes[job.volume].backlog.spend(now, piece.cost(), !piece.is_read());
+        let mut piece = Piece::new(slot, job.volume, key, range, work);
+        let (backlog, cost) = (&mut lane.volumes[job.volume].backlog, piece.cost());
+        backlog.spend(now, cost, !piece.is_read());
+        piece.held = (backlog.window.take(cost), cost);
         Some(piece)
     }
 }

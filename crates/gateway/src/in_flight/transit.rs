@@ -23,7 +23,7 @@ impl Transits {
     }
 
     /// In microseconds. Zero until the node has answered.
-    pub fn to(&self, node: NodeId) -> u16 {
-        self.0.get(&node).map_or(0, |it| it.as_micros().try_into().unwrap_or(u16::MAX))
+    pub fn to(&self, node: NodeId) -> u32 {
+        self.0.get(&node).map_or(0, |it| it.as_micros().try_into().unwrap_or(u32::MAX))
     }
 }

@@ -22,13 +22,12 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{Incarnation, NodeId, NodeState, Peer, Time};
 use ballast_wire::vitals::{ProbeAnswer, Vitals};
-use ballast_wire::{Delay, Mark, Outbox};
+use ballast_wire::{Delay, Outbox};
 
 use self::detours::Detours;
 use self::explain::Timings;
 use self::judgement::{Circumstance, Conduct, Verdict};
 use self::ledger::{Account, Accusers, Culprit};
-use self::overload::Overload;
 use self::probes::{Control, Probes};
 use self::reflex::{Norms, Reflex};
 use crate::consensus::TICK;
@@ -63,7 +62,6 @@ pub struct Health {
     accusers: Accusers,
     detours: Detours,
     norms: Norms,
-    overload: Overload,
     excused_until: Time,
     /// The median node's account in the ledger.
     usual_delay: Duration,
@@ -79,34 +77,16 @@ pub struct Health {
 struct Record {
     incarnation: Incarnation,
     heard: Time,
-    /// How far it has written, and when that last rose.
-    written: (Mark, Time),
     reflex: Reflex,
     account: Account,
     conduct: Conduct,
     timings: Timings,
 }
 
-impl Record {
-    /// For how long its heartbeats have shown no write.
-    fn idle(&self) -> Duration {
-        self.heard - self.written.1
-    }
-}
-
 impl Health {
-    pub fn handle_heartbeat(
-        &mut self,
-        now: Time,
-        node: NodeId,
-        mark: Mark,
-        vitals: Option<Box<Vitals>>,
-    ) {
+    pub fn handle_heartbeat(&mut self, now: Time, node: NodeId, vitals: Option<Box<Vitals>>) {
         if let Some(record) = self.records.get_mut(&node) {
             record.heard = now;
-            if mark != record.written.0 {
-                record.written = (mark, now);
-            }
             vitals.into_iter().for_each(|vitals| record.timings.add(*vitals));
         }
     }
@@ -125,7 +105,7 @@ impl Health {
             let Some(record) = self.records.get_mut(&delay.node).filter(|_| is_judged) else {
                 continue;
             };
-            let is_excused = now < self.excused_until || self.overload.excuses(now, record.idle());
+            let is_excused = now < self.excused_until || delay.overdue <= self.norms.grace;
             if !is_excused && record.reflex.may_be_charged(now - delay.age) {
                 let place = (accuser != delay.node.into()).then_some(place);
                 let charged = record.account.charge(now, (accuser, place), delay.overdue);
@@ -275,7 +255,6 @@ impl Health {
         let lags = match state.map.state_of(node) {
             _ if !state.map.settings.isolation => false,
             NodeState::Sidelined => record.reflex.is_unsteady(now),
-            _ if self.overload.excuses(now, record.idle()) && !state.map.is_lagging(node) => false,
             _ => record.reflex.lags(now),
         };
         (state.map.is_alive(node) && lags != state.map.is_lagging(node)).then_some(lags)
@@ -287,8 +266,7 @@ impl Health {
             record.conduct.excuse();
         }
         record.conduct.follow(record.reflex.lags(now));
-        let is_excused = now < self.excused_until || state.map.groups.is_empty();
-        if is_excused || self.overload.excuses(now, record.idle()) {
+        if now < self.excused_until || state.map.groups.is_empty() {
             record.conduct.forget();
         }
         if self.change_of(now, state, node).is_some() {
@@ -318,8 +296,7 @@ impl Health {
         self.accusers.fade(elapsed);
         let peers: Vec<_> = self.records.iter().filter(|(id, _)| is_peer(state, **id)).collect();
         let peers = || peers.iter();
-        self.norms = Norms::of(peers().map(|(_, record)| &record.reflex));
-        self.overload.observe(now, self.norms.queueing());
+        self.norms = self.norms.next(elapsed, peers().map(|(_, record)| &record.reflex));
         self.usual_delay = median(peers().map(|(_, record)| record.account.corroborated()));
         let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));
         let cut_off: BTreeSet<_> = state.cuts.iter().map(|(_, node)| *node).collect();
@@ -391,9 +368,14 @@ fn acts(state: &State, node: NodeId) -> bool {
 
 /// The lower of the two middle values, so that it takes a majority to move it.
 fn median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
+    quantile(values, 2)
+}
+
+/// The value that about one in `parts` is below.
+fn quantile<T: Ord + Copy + Default>(values: impl Iterator<Item = T>, parts: usize) -> T {
     let mut values: Vec<_> = values.collect();
     match values.len().checked_sub(1) {
-        Some(last) => *values.select_nth_unstable(last / 2).1,
+        Some(last) => *values.select_nth_unstable(last / parts).1,
         None => T::default(),
     }
 }

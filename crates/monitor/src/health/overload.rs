@@ -1,36 +1,44 @@
-//! When the whole fleet has more work than it can do, no node that is working lags.
+//! While tenants take all that the fleet can give, a node may be as late as their queue explains.
 //!
-//! Under overload the busiest node's queue grows far longer than the others', so it looks stuck. But
-//! as a learner it is sent just as much, and each drop and return has all that its groups hold sent
-//! again. So only a node that has stopped writing lags. One that falls silent is found down.
+//! That queue gathers at whichever node is the busiest for the moment, which then looks stuck. But as a
+//! learner it would be sent just as much, and each drop and return has its groups' requests sent again.
+//! So it is given a *grace*, which grows with the median node's queue.
+//!
+//! A node that is really slow cannot hide here. It holds the whole queue, the others fall idle, and
+//! the grace fades.
 
 use std::time::Duration;
 
-use ballast_map::Time;
+use super::fade;
 
-/// The fleet is overloaded if the median node's entries queue for this long.
-const QUEUEING: Duration = Duration::from_millis(50);
-/// It stays so for this long, since queues move from node to node.
-const LINGERS: Duration = Duration::from_secs(3);
-/// A node has stopped working once its heartbeats have shown no write for this long.
-const STOPPED: Duration = Duration::from_secs(1);
+/// The busiest node's queue may be so many times the median node's, for each request in that.
+const UNEVENNESS: f64 = 4.0;
+/// With so many in it, the fleet is flat out whatever its tenants seem to be doing.
+const FLAT_OUT: f64 = 8.0;
+const MAX_GRACE: Duration = Duration::from_secs(1);
+/// With so much grace, a node that lags all the same is most likely the busiest, and not sick.
+pub const DEEP: Duration = Duration::from_millis(100);
+/// The queue moves from node to node, so the grace lasts while the load does.
+const MEMORY: Duration = Duration::from_secs(2);
+/// Any stall leaves a queue for a moment, which must not blunt the reflex for the next.
+const MEMORY_AFTERWARDS: Duration = Duration::from_millis(200);
 
-/// Whether the fleet is overloaded.
-#[derive(Default)]
-pub struct Overload {
-    until: Time,
+/// How the median node stands.
+pub struct Queue {
+    /// How long its entries wait.
+    pub wait: Duration,
+    /// How long one takes that does not.
+    pub unloaded: Duration,
+    /// Its tenants would send more if they were answered sooner.
+    pub is_pressed: bool,
 }
 
-impl Overload {
-    /// Takes how long the median node's entries queue at present.
-    pub fn observe(&mut self, now: Time, queueing: Duration) {
-        if queueing >= QUEUEING {
-            self.until = now + LINGERS;
-        }
+/// What has become of `grace` after `elapsed`.
+pub fn grace(grace: Duration, elapsed: Duration, queue: Queue) -> Duration {
+    let length = queue.wait.div_duration_f64(queue.unloaded.max(Duration::from_micros(1)));
+    if !queue.is_pressed && length < FLAT_OUT {
+        return fade(grace, elapsed, MEMORY_AFTERWARDS);
     }
-
-    /// Whether load accounts for the lateness of a node that has been seen `idle` for so long.
-    pub fn excuses(&self, now: Time, idle: Duration) -> bool {
-        now < self.until && idle < STOPPED
-    }
+    let owed = queue.wait.mul_f64(UNEVENNESS * length.min(FLAT_OUT));
+    fade(grace, elapsed, MEMORY).max(owed).min(MAX_GRACE)
 }

@@ -17,7 +17,7 @@ use ballast_map::Time;
 use ballast_wire::vitals::ProbeAnswer;
 
 use super::probes::{Control, Probe};
-use super::{fade, median};
+use super::{fade, median, overload, quantile};
 
 /// The least that a stuck probe has taken. A stall begins just as a healthy hiccup does, so this
 /// trades tenants' tail against time on two copies.
@@ -58,6 +58,8 @@ pub struct Norms {
     pub ack: Duration,
     load: u32,
     routine: Duration,
+    /// No shorter wait counts against a node. It is zero but under [`overload`].
+    pub grace: Duration,
 }
 
 impl Norms {
@@ -66,11 +68,23 @@ impl Norms {
         self.ack.saturating_sub(self.past)
     }
 
-    pub fn of<'a>(nodes: impl Iterator<Item = &'a Reflex> + Clone) -> Self {
+    /// Takes them afresh, `elapsed` after these were.
+    pub fn next<'a>(
+        &self,
+        elapsed: Duration,
+        nodes: impl Iterator<Item = &'a Reflex> + Clone,
+    ) -> Self {
         let count = u32::try_from(nodes.clone().count()).unwrap_or(u32::MAX);
         let timed = nodes.clone().filter_map(|node| Some((node, node.past?)));
         let took = median(timed.clone().map(|(node, _)| node.took));
+        let is_pressed = median(timed.clone().map(|(node, _)| node.is_pressed));
+        // A slower network delays every probe, and a queue spares some.
+        let excesses = timed.clone().map(|(node, past)| node.took.saturating_sub(past));
+        let unloaded = self.past + quantile(excesses, 8);
+        let queue =
+            overload::Queue { wait: self.ack.saturating_sub(unloaded), unloaded, is_pressed };
         Self {
+            grace: overload::grace(self.grace, elapsed, queue),
             floor: floor(nodes.map(|node| node.needless_lags), count),
             past: median(timed.clone().map(|(_, past)| past)),
             excess: median(timed.clone().map(|(node, past)| node.took.saturating_sub(past))),
@@ -110,6 +124,7 @@ pub struct Reflex {
     took: Duration,
     load: u32,
     is_saturated: bool,
+    is_pressed: bool,
     usual_ack: Duration,
     hiccup: Duration,
     /// Its load when it was last not saturated.
@@ -155,10 +170,12 @@ impl Reflex {
 
     /// Load is the one excuse. A sick disk has a queue too, so the queue must come with work: twice
     /// the median node's, or as much as that and half as much again as when this one last had no queue.
+    /// Under a deep overload every node is busy.
     pub fn is_busy(&self, norms: &Norms) -> bool {
         let has_risen =
             self.load >= norms.load.max(self.calm_load.saturating_add(self.calm_load / 2));
         self.is_saturated && (has_risen || self.load / 2 >= norms.load)
+            || norms.grace >= overload::DEEP
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -239,6 +256,7 @@ impl Reflex {
         let watched = CLOSE_WATCH + took.min(self.took);
         let step = (now - std::mem::replace(&mut self.answered, now)).min(watched);
         (self.took, self.load, self.is_saturated) = (took, answer.load, answer.is_saturated);
+        self.is_pressed = answer.is_pressed;
         self.usual_ack = answer.usual_ack.min(NEEDLESS_MEMORY);
         self.hiccup = answer.hiccup.min(NEEDLESS_MEMORY);
         if !answer.is_saturated {
@@ -255,13 +273,16 @@ impl Reflex {
         if took <= self.stuck_after(others, norms) && self.stuck.take().is_some() {
             self.freed = now;
         }
-        if took <= self.late_after(others, norms) {
-            self.lateness = self.lateness.saturating_sub(step);
-            self.is_trailing &= !self.lateness.is_zero();
+        let is_prompt = took <= self.late_after(others, norms);
+        if is_prompt {
             self.past = Some(match took < past {
                 true => past - (past - took) / 8,
                 false => past + (took - past).min(past) / 256,
             });
+        }
+        if is_prompt || took <= norms.grace {
+            self.lateness = self.lateness.saturating_sub(step);
+            self.is_trailing &= !self.lateness.is_zero();
         } else if control.is_some() {
             self.lateness = (self.lateness + step).min(TRAIL);
             if self.lateness == TRAIL && !self.lags(now) {
@@ -290,7 +311,7 @@ impl Reflex {
         // Where every write queues, a stall must stand out from that too.
         let queueing = norms.queueing() * 4;
         let plain = norms.floor + self.expected(control, norms) * 3;
-        plain.max(self.hiccup(control, norms) * HICCUPS_IN_A_PROBE) + queueing
+        plain.max(self.hiccup(control, norms) * HICCUPS_IN_A_PROBE) + queueing.max(norms.grace)
     }
 
     fn late_after(&self, control: Control, norms: &Norms) -> Duration {

@@ -220,7 +220,7 @@ impl Leader {
                 let vitals = heartbeat.vitals.take();
                 // Until it has a map, it is the node that waits for the leader.
                 if heartbeat.epoch > Epoch(0) {
-                    self.health.handle_heartbeat(world.now, node, heartbeat.mark, vitals);
+                    self.health.handle_heartbeat(world.now, node, vitals);
                 }
                 if self.liveness.hear(world, node, &heartbeat) {
                     self.cuts.hear_answer(world.now, node);

@@ -119,7 +119,14 @@ impl Health {
     }
 
     /// Names those that are overdue, and answers a probe that is done.
-    pub fn advance(&mut self, now: Time, store: &Store, feed: &mut MapFeed, out: &mut Outbox) {
+    pub fn advance(
+        &mut self,
+        now: Time,
+        store: &Store,
+        is_pressed: bool,
+        feed: &mut MapFeed,
+        out: &mut Outbox,
+    ) {
         let map = feed.map();
         let reports = [self.acks.poll_report(now, map), self.own.poll_report(now, map)];
         if let Some(number) = self.probe.poll_done(store) {
@@ -127,7 +134,7 @@ impl Health {
             // Without load, they are as likely to be a fault as anything else.
             let hiccup = if is_saturated { self.hiccups.recurring(now) } else { Duration::ZERO };
             let usual_ack = self.acks.usual();
-            let answer = ProbeAnswer { number, load, is_saturated, usual_ack, hiccup };
+            let answer = ProbeAnswer { number, load, is_saturated, is_pressed, usual_ack, hiccup };
             out.push_back((feed.monitor(), Message::FromNode(FromNode::DiskProbed(answer))));
         }
         for delays in reports.into_iter().flatten() {

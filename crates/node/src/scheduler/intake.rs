@@ -15,6 +15,7 @@ use ballast_wire::share::{self, Arrears, Class, Credit, Demand, SMALL_COST};
 
 use super::LATE;
 use super::baseline::Baseline;
+use super::congestion::Visit;
 use super::throttle::Throttle;
 use super::window::{Slot, Window};
 
@@ -44,15 +45,16 @@ pub(crate) struct Turn {
     pub(super) arrived: Time,
     started: Time,
     transit: Duration,
-    direction: Direction,
+    pub(super) direction: Direction,
     pub(super) cost: u32,
     pub(super) class: Class,
     pub(super) weight: u16,
     slot: Option<Slot>,
+    pub(super) visit: Option<Visit>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Direction {
+pub(super) enum Direction {
     Read,
     Write,
 }
@@ -106,12 +108,18 @@ impl Turn {
             class: request.demand.class,
             weight: request.demand.weight.get(),
             slot: None,
+            visit: None,
         }
     }
 
     /// As the gateway will see it, but for any wait here.
     pub(super) fn latency(&self, now: Time) -> Duration {
         now - self.started + self.transit
+    }
+
+    /// A write that is answered on the spot is a retry of one that is done.
+    pub(super) fn took_work(&self, now: Time) -> bool {
+        self.direction == Direction::Read || now > self.started
     }
 
     /// A write costs the disk as much again at its checkpoint.
@@ -205,8 +213,7 @@ impl Intake {
         let is_queueing = |lane: &Lane| lane.window.was_used(now) && !lane.window.is_exhausted(now);
         let may_be_queueing = self.lanes.iter().any(is_queueing);
         let (lane, latency) = (&mut self.lanes[turn.direction as usize], turn.latency(now));
-        // A write that is answered on the spot is a retry of one that is done.
-        let is_work = was_served && (turn.direction == Direction::Read || now > turn.started);
+        let is_work = was_served && turn.took_work(now);
         if is_work && turn.cost <= SMALL_COST {
             lane.baseline.observe(now, latency, may_be_queueing);
         }

@@ -5,13 +5,15 @@
 //!
 //! - [`intake`] holds floods' excess, and [`throttle`] their writes to members in arrears;
 //! - [`device`] holds repair back from the disk, and [`pacer`] spaces out its pieces;
-//! - [`shares`] says how far floods may be held back.
+//! - [`shares`] says how far floods may be held back;
+//! - [`congestion`] keeps whatever the node cannot soon work off at its gateway, flood or not.
 //!
 //! Each queue may be a part of the [`tail`] that quiet tenants usually have. If they are late all the
 //! same, a [`brake`] slows whichever is to blame. A node with neither floods nor repair holds nothing back.
 
 mod baseline;
 mod brake;
+mod congestion;
 mod device;
 mod intake;
 mod pacer;
@@ -34,6 +36,7 @@ use ballast_wire::replica::Urgency;
 use ballast_wire::share::{self, Arrears, Class, Credit, DiskUser, Pace, Pressure, SMALL_COST};
 
 use self::brake::Brake;
+use self::congestion::Congestion;
 use self::device::{AMPLE_QUEUE, Device, Terms};
 use self::intake::Intake;
 pub(crate) use self::intake::{Admission, Turn};
@@ -88,6 +91,7 @@ const MAX_DEFERRED_ARREARS: f64 = 2.0;
 pub(crate) struct Scheduler {
     shares: Shares,
     intake: Intake,
+    congestion: Congestion,
     device: Device,
     pacer: Pacer,
     tail: Tail,
@@ -111,6 +115,7 @@ impl Default for Scheduler {
         Self {
             shares: Shares::default(),
             intake: Intake::default(),
+            congestion: Congestion::default(),
             device: Device::default(),
             pacer: Pacer::default(),
             tail: Tail::default(),
@@ -141,18 +146,18 @@ impl Scheduler {
         if request.demand.class == Class::Excess {
             self.intake.allow(self.flood_queue(now));
         }
-        let admission = self.intake.admit(now, map, gateway, request);
-        if let Admission::Start(turn, _) = admission {
-            self.shares.charge(turn.class, turn.charge());
+        let mut admission = self.intake.admit(now, map, gateway, request);
+        if let Admission::Start(turn, request) = &mut admission {
+            self.start(now, turn, request);
         }
         admission
     }
 
     /// The next request that was held, and whose turn has come.
     pub fn poll_request(&mut self, now: Time, map: &Map) -> Option<(GatewayId, Turn, Request)> {
-        let next = self.intake.poll(now, map);
-        match &next {
-            Some((_, turn, _)) => self.shares.charge(turn.class, turn.charge()),
+        let mut next = self.intake.poll(now, map);
+        match &mut next {
+            Some((_, turn, request)) => self.start(now, turn, request),
             None if self.intake.is_backlogged() => {
                 self.shares.note_held();
                 self.saturated_until = now + SATURATION_LASTS;
@@ -162,13 +167,24 @@ impl Scheduler {
         next
     }
 
+    fn start(&mut self, now: Time, turn: &mut Turn, request: &Request) {
+        self.shares.charge(turn.class, turn.charge());
+        turn.visit = Some(self.congestion.start(now, request.demand));
+    }
+
     /// A request is being answered. Returns its volume's credit, and how long it has been here.
     pub fn finish(&mut self, now: Time, turn: Turn, was_served: bool) -> (Credit, Duration) {
         self.intake.finish(now, turn, was_served);
         if was_served && turn.class == Class::Quiet && turn.cost <= SMALL_COST {
             self.observe(now, turn.latency(now));
         }
-        (self.intake.credit(turn, self.shares.part_for(turn.weight.into())), now - turn.arrived)
+        if let Some(visit) = turn.visit {
+            let latency = (was_served && turn.took_work(now)).then(|| turn.latency(now));
+            self.congestion.finish(now, visit, turn.direction, latency);
+        }
+        let mut credit = self.intake.credit(turn, self.shares.part_for(turn.weight.into()));
+        credit.window = self.congestion.window(turn.weight);
+        (credit, now - turn.arrived)
     }
 
     /// Puts a quiet tenant's latency down to its likeliest cause: a member's lag, floods or repair, in
@@ -243,6 +259,12 @@ impl Scheduler {
             Some(Pace::Repair(pace)) => self.pacer.hear(pace),
             None => {}
         }
+    }
+
+    /// Whether most of the work is for tenants that send as fast as they are answered, and are not being
+    /// held back for the sake of others.
+    pub fn is_pressed(&self, now: Time) -> bool {
+        self.shares.is_mostly_floods(now) && self.own_flood_queue(now).is_none()
     }
 
     /// Whether tenants have lately asked for more than the node could start at once.

@@ -32,6 +32,8 @@ pub(super) struct Shares {
     steady: f64,
     excess: f64,
     repair: f64,
+    /// The part of `steady` that was for quiet volumes.
+    quiet_use: f64,
     quiet: Party,
     floods: Party,
     /// What floods have beyond a leeway of one.
@@ -92,6 +94,9 @@ impl Shares {
     pub fn charge(&mut self, class: Class, cost: u32) {
         *if class == Class::Excess { &mut self.excess } else { &mut self.steady } +=
             f64::from(cost);
+        if class == Class::Quiet {
+            self.quiet_use += f64::from(cost);
+        }
     }
 
     /// A piece of repair has started.
@@ -127,6 +132,11 @@ impl Shares {
         self.floods.is_present(now) && self.excess > SMALL_COST.into() && !self.are_floods_minor
     }
 
+    /// Whether quiet volumes are the lesser part of the load.
+    pub fn is_mostly_floods(&self, now: Time) -> bool {
+        self.floods.is_present(now) && 2.0 * self.quiet_use < self.steady + self.excess
+    }
+
     /// Whether repair has had less than `part` of what floods have.
     pub fn repair_is_owed(&mut self, now: Time, part: f64) -> bool {
         self.review(now);
@@ -156,7 +166,7 @@ impl Shares {
             return;
         }
         let kept = share::remembered(now - std::mem::replace(&mut self.reviewed, now));
-        for used in [&mut self.steady, &mut self.excess, &mut self.repair] {
+        for used in [&mut self.steady, &mut self.excess, &mut self.repair, &mut self.quiet_use] {
             *used *= kept;
         }
         self.volumes.retain(|_, volume| now - volume.seen < PRESENCE);

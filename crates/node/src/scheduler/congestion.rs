@@ -1,0 +1,175 @@
+//! Keeps an overload at its source.
+//!
+//! While requests stand in a queue here, or on the way here, each answer gives its volume a *window*: the
+//! most that it may have outstanding in the whole cluster. All volumes are given the same for their weight,
+//! so one that asks for less than its share never waits. This is RCP (Dukkipati and McKeown, 2006) with a
+//! window in place of a rate. As in CoDel (Nichols and Jacobson, 2012), a queue that soon passes does not count.
+//!
+//! A disk or a network that is merely slow has no queue, and a window would only leave it idle. So latency
+//! is compared with that of the quickest requests among those that lately found few others here.
+
+use std::time::Duration;
+
+use ballast_cast::Cast;
+use ballast_map::Time;
+use ballast_wire::share::{self, DEFAULT_WEIGHT, Demand, Outstanding, Stamp};
+
+use super::intake::Direction;
+
+/// So many requests at once are no queue, however long they take.
+const FEW: f64 = 16.0;
+/// Latency may be twice what it is among few, and this. A shorter queue would leave nodes idle at times.
+const QUEUE: Duration = Duration::from_millis(10);
+/// Latency is averaged over at least this long, and so many answers.
+const PERIOD: (Duration, u32) = (Duration::from_millis(10), 8);
+/// A queue stands once it has lasted this long.
+const STANDS_AFTER: Duration = Duration::from_millis(100);
+/// It is over once there is room for so many times as much.
+const AMPLE_ROOM: f64 = 4.0;
+/// The latency among few is the least of so many.
+const SAMPLES: usize = 8;
+/// They may have met a queue all the same. So they fade while one stands, until there are few again.
+const MEMORY: Duration = Duration::from_secs(1);
+/// A request that has been here for this long is stalled, and is in nobody's way.
+const STALLED: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Congestion {
+    /// The requests that have started and have no answer.
+    present: Outstanding,
+    /// For reads and for writes, the latest first.
+    among_few: [[Duration; SAMPLES]; 2],
+    period: Period,
+    /// The answers in a second.
+    rate: f64,
+    queue_since: Option<Time>,
+    /// For the default weight, in the units of [`share::cost`].
+    window: Option<f64>,
+}
+
+#[derive(Default)]
+struct Period {
+    began: Time,
+    /// To reads and to writes.
+    answers: [u32; 2],
+    latencies: Duration,
+    /// The most that any of their volumes had outstanding when it sent them.
+    widest: u32,
+}
+
+/// How things stood when a request started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Visit {
+    stamp: Stamp,
+    is_among_few: bool,
+    /// What its volume had outstanding, scaled to the default weight.
+    width: u32,
+}
+
+impl Congestion {
+    /// A request is starting.
+    pub fn start(&mut self, now: Time, demand: Demand) -> Visit {
+        self.present.age(now, STALLED);
+        let on_the_way = self.rate * f64::from(demand.transit_us) / 1e6;
+        let is_among_few = f64::from(self.present.total()) + on_the_way < FEW;
+        let width = (f64::from(demand.outstanding) / part(demand.weight.get())).clamped();
+        Visit { stamp: self.present.add(1), is_among_few, width }
+    }
+
+    /// It is being answered. It has a `latency` unless it was refused, or had been done before.
+    pub fn finish(&mut self, now: Time, visit: Visit, way: Direction, latency: Option<Duration>) {
+        self.present.remove(visit.stamp, 1);
+        let Some(latency) = latency else { return };
+        if visit.is_among_few {
+            let samples = &mut self.among_few[way as usize];
+            samples.copy_within(..SAMPLES - 1, 1);
+            samples[0] = latency;
+        }
+        let period = &mut self.period;
+        period.answers[way as usize] += 1;
+        period.latencies += latency;
+        period.widest = period.widest.max(visit.width);
+        if now - period.began >= PERIOD.0 && period.answers.iter().sum::<u32>() >= PERIOD.1 {
+            self.review(now);
+        }
+    }
+
+    /// For a volume of this weight. Nothing while there is no standing queue.
+    pub fn window(&self, weight: u16) -> Option<u32> {
+        self.window.map(|window| (window * part(weight)).clamped())
+    }
+
+    fn review(&mut self, now: Time) {
+        let period =
+            std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
+        let length = now - period.began;
+        self.rate = f64::from(period.answers.iter().sum::<u32>()) / length.as_secs_f64();
+        let targets = self.among_few.iter().zip(period.answers).map(|(samples, answers)| {
+            (samples.iter().copied().min().unwrap_or_default() * 2 + QUEUE) * answers
+        });
+        // How many times as much there is room for. By Little's law, few requests add up to the second.
+        let room = targets.sum::<Duration>().max(length.mul_f64(FEW));
+        let room = room.div_duration_f64(period.latencies).min(AMPLE_ROOM);
+        if room < 1.0 {
+            let kept = share::fading(length, MEMORY);
+            self.among_few.as_flattened_mut().iter_mut().for_each(|it| *it = it.mul_f64(kept));
+        }
+        self.queue_since = (room < 1.0).then(|| self.queue_since.unwrap_or(now));
+        let stands = self.queue_since.is_some_and(|since| now - since >= STANDS_AFTER);
+        let widest = f64::from(period.widest.max(1));
+        // One period is a poor sample, so the window goes half of the way.
+        let window = self.window.or(stands.then_some(widest));
+        let window = window.map(|window| (window * widest * room).sqrt());
+        self.window = window.filter(|window| room < AMPLE_ROOM || *window < 3.0 * widest);
+    }
+}
+
+fn part(weight: u16) -> f64 {
+    f64::from(weight) / f64::from(DEFAULT_WEIGHT)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const VOLUMES: u32 = 8;
+
+    /// Volumes that would each keep `depth` requests outstanding, for three seconds. `done` says when a
+    /// request that starts now is answered. Returns how many are outstanding in the end.
+    fn outstanding(depth: u32, mut done: impl FnMut(Time) -> Time) -> u32 {
+        let (mut congestion, mut queue) = (Congestion::default(), VecDeque::new());
+        let mut count = 0;
+        for now in (0..30_000).map(|step| Time(0) + MS * step / 10) {
+            while let Some((_, began, visit)) = queue.pop_front_if(|(at, _, _)| *at <= now) {
+                congestion.finish(now, visit, Direction::Write, Some(now - began));
+                count -= 1;
+            }
+            while count / VOLUMES
+                < congestion.window(DEFAULT_WEIGHT).unwrap_or(depth).clamp(1, depth)
+            {
+                count += 1;
+                let demand = Demand { outstanding: count.div_ceil(VOLUMES), ..Demand::default() };
+                queue.push_back((done(now), now, congestion.start(now, demand)));
+            }
+        }
+        count
+    }
+
+    #[test]
+    fn a_queue_is_cut_to_what_is_soon_worked_off() {
+        let mut free = Time(0);
+        let count = outstanding(500, |now| {
+            free = free.max(now) + MS / 10;
+            free
+        });
+        assert!((50..500).contains(&count), "{count}");
+    }
+
+    #[test]
+    fn a_slow_disk_with_no_queue_is_given_all_that_tenants_have() {
+        assert_eq!(outstanding(500, |now| now + 100 * MS), 500 * VOLUMES);
+    }
+}
