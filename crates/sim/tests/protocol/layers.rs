@@ -188,6 +188,62 @@ fn a_trimmed_block_never_shows_the_parents_bytes() {
 }
 
 #[test]
+fn a_holder_whose_lease_is_over_asks_the_clone_again() {
+    let mut s = Script::exclusive();
+    move_to_a_clone(&mut s);
+    s.read(block(0, 0));
+    let (holder, monitors) = (s.guest, Vec::from_iter(s.monitors().map(Peer::from)));
+    s.partition(&[gateway(0).into()], &monitors);
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Share(true) });
+    s.guest = s.open(gateway(1), "clone");
+    s.write(block(0, 0));
+    s.attempt(holder, Intent::Read, block(0, 0));
+    s.end();
+}
+
+/// Whether the volume is rolled back within a second.
+fn rolls_back(s: &mut Script) -> bool {
+    let leader = s.leader().expect("there is a leader");
+    let key = s.send_admin(leader, Request::Order(about_snapshot(SnapshotOrder::Rollback)));
+    s.run_for(seconds(1));
+    let (is_done, now) = (s.answer(key).is_some_and(|answer| answer.is_ok()), s.now());
+    if is_done {
+        s.history.genealogy.note_rollback(&snapshot(), now);
+    }
+    is_done
+}
+
+#[test]
+fn a_volume_is_not_rolled_back_while_an_ended_holder_could_still_be_served() {
+    let mut s = Script::exclusive();
+    s.write(block(0, 0));
+    take(&mut s);
+    let monitors: Vec<Peer> = s.monitors().map(Peer::from).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    s.cast.into_iter().for_each(|node| s.keep_in_the_dark(node));
+    let successor = s.open(gateway(1), VOLUME);
+    s.hang_up(successor);
+    s.run_for(millis(50));
+    rolls_back(&mut s);
+    s.run_for(millis(1));
+    s.write(block(0, 0));
+    s.end();
+}
+
+/// The earlier process may live on, and answer from its cache. No run has both, so this asserts the rule.
+#[test]
+fn nor_while_a_gateway_that_has_been_succeeded_may_have_a_lease() {
+    let mut s = Script::exclusive();
+    take(&mut s);
+    s.power_off(gateway(0));
+    s.start(gateway(0));
+    s.run_for(millis(500));
+    assert!(!rolls_back(&mut s), "it was rolled back under a lease");
+    s.run_for(seconds(5));
+    assert!(rolls_back(&mut s));
+}
+
+#[test]
 fn a_parent_stays_until_the_holder_of_its_flattened_clone_has_heard() {
     let mut s = Script::exclusive();
     move_to_a_clone(&mut s);
