@@ -38,6 +38,26 @@ The code changed under the search, so each seed fails only on the commit of its 
 
 Two of the cures have no test of their own that fails without them, and were shown only on their seeds: merges taking turns, and merges not resting.
 
+## The last three
+
+All three were the simulator's, and none of the cures changes a run that passed.
+
+- **500900041616 and 900104547: a fault outlived its remedy.** A swamped process's messages take up to 32 s at each end, and a link keeps its order. The remedy restored the
+  port, but whatever was sent later still queued behind them, for 25 and 46 s. The system was right both times: it made an unreachable node lag, and it tried a cut pair ever less often.
+  We could have delivered the backlog at once, or waited for it before healing. The first narrows the fault, and the second would stop reading back beside a blocked link. So healing goes on
+  as before, and only the two limits that need every link count from when the last one clears. Requests must still be answered within the first minute.
+- **1000900041419: both members of a pair went back.** Two disks went back, but one had made nothing durable since its image, and so was proved. The third member was dead, and was rightly
+  dropped beside that witness. 23 ms later the witness got an old disk too. The monitors cannot tell whether the pair had acknowledged anything, so the group waits for a salvage, as the
+  guarantees say. The simulated operator now orders one in just that case. A verdict of death beside two unproved disks is still no excuse.
+
+## Running every patch
+
+Of 86 patches, all applied and 85 were caught. `restarted-node-waits` was not, by its story or by 4,000 seeds: a later rule, that only a witness answers a read, hides it. We tried a story
+in which a restarted primary gives out a position twice, but that primary waits for reports which nobody sends. The patch now removes both rules.
+
+Each of the 22 rules of the return had a patch for whatever in it guards safety, but for the two that cannot be removed alone. Snapshots had ten, and fourteen more rules had none. Seeds caught eleven of those.
+The other three need a gateway that has lost the monitors at just the wrong moment, went unnoticed by 3,000 seeds, and now have stories.
+
 ## The searches
 
 All were of new seeds, in all four ranges, on one machine that was busy with other work.
