@@ -27,7 +27,7 @@ struct Options {
 /// About the most requests a second that nine nodes serve.
 fn peak(hardware: Hardware) -> f64 {
     match hardware {
-        Hardware::Usual | Hardware::Thin | Hardware::Virtual => 57_000.0,
+        Hardware::Usual | Hardware::Thin | Hardware::Virtual | Hardware::Erratic => 57_000.0,
         Hardware::Narrow => 16_000.0,
         Hardware::Slow => 5_700.0,
         Hardware::Links => 25_000.0,

@@ -8,11 +8,13 @@ use ballast_map::{NodeId, Time};
 use ballast_monitor::admin::{NodeOrder, Order, Setting};
 
 use crate::load::{Load, Profile, Samples};
-use crate::world::{Cluster, Cpu, DiskModel, Latency, Spec, micros, millis, seconds};
+use crate::world::{Cluster, Cpu, Dice, DiskModel, Latency, Spec, micros, millis, seconds};
 
 const VICTIM: NodeId = NodeId(3);
 pub(crate) const DISK_BYTES: u64 = 4 << 30;
 const WINDOW: Duration = Duration::from_secs(10);
+const ABSENCE: Duration = Duration::from_secs(40);
+const STEP: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(900);
 
 /// What makes data move.
@@ -24,6 +26,8 @@ pub enum Case {
     Drain,
     /// A node is added.
     Add,
+    /// A node dies, and is started again after 40 s.
+    Return,
 }
 
 /// What the nodes' disks are like.
@@ -43,6 +47,8 @@ pub enum Hardware {
     Memory,
     /// The usual disks, in virtual machines whose threads wake late and unevenly.
     Virtual,
+    /// The same, on hosts that now and then have other work for a while.
+    Erratic,
 }
 
 /// One repair under load.
@@ -76,6 +82,8 @@ pub struct Outcome {
     pub mib: u64,
     /// How long that took.
     pub took: Duration,
+    /// How many times a node was sidelined, though none is sick.
+    pub sidelined: u32,
 }
 
 impl Hardware {
@@ -94,7 +102,7 @@ impl Hardware {
                 cluster.network.port(node).bytes_per_second = Some(300_000_000 / 8);
                 DiskModel::default()
             }
-            Self::Virtual => {
+            Self::Virtual | Self::Erratic => {
                 let uneven = |floor, spread| Latency { floor, spread, ..Latency::default() };
                 let wake = uneven(micros(20), micros(60)).with_spikes(0.0003, millis(2));
                 *cluster.cpu(node) = Cpu { wake, each_input: micros(8) };
@@ -107,14 +115,33 @@ impl Hardware {
             }
         };
     }
+
+    /// Decides what the next [`STEP`] is like.
+    fn vary(self, cluster: &mut Cluster, dice: &mut Dice) {
+        if self == Self::Erratic {
+            let share = if dice.chance(0.1) { 0.01 } else { 0.0003 };
+            for node in cluster.nodes().collect::<Vec<_>>() {
+                let wake = &mut cluster.cpu(node).wake;
+                *wake = wake.with_spikes(share, millis(3));
+            }
+        }
+    }
 }
 
 impl Trial {
     /// Builds the cluster, measures it healthy, and then through the repair.
     pub fn run(self) -> Outcome {
         let (mut cluster, mut load) = self.prepare();
-        load.run(&mut cluster, seconds(2));
-        let healthy = load.run(&mut cluster, self.time_for(20_000)).quantile(0.99);
+        let mut dice = Dice::new(self.seed).fork();
+        let mut run = |cluster: &mut Cluster, time: Duration| {
+            let step = |_| {
+                self.hardware.vary(cluster, &mut dice);
+                load.run(cluster, STEP).0
+            };
+            Samples((0..time.div_duration_f64(STEP).ceil().clamped::<u32>()).flat_map(step).collect())
+        };
+        run(&mut cluster, seconds(2));
+        let healthy = run(&mut cluster, self.healthy_time()).quantile(0.99);
         let ratio = |samples: &Samples| samples.quantile(0.99).div_duration_f64(healthy);
         let copied = |cluster: &mut Cluster| cluster.status().map_or(0, |it| it.bytes_copied);
 
@@ -126,28 +153,37 @@ impl Trial {
             }
             Case::Drain => cluster.order_node(VICTIM, NodeOrder::Drain),
             Case::Add => cluster.order_node(VICTIM, NodeOrder::Undrain),
+            Case::Return => {
+                cluster.kill(VICTIM);
+                run(&mut cluster, ABSENCE);
+                cluster.start(VICTIM);
+            }
         }
         // The failover is another matter.
-        load.run(&mut cluster, millis(200));
+        run(&mut cluster, millis(200));
         let (start, mut samples) = (cluster.now(), Samples::default());
         while !cluster.is_clean() {
             assert!(cluster.now() - start < PATIENCE, "{self:?} does not end");
-            samples.0.extend(load.run(&mut cluster, millis(100)).0);
+            samples.0.extend(run(&mut cluster, STEP).0);
         }
         let took = cluster.now() - start;
-        let after = ratio(&load.run(&mut cluster, seconds(2)));
+        let after = ratio(&run(&mut cluster, seconds(2)));
         load.drain(&mut cluster);
         cluster.history.check();
 
         let worst_window = windows(&samples, start, took).map(|it| ratio(&it)).fold(0.0, f64::max);
         let mib = (copied(&mut cluster) - before) >> 20;
-        Outcome { healthy, during: ratio(&samples), worst_window, after, mib, took }
+        let nodes = cluster.status().expect("there is a quorum").nodes;
+        let sidelined = nodes.iter().map(|node| node.times_sidelined).sum();
+        Outcome { healthy, during: ratio(&samples), worst_window, after, mib, took, sidelined }
     }
 
     fn prepare(self) -> (Cluster, Load) {
         let Self { requests_per_second, write_share, chunks, seed, .. } = self;
         let store = ballast_store::Config::for_disk(DISK_BYTES);
-        let spec = Spec { seed, nodes: 9, disk_bytes: DISK_BYTES, store, ..Spec::default() };
+        let max_retained_bytes = ballast_node::retained_bytes_for(DISK_BYTES);
+        let sizes = Spec { disk_bytes: DISK_BYTES, store, max_retained_bytes, ..Spec::default() };
+        let spec = Spec { seed, nodes: 9, ..sizes };
         let mut cluster = Cluster::serving(spec);
         if self.case == Case::Add {
             cluster.order_node(VICTIM, NodeOrder::Drain);
@@ -165,8 +201,9 @@ impl Trial {
         (cluster, load)
     }
 
-    fn time_for(self, requests: u32) -> Duration {
-        Duration::from_secs_f64(f64::from(requests) / self.requests_per_second).max(seconds(3))
+    fn healthy_time(self) -> Duration {
+        let least = seconds(if self.hardware == Hardware::Erratic { 15 } else { 3 });
+        Duration::from_secs_f64(20_000.0 / self.requests_per_second).max(least)
     }
 }
 
@@ -179,9 +216,9 @@ fn windows(samples: &Samples, start: Time, took: Duration) -> impl Iterator<Item
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { healthy, during, worst_window, after, mib, took } = self;
+        let Self { healthy, during, worst_window, after, mib, took, sidelined } = self;
         write!(f, "{mib} MiB in {took:.1?} = {:.0} MiB/s; ", *mib as f64 / took.as_secs_f64())?;
         write!(f, "p99 {healthy:.2?} at first, {during:.2}x during, ")?;
-        write!(f, "{worst_window:.2}x in the worst 10 s, {after:.2}x after")
+        write!(f, "{worst_window:.2}x in the worst 10 s, {after:.2}x after; {sidelined} sidelined")
     }
 }
