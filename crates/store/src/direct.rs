@@ -84,7 +84,7 @@ impl Direct {
 
     /// `draining` is what the checkpoint has in flight.
     pub fn pump(&mut self, core: &mut Core, reads: &Reads, draining: &[Range<Place>]) {
-        while self.issued < pacing::direct_depth(self.runs.len())
+        while self.issued < pacing::DIRECT_DEPTH
             && let Some(Run { order, places, offset, data, .. }) = self.runs.get(self.issued)
         {
             let in_flight = self.runs.iter().take(self.issued).map(|run| &run.places);

@@ -64,6 +64,16 @@ impl Generation {
         self.touched.get(&key).map(|touched| self.body(&touched.after))
     }
 
+    fn forget(&mut self, first: Place, data: &Bytes, is_placed: bool) {
+        let Some(blocks) = self.blocks.get_mut(&first.extent()) else { return };
+        for (written, at) in data.chunks_exact(BLOCK_SIZE).zip(first.within_extent()..) {
+            if let Some(block) = blocks.get_mut(at).filter(|block| block.is_placed == is_placed) {
+                // A later change to the block has other memory, and is still to be written.
+                block.bytes.take_if(|bytes| bytes.as_ptr() == written.as_ptr());
+            }
+        }
+    }
+
     fn body(&self, at: &Range<u32>) -> &[u8] {
         &self.bodies[at.start as usize..at.end as usize]
     }
@@ -177,14 +187,12 @@ impl Dirty {
 
     /// Generation `number` need not write `data` at `first`, nor keep it: it is there already.
     pub fn forget_bytes(&mut self, number: u64, first: Place, data: &Bytes) {
-        let blocks = &mut self.generations[(number - self.retired).exact::<usize>()].blocks;
-        let Some(blocks) = blocks.get_mut(&first.extent()) else { return };
-        for (written, at) in data.chunks_exact(BLOCK_SIZE).zip(first.within_extent()..) {
-            if let Some(block) = blocks.get_mut(at) {
-                // A later change to the block has other memory, and is still to be written.
-                block.bytes.take_if(|bytes| bytes.as_ptr() == written.as_ptr());
-            }
-        }
+        self.generations[(number - self.retired).exact::<usize>()].forget(first, data, false);
+    }
+
+    /// Likewise for an entry that has filled `extent`, and may have been applied on its way there.
+    pub fn forget_placed(&mut self, extent: Extent, data: &Bytes) {
+        self.generations.iter_mut().for_each(|it| it.forget(extent.place(0), data, true));
     }
 
     fn open(&mut self) -> &mut Generation {

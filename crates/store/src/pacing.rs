@@ -10,6 +10,8 @@ use ballast_cast::Cast;
 /// The longest writes to extents, in blocks.
 const MAX_DRAIN_BLOCKS: usize = 32;
 pub const MAX_DIRECT_BLOCKS: usize = 16;
+/// How many direct writes are given out at once. The caller paces those.
+pub const DIRECT_DEPTH: usize = 8;
 
 /// The cost of a frame of the image, which is mostly the time that the thread takes to encode it.
 pub const IMAGE_FRAME_COST: usize = 32;
@@ -59,11 +61,6 @@ pub fn cost(blocks: usize) -> usize {
 /// The longest write that a checkpoint of this depth makes. A client may wait for the whole of it.
 pub fn drain_blocks(depth: usize) -> usize {
     (depth * 4).min(MAX_DRAIN_BLOCKS)
-}
-
-/// How many direct writes may be in flight. The caller paces those: a long queue means hurry.
-pub fn direct_depth(queued: usize) -> usize {
-    (MIN_DEPTH + queued / 16).min(8)
 }
 
 #[cfg(test)]

@@ -60,6 +60,7 @@ impl Placing {
         write.expect("it is in flight").is_done = true;
         while let Some(write) = self.writes.pop_front_if(|write| write.is_done) {
             self.issued -= 1;
+            core.state.dirty.forget_placed(write.extent, &write.data);
             // The entry may have been truncated, and another have its name.
             let holding = core.state.claims.held.get_mut(&write.name);
             if let Some(holding) = holding.filter(|holding| holding.extent == write.extent) {

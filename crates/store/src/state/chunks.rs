@@ -194,7 +194,7 @@ impl State {
     ) {
         let blocks = sums.iter().map(|&sum| {
             let bytes = (sum.has_bytes() && !data.is_empty()).then(|| data.split_to(BLOCK_SIZE));
-            self.unjournalled += u64::from(bytes.is_none());
+            self.unjournalled += u64::from(bytes.is_none() || is_placed);
             Block { sum, bytes, is_placed }
         });
         self.dirty.put(to.place(first), blocks);

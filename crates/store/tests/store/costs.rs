@@ -66,6 +66,15 @@ fn a_rebuilt_chunk_is_written_once() {
     assert_eq!(rig.after_power_cut(0).read(KEY, Span::WHOLE, Want::Data), whole);
 }
 
+/// A node that lags applies every entry before it has written it.
+#[test]
+fn a_large_write_leaves_memory_once_it_is_written_however_early_it_was_applied() {
+    let mut rig = roomy();
+    let written = rig.write(KEY, Span::segment(0), 1);
+    assert!(written.data.is_unique() && rig.store.stats().checkpoints == 0);
+    assert_eq!(rig.read(KEY, Span::segment(0), Want::Data), written);
+}
+
 #[test]
 fn a_large_write_is_written_once() {
     let mut rig = roomy();
