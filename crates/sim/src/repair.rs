@@ -138,7 +138,9 @@ impl Trial {
                 self.hardware.vary(cluster, &mut dice);
                 load.run(cluster, STEP).0
             };
-            Samples((0..time.div_duration_f64(STEP).ceil().clamped::<u32>()).flat_map(step).collect())
+            Samples(
+                (0..time.div_duration_f64(STEP).ceil().clamped::<u32>()).flat_map(step).collect(),
+            )
         };
         run(&mut cluster, seconds(2));
         let healthy = run(&mut cluster, self.healthy_time()).quantile(0.99);

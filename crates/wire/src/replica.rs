@@ -260,6 +260,8 @@ pub struct Answer {
     pub finding: Finding,
     /// The tail of its tenants' latency without repair, for an asker that has not seen its own.
     pub usual_tail_us: Option<u32>,
+    /// How long the question was with the source.
+    pub spent_us: u32,
 }
 
 /// What a source found.

@@ -75,12 +75,19 @@ impl SourceReads {
     }
 }
 
+/// Who waits for an answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Asker {
+    pub node: NodeId,
+    pub token: u64,
+    pub arrived: Time,
+}
+
 /// A read for another node's repair.
 pub(crate) struct SourceRead {
     pub group: GroupId,
     pub interval: Epoch,
-    pub from: NodeId,
-    pub token: u64,
+    pub asker: Asker,
     pub key: ChunkKey,
     pub span: Span,
     pub want: Want,

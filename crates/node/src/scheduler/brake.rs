@@ -16,16 +16,16 @@ use ballast_cast::Cast;
 use ballast_map::Time;
 
 /// The share of requests that are late where the pace rests.
-const LATE_SHARE: f64 = 0.01;
+pub(super) const LATE_SHARE: f64 = 0.01;
 /// What a request that is just late takes off the pace. One that is later takes more, since it would
 /// cost more if there were too many such: up to this many times as much.
 const STEP: f64 = 0.08;
 const FAR_LATE: f64 = 2.5;
-/// Requests that were late together take no more than this off it.
-const MAX_FALL: f64 = 0.5;
-/// A quick start lasts until the pace has fallen so many times. Each request that is not late adds this.
-const FALLS_TO_END_START: u32 = 4;
-const START_RISE: f64 = 0.005;
+/// In a quick start each request counts for so many, up or down. That halves at each fall, so the pace
+/// closes in on where it rests.
+const START_GAIN: i32 = 32;
+/// One request alone may be late by chance, so it takes a few to undo a start.
+const MAX_FALL_GAIN: i32 = 4;
 /// The most that a request moves the pace towards a peer's. A node at which one request in ten is
 /// late goes to its floor all the same.
 const PULL: f64 = 0.008;
@@ -34,11 +34,17 @@ const PULLS: u32 = 16;
 /// Peers hear of a pace in these parts.
 const PARTS: f64 = 256.0;
 
+/// How many late requests one counts for that has taken `latency`, which is no less than `limit`.
+pub(super) fn lateness(latency: Duration, limit: Duration) -> f64 {
+    latency.div_duration_f64(limit).min(FAR_LATE)
+}
+
 pub(super) struct Brake {
     pace: f64,
     range: RangeInclusive<f64>,
-    falls_to_end_start: u32,
-    /// When the pace began to fall for the requests that are late now, and from where.
+    gain: i32,
+    /// When the pace began to fall for the requests that are late now, and how far they may take it:
+    /// to a half, once the start is over.
     fall: (Time, f64),
     /// The last pace that a peer told of, and for how many more requests it counts.
     peer: (f64, u32),
@@ -46,18 +52,12 @@ pub(super) struct Brake {
 
 impl Brake {
     pub fn new(pace: f64, range: RangeInclusive<f64>) -> Self {
-        Self {
-            pace,
-            range,
-            falls_to_end_start: 0,
-            fall: Default::default(),
-            peer: Default::default(),
-        }
+        Self { pace, range, gain: 1, fall: Default::default(), peer: Default::default() }
     }
 
     /// For a pace that begins far below where it is likely to rest.
     pub fn with_quick_start(self) -> Self {
-        Self { falls_to_end_start: FALLS_TO_END_START, ..self }
+        Self { gain: START_GAIN, ..self }
     }
 
     pub fn pace(&self) -> f64 {
@@ -74,7 +74,7 @@ impl Brake {
     }
 
     pub fn is_starting(&self) -> bool {
-        self.falls_to_end_start > 0
+        self.gain > 1
     }
 
     /// Whether it has done about all that it can.
@@ -86,16 +86,16 @@ impl Brake {
     pub fn observe(&mut self, now: Time, latency: Duration, limit: Duration, is_in_use: bool) {
         if latency > limit {
             if now - latency > self.fall.0 {
-                self.fall = (now, self.pace);
-                self.falls_to_end_start = self.falls_to_end_start.saturating_sub(1);
+                self.gain = (self.gain / 2).max(1);
+                self.fall = (now, self.pace / f64::from(1 + self.gain));
             }
-            let lateness = latency.div_duration_f64(limit).min(FAR_LATE);
-            if lateness >= FAR_LATE {
-                self.falls_to_end_start = 0;
-            }
-            self.pace = (self.pace * (1.0 - STEP * lateness)).max(self.fall.1 * (1.0 - MAX_FALL));
+            let kept = libm::pow(
+                1.0 - STEP * lateness(latency, limit),
+                self.gain.min(MAX_FALL_GAIN).into(),
+            );
+            self.pace = (self.pace * kept).max(self.fall.1);
         } else if is_in_use {
-            self.pace *= 1.0 + if self.is_starting() { START_RISE } else { STEP * LATE_SHARE };
+            self.pace *= 1.0 + STEP * LATE_SHARE * f64::from(self.gain);
         }
         if let (peer, pulls @ 1..) = self.peer {
             self.pace *= 1.0 + PULL * (peer - self.pace) / (peer + self.pace);

@@ -8,6 +8,7 @@
 //! evenly. So they wait in the second window only while floods can be slowed to match.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, Time};
@@ -32,7 +33,7 @@ const AWAITED_RESERVE: f64 = 68.0;
 const DEFERRED_RESERVE: f64 = 2.0;
 const MAX_WINDOW: f64 = 4096.0;
 const FIRST_DEFERRED: f64 = 8.0;
-const MIN_SLICE_BLOCKS: usize = 4;
+const SLICE_BLOCKS: RangeInclusive<usize> = 4..=16;
 
 /// What the rest of the scheduler asks of the device.
 #[derive(Clone, Copy)]
@@ -123,7 +124,7 @@ impl Device {
     fn start(&mut self, now: Time, mut next: Sliced, terms: Terms) -> Io {
         let (class, mut rest) = (next.io.class, None);
         if !is_awaited(class) {
-            (next.io.op, rest) = split(next.io.op, self.slice());
+            (next.io.op, rest) = split(next.io.op, self.slice(terms));
         }
         let target = self.target(class, kind_of(&next.io.op).unwrap_or_default(), terms.queue);
         let patience = self.patience(now, target);
@@ -165,6 +166,15 @@ impl Device {
         let Some(op) = rest else { return Some(Ok(gathered.freeze())) };
         self.deferred.waiting.push_front(Sliced { io: Io { id, class, op }, gathered });
         None
+    }
+
+    /// How much longer than on the idle device an operation has taken, if it is a small append.
+    pub fn wait_of_append(&self, now: Time, id: IoId) -> Option<Duration> {
+        let is_append = |it: &&Flight| it.class == IoClass::Journal && it.cost <= SMALL_COST;
+        Some(
+            (now - self.in_flight.get(&id).filter(is_append)?.started)
+                .saturating_sub(self.latency()),
+        )
     }
 
     /// When something that waits may start, if nothing completes.
@@ -214,9 +224,15 @@ impl Device {
         unloaded + unloaded.mul_f64(QUEUE_SHARE).max(MIN_QUEUE) + queue
     }
 
-    /// Two slices fit in the window, so that the device never waits for the next.
-    fn slice(&self) -> usize {
-        share::blocks_for(self.deferred.window.size() / 2.0).max(MIN_SLICE_BLOCKS) * BLOCK_SIZE
+    /// One slice fills a small window. Two would keep the device busier, but tenants feel each operation's
+    /// wake-ups as well as its bytes. A flood's checkpoints need every moment of the device, and get two.
+    fn slice(&self, terms: Terms) -> usize {
+        let (window, (least, most)) = (self.deferred.window.size(), SLICE_BLOCKS.into_inner());
+        let blocks = match terms.is_flooded {
+            true => share::blocks_for(window / 2.0),
+            false => share::blocks_for(window.ceil()).min(most),
+        };
+        blocks.max(least) * BLOCK_SIZE
     }
 
     fn lane(&mut self, class: IoClass) -> &mut Lane {

@@ -52,9 +52,12 @@ const SATURATION_LASTS: Duration = Duration::from_millis(250);
 /// How long other repair yields after a piece for a group with one copy.
 const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
 
+/// How long tenants are expected after the last sign of them.
+const TENANTS_ARE_EXPECTED: Duration = Duration::from_secs(1);
+
 /// The queueing that floods, and repair, may cause, against quiet tenants' usual p99.
 const FLOOD_QUEUE: f64 = 0.25;
-const REPAIR_QUEUE: f64 = 0.12;
+const REPAIR_QUEUE: f64 = 0.2;
 /// How many times as long its brake may make the first.
 const FLOOD_PACES: RangeInclusive<f64> = 0.25..=8.0;
 /// How long a backup expects more of a flood that a primary has told it of.
@@ -65,9 +68,9 @@ const FLOOD_IS_OVER: Duration = Duration::from_secs(5);
 const LAG_IS_FELT: Duration = Duration::from_millis(150);
 /// A p99 is taken to be at most this many times the unloaded latency. A longer one is of another cause.
 const MAX_TAIL: u32 = 32;
-/// How many times their usual p99 quiet tenants may take, among floods and during repair.
+/// How many times their usual p99 quiet tenants may take among floods, and their level during repair.
 const FLOOD_LIMIT: f64 = 1.8;
-const REPAIR_LIMIT: f64 = 1.7;
+const REPAIR_LIMIT: f64 = 1.55;
 /// For a group that is slow or stalled until it is repaired.
 const URGENT_LIMIT: f64 = 1.9;
 /// What repair may add to a latency that it cannot be the cause of.
@@ -76,7 +79,7 @@ const LIMIT_AT_FLOOR: f64 = 1.1;
 /// A piece of repair is what the brake allows in this many latencies of the device.
 const PIECE_LATENCIES: f64 = 24.0;
 /// It is no more than this many of the device's windows.
-const PIECE_WINDOWS: f64 = 4.0;
+const PIECE_WINDOWS: f64 = 8.0;
 /// Repair for a group that is slow or stalled without it starts, and at the worst goes on, this
 /// many times as fast.
 const URGENT_HASTE: f64 = 16.0;
@@ -193,11 +196,12 @@ impl Scheduler {
         let is_flooded = self.shares.is_flooded(now) || self.held_flood_queue(now).is_some();
         self.pacer.note_request(now);
         let is_unsettled = now - latency < self.unsettled_until;
-        if !is_flooded && !self.pacer.is_under_way(now) {
+        if !is_flooded && !is_unsettled && !self.pacer.is_under_way(now) {
             return self.tail.add(now, latency);
         }
         self.tail.skip(now);
-        let Some(usual) = self.tail.usual().filter(|_| !is_unsettled) else { return };
+        let known = self.tail.usual().zip(self.tail.level());
+        let Some((usual, level)) = known.filter(|_| !is_unsettled) else { return };
         if is_flooded {
             if now - std::mem::replace(&mut self.last_flooded, now) > FLOOD_IS_OVER {
                 self.flood_brake = Brake::new(1.0, FLOOD_PACES);
@@ -206,7 +210,7 @@ impl Scheduler {
             return self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
         }
         let limit = if now < self.urgent_until { URGENT_LIMIT } else { REPAIR_LIMIT };
-        self.pacer.observe(now, latency, usual.mul_f64(limit));
+        self.pacer.observe(now, latency, level.mul_f64(limit));
         if self.pacer.brake().is_at_floor() {
             self.tail.add(now, latency.mul_f64(LIMIT_AT_FLOOR / REPAIR_LIMIT));
         }
@@ -325,10 +329,10 @@ impl Scheduler {
         self.pacer.charge(now, if is_braked { time } else { Duration::ZERO });
     }
 
-    /// A source has answered a question, which `took` so long.
+    /// A source has answered a question, which `took` so long there and back.
     pub fn note_answer(&mut self, now: Time, took: Duration) {
-        if let Some(usual) = self.tail.usual() {
-            self.pacer.observe_piece(now, took, usual);
+        if let Some(level) = self.tail.level().filter(|_| now - took >= self.unsettled_until) {
+            self.pacer.observe_piece(now, took, level);
         }
     }
 
@@ -344,15 +348,15 @@ impl Scheduler {
 
     /// What a source tells an asker. Nothing unless it has tenants, and has seen them without repair.
     pub fn usual_tail_us(&self, now: Time) -> Option<u32> {
-        let usual = self.tail.usual().filter(|_| self.shares.has_tenants(now))?;
-        usual.as_micros().try_into().ok()
+        let level = self.tail.own_level().filter(|_| self.shares.has_tenants(now))?;
+        level.as_micros().try_into().ok()
     }
 
     /// A node that joins gets its first tenants during its repair, so it goes by what its sources saw.
     pub fn hear_usual_tail(&mut self, now: Time, micros: Option<u32>) {
         if let Some(micros) = micros {
-            self.tail.borrow(now, Duration::from_micros(micros.into()));
-            self.tenants_expected_until = now + Duration::from_secs(1);
+            self.tail.hear(now, Duration::from_micros(micros.into()));
+            self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
         }
     }
 
@@ -361,9 +365,15 @@ impl Scheduler {
         self.shares.is_flooded(now)
     }
 
-    /// Whether the node has tenants, or will have once its repair is done.
+    /// Whether the node has tenants, or will have once its repair is done or its lag is over.
     pub fn expects_tenants(&self, now: Time) -> bool {
         self.shares.has_tenants(now) || now < self.tenants_expected_until
+    }
+
+    /// A node that is sent no requests cannot tell, and takes its tenants to be quiet.
+    fn expects_quiet_tenants(&self, now: Time) -> bool {
+        self.shares.has_quiet_tenants(now)
+            || !self.shares.has_tenants(now) && now < self.tenants_expected_until
     }
 
     fn haste(&self, now: Time) -> f64 {
@@ -384,6 +394,14 @@ impl Scheduler {
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
+        // With no requests to go by, a node that stalls its own disk would never find out.
+        if !self.shares.has_tenants(now)
+            && let Some((waited, level)) =
+                self.device.wait_of_append(now, id).zip(self.tail.level())
+            && waited > level.mul_f64(REPAIR_LIMIT)
+        {
+            self.pacer.observe(now, waited, level.mul_f64(REPAIR_LIMIT));
+        }
         self.device.finish(now, id, result, self.terms(now))
     }
 
@@ -397,6 +415,8 @@ impl Scheduler {
         let cost = share::cost(entry.data_len().div_ceil(BLOCK_SIZE));
         if entry.request.is_some() {
             self.users.charge(now, Some(entry.key.volume), 2 * cost);
+            // A node that lags is sent no requests. If it then repaired flat out, it would lag on.
+            self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
         }
     }
 
@@ -430,7 +450,7 @@ impl Scheduler {
         // Deferred work gets a share only if it may keep as long a queue as the rest does.
         let queue = match floods {
             Some(queue) => queue.mul_f64(CHECKPOINT_QUEUE + arrears * ARREARS_QUEUE),
-            None if self.shares.has_quiet_tenants(now) => self.usual_p99().mul_f64(part),
+            None if self.expects_quiet_tenants(now) => self.usual_p99().mul_f64(part),
             None => AMPLE_QUEUE * 3 / 2,
         };
         let defers_checkpoints = floods.is_some() && arrears < MAX_DEFERRED_ARREARS;

@@ -58,10 +58,11 @@ impl Pacer {
         self.last_request = now;
     }
 
-    /// A piece `took` so long to fetch. A node that has just joined or returned has few tenants, so at first
-    /// its pieces stand in for them: one that would not have been late cannot have made anyone so.
+    /// A piece `took` so long on the links, and stands in for the tenant that might have been behind it.
+    /// Some are late only because they are large, so that counts only during the start.
     pub fn observe_piece(&mut self, now: Time, took: Duration, limit: Duration) {
-        if self.brake.is_starting() && now - self.last_request > UNFELT_AFTER && took <= limit {
+        let is_unfelt = now - self.last_request > UNFELT_AFTER;
+        if self.brake.is_starting() || is_unfelt && took <= limit {
             self.observe(now, took, limit);
         }
     }

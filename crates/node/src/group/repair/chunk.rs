@@ -130,12 +130,9 @@ impl ChunkRepair {
         self.latest = Some(entry.version_after(entry.previous));
     }
 
-    /// The sources that we are waiting for, and since when; nothing stands for our own disk.
-    pub fn awaited(&self) -> impl Iterator<Item = (Option<NodeId>, Time)> {
-        self.pending.iter().map(|pending| match pending.step {
-            Step::Ask(node, _) => (Some(node), pending.sent),
-            Step::Read(..) => (None, pending.sent),
-        })
+    /// What we are waiting for, and since when.
+    pub fn awaited(&self) -> impl Iterator<Item = (Step, Time)> {
+        self.pending.iter().map(|pending| (pending.step, pending.sent))
     }
 
     pub fn awaits(&self, token: u64) -> bool {
@@ -221,11 +218,12 @@ impl ChunkRepair {
         cx: &mut Context,
         token: u64,
         members: &Members,
+        spent: Duration,
         (commit, version, blocks): (Position, Position, Blocks),
     ) {
         let Some(Pending { step, sent, .. }) = self.take(token) else { return };
         cx.repairs.patience.answered(cx.now - sent);
-        cx.scheduler.note_answer(cx.now, cx.now - sent);
+        cx.scheduler.note_answer(cx.now, (cx.now - sent).saturating_sub(spent));
         match step {
             Step::Ask(from, Question::Sums { .. }) if blocks.span() == Span::WHOLE => {
                 if version == Position::UNSYNCED && self.purpose == Purpose::CatchUp {

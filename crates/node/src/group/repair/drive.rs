@@ -201,7 +201,7 @@ impl Replica {
             blocks,
             if is_silent { Urgency::TwoCopies } else { urgency },
         );
-        load.add(source, Duration::ZERO);
+        load.add(step, Duration::ZERO);
         true
     }
 
@@ -229,7 +229,7 @@ pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, b
 }
 
 pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Answer) {
-    let Answer { token, commit, finding, usual_tail_us } = answer;
+    let Answer { token, commit, finding, usual_tail_us, spent_us } = answer;
     cx.scheduler.hear_usual_tail(cx.now, usual_tail_us);
     replica.learn_commit(cx, commit);
     // A member that serves reads must not take blocks from beyond what it has applied.
@@ -248,7 +248,8 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Ans
             let Some(chunk) = work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) else {
                 return;
             };
-            chunk.handle_answer(cx, token, &replica.acting, (commit, version, blocks));
+            let spent = Duration::from_micros(spent_us.into());
+            chunk.handle_answer(cx, token, &replica.acting, spent, (commit, version, blocks));
         }
     }
     work.horizon = work.horizon.max(commit);

@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, GroupId, NodeId, Time};
-use ballast_wire::replica::Urgency;
+use ballast_wire::replica::{Question, Urgency};
 use smallvec::SmallVec;
 
+use super::chunk::Step;
 use super::source;
 use crate::context::Context;
 use crate::group::Groups;
@@ -17,7 +18,9 @@ use crate::repairs::Queue;
 /// Few chunks at a time from each of several groups, so that many sources share the work.
 pub(super) const CHUNKS_OF_A_GROUP: usize = 2;
 /// In all, and from any one source.
-const MAX_PIECES: usize = 16;
+const MAX_PIECES: usize = 16 * PIECE;
+/// So many questions for a block or two count as one piece. A node that returns has little else to ask.
+const PIECE: usize = 4;
 /// A piece that has been awaited for this long counts only against its own source.
 const OVERDUE: Duration = Duration::from_millis(250);
 
@@ -25,20 +28,26 @@ const OVERDUE: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Load {
     pieces: usize,
-    sources: SmallVec<[NodeId; 32]>,
+    sources: SmallVec<[(NodeId, usize); 16]>,
 }
 
 impl Load {
     /// Counts a piece that has `waited` for a source, or for our own disk.
-    pub fn add(&mut self, source: Option<NodeId>, waited: Duration) {
+    pub fn add(&mut self, step: Step, waited: Duration) {
+        let is_small = matches!(step, Step::Ask(_, Question::Data { span, .. }) if span.count <= 2);
+        let weight = if is_small { 1 } else { PIECE };
         if waited < OVERDUE {
-            self.pieces += 1;
+            self.pieces += weight;
         }
-        self.sources.extend(source);
+        let Step::Ask(node, _) = step else { return };
+        match self.sources.iter_mut().find(|(source, _)| *source == node) {
+            Some((_, load)) => *load += weight,
+            None => self.sources.push((node, weight)),
+        }
     }
 
     pub fn on(&self, node: NodeId) -> usize {
-        self.sources.iter().filter(|source| **source == node).count()
+        self.sources.iter().find(|(source, _)| *source == node).map_or(0, |(_, load)| *load)
     }
 
     pub fn may_ask(&self, node: NodeId) -> bool {

@@ -1,5 +1,6 @@
 //! Answering another node's repair, as slowly as our own tenants require.
 
+use ballast_cast::Cast;
 use ballast_map::{NodeId, Span, Time};
 use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
@@ -8,16 +9,17 @@ use ballast_wire::{Blocks, Checksum, MAX_BLOCKS, Position};
 use crate::context::Context;
 use crate::group::{Groups, Replica};
 use crate::reads::Reader;
-use crate::repairs::SourceRead;
+use crate::repairs::{Asker, SourceRead};
 
 const CHUNKS_IN_PAGE: usize = 1024;
 const MAX_QUEUED: usize = 4096;
 const MAX_READING: usize = 6;
 
 pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, ask: Ask) {
+    let asker = Asker { node: from, token: ask.token, arrived: cx.now };
     replica.learn_commit(cx, ask.since);
     if replica.is_member(cx) && !replica.is_complete(cx) {
-        return decline(cx, replica, from, ask);
+        return decline(cx, replica, asker, ask);
     }
     if !replica.is_member(cx) {
         // A learner shows its version, by which the member that asks judges the answer.
@@ -34,7 +36,12 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
             let versions: Vec<_> =
                 cx.store.chunks(replica.id, after).take(CHUNKS_IN_PAGE).collect();
             let more = versions.len() == CHUNKS_IN_PAGE;
-            return answer(cx, replica, from, ask.token, Finding::Chunks { versions, more });
+            return asker.answer(
+                cx,
+                replica,
+                replica.log(cx).commit,
+                Finding::Chunks { versions, more },
+            );
         }
         Question::Sums { key } => (key, Span::WHOLE, Want::Sums),
         Question::Data { key, span } if span.is_valid() && span.count <= MAX_BLOCKS => {
@@ -43,11 +50,10 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         Question::Data { .. } => return,
     };
     if cx.map().group_of(key) == replica.id && cx.repairs.source_reads.queued.len() < MAX_QUEUED {
-        let (group, interval, token) = (replica.id, replica.interval, ask.token);
+        let (group, interval) = (replica.id, replica.interval);
         let place = (ask.urgency, cx.token());
         let (urgency, version) = (ask.urgency, Position::UNSYNCED);
-        let source_read =
-            SourceRead { group, interval, from, token, key, span, want, urgency, version };
+        let source_read = SourceRead { group, interval, asker, key, span, want, urgency, version };
         cx.repairs.source_reads.queued.insert(place, source_read);
         cx.repairs.wake();
     }
@@ -55,14 +61,14 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
 
 /// A stale member says that it has nothing. Were it silent, two of them would wait for each other
 /// for ever over a block that the third cannot supply.
-fn decline(cx: &mut Context, replica: &Replica, to: NodeId, ask: Ask) {
+fn decline(cx: &mut Context, replica: &Replica, asker: Asker, ask: Ask) {
     let span = match ask.question {
         Question::Sums { .. } => Span::WHOLE,
         Question::Data { span, .. } if span.is_valid() => span,
         _ => return,
     };
     let (version, blocks) = (Position::UNSYNCED, Blocks::filled(span, Checksum::DAMAGED));
-    answer_as_of(cx, replica, to, ask.token, ask.since, Finding::Blocks { version, blocks });
+    asker.answer(cx, replica, ask.since, Finding::Blocks { version, blocks });
 }
 
 /// Starts the next read if it is time to. If not, says when it may be.
@@ -112,7 +118,7 @@ impl SourceRead {
             let commit = replica.log(cx).commit.max(replica.work.horizon());
             let version = if version == Position::UNSYNCED { version } else { self.version };
             let finding = Finding::Blocks { version, blocks };
-            return answer_as_of(cx, replica, self.from, self.token, commit, finding);
+            return self.asker.answer(cx, replica, commit, finding);
         }
         if version == Position::UNSYNCED {
             blocks = Blocks::filled(self.span, Checksum::DAMAGED);
@@ -122,24 +128,16 @@ impl SourceRead {
             // Not if the asker is mending: it lacks the block too, and we would ask each other for ever.
             replica.mend(cx, self.key, &blocks);
         }
-        answer(cx, replica, self.from, self.token, Finding::Blocks { version, blocks });
+        // A complete copy is right as of its commit point, whether or not the group is active.
+        self.asker.answer(cx, replica, replica.log(cx).commit, Finding::Blocks { version, blocks });
     }
 }
 
-/// A complete copy is right as of its commit point, whether or not the group is active.
-fn answer(cx: &mut Context, replica: &Replica, to: NodeId, token: u64, finding: Finding) {
-    let commit = replica.log(cx).commit;
-    answer_as_of(cx, replica, to, token, commit, finding);
-}
-
-fn answer_as_of(
-    cx: &mut Context,
-    replica: &Replica,
-    to: NodeId,
-    token: u64,
-    commit: Position,
-    finding: Finding,
-) {
-    let usual_tail_us = cx.scheduler.usual_tail_us(cx.now);
-    replica.send(cx, to, Body::Answer(Answer { token, commit, finding, usual_tail_us }));
+impl Asker {
+    fn answer(self, cx: &mut Context, replica: &Replica, commit: Position, finding: Finding) {
+        let (token, usual_tail_us) = (self.token, cx.scheduler.usual_tail_us(cx.now));
+        let spent_us = (cx.now - self.arrived).as_micros().clamped();
+        let answer = Answer { token, commit, finding, usual_tail_us, spent_us };
+        replica.send(cx, self.node, Body::Answer(answer));
+    }
 }

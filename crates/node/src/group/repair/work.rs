@@ -249,6 +249,6 @@ impl Work {
 
     pub(super) fn count(&self, now: Time, load: &mut Load) {
         let awaited = self.chunks.iter().flat_map(ChunkRepair::awaited);
-        awaited.for_each(|(source, sent)| load.add(source, now - sent));
+        awaited.for_each(|(step, sent)| load.add(step, now - sent));
     }
 }
