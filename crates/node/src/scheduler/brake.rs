@@ -86,7 +86,10 @@ impl Brake {
     pub fn observe(&mut self, now: Time, latency: Duration, limit: Duration, is_in_use: bool) {
         if latency > limit {
             if now - latency > self.fall.0 {
-                self.gain = (self.gain / 2).max(1);
+                // Lateness that a lower pace would not have spared says nothing of where it rests.
+                if is_in_use && !self.is_at_floor() {
+                    self.gain = (self.gain / 2).max(1);
+                }
                 self.fall = (now, self.pace / f64::from(1 + self.gain));
             }
             let kept = libm::pow(
