@@ -79,7 +79,9 @@ impl Leader {
             let can_talk = |one, other| reaches(one, other) && reaches(other, one);
             let has_pair = rest().any(|one| rest().any(|it| it != one && can_talk(one, it)));
             let is_safe = has_pair && self.groups.is_active(*id, group);
-            !is_safe && group.acting.iter().any(|node| nodes.contains(node))
+            // A learner that is wanted may take a laggard's place at any moment.
+            let is_wanted = |node: &NodeId| group.learner(*node).is_some_and(|it| it.wanted);
+            !is_safe && nodes.iter().any(|node| group.acting.contains(node) || is_wanted(node))
         });
         let groups_at_risk = at_risk.count().clamped::<u32>();
         let is_node = |name: &str| state.find_node(name.trim_start_matches("node=")).is_ok();
