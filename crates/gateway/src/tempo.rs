@@ -60,6 +60,7 @@ pub(crate) struct BatchTimer {
     /// How many requests running were alone, prompt and soon answered.
     lockstep: u32,
     shallow_until: Time,
+    overloaded_until: Time,
     window_start: Time,
     recent: Answers,
     /// What they could afford, as of the last window.
@@ -106,6 +107,11 @@ impl BatchTimer {
         }
     }
 
+    /// A command has to wait for its volume's window.
+    pub fn handle_overload(&mut self, now: Time) {
+        self.overloaded_until = now + MEMORY * WINDOW;
+    }
+
     pub fn handle_answer(&mut self, now: Time, latency: Duration, is_write: bool) {
         (self.last_answer, self.last_event) = (now, now);
         if latency > Tempo::MAX_POLL {
@@ -122,6 +128,8 @@ impl BatchTimer {
     pub fn haste(&self) -> Haste {
         if self.lockstep >= LOCKSTEP {
             Haste::Lockstep
+        } else if self.last_event < self.overloaded_until {
+            Haste::Overloaded { period_us: self.period.as_micros().clamped() }
         } else if self.last_event < self.shallow_until {
             Haste::Ordinary
         } else {
@@ -135,7 +143,9 @@ impl BatchTimer {
                 let patience = if is_awaiting_answer { Tempo::MAX_POLL } else { PROMPT };
                 Tempo::Poll { until: self.last_event + patience }
             }
-            Haste::Queued { period_us: 1.. } if is_awaiting_answer => {
+            Haste::Queued { period_us: 1.. } | Haste::Overloaded { period_us: 1.. }
+                if is_awaiting_answer =>
+            {
                 Tempo::Batch { period: self.period }
             }
             _ => Tempo::Prompt,

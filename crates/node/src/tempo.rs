@@ -1,7 +1,8 @@
 //! How the node waits between turns, as its gateways advise.
 //!
 //! The most hurried tenant decides. The node polls for one that is in lockstep, and gathers its work
-//! into fewer turns only while every request says that it would stand in a queue anyway.
+//! into fewer turns only while every request says that it would stand in a queue anyway, or
+//! while the cluster is overloaded.
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ pub(crate) struct TempoAdvice {
     /// A request that is worth staying awake for, and until when.
     awaited: Option<((GatewayId, u64), Time)>,
     prompt_until: Time,
+    overloaded_until: Time,
     period: Duration,
     period_until: Time,
 }
@@ -39,18 +41,25 @@ impl TempoAdvice {
     pub fn tempo(&self, now: Time) -> Tempo {
         match self.awaited {
             Some((_, until)) if now < until => Tempo::Poll { until },
-            _ if (self.prompt_until..self.period_until).contains(&now) => {
+            _ if now < self.period_until && !self.is_hurried(now) => {
                 Tempo::Batch { period: self.period }
             }
             _ => Tempo::Prompt,
         }
     }
 
+    fn is_hurried(&self, now: Time) -> bool {
+        (self.overloaded_until..self.prompt_until).contains(&now)
+    }
+
     fn hear(&mut self, now: Time, haste: Haste) {
-        let Haste::Queued { period_us } = haste else {
+        let (Haste::Queued { period_us } | Haste::Overloaded { period_us }) = haste else {
             self.prompt_until = now + PROMPT_LASTS;
             return;
         };
+        if let Haste::Overloaded { .. } = haste {
+            self.overloaded_until = now + PERIOD_LASTS;
+        }
         let period = Duration::from_micros(period_us.into()).min(Tempo::MAX_PERIOD);
         if period <= self.period || now >= self.period_until {
             (self.period, self.period_until) = (period, now + PERIOD_LASTS);

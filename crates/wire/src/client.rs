@@ -52,6 +52,11 @@ pub enum Haste {
         /// They would not notice turns that are this far apart.
         period_us: u16,
     },
+    /// The cluster is overloaded, so that no gateway's tenants would notice.
+    Overloaded {
+        /// As for [`Haste::Queued`].
+        period_us: u16,
+    },
 }
 
 /// What a request asks of a node.

@@ -115,6 +115,9 @@ impl Commands {
             backlog.limited.pop_front();
             let bytes = job.range.end - job.range.start;
             let (is_excess, is_clear) = (backlog.begin(now, job), backlog.is_clear(now));
+            if !is_clear {
+                lane.batch_timer.handle_overload(now);
+            }
             if !is_excess && is_clear {
                 self.send_whole(lane, launch, now, slot);
             } else if !is_excess {
