@@ -313,7 +313,7 @@ impl Health {
                 Circumstance::Absent
             } else if now - record.heard >= UNHEARD {
                 Circumstance::Unheard
-            } else if record.reflex.is_busy(&self.norms) {
+            } else if record.reflex.is_busy(&self.norms) && !record.reflex.has_hung(now) {
                 Circumstance::Busy
             } else {
                 Circumstance::Plain

@@ -58,6 +58,8 @@ pub struct Norms {
     pub ack: Duration,
     load: u32,
     routine: Duration,
+    /// What a probe takes that meets no queue.
+    unloaded: Duration,
     /// No shorter wait counts against a node. It is zero but under [`overload`].
     pub grace: Duration,
 }
@@ -78,12 +80,15 @@ impl Norms {
         let timed = nodes.clone().filter_map(|node| Some((node, node.past?)));
         let took = median(timed.clone().map(|(node, _)| node.took));
         let is_pressed = median(timed.clone().map(|(node, _)| node.is_pressed));
-        // A slower network delays every probe, and a queue spares some.
+        // A slower network delays every probe, and a queue spares some, unless tenants keep every queue full.
         let excesses = timed.clone().map(|(node, past)| node.took.saturating_sub(past));
         let unloaded = self.past + quantile(excesses, 8);
-        let queue =
-            overload::Queue { wait: self.ack.saturating_sub(unloaded), unloaded, is_pressed };
+        let unloaded =
+            if is_pressed { unloaded.min(self.unloaded.max(self.past)) } else { unloaded };
+        let wait = self.ack.max(took).saturating_sub(unloaded);
+        let queue = overload::Queue { wait, unloaded, is_pressed };
         Self {
+            unloaded,
             grace: overload::grace(self.grace, elapsed, queue),
             floor: floor(nodes.map(|node| node.needless_lags), count),
             past: median(timed.clone().map(|(_, past)| past)),
@@ -176,6 +181,11 @@ impl Reflex {
             self.load >= norms.load.max(self.calm_load.saturating_add(self.calm_load / 2));
         self.is_saturated && (has_risen || self.load / 2 >= norms.load)
             || norms.grace >= overload::DEEP
+    }
+
+    /// Whether what it said of its load is too old to excuse it.
+    pub fn has_hung(&self, now: Time) -> bool {
+        self.stuck.is_some() && now - self.answered > ROUTINE.1
     }
 
     pub fn is_in_doubt(&self) -> bool {
