@@ -18,8 +18,6 @@ use super::intake::Direction;
 
 /// So many requests at once are no queue, however long they take.
 const FEW: f64 = 16.0;
-/// A large one counts once for each part of this cost.
-const PART: u32 = 8;
 /// Latency may be twice what it is among few, and this. A shorter queue would leave nodes idle at times.
 const QUEUE: Duration = Duration::from_millis(10);
 /// Latency is averaged over at least this long, and so many answers.
@@ -63,7 +61,6 @@ struct Period {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Visit {
     stamp: Stamp,
-    parts: u32,
     is_among_few: bool,
     /// What its volume had outstanding, scaled to the default weight.
     width: u32,
@@ -71,18 +68,17 @@ pub(super) struct Visit {
 
 impl Congestion {
     /// A request is starting.
-    pub fn start(&mut self, now: Time, demand: Demand, cost: u32) -> Visit {
+    pub fn start(&mut self, now: Time, demand: Demand) -> Visit {
         self.present.age(now, STALLED);
         let on_the_way = self.rate * f64::from(demand.transit_us) / 1e6;
         let is_among_few = f64::from(self.present.total()) + on_the_way < FEW;
         let width = (f64::from(demand.outstanding) / part(demand.weight.get())).clamped();
-        let parts = (cost / PART).max(1);
-        Visit { stamp: self.present.add(parts), parts, is_among_few, width }
+        Visit { stamp: self.present.add(1), is_among_few, width }
     }
 
     /// It is being answered. It has a `latency` unless it was refused, or had been done before.
     pub fn finish(&mut self, now: Time, visit: Visit, way: Direction, latency: Option<Duration>) {
-        self.present.remove(visit.stamp, visit.parts);
+        self.present.remove(visit.stamp, 1);
         let Some(latency) = latency else { return };
         if visit.is_among_few {
             let samples = &mut self.among_few[way as usize];
@@ -90,8 +86,8 @@ impl Congestion {
             samples[0] = latency;
         }
         let period = &mut self.period;
-        period.answers[way as usize] += visit.parts;
-        period.latencies += latency * visit.parts;
+        period.answers[way as usize] += 1;
+        period.latencies += latency;
         period.widest = period.widest.max(visit.width);
         if now - period.began >= PERIOD.0 && period.answers.iter().sum::<u32>() >= PERIOD.1 {
             self.review(now);
@@ -156,7 +152,7 @@ mod tests {
             {
                 count += 1;
                 let demand = Demand { outstanding: count.div_ceil(VOLUMES), ..Demand::default() };
-                queue.push_back((done(now), now, congestion.start(now, demand, 1)));
+                queue.push_back((done(now), now, congestion.start(now, demand)));
             }
         }
         count

@@ -172,7 +172,7 @@ impl Scheduler {
 
     fn start(&mut self, now: Time, turn: &mut Turn, request: &Request) {
         self.shares.charge(turn.class, turn.charge());
-        turn.visit = Some(self.congestion.start(now, request.demand, turn.cost));
+        turn.visit = Some(self.congestion.start(now, request.demand));
     }
 
     /// A request is being answered. Returns its volume's credit, and how long it has been here.
