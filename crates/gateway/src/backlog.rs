@@ -42,6 +42,7 @@ pub struct Backlog {
 }
 
 /// A command whose turn has come.
+#[derive(Clone, Copy)]
 pub enum Next {
     Whole(JobSlot),
     OnCredit(JobSlot),

@@ -7,12 +7,13 @@ use arrayvec::ArrayVec;
 use ballast_map::{COPIES, ChunkKey, Epoch, Group, Map, NodeId, Time};
 use ballast_wire::client::{Action, Read, Write};
 use ballast_wire::layers::{Level, View};
-use ballast_wire::share::{self, Stamp};
+use ballast_wire::share;
 
 use crate::credit::Debit;
 use crate::divide;
 use crate::read::Salvage;
 use crate::slot::{JobSlot, VolumeSlot};
+use crate::window::Room;
 
 pub struct Piece {
     pub job: JobSlot,
@@ -32,7 +33,7 @@ pub struct Piece {
     /// What it holds of its volume's credit.
     pub debit: Option<Debit>,
     /// And of its window.
-    pub held: (Stamp, u32),
+    pub room: Room,
     /// The nodes that were sent it in `interval`, and when, the latest last.
     pub asked: ArrayVec<(NodeId, Time), COPIES>,
     pub interval: Epoch,
@@ -81,7 +82,7 @@ impl Piece {
             revision: 0,
             is_excess: false,
             debit: None,
-            held: Default::default(),
+            room: Room::default(),
             asked: ArrayVec::new(),
             interval: Epoch(0),
             tries: 0,

@@ -4,12 +4,16 @@
 //! has lately heard, and each answer that names none widens it again. What does not fit waits here.
 //!
 //! A group may stall, and its pieces would then fill the window for ever. So those that take far
-//! longer than the queue explains stop counting.
+//! longer than the queue explains stop counting, and their group's other commands are set aside until it answers.
 
 use std::time::Duration;
 
 use ballast_map::Time;
 use ballast_wire::share::{Outstanding, Stamp};
+use rustc_hash::FxHashMap;
+
+use crate::backlog::Next;
+use crate::credit::Flow;
 
 /// A piece stops counting after between one and two times so many round trips.
 const ROUND_TRIPS: u32 = 2;
@@ -27,6 +31,23 @@ pub struct Window {
     size: Option<f64>,
     /// Through the node that has the queue.
     round_trip: Duration,
+    /// The groups that owe answers to pieces which were sent under a limit.
+    debtors: FxHashMap<Flow, Debtor>,
+}
+
+struct Debtor {
+    pieces: u32,
+    silent_since: Stamp,
+    set_aside: Vec<Next>,
+}
+
+/// The part of the window that one piece holds.
+#[derive(Clone, Copy, Default)]
+pub struct Room {
+    stamp: Stamp,
+    pub cost: u32,
+    /// Nothing if there was no limit.
+    flow: Option<Flow>,
 }
 
 impl Window {
@@ -45,14 +66,40 @@ impl Window {
         self.outstanding.next_ageing(self.patience())
     }
 
-    /// A piece is being sent.
-    pub fn take(&mut self, cost: u32) -> Stamp {
-        self.outstanding.add(cost)
+    pub fn has_limit(&self) -> bool {
+        self.size.is_some()
     }
 
-    /// The piece is over.
-    pub fn release(&mut self, stamp: Stamp, cost: u32) {
-        self.outstanding.remove(stamp, cost);
+    pub fn is_stalled(&self, flow: Flow) -> bool {
+        self.debtors.get(&flow).is_some_and(|it| !self.outstanding.counts(it.silent_since))
+    }
+
+    /// Keeps a command until its stalled group answers.
+    pub fn set_aside(&mut self, flow: Flow, command: Next) {
+        self.debtors.get_mut(&flow).expect("the group is stalled").set_aside.push(command);
+    }
+
+    /// A piece is being sent. Its `flow` matters only under a limit.
+    pub fn take(&mut self, cost: u32, flow: Option<Flow>) -> Room {
+        let stamp = self.outstanding.add(cost);
+        if let Some(flow) = flow {
+            let debtor = Debtor { pieces: 0, silent_since: stamp, set_aside: Vec::new() };
+            self.debtors.entry(flow).or_insert(debtor).pieces += 1;
+        }
+        Room { stamp, cost, flow }
+    }
+
+    /// The piece is over. Returns the commands that were set aside behind it.
+    pub fn release(&mut self, room: Room) -> Vec<Next> {
+        self.outstanding.remove(room.stamp, room.cost);
+        let Some(flow) = room.flow else { return Vec::new() };
+        let debtor = self.debtors.get_mut(&flow).expect("it owed this piece");
+        (debtor.pieces, debtor.silent_since) = (debtor.pieces - 1, self.outstanding.add(0));
+        let set_aside = std::mem::take(&mut debtor.set_aside);
+        if debtor.pieces == 0 {
+            self.debtors.remove(&flow);
+        }
+        set_aside
     }
 
     /// A piece of this `cost` has been answered after `round_trip`, by a node that `allows` so much.
@@ -81,8 +128,10 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    fn fill(window: &mut Window, now: Time) -> Vec<Stamp> {
-        std::iter::from_fn(|| window.has_room(now).then(|| window.take(3))).take(1000).collect()
+    fn fill(window: &mut Window, now: Time) -> Vec<Room> {
+        std::iter::from_fn(|| window.has_room(now).then(|| window.take(3, None)))
+            .take(1000)
+            .collect()
     }
 
     #[test]
@@ -102,7 +151,7 @@ mod tests {
         assert!(fill(&mut window, Time(0) + PATIENCE.0).is_empty());
         let later = window.next_room();
         assert_eq!(fill(&mut window, later).len(), 4);
-        stalled.into_iter().for_each(|stamp| window.release(stamp, 3));
+        stalled.into_iter().for_each(|room| drop(window.release(room)));
         assert!(!window.has_room(later));
     }
 }

@@ -122,6 +122,11 @@ impl Outstanding {
         }
     }
 
+    /// Whether work that began then is still in the sum.
+    pub fn counts(&self, stamp: Stamp) -> bool {
+        self.generation.wrapping_sub(stamp.0) < 2
+    }
+
     /// Ages all work, but no more than once in `period`.
     pub fn age(&mut self, now: Time, period: Duration) {
         if now >= self.next_ageing(period) {

@@ -50,9 +50,14 @@ impl Commands {
             }
             lane.volumes[piece.volume].backlog.credits.tidy(debit);
         }
-        let backlog = &mut lane.volumes[piece.volume].backlog;
-        backlog.window.release(piece.held.0, piece.held.1);
-        if backlog.is_waiting() {
+        for next in lane.volumes[piece.volume].backlog.window.release(piece.room).into_iter().rev()
+        {
+            match next {
+                Next::Whole(job) => lane.volumes[piece.volume].backlog.queued.push_front(job),
+                Next::OnCredit(job) => self.wait_for_credit(lane, now, job, true),
+            }
+        }
+        if lane.volumes[piece.volume].backlog.is_waiting() {
             self.wake_volume(lane, piece.volume);
         }
     }
@@ -118,10 +123,11 @@ impl Commands {
             if !is_clear {
                 lane.batch_timer.handle_overload(now);
             }
+            let is_clear = is_clear && self.stalled_flow(lane, slot).is_none();
             if !is_excess && is_clear {
                 self.send_whole(lane, launch, now, slot);
             } else if !is_excess {
-                backlog.queued.push_back(slot);
+                lane.volumes[volume].backlog.queued.push_back(slot);
             } else if is_clear
                 && bytes <= SMALL_BYTES
                 && lane.volumes[volume].backlog.credits.is_clear(self.route(lane, job))
@@ -144,7 +150,7 @@ impl Commands {
     ) -> u32 {
         let mut cost = 0;
         while let Some(piece) = self.next_piece(lane, now, slot, MAX_BLOCKS) {
-            cost += piece.held.1;
+            cost += piece.room.cost;
             launch(lane, piece);
         }
         self.complete_if_done(lane, now, slot);
@@ -166,9 +172,8 @@ impl Commands {
         volume: VolumeSlot,
     ) -> Option<u32> {
         let backlog = &mut lane.volumes[volume].backlog;
-        let slot = match backlog.next(now) {
-            Ok(Next::Whole(slot)) => return Some(self.send_whole(lane, launch, now, slot)),
-            Ok(Next::OnCredit(slot)) => slot,
+        let next = match backlog.next(now) {
+            Ok(next) => next,
             Err(due) => {
                 backlog.may_send = false;
                 if due != Time::NEVER && (backlog.credit_alarm <= now || due < backlog.credit_alarm)
@@ -179,6 +184,14 @@ impl Commands {
                 return None;
             }
         };
+        let (Next::Whole(slot) | Next::OnCredit(slot)) = next;
+        if let Some(flow) = self.stalled_flow(lane, slot) {
+            lane.volumes[volume].backlog.window.set_aside(flow, next);
+            return Some(0);
+        }
+        if let Next::Whole(_) = next {
+            return Some(self.send_whole(lane, launch, now, slot));
+        }
         let (job, route) = (&self.jobs[slot.0], self.route(lane, &self.jobs[slot.0]));
         let credits = &mut lane.volumes[volume].backlog.credits;
         if job.error.is_none() && credits.hold_if_stalled(now, route, slot) {
@@ -226,6 +239,19 @@ impl Commands {
         }
     }
 
+    /// The same, but only if its volume's window has a limit. That spares the usual case the look-up.
+    fn limited_flow(&self, lane: &Lane, slot: JobSlot) -> Option<Flow> {
+        let job = &self.jobs[slot.0];
+        let matters = lane.volumes[job.volume].backlog.window.has_limit() && job.error.is_none();
+        (matters && !job.is_divided()).then(|| self.route(lane, job).flow)
+    }
+
+    /// The command's group, if that has stalled under the window.
+    fn stalled_flow(&self, lane: &Lane, slot: JobSlot) -> Option<Flow> {
+        let window = &lane.volumes[self.jobs[slot.0].volume].backlog.window;
+        self.limited_flow(lane, slot).filter(|flow| window.is_stalled(*flow))
+    }
+
     fn next_piece(
         &mut self,
         lane: &mut Lane,
@@ -233,6 +259,7 @@ impl Commands {
         slot: JobSlot,
         max_blocks: u16,
     ) -> Option<Piece> {
+        let flow = self.limited_flow(lane, slot);
         let job = &mut self.jobs[slot.0];
         if job.is_divided() || job.error.is_some() {
             job.cursor = job.range.end;
@@ -255,7 +282,7 @@ impl Commands {
         let mut piece = Piece::new(slot, job.volume, key, range, work);
         let (backlog, cost) = (&mut lane.volumes[job.volume].backlog, piece.cost());
         backlog.spend(now, cost, !piece.is_read());
-        piece.held = (backlog.window.take(cost), cost);
+        piece.room = backlog.window.take(cost, flow);
         Some(piece)
     }
 }

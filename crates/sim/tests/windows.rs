@@ -1,0 +1,77 @@
+//! What volumes' windows must spare: a modest tenant, a stalled group's neighbours, and healthy nodes.
+
+use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId};
+use ballast_monitor::admin::{EventKind, Query, Reply, Request};
+use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
+use ballast_sim::flood::{Kind, Trial};
+use ballast_sim::load::{Load, Profile};
+use ballast_sim::repair::Hardware;
+use ballast_sim::world::{Cluster, Cut, Route, Spec, gateway, micros, millis, seconds};
+
+/// Nodes that can serve under 3,000 requests a second, and are offered 6,000.
+fn overloaded(skewed: bool) -> (Cluster, Load) {
+    let mut cluster = Cluster::serving(Spec { gateways: 2, ..Spec::default() });
+    let profile = Profile { requests_per_second: 100.0, skewed, ..Profile::default() };
+    let mut load = Load::attach(&mut cluster, profile);
+    load.prefill(&mut cluster);
+    for node in cluster.nodes().collect::<Vec<_>>() {
+        cluster.cpu(node).each_input = micros(500);
+    }
+    load.run(&mut cluster, seconds(2));
+    load.profile.requests_per_second = 6000.0;
+    (cluster, load)
+}
+
+#[test]
+fn a_volume_that_asks_for_less_than_its_share_does_not_wait_for_the_backlog() {
+    let (mut cluster, mut load) = overloaded(true);
+    load.run(&mut cluster, seconds(3));
+    let samples = load.run(&mut cluster, seconds(2));
+    let median = |volume| samples.filter(|it| it.volume == volume).quantile(0.5);
+    assert!(median(0) > seconds(2) && median(15) < millis(200), "{:?}", [median(0), median(15)]);
+}
+
+#[test]
+fn a_stalled_group_does_not_fill_its_volumes_window() {
+    let (mut cluster, mut load) = overloaded(false);
+    cluster.create_volume("disk", 64 * CHUNK_SIZE, false);
+    let guest = cluster.open(gateway(0), "disk");
+    let block = |chunk: u32| u64::from(chunk) * CHUNK_SECTORS;
+    let block = |chunk| block(chunk)..block(chunk) + BLOCK_SECTORS;
+    cluster.perform(guest, Intent::Write, block(0));
+    let volume = cluster.nodes().map(|it| cluster.node(it).unwrap().store().latest_volume()).max();
+    load.run(&mut cluster, seconds(2));
+    let members = |chunk| -> Vec<NodeId> {
+        let id = cluster.map().group_of(ChunkKey::new(volume.unwrap(), chunk));
+        cluster.map().group(id).unwrap().acting.to_vec()
+    };
+    let backup = members(0)[1];
+    let other = (1..64).find(|chunk| !members(*chunk).contains(&backup)).unwrap();
+    let hears_window = cluster.submit(guest, Intent::Write, block(other));
+    while cluster.history.request(hears_window).done().is_none() {
+        load.run(&mut cluster, millis(10));
+    }
+
+    // With no monitor, nothing can drop the backup.
+    cluster.monitors().collect::<Vec<_>>().into_iter().for_each(|monitor| cluster.kill(monitor));
+    cluster.cut(Route::towards(backup), Cut::Holds);
+    let stalled = [(); 32].map(|()| cluster.submit(guest, Intent::Write, block(0)));
+    let beside = cluster.submit(guest, Intent::Write, block(other));
+    load.run(&mut cluster, millis(500));
+    assert!(cluster.history.request(beside).done().is_some());
+    assert!(stalled.iter().all(|number| cluster.history.request(*number).answer.is_none()));
+}
+
+#[test]
+fn large_floods_on_narrow_links_get_nobody_sidelined() {
+    let (kind, hardware, length) = (Kind::LargeWrites, Hardware::Links, seconds(8));
+    let trial = Trial { kind, floods: 8, hardware, requests_per_second: 1.0, length, seed: 0 };
+    let (mut cluster, mut load) = trial.prepare();
+    load.run(&mut cluster, seconds(2));
+    load.start_floods(&mut cluster);
+    load.run(&mut cluster, length);
+    let answer = cluster.ask(Request::Query(Query::Events { after: 0 }));
+    let Ok(Reply::Events(mut events)) = answer else { panic!("the monitors answered {answer:?}") };
+    events.retain(|event| [EventKind::Down, EventKind::Sidelined].contains(&event.kind));
+    assert!(events.is_empty(), "{events:?}");
+}
