@@ -127,7 +127,9 @@ pub struct MapFeed {
     allowance: Allowance,
     /// The highest epoch known to exist, and a node that has it.
     wanted: (Epoch, Option<Peer>),
-    /// The leader is to be asked for that now, whatever the allowance.
+    /// The highest that has been named since the last poll, whose answer cannot rule it out.
+    named: Epoch,
+    /// The leader is to be asked for that as soon as it owes no answer, whatever the allowance.
     must_ask: bool,
     /// How far the leader has said that it sent.
     sent: Epoch,
@@ -155,6 +157,7 @@ impl MapFeed {
             last_poll: None,
             last_inquiry: Time(0),
             wanted,
+            named: Epoch(0),
             must_ask: false,
             sent,
             common: Epoch(0),
@@ -203,7 +206,7 @@ impl MapFeed {
         if !self.is_behind() {
             self.last_poll = Some(now);
         }
-        self.wanted.0 = self.wanted.0.max(epoch);
+        (self.wanted.0, self.named) = (self.wanted.0.max(epoch), self.named.max(epoch));
         if let Peer::Node(_) = holder {
             self.wanted.1 = Some(holder);
         }
@@ -212,7 +215,7 @@ impl MapFeed {
     /// As [`MapFeed::want`], for a request that cannot go on without `epoch`. The leader may not
     /// know of that, so it is asked at once.
     pub fn need(&mut self, now: Time, epoch: Epoch, holder: Peer) {
-        self.must_ask |= !self.is_behind() && epoch > self.map.epoch;
+        self.must_ask |= epoch > self.wanted.0.max(self.map.epoch);
         self.want(now, epoch, holder);
     }
 
@@ -265,7 +268,7 @@ impl MapFeed {
                 (self.monitor, self.term, self.asked) = (id, Some(term), None);
                 self.retry = FIRST_RETRY;
                 (self.leader, self.common) = (Some(id), self.common.max(common));
-                (self.wanted.0, self.sent) = (epoch, epoch);
+                (self.wanted.0, self.sent) = (epoch.max(self.named), epoch);
             }
             (Peer::Monitor(id), MapMessage::Redirect { leader }) => {
                 self.follow_redirect(id, leader)
@@ -292,7 +295,8 @@ impl MapFeed {
             let subscribe = MapMessage::Subscribe { have: self.map.epoch, lost: false };
             out.push_back((self.next_monitor().into(), Message::Map(subscribe)));
         }
-        if take(&mut self.must_ask) && self.is_behind() && self.term.is_some() {
+        let must_ask = self.asked.is_none() && take(&mut self.must_ask);
+        if must_ask && self.is_behind() && self.term.is_some() {
             self.poll(now, out);
         } else if now >= self.poll_due() {
             if self.is_in_a_hurry() {
@@ -321,6 +325,7 @@ impl MapFeed {
             self.try_next();
         }
         let have = self.map.epoch;
+        (self.named, self.must_ask) = (Epoch(0), false);
         self.shelf.expire(now);
         let lost = take(&mut self.sent) > have && !self.shelf.is_fetching();
         let subscribe = Message::Map(MapMessage::Subscribe { have, lost });
@@ -513,5 +518,38 @@ impl MapFeed {
     fn try_next(&mut self) {
         self.monitor = self.next_monitor();
         (self.term, self.asked) = (None, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn an_epoch_that_is_needed_while_the_leader_is_being_asked_is_asked_for_next() {
+        let (leader, node, now) = (MonitorId(1), Peer::Node(NodeId(1)), Time(1));
+        let mut feed = MapFeed::new([(leader, ([0; 4], 1).into())].into());
+        let polls = |feed: &mut MapFeed| {
+            let mut out = Outbox::new();
+            feed.advance(now, &mut out);
+            out.len()
+        };
+        let answer = |feed: &mut MapFeed| {
+            let leading = MapMessage::Leading { term: 1, epoch: feed.map.epoch, common: Epoch(0) };
+            feed.handle(now, leader.into(), leading, &mut Outbox::new());
+        };
+        assert_eq!(polls(&mut feed), 1);
+        answer(&mut feed);
+        feed.need(now, Epoch(5), node);
+        assert_eq!(polls(&mut feed), 1);
+        feed.need(now, Epoch(6), node);
+        assert_eq!(polls(&mut feed), 0);
+        answer(&mut feed);
+        assert_eq!(polls(&mut feed), 1);
+        // The leader has now had its chance to know of it, so the node was wrong.
+        answer(&mut feed);
+        assert_eq!((polls(&mut feed), feed.is_behind()), (0, false));
     }
 }

@@ -78,6 +78,11 @@ impl Catalogue {
         self.exports
     }
 
+    /// Every volume and export, in no useful order.
+    pub fn all(&self) -> impl Iterator<Item = &Volume> {
+        self.volumes.values()
+    }
+
     /// The sum of the volumes' sizes.
     pub fn provisioned_bytes(&self) -> u64 {
         let volumes = self.volumes.values().filter(|volume| volume.owner.is_none());

@@ -217,9 +217,11 @@ impl State {
 
     /// The groups in which every member is stale or has been declared lost.
     pub fn stranded(&self) -> impl Iterator<Item = (GroupId, &Group)> {
-        self.map.all_groups().filter(|(id, group)| {
+        let kept = self.map.nodes.iter().filter(|(_, info)| info.state != NodeState::Lost);
+        let kept: FxHashSet<_> = kept.map(|(node, _)| *node).collect();
+        self.map.all_groups().filter(move |(id, group)| {
             let doubts = &self.doubts[id.0 as usize];
-            let is_lost = |node| self.map.state_of(node) == NodeState::Lost;
+            let is_lost = |node| !kept.contains(&node);
             group.acting.iter().all(|node| doubts.is_behind(*node) || is_lost(*node))
         })
     }
