@@ -253,7 +253,7 @@ impl Health {
         state.incarnation_of(node).filter(|present| *present == record.incarnation)?;
         // A group may have to choose among sidelined nodes, and one that is stuck is the worst.
         let lags = match state.map.state_of(node) {
-            _ if !state.map.settings.isolation => false,
+            _ if !state.map.settings.isolation || state.map.groups.is_empty() => false,
             NodeState::Sidelined => record.reflex.is_unsteady(now),
             _ => record.reflex.lags(now),
         };

@@ -15,6 +15,7 @@ use super::World;
 const PING_EVERY: Duration = Duration::from_millis(50);
 /// So much is no lag: it allows for a few pings to a node that will not answer.
 const SLACK: Duration = Duration::from_millis(200);
+const CROWDED: Duration = Duration::from_millis(50);
 /// A leader that gets no answer at all must still come to its verdicts in the end.
 const MAX_LAG: Duration = Duration::from_secs(10);
 /// What a full queue dropped is sent again only after it has drained.
@@ -27,6 +28,8 @@ pub struct Lag {
     /// When the latest ping that has been answered was sent, and a later one that has not.
     answered: Time,
     unanswered: Option<Time>,
+    /// The last few round trips. One long turn, or one slow node, does not lengthen them all.
+    latest: [Duration; 3],
     /// The longest recent round trip, and when it ended.
     longest: (Duration, Time),
 }
@@ -42,6 +45,7 @@ impl Lag {
             return;
         }
         self.answered = sent;
+        self.latest = [now - sent, self.latest[0], self.latest[1]];
         self.unanswered = (sent < self.last_ping).then_some(sent + PING_EVERY);
         if now - sent >= self.remembered(now) {
             self.longest = (now - sent, now);
@@ -61,6 +65,11 @@ impl Lag {
     pub fn get(&self, now: Time) -> Duration {
         let waiting = now - self.unanswered.unwrap_or(now);
         waiting.max(self.remembered(now)).saturating_sub(SLACK).min(MAX_LAG)
+    }
+
+    /// Whether the queue is now so long that a drop would cost tenants more than most stalls do.
+    pub fn is_crowded(&self) -> bool {
+        self.latest.iter().all(|took| *took >= CROWDED)
     }
 
     fn remembered(&self, now: Time) -> Duration {

@@ -353,6 +353,7 @@ impl Leader {
         self.progress.sample(world, &self.groups);
         let (then, peering) = self.progress.peering();
         self.steps.handle_count(then, peering);
+        self.steps.is_crowded = self.lag.is_crowded();
         // Probes that wait in the leader's own queue say little of the nodes.
         if self.steps.is_behind() || !self.lag.get(world.now).is_zero() {
             self.health.excuse_all(world.now);

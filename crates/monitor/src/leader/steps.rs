@@ -2,7 +2,8 @@
 //!
 //! A drop or a return begins an interval in each of the node's groups, which takes thousands of
 //! packets. Too many at once make other nodes late, which leads to more of them. So a host's nodes
-//! come back a few at a time, and while the fleet is behind with its peering, few more are dropped.
+//! come back a few at a time, and while the fleet is behind with its peering, or the leader
+//! with its reading, few more are dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +28,8 @@ pub struct Steps {
     peering: u32,
     /// When that was counted, and how many groups the lags since then have added.
     counted: (Time, usize),
+    /// The leader's own queue is long.
+    pub is_crowded: bool,
     next_lag: Time,
     /// The lags that were let through last time, for which the roll may still be being called.
     lagging: BTreeSet<NodeId>,
@@ -82,7 +85,8 @@ impl Steps {
         if is_due {
             self.next_lag = now + LAG_STEP;
         }
-        let has_room = self.peering.saturating_add(self.counted.1.clamped()) <= MAX_PEERING;
+        let has_room = !self.is_crowded
+            && self.peering.saturating_add(self.counted.1.clamped()) <= MAX_PEERING;
         if is_due || has_room {
             self.counted.1 += state.groups_of(node).count();
         }

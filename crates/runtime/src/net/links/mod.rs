@@ -38,7 +38,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(200);
 const BACKOFF_WHEN_REJECTED: Duration = Duration::from_secs(1);
 
 /// A leader may have thousands of links to read. Monitors' come first, and its timers run between.
-const READS_IN_A_TURN: usize = 128;
+const READS_IN_A_TURN: usize = 1024;
 
 /// How long a link that was made to ask for a key is kept.
 const BRIEF: Duration = Duration::from_secs(3);
