@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use ballast_map::VolumeId;
 use ballast_monitor::admin::{Error, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder};
 
-use super::heal::{PATIENCE, come_to_rest, insist, read_all_of, revive, wait};
+use super::heal::{PATIENCE, insist, read_all_of, rests_unless_outgrown, revive, wait};
 use super::workload::{Workload, snapshots};
 use crate::world::{Cluster, millis};
 
@@ -85,7 +85,7 @@ fn take_apart(cluster: &mut Cluster, workload: &mut Workload) {
             revive(cluster);
         }
     }
-    come_to_rest(cluster);
+    rests_unless_outgrown(cluster, workload);
     wait(cluster, "space is not won back", |cluster| is_all_flat(cluster, &live));
 }
 

@@ -45,9 +45,7 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
         dismantle::finish_with_snapshots(cluster, workload);
     }
     read_back(cluster, workload);
-    if let Err(complaint) = try_to_rest(cluster) {
-        // Snapshots and clones can outgrow disks that were meant to be tight.
-        assert!(workload.is_out_of_room(cluster) && padding::is_outgrown(cluster), "{complaint}");
+    if !rests_unless_outgrown(cluster, workload) {
         dismantle::start_afresh(cluster, workload);
         read_back(cluster, workload);
         come_to_rest(cluster);
@@ -108,7 +106,14 @@ fn salvage(cluster: &mut Cluster) {
     }
 }
 
-pub(super) fn come_to_rest(cluster: &mut Cluster) {
+/// Snapshots, clones and their flattening can outgrow disks that were meant to be tight.
+pub(super) fn rests_unless_outgrown(cluster: &mut Cluster, workload: &Workload) -> bool {
+    let Err(complaint) = try_to_rest(cluster) else { return true };
+    assert!(workload.is_out_of_room(cluster) && padding::is_outgrown(cluster), "{complaint}");
+    false
+}
+
+fn come_to_rest(cluster: &mut Cluster) {
     try_to_rest(cluster).unwrap_or_else(|complaint| panic!("{complaint}"));
 }
 
