@@ -1,7 +1,9 @@
 //! A yes from `ok-to-stop` leaves every group with two copies that take writes.
 //!
-//! No fault begins after the question, so nothing excuses a group that is left with less. And none
-//! ends before the tenants have been answered, so no laggard can come to the rescue.
+//! No fault begins after the question, and none ends before the groups have gone on. A group is
+//! excused only if one of its own members, prompt until then, is found to lag afterwards.
+
+use std::collections::BTreeMap;
 
 use ballast_map::NodeId;
 use ballast_monitor::admin::{Query, Reply, Request};
@@ -54,10 +56,6 @@ fn restart_hastily(seed: u64) -> [u32; 2] {
     let (nodes, racks) = dice.pick(&[(9, 3), (9, 3), (9, 0), (4, 0), (3, 0)]);
     let spec = Spec { seed, nodes, racks, max_copies_per_node: 8, ..Spec::default() };
     let cluster = &mut Cluster::serving(spec);
-    // Nodes lag only by order. The reflex could act on an old hang just after the question.
-    for kind in ["ProbeDisk", "Delays"] {
-        cluster.cut(Route::default().only(kind), Cut::Drops);
-    }
     let profile = Profile { volumes: 2, requests_per_second: 300.0, ..Profile::default() };
     let mut load = Load::attach(cluster, profile);
     let (mut stopped, mut approvals) = (Vec::new(), [0; 2]);
@@ -70,10 +68,11 @@ fn restart_hastily(seed: u64) -> [u32; 2] {
         }
         load.run(cluster, dice.any_scale(millis(20), millis(640)));
         let asked: Vec<_> = (0..=dice.below(2)).map(|_| dice.pick(&up)).collect();
+        let lags = times_lagging(cluster);
         if is_ok_to_stop(cluster, &asked) {
             approvals[0] += 1;
             approvals[1] += u32::from(slow.iter().any(|node| !asked.contains(node)));
-            stop(cluster, &mut load, &asked, dice);
+            stop(cluster, &mut load, &asked, &lags, dice);
             stopped.extend(up.iter().filter(|node| asked.contains(node)));
         } else if !stopped.is_empty() {
             cluster.start(stopped.remove(0));
@@ -87,11 +86,20 @@ fn restart_hastily(seed: u64) -> [u32; 2] {
     approvals
 }
 
+fn times_lagging(cluster: &mut Cluster) -> BTreeMap<NodeId, u32> {
+    let nodes = cluster.status().expect("there is a quorum").nodes;
+    nodes.iter().map(|node| (NodeId(node.id), node.times_lagging)).collect()
+}
+
 /// Each of their groups must go on, with prompt members alone.
-fn stop(cluster: &mut Cluster, load: &mut Load, nodes: &[NodeId], dice: &mut Dice) {
-    let groups = cluster.map().all_groups();
-    let theirs = groups.filter(|(_, group)| group.acting.iter().any(|it| nodes.contains(it)));
-    let theirs: Vec<_> = theirs.map(|(id, _)| id).collect();
+fn stop(
+    cluster: &mut Cluster,
+    load: &mut Load,
+    nodes: &[NodeId],
+    lags: &BTreeMap<NodeId, u32>,
+    dice: &mut Dice,
+) {
+    let before = cluster.map().clone();
     // A substitute would hide a wrong yes.
     let feeds = Route::default().only("Learn");
     cluster.cut(feeds, Cut::Holds);
@@ -100,16 +108,22 @@ fn stop(cluster: &mut Cluster, load: &mut Load, nodes: &[NodeId], dice: &mut Dic
     }
     load.run(cluster, millis(100));
     nodes.iter().for_each(|node| cluster.kill(*node));
-    let go_on = |cluster: &Cluster| {
-        theirs.iter().all(|&id| {
+    let lags_now = times_lagging(cluster);
+    let is_fresh =
+        |it: &NodeId| !nodes.contains(it) && !before.is_lagging(*it) && lags_now[it] > lags[it];
+    let judged = before.all_groups().filter(|(_, group)| {
+        group.acting.iter().any(|it| nodes.contains(it)) && !group.acting.iter().any(is_fresh)
+    });
+    let judged: Vec<_> = judged.map(|(id, _)| id).collect();
+    let is_safe = cluster.run_until(seconds(2), |cluster| {
+        judged.iter().all(|&id| {
             let group = cluster.map().group(id).expect("there are no splits");
             group.acting.iter().all(|&node| {
                 !cluster.map().is_lagging(node)
                     && cluster.node(node).is_some_and(|it| it.is_active(id))
             })
         })
-    };
-    let is_safe = cluster.run_until(seconds(2), go_on);
+    });
     assert!(is_safe, "it was unsafe to stop {nodes:?}\n{}", cluster.describe());
     cluster.mend(feeds);
 }
