@@ -63,7 +63,8 @@ Every test that was changed since `c4772ed` was read against its diff, and the n
   of two, and the same gap in the monitors' log. Salvaging one of the other two gave none in 6 rounds, and nor did the old test with lagging off in 12.
 - **`hasty-restarts` is not as strict.** Advice cannot foresee a lag, so the old test was wrong. But a fresh lag of *any* node now excuses every group on one copy, and its twin has no laggards at all. Neither
   would catch finding 23, which **may have been the cause of the failure that led to the change.** It has since been made strict again. A fresh lag excuses only as many groups as that node shares with a stopped one.
-  The simulator's `advice` tests allow no excuse at all, beside laggards and hung disks, and have the story of finding 23. They found one more wrong yes: for the only member that could reach both others.
+  The simulator's `advice` tests judge each group by itself, beside laggards and hung disks, and have the story of finding 23. They found two more wrong yeses: for the only member that could reach both others,
+  and for a learner that was about to be promoted.
 - **The simulator's operator is as strict about answers, and less so about service,** in three cases that the guarantees already except. It salvages after two disks go back just as the third lags. It gives up a flattening
   on disks that really are full. And it frees space when a node's groups really exceed its disk. Each reads everything back, and the 60 s are unchanged.
 - **The plays that became scenarios** keep their tenants, judge and limits, but a seed now draws other faults. The storms, the overloads and the rewinds were compared line by line, and the rest were not.
