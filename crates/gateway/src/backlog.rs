@@ -1,6 +1,7 @@
 //! One volume's commands that wait for its limits, its window or credit, and how much it has been asking for.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, Time};
@@ -83,15 +84,16 @@ impl Backlog {
     }
 
     /// What `piece` tells its node.
-    pub fn demand(&self, piece: &Piece, transit_us: u32) -> Demand {
+    pub fn demand(&self, piece: &Piece, (transit, queued): (Duration, Duration)) -> Demand {
         let class = match self.appetite.class() {
             _ if piece.is_excess => Class::Excess,
             _ if !self.queued.is_empty() => Class::Usual,
             class => class,
         };
         let (used, long_used) = (self.used.clamped(), self.long_used.clamped());
+        let (transit_us, queued_us) = (transit.as_micros().clamped(), queued.as_micros().clamped());
         let outstanding = self.window.outstanding();
-        Demand { weight: self.weight, class, used, long_used, transit_us, outstanding }
+        Demand { weight: self.weight, class, used, long_used, transit_us, queued_us, outstanding }
     }
 
     /// Work has been sent. A write costs the disks as much again at its checkpoint.

@@ -1,4 +1,7 @@
-//! What volumes' windows must spare: a modest tenant, a stalled group's neighbours, and healthy nodes.
+//! What volumes' windows must spare: a modest tenant, a stalled group's neighbours, what is merely slow,
+//! and healthy nodes.
+
+use std::time::Duration;
 
 use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId};
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
@@ -6,7 +9,7 @@ use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
 use ballast_sim::flood::{Kind, Trial};
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::repair::Hardware;
-use ballast_sim::world::{Cluster, Cut, Route, Spec, gateway, micros, millis, seconds};
+use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, micros, millis, seconds};
 
 /// Nodes that can serve under 3,000 requests a second, and are offered 6,000.
 fn overloaded(skewed: bool) -> (Cluster, Load) {
@@ -60,6 +63,32 @@ fn a_stalled_group_does_not_fill_its_volumes_window() {
     load.run(&mut cluster, millis(500));
     assert!(cluster.history.request(beside).done().is_some());
     assert!(stalled.iter().all(|number| cluster.history.request(*number).answer.is_none()));
+}
+
+/// The longest wait in three seconds of an ordinary load, once something has turned slow.
+fn longest_after(slow_down: impl FnOnce(&mut Cluster)) -> Duration {
+    let mut cluster = Cluster::serving(Spec { nodes: 9, ..Spec::default() });
+    let mut load = Load::attach(&mut cluster, Profile::default());
+    load.prefill(&mut cluster);
+    load.run(&mut cluster, seconds(1));
+    slow_down(&mut cluster);
+    load.run(&mut cluster, seconds(3)).quantile(1.0)
+}
+
+#[test]
+fn slow_disks_are_not_taken_for_a_queue() {
+    let longest = longest_after(|cluster| {
+        for node in cluster.nodes().collect::<Vec<_>>() {
+            cluster.afflict(node, Some(DiskFault::Slow(millis(50))));
+        }
+    });
+    assert!(longest < millis(200), "{longest:?}");
+}
+
+#[test]
+fn nor_is_a_distant_gateway() {
+    let longest = longest_after(|cluster| cluster.network.port(gateway(0)).delay = millis(100));
+    assert!(longest < millis(300), "{longest:?}");
 }
 
 #[test]

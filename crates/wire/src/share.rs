@@ -83,7 +83,9 @@ pub struct Demand {
     /// The same with a [`LONG_MEMORY`].
     pub long_used: u32,
     /// How long requests and answers have lately spent between the gateway and this node.
-    pub transit_us: u32,
+    pub transit_us: u16,
+    /// How much longer that is than between the gateway and the quickest node.
+    pub queued_us: u32,
     /// The cost of what it has outstanding at all nodes.
     pub outstanding: u32,
 }

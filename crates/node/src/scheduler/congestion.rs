@@ -6,7 +6,7 @@
 //! window in place of a rate. As in CoDel (Nichols and Jacobson, 2012), a queue that soon passes does not count.
 //!
 //! A disk or a network that is merely slow has no queue, and a window would only leave it idle. So latency
-//! is compared with that of the quickest requests among those that lately found few others here.
+//! is compared with that of the quicker requests among those that lately found few others here.
 
 use std::time::Duration;
 
@@ -26,8 +26,10 @@ const PERIOD: (Duration, u32) = (Duration::from_millis(10), 8);
 const STANDS_AFTER: Duration = Duration::from_millis(100);
 /// It is over once there is room for so many times as much.
 const AMPLE_ROOM: f64 = 4.0;
-/// The latency among few is the least of so many.
+/// The latency among few is taken from so many of them.
 const SAMPLES: usize = 8;
+/// So many are quicker, by luck or from a cache. The slower ones may have waited for a busy backup.
+const QUICKER: usize = 2;
 /// They may have met a queue all the same. So they fade while one stands, until there are few again.
 const MEMORY: Duration = Duration::from_secs(1);
 /// A request that has been here for this long is stalled, and is in nobody's way.
@@ -62,6 +64,8 @@ struct Period {
 pub(super) struct Visit {
     stamp: Stamp,
     is_among_few: bool,
+    /// On its way here, as far as its gateway can tell.
+    queued_us: u32,
     /// What its volume had outstanding, scaled to the default weight.
     width: u32,
 }
@@ -70,16 +74,17 @@ impl Congestion {
     /// A request is starting.
     pub fn start(&mut self, now: Time, demand: Demand) -> Visit {
         self.present.age(now, STALLED);
-        let on_the_way = self.rate * f64::from(demand.transit_us) / 1e6;
+        let on_the_way = self.rate * f64::from(demand.queued_us) / 1e6;
         let is_among_few = f64::from(self.present.total()) + on_the_way < FEW;
         let width = (f64::from(demand.outstanding) / part(demand.weight.get())).clamped();
-        Visit { stamp: self.present.add(1), is_among_few, width }
+        Visit { stamp: self.present.add(1), is_among_few, queued_us: demand.queued_us, width }
     }
 
-    /// It is being answered. It has a `latency` unless it was refused, or had been done before.
-    pub fn finish(&mut self, now: Time, visit: Visit, way: Direction, latency: Option<Duration>) {
+    /// It is being answered. It `took` some time here unless it was refused, or had been done before.
+    pub fn finish(&mut self, now: Time, visit: Visit, way: Direction, took: Option<Duration>) {
         self.present.remove(visit.stamp, 1);
-        let Some(latency) = latency else { return };
+        let Some(took) = took else { return };
+        let latency = took + Duration::from_micros(visit.queued_us.into());
         if visit.is_among_few {
             let samples = &mut self.among_few[way as usize];
             samples.copy_within(..SAMPLES - 1, 1);
@@ -105,7 +110,8 @@ impl Congestion {
         let length = now - period.began;
         self.rate = f64::from(period.answers.iter().sum::<u32>()) / length.as_secs_f64();
         let targets = self.among_few.iter().zip(period.answers).map(|(samples, answers)| {
-            (samples.iter().copied().min().unwrap_or_default() * 2 + QUEUE) * answers
+            let mut samples = *samples;
+            (*samples.select_nth_unstable(QUICKER).1 * 2 + QUEUE) * answers
         });
         // How many times as much there is room for. By Little's law, few requests add up to the second.
         let room = targets.sum::<Duration>().max(length.mul_f64(FEW));

@@ -43,7 +43,7 @@ const ARREARS_ALONE: f64 = 0.75;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Turn {
     pub(super) arrived: Time,
-    started: Time,
+    pub(super) started: Time,
     transit: Duration,
     pub(super) direction: Direction,
     pub(super) cost: u32,

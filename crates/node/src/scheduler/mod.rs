@@ -182,8 +182,8 @@ impl Scheduler {
             self.observe(now, turn.latency(now));
         }
         if let Some(visit) = turn.visit {
-            let latency = (was_served && turn.took_work(now)).then(|| turn.latency(now));
-            self.congestion.finish(now, visit, turn.direction, latency);
+            let took = (was_served && turn.took_work(now)).then(|| now - turn.started);
+            self.congestion.finish(now, visit, turn.direction, took);
         }
         let mut credit = self.intake.credit(turn, self.shares.part_for(turn.weight.into()));
         credit.window = self.congestion.window(turn.weight);
