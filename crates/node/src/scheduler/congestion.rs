@@ -104,6 +104,11 @@ impl Congestion {
         self.window.map(|window| (window * part(weight)).clamped())
     }
 
+    /// Whether requests were lately found in a queue, however new.
+    pub fn has_queue(&self, now: Time) -> bool {
+        (self.queue_since.is_some() || self.window.is_some()) && now - self.period.began < STALLED
+    }
+
     fn review(&mut self, now: Time) {
         let period =
             std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });

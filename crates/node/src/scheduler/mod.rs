@@ -265,10 +265,12 @@ impl Scheduler {
         }
     }
 
-    /// Whether most of the work is for tenants that send as fast as they are answered, and are not being
-    /// held back for the sake of others.
+    /// Whether requests stand in a queue, or are mostly from tenants that send as fast as they are answered
+    /// and are not being held back for the sake of others.
     pub fn is_pressed(&self, now: Time) -> bool {
-        self.shares.is_mostly_floods(now) && self.own_flood_queue(now).is_none()
+        let are_floods_free =
+            self.shares.is_mostly_floods(now) && self.own_flood_queue(now).is_none();
+        are_floods_free || self.congestion.has_queue(now)
     }
 
     /// Whether tenants have lately asked for more than the node could start at once.
