@@ -15,9 +15,7 @@ use rustc_hash::FxHashMap;
 use crate::backlog::Next;
 use crate::credit::Flow;
 
-/// A piece stops counting after between one and two times so many round trips.
-const ROUND_TRIPS: u32 = 2;
-/// The least and the most that this may come to.
+/// A piece stops counting after one or two of the longest recent round trips. Those are kept within these.
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 /// The part of its cost by which an answer widens the window.
 const GROWTH: f64 = 0.25;
@@ -116,7 +114,7 @@ impl Window {
 
     fn patience(&self) -> Duration {
         match self.size {
-            Some(_) => (self.round_trip * ROUND_TRIPS).clamp(PATIENCE.0, PATIENCE.1),
+            Some(_) => self.round_trip.clamp(PATIENCE.0, PATIENCE.1),
             None => PATIENCE.1,
         }
     }
