@@ -72,6 +72,11 @@ impl Window {
         self.debtors.get(&flow).is_some_and(|it| !self.outstanding.counts(it.silent_since))
     }
 
+    /// The group that owes every answer, if one does.
+    pub fn sole_debtor(&self) -> Option<Flow> {
+        (self.debtors.len() == 1).then(|| self.debtors.keys().next().copied()).flatten()
+    }
+
     /// Keeps a command until its stalled group answers.
     pub fn set_aside(&mut self, flow: Flow, command: Next) {
         self.debtors.get_mut(&flow).expect("the group is stalled").set_aside.push(command);

@@ -123,7 +123,8 @@ impl Commands {
             if !is_clear {
                 lane.batch_timer.handle_overload(now);
             }
-            let is_clear = is_clear && self.stalled_flow(lane, slot).is_none();
+            let is_clear = (is_clear || self.is_behind_one_group(lane, slot))
+                && self.stalled_flow(lane, slot).is_none();
             if !is_excess && is_clear {
                 self.send_whole(lane, launch, now, slot);
             } else if !is_excess {
@@ -244,6 +245,14 @@ impl Commands {
         let job = &self.jobs[slot.0];
         let matters = lane.volumes[job.volume].backlog.window.has_limit() && job.error.is_none();
         (matters && !job.is_divided()).then(|| self.route(lane, job).flow)
+    }
+
+    /// Whether all that is in the command's way is for one other group, which may just have stalled.
+    fn is_behind_one_group(&self, lane: &Lane, slot: JobSlot) -> bool {
+        let backlog = &lane.volumes[self.jobs[slot.0].volume].backlog;
+        let Some(debtor) = backlog.window.sole_debtor() else { return false };
+        let is_for_debtor = |slot: &JobSlot| self.limited_flow(lane, *slot) == Some(debtor);
+        !is_for_debtor(&slot) && backlog.queued.front().is_none_or(is_for_debtor)
     }
 
     /// The command's group, if that has stalled under the window.
