@@ -170,3 +170,39 @@ The siblings were all ways of counting nodes where domains were meant. A stalled
 was not recorded, for the same reason. A salvage added the former member beside its successor, and a restore took any three equal copies. The simulator now checks every map of every seed.
 
 New labels can put two members in one domain without any promotion. Such a group goes on as it was until its copies have moved: to stop it would make an outage of a change of setting.
+
+## The round trips of a drop
+
+On a 3 ms network one sick node cost a wait of 50 to 55 ms, and stalls once a second gave twice the healthy p99. These are the steps of a write whose backup stops, in round trips.
+
+| step | before | now | why it stays |
+| --- | --- | --- | --- |
+| the write reaches the primary, and its entry is overdue | 2.5 | 2.5 | to name sooner would probe healthy nodes all the time |
+| the primary tells the leader | 0.5 | 0.5 | |
+| the probe runs out | 3, and up to 4 more | 3 | twice in place of three times was tried above |
+| the roll call | 1 | 0 | |
+| the monitors commit | 1 | 1 | promise 1 |
+| the map arrives | 0.5 | 0.5 | |
+| the backup reports, while the gateway sends the write again | 0.5 | 0.5 | the two overlap already |
+| the no-op and the write commit, and the answer returns | 1.5 | 1.5 | [return.md](return.md#what-a-change-of-interval-costs-tenants) |
+
+About 4 ms of floors and disks come on top.
+
+**The roll is now called in the last quarter of the probe's time.** Its pings must leave after the suspect has stopped, or members that stop together could vouch for each other. By then the
+suspect has been silent for twice what its probe should take, so they do. The early call belongs to that one probe, and is void once the probe is answered. Calling it at the probe's start would
+ping a hundred nodes for every suspicion, and would miss a stop during the probe's write.
+
+**A longer path was taken for a queue.** The simulator had shown 38 ms where real processes gave 53, so we logged the real thresholds. The scoreboard slows the network after the cluster has started,
+and a node's past rises over minutes. Entries then took 3 ms longer than that past, which counted as queueing, four times over: 12 ms. The leader's pings now say how much of it is the path.
+
+**A wrong guess.** We first took off whatever slowed the probes of the whole fleet. That also lowered the threshold where all disks had become slower, and a hot node was then sidelined 29 times in 30 simulated runs, against 5
+before and 3 now. Its stalls add up to a verdict in half a second, sooner than its load shows as having risen. Remembering load for a quarter as long gave 16, and was not kept.
+
+| | before | now |
+| --- | --- | --- |
+| simulator: the median of nine pauses, on a network that always took 3 ms | 38 ms | 35 ms |
+| the same, on one that has lately become so | 48 ms | 35 ms |
+| real processes: the longest wait with a node paused; with a disk hung | 54 ms; 52 ms | 40 ms; 33 ms |
+| real processes: the fleet's p99 under stalls once a second, over 60 s | 1.85x | 1.39x |
+
+The real figures are single runs on eight cores of a busy machine, with the first form of the second change.

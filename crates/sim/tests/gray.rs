@@ -8,7 +8,7 @@ use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{EventKind, NodeOrder};
 use ballast_sim::gray::{Hardware, Outcome, Rig, SHAPES};
 use ballast_sim::load::{Profile, Samples};
-use ballast_sim::world::{DiskFault, Port, gateway, millis, seconds};
+use ballast_sim::world::{DiskFault, Latency, Port, gateway, millis, seconds};
 use rayon::prelude::*;
 
 const SLOW: DiskFault = DiskFault::Slow(millis(50));
@@ -325,4 +325,42 @@ fn a_disk_that_is_sick_from_its_first_day_is_no_slower_model() {
     rig.patient = rig.cluster.add_node();
     rig.sicken(DiskFault::Slow(millis(20)));
     time_until(&mut rig, true, seconds(10));
+}
+
+/// The steps are an overdue answer, a probe, the monitors' commit and a write in the new interval.
+/// A network that has only lately become slow must cost no more than one that always was.
+#[test]
+fn a_stall_on_a_slow_network_costs_under_twelve_round_trips() {
+    let round_trip = millis(3);
+    for hardware in [Hardware::SlowNetwork, Hardware::Fast] {
+        let mut rig = rig(hardware, 4000.0);
+        rig.cluster.network.latency = Latency { floor: round_trip / 2, ..Latency::default() };
+        rig.run(seconds(3), |_, _| {});
+        let stall = |node| {
+            rig.cluster.pause(node);
+            let longest = rig.run(millis(100), |_, _| {}).quantile(1.0);
+            rig.cluster.resume(node);
+            rig.run(seconds(1), |_, _| {});
+            longest
+        };
+        let mut waits: Vec<_> = (0..9).map(NodeId).map(stall).collect();
+        waits.sort();
+
+        assert!(waits[4] < round_trip * 12, "{hardware:?}: {waits:?}");
+    }
+}
+
+/// The roll is called before the probe has run out, and must not count answers from before the stall.
+#[test]
+fn members_that_stop_together_are_not_dropped_in_favour_of_each_other() {
+    for hardware in [Hardware::Fast, Hardware::SlowNetwork] {
+        let mut rig = rig(hardware, 4000.0);
+        let members = rig.cluster.map().groups[0].acting.clone();
+        rig.cluster.pause(members[0]);
+        rig.run(millis(50), |_, _| {});
+        rig.cluster.resume(members[0]);
+        rig.run(millis(200), |_, _| {});
+        members.iter().for_each(|node| rig.cluster.pause(*node));
+        rig.run(millis(100), |rig, _| assert!(rig.cluster.map().groups[0].acting.is_full()));
+    }
 }

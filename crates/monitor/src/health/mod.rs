@@ -168,26 +168,40 @@ impl Health {
         self.next_deadline
     }
 
-    /// Finds the nodes whose probes have just run out of time.
-    pub fn advance(&mut self, now: Time, state: &State) {
+    /// Finds the nodes whose probes have just run out of time. Returns those whose probes are about to.
+    pub fn advance(&mut self, now: Time, state: &State) -> Vec<NodeId> {
         if now < self.next_deadline {
-            return;
+            return Vec::new();
         }
-        let deadlines = self.probes.iter().map(|(node, _)| (self.deadline_of(node), node));
-        let (overdue, rest): (Vec<_>, Vec<_>) = deadlines.partition(|(due, _)| now >= *due);
-        self.next_deadline = rest.iter().min().map_or(Time::NEVER, |(due, _)| *due);
-        for (_, node) in overdue {
+        let (mut warned, mut next_deadline) = (Vec::new(), Time::NEVER);
+        for node in self.probes.iter().map(|(node, _)| node).collect::<Vec<_>>() {
+            if now >= self.deadline_of(node) && self.probes.warn(now, node) {
+                warned.push(node);
+            }
+            let deadline = self.deadline_of(node);
+            if now < deadline {
+                next_deadline = next_deadline.min(deadline);
+                continue;
+            }
             let reflex = &mut self.records.get_mut(&node).expect("it has a deadline").reflex;
             tracing::debug!(%node, ?reflex, norms = ?self.norms, "stuck");
             reflex.stick(now);
             self.note_change(now, state, node);
         }
+        self.next_deadline = next_deadline;
+        warned
     }
 
-    pub fn tick(&mut self, now: Time, state: &State, out: &mut Outbox) {
+    /// When [`Health::advance`] gave warning of the node, if its probe is still unanswered.
+    pub fn warned_of(&self, node: NodeId) -> Option<Time> {
+        self.probes.get(node)?.warned
+    }
+
+    /// The leader's pings take a `round_trip` at best.
+    pub fn tick(&mut self, now: Time, state: &State, round_trip: Duration, out: &mut Outbox) {
         let gap = REVIEW.max(REVIEW_FOR_EACH * self.records.len().clamped::<u32>());
         if now - self.last_review >= gap || self.records.is_empty() {
-            self.review(now, state);
+            self.review(now, state, round_trip);
             self.next_deadline = now;
         }
         self.probes.repeat(now, state, out);
@@ -239,10 +253,12 @@ impl Health {
         commands.append(&mut self.verdicts);
     }
 
-    /// When the node's probe runs out of time, if it has one that is being timed.
+    /// When the node's probe runs out of time, or nearly does, if it has one that is being timed.
+    /// Three probes fit into that time, so its last quarter is about enough for a round trip.
     fn deadline_of(&self, node: NodeId) -> Time {
         let deadline = self.probes.get(node).and_then(|probe| {
-            Some(probe.sent + self.records.get(&node)?.reflex.patience(probe, &self.norms)?)
+            let patience = self.records.get(&node)?.reflex.patience(probe, &self.norms)?;
+            Some(probe.sent + if probe.needs_warning() { patience * 3 / 4 } else { patience })
         });
         deadline.unwrap_or(Time::NEVER)
     }
@@ -290,13 +306,14 @@ impl Health {
         }
     }
 
-    fn review(&mut self, now: Time, state: &State) {
+    fn review(&mut self, now: Time, state: &State, round_trip: Duration) {
         let elapsed = now - std::mem::replace(&mut self.last_review, now);
         self.follow_nodes(state);
         self.accusers.fade(elapsed);
         let peers: Vec<_> = self.records.iter().filter(|(id, _)| is_peer(state, **id)).collect();
         let peers = || peers.iter();
-        self.norms = self.norms.next(elapsed, peers().map(|(_, record)| &record.reflex));
+        self.norms =
+            self.norms.next(elapsed, round_trip, peers().map(|(_, record)| &record.reflex));
         self.usual_delay = median(peers().map(|(_, record)| record.account.corroborated()));
         let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));
         let cut_off: BTreeSet<_> = state.cuts.iter().map(|(_, node)| *node).collect();

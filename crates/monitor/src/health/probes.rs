@@ -38,6 +38,8 @@ pub struct Probe {
     pub control: Option<Control>,
     /// Somebody has named the node, and may be waiting for it now.
     pub is_awaited: bool,
+    /// When it had used up most of its time, so that the node's drop was prepared.
+    pub warned: Option<Time>,
     repeated: Time,
 }
 
@@ -48,6 +50,12 @@ pub struct Control {
     pub excess: Duration,
     /// The longest wait that it keeps having.
     pub hiccup: Duration,
+}
+
+impl Probe {
+    pub fn needs_warning(&self) -> bool {
+        self.is_awaited && self.warned.is_none()
+    }
 }
 
 impl Probes {
@@ -94,6 +102,12 @@ impl Probes {
         self.pending.get_mut(&node).is_some_and(|probe| !replace(&mut probe.is_awaited, true))
     }
 
+    /// Says whether that is news.
+    pub fn warn(&mut self, now: Time, node: NodeId) -> bool {
+        let probe = self.pending.get_mut(&node).filter(|probe| probe.needs_warning());
+        probe.map(|probe| probe.warned = Some(now)).is_some()
+    }
+
     /// Takes the probe that an answer is for.
     pub fn finish(&mut self, node: NodeId, number: u64) -> Option<Probe> {
         self.pending.get(&node).filter(|probe| probe.sent.0 == number)?;
@@ -129,8 +143,10 @@ impl Probes {
     }
 
     fn send(&mut self, now: Time, node: NodeId, out: &mut Outbox) {
-        self.pending
-            .insert(node, Probe { sent: now, control: None, is_awaited: false, repeated: now });
+        self.pending.insert(
+            node,
+            Probe { sent: now, control: None, is_awaited: false, warned: None, repeated: now },
+        );
         out.push_back(ask(node, now));
     }
 }

@@ -56,6 +56,8 @@ pub struct Norms {
     hiccup: Duration,
     /// How long real entries take to be acknowledged.
     pub ack: Duration,
+    /// How long the network alone takes.
+    round_trip: Duration,
     load: u32,
     routine: Duration,
     /// What a probe takes that meets no queue.
@@ -65,15 +67,17 @@ pub struct Norms {
 }
 
 impl Norms {
-    /// How much longer real entries take than a probe does when all is well.
+    /// How much longer real entries take than a probe does when all is well. A path that has grown
+    /// longer since then is no queue.
     pub fn queueing(&self) -> Duration {
-        self.ack.saturating_sub(self.past)
+        self.ack.saturating_sub(self.past.max(self.round_trip))
     }
 
     /// Takes them afresh, `elapsed` after these were.
     pub fn next<'a>(
         &self,
         elapsed: Duration,
+        round_trip: Duration,
         nodes: impl Iterator<Item = &'a Reflex> + Clone,
     ) -> Self {
         let count = u32::try_from(nodes.clone().count()).unwrap_or(u32::MAX);
@@ -89,6 +93,7 @@ impl Norms {
         let queue = overload::Queue { wait, unloaded, is_pressed };
         Self {
             unloaded,
+            round_trip,
             grace: overload::grace(self.grace, elapsed, queue),
             floor: floor(nodes.map(|node| node.needless_lags), count),
             past: median(timed.clone().map(|(_, past)| past)),

@@ -72,6 +72,11 @@ impl Lag {
         self.latest.iter().all(|took| *took >= CROWDED)
     }
 
+    /// What a ping takes at best.
+    pub fn round_trip(&self) -> Duration {
+        self.latest.into_iter().min().unwrap_or_default()
+    }
+
     fn remembered(&self, now: Time) -> Duration {
         if now - self.longest.1 < MEMORY { self.longest.0 } else { Duration::ZERO }
     }

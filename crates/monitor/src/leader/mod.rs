@@ -347,7 +347,7 @@ impl Leader {
         self.barrier.tick();
         self.lag.ping(world);
         self.liveness.inquire(world);
-        self.health.tick(world.now, world.state, world.outbox);
+        self.health.tick(world.now, world.state, self.lag.round_trip(), world.outbox);
         self.gateways.remind(world);
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
@@ -372,7 +372,11 @@ impl Leader {
 
     /// Ends a batch of inputs.
     pub fn advance(&mut self, world: &mut World) {
-        self.health.advance(world.now, world.state);
+        let warned = self.health.advance(world.now, world.state);
+        // A crowded leader holds most lags back, and has no time for pings that may be needless.
+        for node in warned.into_iter().filter(|_| !self.lag.is_crowded()) {
+            self.lag_roll_call.call(world, node, world.now);
+        }
         self.has_news |= self.health.has_news();
     }
 
@@ -410,7 +414,7 @@ impl Leader {
         self.overrule.decide(world.state, &mut commands);
         self.steps
             .hold_back(world.now, world.state, &mut commands, |it| self.publisher.has_map(it));
-        self.lag_roll_call.hold_back(world, &mut commands);
+        self.lag_roll_call.hold_back(world, &mut commands, |it| self.health.warned_of(it));
         roll_call::hold_back_drops(world.state, &mut commands, |it| self.liveness.is_linked(it));
         commands
     }

@@ -6,8 +6,8 @@
 //! life, or the silent have been so for so long that they go in the same verdict, which drops nobody.
 //!
 //! A node that is alive must go quickly, so there it is enough that a witness's link is open. A node
-//! that lags may be the first of several to be found stopped, so the others are pinged, which costs
-//! its drop one round trip.
+//! that lags may be the first of several to be found stopped, so the others are pinged. That is done
+//! once its probe is long overdue but has some time left, so it costs the drop nothing.
 
 use std::collections::BTreeMap;
 
@@ -41,20 +41,29 @@ impl LagRollCall {
     }
 
     /// Takes out each lag until a witness in every one of the node's groups has answered a ping that
-    /// was sent since the lag was first proposed. It is proposed again meanwhile.
-    pub fn hold_back(&mut self, world: &mut World, commands: &mut Vec<Command>) {
+    /// was sent since the lag was first proposed, or since the roll was `called_early` for a node that
+    /// has been silent from then on. It is proposed again meanwhile.
+    pub fn hold_back(
+        &mut self,
+        world: &mut World,
+        commands: &mut Vec<Command>,
+        called_early: impl Fn(NodeId) -> Option<Time>,
+    ) {
         let earlier = std::mem::take(&mut self.began);
         commands.retain_mut(|command| {
             let Command::Lag { lagging, keeping_up } = command else { return true };
-            lagging.retain(|(node, _)| {
-                let began = earlier.get(node).copied().unwrap_or(world.now);
-                self.has_passed(world, *node, began)
+            lagging.retain(|&(node, _)| {
+                let began = earlier.get(&node).copied().or(called_early(node)).unwrap_or(world.now);
+                let has_passed = self.call(world, node, began);
+                self.began.extend((!has_passed).then_some((node, began)));
+                has_passed
             });
             !lagging.is_empty() || !keeping_up.is_empty()
         });
     }
 
-    fn has_passed(&mut self, world: &mut World, laggard: NodeId, began: Time) -> bool {
+    /// Pings those who have yet to be heard since the roll call `began`. Returns whether there are none.
+    pub fn call(&mut self, world: &mut World, laggard: NodeId, began: Time) -> bool {
         let is_heard = |node| self.answered.get(&node).is_some_and(|sent| *sent >= began);
         let absentees = absentees(world.state, [laggard].into_iter(), is_heard);
         for &node in &absentees {
@@ -64,7 +73,6 @@ impl LagRollCall {
                 world.outbox.push_back((Peer::Node(node), Message::Ping { token: world.now.0 }));
             }
         }
-        self.began.extend((!absentees.is_empty()).then_some((laggard, began)));
         absentees.is_empty()
     }
 }
