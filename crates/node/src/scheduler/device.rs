@@ -226,7 +226,7 @@ impl Device {
 
     /// One slice fills a small window. Two would keep the device busier, but tenants feel each operation's
     /// wake-ups as well as its bytes. A flood's checkpoints need every moment of the device, and get two.
-    fn slice(&self, terms: Terms) -> usize {
+    pub fn slice(&self, terms: Terms) -> usize {
         let (window, (least, most)) = (self.deferred.window.size(), SLICE_BLOCKS.into_inner());
         let blocks = match terms.is_flooded {
             true => share::blocks_for(window / 2.0),

@@ -311,6 +311,12 @@ impl Scheduler {
         Credit::new(0.0, share::blocks_for(cost)).piece_blocks()
     }
 
+    /// The most blocks that a tenant should find ahead of it at the disk. Nothing if there are no tenants.
+    pub fn slice_blocks(&self, now: Time) -> Option<u16> {
+        let blocks = self.device.slice(self.terms(now)) / BLOCK_SIZE;
+        self.expects_tenants(now).then(|| self.piece_blocks(now).min(blocks.clamped()))
+    }
+
     /// A piece has started, here or at its source.
     pub fn charge_piece(&mut self, now: Time, blocks: u16, urgency: Urgency) {
         // A mend waits for no turn, so it takes nobody's. It may be waiting for a catch-up.
@@ -328,7 +334,8 @@ impl Scheduler {
         self.users.charge(now, None, cost);
         let is_braked = self.expects_tenants(now) && !self.is_flooded(now);
         let time = (self.device.latency() * cost).div_f64(self.haste(now));
-        self.pacer.charge(now, if is_braked { time } else { Duration::ZERO });
+        let whole = self.device.latency().mul_f64(PIECE_LATENCIES / 2.0);
+        self.pacer.charge(now, if is_braked { time } else { Duration::ZERO }, whole);
     }
 
     /// A source has answered a question, which `took` so long there and back.

@@ -76,13 +76,15 @@ impl Pacer {
         self.next_piece
     }
 
-    /// A piece has started, which takes `time` at a pace of one.
-    pub fn charge(&mut self, now: Time, time: Duration) {
+    /// A piece has started, which takes `time` at a pace of one. After a rest, small ones go together
+    /// as far as they make up one whose pause is `whole`.
+    pub fn charge(&mut self, now: Time, time: Duration, whole: Duration) {
         if !self.is_under_way(now) {
             *self = Self { last_request: self.last_request, ..Self::default() };
         }
         let pause = time.div_f64(self.brake.pace()).min(MAX_PAUSE);
-        self.next_piece = self.next_piece.max(now - CATCH_UP) + pause;
+        self.next_piece =
+            self.next_piece.max(now - whole.saturating_sub(pause).max(CATCH_UP)) + pause;
         self.used = self.used(now) + time.div_duration_f64(RECENT);
         self.last_piece = Some(now);
     }
@@ -114,7 +116,7 @@ mod tests {
         for millis in 0..10_000 {
             let now = Time(0) + Duration::from_millis(millis);
             if pacer.next_piece() <= now {
-                pacer.charge(now, PIECE);
+                pacer.charge(now, PIECE, PIECE);
                 busy += PIECE;
             }
             pacer.note_request(now);
@@ -129,7 +131,7 @@ mod tests {
             let mut pacer = Pacer::default();
             for _ in 0..1000 {
                 let now = pacer.next_piece();
-                pacer.charge(now, PIECE);
+                pacer.charge(now, PIECE, PIECE);
                 pacer.observe_piece(now, took, 2 * PIECE);
             }
             pacer.brake().pace()

@@ -18,16 +18,17 @@ use crate::repairs::Queue;
 /// Few chunks at a time from each of several groups, so that many sources share the work.
 pub(super) const CHUNKS_OF_A_GROUP: usize = 2;
 /// In all, and from any one source.
-const MAX_PIECES: usize = 16 * PIECE;
-/// So many questions for a block or two count as one piece. A node that returns has little else to ask.
-const PIECE: usize = 4;
+const MAX_PIECES: usize = 16;
+/// A node that returns asks for little but a block or two at a time. So many of those count as one in
+/// all, which spreads them over the sources.
+const SCRAPS: usize = 6;
 /// A piece that has been awaited for this long counts only against its own source.
 const OVERDUE: Duration = Duration::from_millis(250);
 
 /// What this node's repairs are waiting for.
 #[derive(Default)]
 pub(super) struct Load {
-    pieces: usize,
+    scraps: usize,
     sources: SmallVec<[(NodeId, usize); 16]>,
 }
 
@@ -35,14 +36,13 @@ impl Load {
     /// Counts a piece that has `waited` for a source, or for our own disk.
     pub fn add(&mut self, step: Step, waited: Duration) {
         let is_small = matches!(step, Step::Ask(_, Question::Data { span, .. }) if span.count <= 2);
-        let weight = if is_small { 1 } else { PIECE };
         if waited < OVERDUE {
-            self.pieces += weight;
+            self.scraps += if is_small { 1 } else { SCRAPS };
         }
         let Step::Ask(node, _) = step else { return };
         match self.sources.iter_mut().find(|(source, _)| *source == node) {
-            Some((_, load)) => *load += weight,
-            None => self.sources.push((node, weight)),
+            Some((_, load)) => *load += 1,
+            None => self.sources.push((node, 1)),
         }
     }
 
@@ -119,7 +119,7 @@ fn start_piece(
     }
     for &(urgency, id) in queue {
         let load = if urgency == Urgency::OneCopy { &mut loads.one_copy } else { &mut loads.all };
-        if load.pieces >= MAX_PIECES {
+        if load.scraps >= MAX_PIECES * SCRAPS {
             break;
         }
         let due = cx.scheduler.next_piece(cx.now, urgency);
