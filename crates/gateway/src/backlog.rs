@@ -27,6 +27,8 @@ pub struct Backlog {
     /// Those that wait for the window alone.
     pub queued: VecDeque<JobSlot>,
     pub credits: Credits,
+    /// Nobody waits for its commands, so they all give way as large ones do.
+    pub is_background: bool,
     prefers_excess: bool,
     weight: Weight,
     appetite: Appetite,
@@ -106,7 +108,7 @@ impl Backlog {
 
     /// The command, or this part of it, has passed the limits. Returns whether it is excess.
     pub fn begin(&mut self, now: Time, job: &Job) -> bool {
-        let is_large = job.range.end - job.range.start > LARGE_BYTES;
+        let is_large = self.is_background || job.range.end - job.range.start > LARGE_BYTES;
         // A flood of these is held back from the start, so its first ones show nodes what it would use.
         if is_large && !self.appetite.is_standing() {
             self.spend(now, cost_of(job), job.kind.is_write());

@@ -2,7 +2,8 @@
 //!
 //! That layer lies beneath all that the clone's guest ever writes, so the copy needs no order with
 //! those writes, and need not be made by the clone's holder. The monitor names an export that reads
-//! through the bottom layer and writes to it, and the lane is that export's guest.
+//! through the bottom layer and writes to it, and the lane is that export's guest. Its commands are all
+//! excess, so the scheduler holds them back as it would a flood's.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -108,6 +109,8 @@ impl Gateway {
             self.report_flattening(at);
         } else if all.len() < MAX_FLATTENINGS {
             let client = self.open_export(now, &name);
+            let volume = self.lane.volumes.names[&name];
+            self.lane.volumes[volume].backlog.is_background = true;
             self.flattenings.push(Flattening {
                 name,
                 client,

@@ -161,7 +161,7 @@ impl Context {
     /// When a primary may next take a step to win back space.
     pub fn next_reclaim(&mut self) -> Time {
         let due = self.scheduler.next_piece(self.now, Urgency::Rebalance);
-        // The rest between merges is for the sake of tenants.
+        // Moves take turns for the sake of tenants.
         if self.scheduler.expects_tenants(self.now) { due.max(self.next_merge) } else { due }
     }
 

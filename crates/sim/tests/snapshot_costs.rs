@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, Peer, VolumeId};
-use ballast_monitor::admin::{Order, Query, Reply, Request, Setting, SnapshotOrder};
+use ballast_monitor::admin::{Order, Query, Reply, Request, Setting, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent, RequestNumber};
 use ballast_sim::load::{Load, Profile, Samples};
 use ballast_sim::world::{
-    Cluster, Connection, ConnectionState, DiskFault, Spec, gateway, micros, millis, seconds,
+    Cluster, Connection, ConnectionState, DiskFault, DiskModel, Spec, gateway, micros, millis,
+    seconds,
 };
 
 const CLONES: usize = 500;
@@ -189,4 +190,46 @@ fn a_rebuild_copies_what_snapshots_and_clones_share_once() {
     cluster.run_for(seconds(2));
     assert!(cluster.becomes_clean(Duration::from_secs(30)));
     assert_eq!(cluster.status().expect("a quorum").bytes_copied, held);
+}
+
+/// Bystanders' p99 in the first two seconds of a `chore`, against what it was before. The chore has
+/// an image of 256 MiB to work on, which was written before its snapshot and again after it.
+fn cost_to_bystanders(chore: impl Fn(&mut Cluster)) -> f64 {
+    let mut cluster = Cluster::serving(Spec { nodes: 9, ..Spec::default() });
+    cluster.create_volume("image", 64 * CHUNK_SIZE, false);
+    let writer = cluster.open(gateway(0), "image");
+    for name in ["base", "later"] {
+        for first in (0..64 * CHUNK_SECTORS).step_by(512) {
+            write(&mut cluster, writer, first..first + 512);
+        }
+        order(&mut cluster, "image", name, SnapshotOrder::Create);
+    }
+    let mut load = Load::attach(&mut cluster, Profile::default());
+    load.prefill(&mut cluster);
+    let (bytes_per_second, operations_per_second) = (Some(200 << 20), Some(20_000));
+    for node in cluster.nodes().collect::<Vec<_>>() {
+        cluster.disk_mut(node).model =
+            DiskModel { bytes_per_second, operations_per_second, ..DiskModel::default() };
+    }
+    load.run(&mut cluster, seconds(5));
+    let calm = load.run(&mut cluster, seconds(3));
+    chore(&mut cluster);
+    let ratio =
+        load.run(&mut cluster, seconds(2)).quantile(0.99).div_duration_f64(calm.quantile(0.99));
+    println!("bystanders' p99 is {ratio:.2} times what it was");
+    ratio
+}
+
+#[test]
+fn a_flattening_gives_way_to_tenants() {
+    let flatten = |cluster: &mut Cluster| {
+        order(cluster, "image", "base", SnapshotOrder::Clone(vec!["clone".into()]));
+        cluster.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    };
+    assert!(cost_to_bystanders(flatten) < 2.0);
+}
+
+#[test]
+fn so_does_the_merge_after_a_deletion() {
+    assert!(cost_to_bystanders(|it| order(it, "image", "base", SnapshotOrder::Delete)) < 2.0);
 }

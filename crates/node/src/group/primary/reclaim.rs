@@ -7,8 +7,9 @@
 //! Every entry is an ordinary one, and none changes what any reader sees. So the work can stop
 //! anywhere, and whichever member is primary next finds what is left by looking.
 //!
-//! Nobody waits for it, and each move is a large write on three nodes of which the scheduler hears
-//! only one. So besides asking the scheduler, a node makes one move at a time, and rests after each.
+//! Nobody waits for it, but its entries go through three journals, where nothing can pass them. So a
+//! node makes one move at a time, a slice at a time, at repair's pace. A segment that is often written
+//! would always overtake so slow a move, and so what the first pass has left goes whole.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,10 +29,8 @@ const SCAN_STEP: usize = 64;
 const SCAN_EVERY: Duration = Duration::from_micros(200);
 /// How soon segments that were busy, damaged or short of room are tried again.
 const PASS_AGAIN: Duration = Duration::from_millis(200);
-/// A node rests for so many times as long as a move took.
-const REST: u32 = 7;
 /// A move that takes longer is in a group that is held up, and the others go on without it.
-const MAX_MOVE: Duration = Duration::from_millis(25);
+const MAX_MOVE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(in crate::group) struct Reclaimer {
@@ -40,12 +39,13 @@ pub(in crate::group) struct Reclaimer {
     cursor: (ChunkKey, u16),
     /// This pass has left something.
     has_left_some: bool,
+    is_later_pass: bool,
     is_finished: bool,
     /// Nothing is looked at until this entry is applied, nor before this time.
     after: (u64, Time),
     step: Option<Step>,
-    /// When the last step began, until its entries have been applied.
-    moving_since: Option<Time>,
+    /// From when a step begins until its entries have been applied.
+    is_moving: bool,
 }
 
 /// The move of one segment down a layer.
@@ -92,9 +92,14 @@ fn next_chore(plan: &ReclaimPlan, layers: &[Layer], left: u16) -> Option<Task> {
 }
 
 impl Step {
-    fn plan_entries(&mut self, blocks: &Blocks) {
+    fn plan_entries(&mut self, blocks: &Blocks, slice: u16) {
         let class = |sum: Checksum| Some(sum).filter(|sum| !sum.has_bytes());
-        let copies = blocks.runs(class).filter_map(|(span, class)| match class {
+        let slices = blocks.runs(class).flat_map(|(span, class)| {
+            let (most, end) = (if class.is_none() { slice } else { span.count }, span.blocks().end);
+            let firsts = span.blocks().step_by(most.into());
+            firsts.map(move |first| (Span { first, count: most.min(end - first) }, class))
+        });
+        let copies = slices.filter_map(|(span, class)| match class {
             None => Some(Op::Write(blocks.slice(span))),
             Some(Checksum::HOLE) => None,
             Some(_) if self.lower.layer == 0 => Some(Op::Zero(span)),
@@ -132,7 +137,8 @@ impl Reclaimer {
             replica.mend(cx, step.upper, blocks);
             return self.leave_step();
         }
-        step.plan_entries(blocks);
+        let slice = cx.scheduler.slice_blocks(cx.now).filter(|_| !self.is_later_pass);
+        step.plan_entries(blocks, slice.unwrap_or(SEGMENT_BLOCKS));
     }
 
     fn leave_step(&mut self) {
@@ -146,6 +152,7 @@ impl Reclaimer {
             let mut plans = cx.map().reclaim.plans.range(from.volume..);
             let Some((&volume, plan)) = plans.next() else {
                 self.is_finished = !std::mem::take(&mut self.has_left_some);
+                self.is_later_pass = true;
                 (self.cursor, self.after.1) = (Default::default(), cx.now + PASS_AGAIN);
                 return None;
             };
@@ -190,8 +197,8 @@ impl Primary {
         if replica.log(cx).commit.sequence < self.reclaimer.after.0 {
             return;
         }
-        if let Some(began) = self.reclaimer.moving_since.take() {
-            cx.next_merge = cx.now + (cx.now - began).min(MAX_MOVE) * REST;
+        if std::mem::take(&mut self.reclaimer.is_moving) {
+            cx.next_merge = cx.now;
         }
         let due = self.reclaimer.after.1.max(cx.next_reclaim());
         if due > cx.now {
@@ -231,7 +238,7 @@ impl Primary {
             return self.reclaimer.leave_step();
         }
         cx.charge_reclaim(SEGMENT_BLOCKS);
-        (self.reclaimer.moving_since, cx.next_merge) = (Some(cx.now), cx.now + MAX_MOVE * REST);
+        (self.reclaimer.is_moving, cx.next_merge) = (true, cx.now + MAX_MOVE);
         cx.read(replica.id, Reader::Reclaim { token }, upper, span, Want::Data);
     }
 
@@ -241,6 +248,10 @@ impl Primary {
                 self.reclaimer.step = None;
                 return;
             };
+            let is_spared = !self.reclaimer.is_later_pass && cx.scheduler.expects_tenants(cx.now);
+            if is_spared && replica.log(cx).commit.sequence < self.reclaimer.after.0 {
+                return;
+            }
             match self.propose_in_background(cx, replica, key, op) {
                 Ok(()) => self
                     .reclaimer
