@@ -41,7 +41,8 @@ impl Node {
             return;
         }
         if delta.changes.iter().any(|it| matches!(it, Change::Lagging(..))) {
-            self.cx.scheduler.note_lag(self.cx.now);
+            let has_begun = delta.changes.iter().any(|it| matches!(it, Change::Lagging(_, true)));
+            self.cx.scheduler.note_lag(self.cx.now, has_begun);
         }
         let is_failure =
             |it: &Change| matches!(it, Change::Node(_, Some(it)) if it.state != NodeState::Up);

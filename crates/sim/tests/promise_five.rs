@@ -45,3 +45,10 @@ fn a_node_that_returns_after_forty_seconds_is_clean_within_three() {
     // The trial's time leaves out the first fifth of a second.
     assert!(outcome.took < millis(2800) && outcome.worst_window < WITH_SLACK, "{outcome}");
 }
+
+/// A quick start overshoots, and in so short a rebuild that would be most of what tenants saw.
+#[test]
+fn from_the_first_seconds_on_disks_that_stall_as_they_fill() {
+    let outcome = run(Case::Rebuild, Hardware::Thin, 11_400.0, 5);
+    assert!(outcome.sidelined == 0 && outcome.worst_window < WITH_SLACK, "{outcome}");
+}

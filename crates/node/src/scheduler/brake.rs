@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::Time;
+use ballast_wire::share::fading;
 
 /// The share of requests that are late where the pace rests.
 pub(super) const LATE_SHARE: f64 = 0.01;
@@ -24,8 +25,11 @@ const FAR_LATE: f64 = 2.5;
 /// In a quick start each request counts for so many, up or down. That halves at each fall, so the pace
 /// closes in on where it rests.
 const START_GAIN: i32 = 32;
-/// One request alone may be late by chance, so it takes a few to undo a start.
-const MAX_FALL_GAIN: i32 = 4;
+/// However many requests there are, a start takes this long to raise the pace by a factor of e. Harm
+/// takes a while to show, and what has been asked for meanwhile comes all the same.
+const START_RISE_TIME: Duration = Duration::from_millis(150);
+/// A pace that a start has kept for about this long has done no harm, so no one fall goes far below it.
+const TRIAL: Duration = Duration::from_secs(2);
 /// The most that a request moves the pace towards a peer's. A node at which one request in ten is
 /// late goes to its floor all the same.
 const PULL: f64 = 0.008;
@@ -43,8 +47,11 @@ pub(super) struct Brake {
     pace: f64,
     range: RangeInclusive<f64>,
     gain: i32,
-    /// When the pace began to fall for the requests that are late now, and how far they may take it:
-    /// to a half, once the start is over.
+    /// When a start may next raise the pace.
+    next_rise: Time,
+    /// The pace that has stood its trial, and when that was reckoned.
+    proven: (f64, Option<Time>),
+    /// When the pace began to fall for the requests that are late now, and how far they may take it.
     fall: (Time, f64),
     /// The last pace that a peer told of, and for how many more requests it counts.
     peer: (f64, u32),
@@ -52,12 +59,20 @@ pub(super) struct Brake {
 
 impl Brake {
     pub fn new(pace: f64, range: RangeInclusive<f64>) -> Self {
-        Self { pace, range, gain: 1, fall: Default::default(), peer: Default::default() }
+        Self {
+            pace,
+            range,
+            gain: 1,
+            proven: (pace, None),
+            next_rise: Time(0),
+            fall: Default::default(),
+            peer: Default::default(),
+        }
     }
 
     /// For a pace that begins far below where it is likely to rest.
     pub fn with_quick_start(self) -> Self {
-        Self { gain: START_GAIN, ..self }
+        Self { gain: START_GAIN, proven: (*self.range.start(), None), ..self }
     }
 
     pub fn pace(&self) -> f64 {
@@ -84,21 +99,26 @@ impl Brake {
 
     /// A request that is late beyond `limit` has taken `latency`. A pace that `is_in_use` may rise.
     pub fn observe(&mut self, now: Time, latency: Duration, limit: Duration, is_in_use: bool) {
+        let (proven, then) = self.proven;
+        let kept = if self.is_starting() { fading(now - then.unwrap_or(now), TRIAL) } else { 0.0 };
+        self.proven = (self.pace - (self.pace - proven).max(0.0) * kept, Some(now));
         if latency > limit {
             if now - latency > self.fall.0 {
-                // Lateness that a lower pace would not have spared says nothing of where it rests.
-                if is_in_use && !self.is_at_floor() {
+                // One that has not risen since is still in its last fall, and has learnt nothing new.
+                if self.pace > 1.5 * self.fall.1.max(*self.range.start()) {
                     self.gain = (self.gain / 2).max(1);
                 }
-                self.fall = (now, self.pace / f64::from(1 + self.gain));
+                self.fall = (now, self.proven.0 / 2.0);
             }
-            let kept = libm::pow(
-                1.0 - STEP * lateness(latency, limit),
-                self.gain.min(MAX_FALL_GAIN).into(),
-            );
+            let kept = libm::pow(1.0 - STEP * lateness(latency, limit), self.gain.into());
             self.pace = (self.pace * kept).max(self.fall.1);
-        } else if is_in_use {
-            self.pace *= 1.0 + STEP * LATE_SHARE * f64::from(self.gain);
+        } else if is_in_use && !self.is_starting() {
+            self.pace *= 1.0 + STEP * LATE_SHARE;
+        } else if is_in_use && now >= self.next_rise {
+            let rise = STEP * LATE_SHARE * f64::from(self.gain);
+            self.pace *= 1.0 + rise;
+            self.next_rise =
+                self.next_rise.max(now - START_RISE_TIME / 16) + START_RISE_TIME.mul_f64(rise);
         }
         if let (peer, pulls @ 1..) = self.peer {
             self.pace *= 1.0 + PULL * (peer - self.pace) / (peer + self.pace);

@@ -31,6 +31,8 @@ const QUEUE_SHARE: f64 = 0.5;
 /// The least windows. The first has room for a second operation beside the largest.
 const AWAITED_RESERVE: f64 = 68.0;
 const DEFERRED_RESERVE: f64 = 2.0;
+/// A slice that took longer than this accounts for met a stall, and not a queue.
+const MAX_REST: Duration = Duration::from_millis(20);
 const MAX_WINDOW: f64 = 4096.0;
 const FIRST_DEFERRED: f64 = 8.0;
 const SLICE_BLOCKS: RangeInclusive<usize> = 4..=16;
@@ -201,7 +203,12 @@ impl Device {
 
     fn learn(&mut self, now: Time, flight: &Flight, terms: Terms) {
         if let Some(slot) = flight.slot {
-            self.lane(flight.class).window.finish(now, slot, now);
+            let window = &mut self.lane(flight.class).window;
+            // A window of half a slice holds one for half of the time. A disk that tenants fill gets there.
+            let excess = (f64::from(flight.cost.min(SMALL_COST)) / window.size() - 1.0).max(0.0);
+            let rests = flight.class == IoClass::Background && !terms.is_flooded;
+            let rest = (now - flight.started).mul_f64(if rests { excess } else { 0.0 });
+            window.finish(now, slot, now + rest.min(MAX_REST));
         }
         let Some(kind) = flight.kind else { return };
         let (latency, target) =

@@ -64,7 +64,9 @@ const FLOOD_PACES: RangeInclusive<f64> = 0.25..=8.0;
 const FLOOD_IS_EXPECTED: Duration = Duration::from_millis(100);
 /// How long after it was last felt a flood is over.
 const FLOOD_IS_OVER: Duration = Duration::from_secs(5);
-/// How long tenants feel a member's drop, or its catch-up and return.
+/// How long a lag may be a passing stall, which tenants feel whole in a group that cannot drop its member.
+const STALL_IS_FELT: Duration = Duration::from_millis(500);
+/// How long they feel its catch-up and return.
 const LAG_IS_FELT: Duration = Duration::from_millis(150);
 /// A p99 is taken to be at most this many times the unloaded latency. A longer one is of another cause.
 const MAX_TAIL: u32 = 32;
@@ -180,6 +182,9 @@ impl Scheduler {
         self.intake.finish(now, turn, was_served);
         if was_served && turn.class == Class::Quiet && turn.cost <= SMALL_COST {
             self.observe(now, turn.latency(now));
+        } else if turn.class == Class::Usual && self.congestion.window(turn.weight).is_some() {
+            // It has waited at its gateway, for a time that no node sees.
+            self.pacer.note_overload(now, turn.latency(now));
         }
         if let Some(visit) = turn.visit {
             let took = (was_served && turn.took_work(now)).then(|| now - turn.started);
@@ -251,8 +256,8 @@ impl Scheduler {
     }
 
     /// A member of one of this node's groups has begun or ceased to lag.
-    pub fn note_lag(&mut self, now: Time) {
-        self.unsettled_until = now + LAG_IS_FELT;
+    pub fn note_lag(&mut self, now: Time, has_begun: bool) {
+        self.unsettled_until = now + if has_begun { STALL_IS_FELT } else { LAG_IS_FELT };
     }
 
     /// A member of some group that this node leads has told it this.
@@ -403,13 +408,12 @@ impl Scheduler {
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
-        // With no requests to go by, a node that stalls its own disk would never find out.
-        if !self.shares.has_tenants(now)
+        if self.pacer.is_under_way(now)
             && let Some((waited, level)) =
                 self.device.wait_of_append(now, id).zip(self.tail.level())
-            && waited > level.mul_f64(REPAIR_LIMIT)
         {
-            self.pacer.observe(now, waited, level.mul_f64(REPAIR_LIMIT));
+            let has_requests = self.shares.has_tenants(now);
+            self.pacer.observe_append(now, waited, level.mul_f64(REPAIR_LIMIT), has_requests);
         }
         self.device.finish(now, id, result, self.terms(now))
     }

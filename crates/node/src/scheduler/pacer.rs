@@ -61,10 +61,33 @@ impl Pacer {
     /// A piece `took` so long on the links, and stands in for the tenant that might have been behind it.
     /// Some are late only because they are large, so that counts only during the start.
     pub fn observe_piece(&mut self, now: Time, took: Duration, limit: Duration) {
-        let is_unfelt = now - self.last_request > UNFELT_AFTER;
-        if self.brake.is_starting() || is_unfelt && took <= limit {
+        if self.brake.is_starting() || self.is_unfelt(now) && took <= limit {
             self.observe(now, took, limit);
         }
+    }
+
+    /// An append has `waited` so long for the disk. A node that stalls its own disk lags, and then has few
+    /// requests or none to tell it so. And few requests would make a slow start.
+    pub fn observe_append(
+        &mut self,
+        now: Time,
+        waited: Duration,
+        limit: Duration,
+        has_requests: bool,
+    ) {
+        let (is_starting, is_late) = (self.brake.is_starting(), waited > limit);
+        if is_late && !has_requests || is_starting && (is_late || self.is_unfelt(now)) {
+            self.observe(now, waited, limit);
+        }
+    }
+
+    fn is_unfelt(&self, now: Time) -> bool {
+        now - self.last_request > UNFELT_AFTER
+    }
+
+    /// A request that has taken `latency` here had been kept waiting before, and so is late.
+    pub fn note_overload(&mut self, now: Time, latency: Duration) {
+        self.observe(now, latency, latency / 2);
     }
 
     pub fn hear(&mut self, told: u16) {

@@ -25,7 +25,7 @@ const SLOWEST: usize = 16;
 /// The part that holds the 99th percentile.
 const P99: usize = PARTS / 100;
 /// The level is at most this many times the usual p99, in case those batches saw some incident.
-const MAX_LEVEL: u32 = 4;
+const MAX_LEVEL: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Tail {
