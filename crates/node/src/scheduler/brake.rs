@@ -28,6 +28,8 @@ const START_GAIN: i32 = 32;
 /// However many requests there are, a start takes this long to raise the pace by a factor of e. Harm
 /// takes a while to show, and what has been asked for meanwhile comes all the same.
 const START_RISE_TIME: Duration = Duration::from_millis(150);
+/// On slow hardware that takes longer: so many times the limit.
+const START_RISE_LIMITS: u32 = 120;
 /// A pace that a start has kept for about this long has done no harm, so no one fall goes far below it.
 const TRIAL: Duration = Duration::from_secs(2);
 /// The most that a request moves the pace towards a peer's. A node at which one request in ten is
@@ -117,8 +119,8 @@ impl Brake {
         } else if is_in_use && now >= self.next_rise {
             let rise = STEP * LATE_SHARE * f64::from(self.gain);
             self.pace *= 1.0 + rise;
-            self.next_rise =
-                self.next_rise.max(now - START_RISE_TIME / 16) + START_RISE_TIME.mul_f64(rise);
+            let time = START_RISE_TIME.max(limit * START_RISE_LIMITS);
+            self.next_rise = self.next_rise.max(now - time / 16) + time.mul_f64(rise);
         }
         if let (peer, pulls @ 1..) = self.peer {
             self.pace *= 1.0 + PULL * (peer - self.pace) / (peer + self.pace);
