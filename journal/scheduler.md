@@ -178,7 +178,7 @@ A node's peak memory was 150 and 399 MiB in those rebuilds, and follows the numb
 Simulated rebuilds at 60% of the peak gave 1.80x on the usual disks, where the loss of the node alone gives 1.71x. They gave 1.89x on disks that stall as they fill, and 1.55x behind narrow links.
 
 **Overload got worse with the ceiling.** A load beyond the cluster's peak has a growing backlog, so it is learnt as usual, and retries in the simulator rose from at most 0.19 for each request to as many as 5.
-`7d53e96` stops learning above a backlog of 3 MiB. It was taken out again unmeasured: the three tests of saturation fail with it and without it.
+`7d53e96` stops learning above a backlog of 3 MiB. It was taken out again unmeasured: the three tests of saturation failed with it and without it, until [windows](windows.md).
 
 ## Left undone
 

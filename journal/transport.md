@@ -128,7 +128,7 @@ One storage host sends another about 1,000 packets a second, so halving those me
 | and a backlog that grows is not taken for a flood (5ef0dca) | 0.09, and one node sidelined | **5.0** | **0.54** |
 
 Most retries came from new intervals: the busiest node's queue looks like a stall, and each drop and return has all that its groups hold sent again. The last row took away the one thing that kept an open loop's backlog at its gateway.
-What is missing is a queue at the source that does not depend on being taken for a flood. We sketched windows by delay, for a volume and for each of its groups, and built neither. The first lets one slow group block a volume, and the second leaves too much in flight.
+What is missing is a queue at the source that does not depend on being taken for a flood. [windows.md](windows.md) has since built one. We sketched windows by delay, for a volume and for each of its groups, and built neither. The first lets one slow group block a volume, and the second leaves too much in flight.
 
 ## The stall of 8.5 s
 
