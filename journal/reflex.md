@@ -202,7 +202,8 @@ before and 3 now. Its stalls add up to a verdict in half a second, sooner than i
 | --- | --- | --- |
 | simulator: the median of nine pauses, on a network that always took 3 ms | 38 ms | 35 ms |
 | the same, on one that has lately become so | 48 ms | 35 ms |
-| real processes: the longest wait with a node paused; with a disk hung | 54 ms; 52 ms | 40 ms; 33 ms |
-| real processes: the fleet's p99 under stalls once a second, over 60 s | 1.85x | 1.39x |
+| real processes: the longest wait with a node paused; with a disk hung | 54 ms; 52 ms | 38 ms; 34 ms |
+| real processes: the fleet's p99 under stalls once a second, over 60 s | 1.85x | **1.82x**, where the target is 1.5x |
 
-The real figures are single runs on eight cores of a busy machine, with the first form of the second change.
+The real figures are single runs on eight cores of a busy machine. The first form of the second change gave 1.39x in its one run, and a run that other work disturbed gave 2.47x.
+Between 0.7% and 0.94% of requests were late in the undisturbed ones, so p99 sits on the edge of the stalls, and small differences move it far. We cannot claim that it has improved.
