@@ -54,6 +54,9 @@ A change of interval still has all that its groups hold sent again. With short q
 
 ## Left undone
 
+- **The onset.** A volume has no limit until a node has answered for 100 ms from a standing queue. Where one turn of a node takes most of a second, the queue is seconds long by then.
+  Two tests passed at `103c394` and failed on later commits of the same day. We think that drops at the onset had been hiding this. Naming a window at once, or after 30 ms, or allowing 24 to 64 requests, each left some test failing.
+  A volume should begin with a window and grow it, as TCP does. That is on every request's path, and was not tried.
 - **One hot node among many.** A volume hears from it seldom, and widens its window between. So among 1,500 nodes a window does little for one node or one host. The reflex has to drop it.
 - **Large reads behind narrow links** queue where no node sees them, and get no window.
 - **Sixteen floods of 1 MiB writes behind links of 300 Mbit/s** still get two verdicts in 12 s. Eight got five, and now get none. One piece for each volume is already 110 ms of a link.
