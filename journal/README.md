@@ -31,6 +31,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [lossy-links](lossy-links.md) | lossy links and slow paths | [reflex](reflex.md) |
 | **sharing a disk** | [scheduler](scheduler.md) | one scheduler | |
 | | [windows](windows.md) | overload waits at its source | |
+| | [repair](repair.md) | a repair that starts quickly, and a false verdict | |
 | | [pacing](pacing.md) | pacing repair | [scheduler](scheduler.md) |
 | | [below-the-floor](below-the-floor.md) | repair's floor | [scheduler](scheduler.md) |
 | | [noisy-neighbours](noisy-neighbours.md) | floods beside a quiet tenant | [scheduler](scheduler.md) |

@@ -63,7 +63,7 @@ If the whole boot lies in one group, two nodes must serve all of it, and the bus
 gateways would have to share their caches, or hot chunks have more copies. We built neither.
 
 **Deleting a snapshot** took a bystander's p99 to 6.3x. All of a node's groups moved segments at once, and it was over before the scheduler's brake had learnt anything. A node now makes one move
-at a time, and rests for seven times as long.
+at a time. It also rested for seven times as long, until [moves were cut into slices](repair.md#flattening-and-merging).
 
 **A diff** asked about every 256 GiB of a volume, changed or not. Each group now says where its next change lies. A primary still walks the volume's keys in its index, in memory.
 

@@ -1,0 +1,70 @@
+# A repair that starts quickly, and a false verdict
+
+**The problem.** On a quiet machine a rebuild ran at 243 MiB/s against a target of 320, took 668 MiB in one node, and had a healthy node sidelined.
+A node that returned took 8 s to be clean. Most of the scoreboard's repairs had never been played.
+
+Simulated figures are from `examples/repair.rs`, one run each. Real ones were taken **on eight cores of a busy machine**, where one build's rate varied sixfold
+from run to run. They guided the work, and prove little.
+
+## The verdict was not the rebuild's
+
+The run's figures count verdicts and peak memory from the cluster's start, and no poll during the incident saw a sidelined node. So it happened while the volumes were filled.
+Watching each node's memory showed the same: single nodes rose from 50 to 176 MiB during the fill, and none passed 45 in the rebuild.
+
+A large write goes to its extent first, and its bytes are dropped when it is applied. But a node that lags applies each entry *before* it has written it. The bytes then stayed until a checkpoint,
+and such entries brought none nearer. They are now dropped when the write lands (`0bf7938`). Two fills of 11 GiB then took at most 71 MiB in a node, against 168.
+We think that the fresh memory kept that node slow until it was sidelined. **We did not reproduce the verdict,** which took a fill of 28 GiB.
+
+We first suspected the gathering of huge pages, and then that a node which lags is sent no requests, and so repairs flat out. The second was a real fault, though not this one.
+In the simulator it had a new node stall its own thin disk until it was sidelined. A tenant's entry now counts as a sign of tenants, and a node with no requests is braked by its own appends.
+
+## Where a rebuild's time goes
+
+Each byte is written once, and every node reads and writes at once. Three other things held it back.
+
+**The brake took noise for harm.** Its usual p99 was the median of half-second batches. Noise comes in spells, so in one run that was 1.3 ms while tenants' p99 was 3.8. And a request that is far late counts
+for up to 2.5, so even at its floor the brake found too many late. It now goes by the *level*: the limit at which it would have rested before the repair. No node goes by a lower one than the others' mean.
+
+**Small operations.** Tenants feel each operation's wake-ups as well as its bytes, and a window of two slices made them 16 KiB.
+
+| slices | simulated | real |
+| --- | --- | --- |
+| two, in a window that also follows the pace | 372 MiB/s; 1.39x | 144 MiB/s; 1.57x |
+| two | 317; 1.41x | 192; 1.55x |
+| one, with pieces twice as large | 267; 1.37x, in a shorter run | 227; 1.46x. Later 209; 1.21x |
+| **the same, with a queue of a fifth of the usual p99** | 278; 1.43x, likewise | 326; 1.38x |
+
+The simulator charges little for a wake-up, and ranks them the other way round. We went by the real runs. The first row was not committed.
+
+**The start.** It doubled every 140 requests, of which a new node has none: four seconds of an addition. Each request now counts for 32 at first, and that halves at each overshoot.
+That alone overshot badly, and each of these was found by a run:
+
+- On thin disks, megabytes were on their way before the first stall showed: 5.4x. The start now takes at least 150 ms to rise by a factor of e, and longer on slow hardware.
+- One chance delay undid a start, and a node with few requests took half a minute to recover. No fall now goes below half of the pace that has stood for two seconds.
+- One burst of lateness used up the whole start. The steps halve only if the pace has risen since it last fell.
+- Halving the pace whenever the node itself lagged mended the thin disks too. It made a rebuild among stalls three times as slow, and was taken out.
+
+So the brake has more rules than it had, and not fewer. The tests of long work among stalls pass with little to spare: at 50 requests a second for each node, the calm rebuild alone took from 13 to 27 s as these rules changed.
+
+## A return
+
+We had thought that the number of questions was the limit, and meant to ask for many runs in one. A profile showed the returning node three quarters idle. It asked two sources at a time, in bursts too short for their brakes
+to count as binding, so those never rose. Small questions are now spread over the sources, and a source answers as many together as would make one piece. With the quicker start, the simulated return went from 2.9 to about 2 s.
+
+## Flattening and merging
+
+A flattening counted as a quiet tenant, and is now all excess. A merge wrote 256 KiB through three journals at once, and now goes a slice at a time, with no rest of its own.
+Bystanders' simulated p99 went from 2.97x to 1.34x, and from 2.95x to 1.67x, at about 50 MiB/s (`snapshot_costs.rs`). Neither was measured on real processes.
+
+## The incidents, on eight cores of a busy machine
+
+One short run each, with volumes of 128 to 512 MiB. Each cell is the rate or the time, and then the worst volume's p99. A star marks a build from before the last changes to the start.
+
+TABLE
+
+## Left undone
+
+- **At 60% of the peak on 20 MiB/s disks the busiest healthy node is sidelined,** with repair at its floor, as it was before. It does a tenth more than the median node, and the excuse of load wants half as much again.
+  Without the rebuild p99 is 1.05x. So the harm comes from third copies: every learner is sent its groups' writes from the first moment, though most of their catch-ups have not begun.
+- A repair with one copy, and one beside a flood and a sick disk, missed 2x in their only runs.
+- The brake still cannot tell harm from noise that begins after the repair did.
