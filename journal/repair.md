@@ -3,7 +3,7 @@
 **The problem.** On a quiet machine a rebuild ran at 243 MiB/s against a target of 320, took 668 MiB in one node, and had a healthy node sidelined.
 A node that returned took 8 s to be clean. Most of the scoreboard's repairs had never been played.
 
-Simulated figures are from `examples/repair.rs`, one run each. Real ones were taken **on eight cores of a busy machine**, where one build's rate varied sixfold
+Simulated figures are from `examples/repair.rs`, one run each. Real ones were taken **on eight cores of a busy machine**, where one build's rate varied eightfold
 from run to run. They guided the work, and prove little.
 
 ## The verdict was not the rebuild's
@@ -58,13 +58,40 @@ Bystanders' simulated p99 went from 2.97x to 1.34x, and from 2.95x to 1.67x, at 
 
 ## The incidents, on eight cores of a busy machine
 
-One short run each, with volumes of 128 to 512 MiB. Each cell is the rate or the time, and then the worst volume's p99. A star marks a build from before the last changes to the start.
+One short run each, with volumes of 128 to 512 MiB. Each cell is the rate or the time, and then the worst volume's p99. Every run of these three builds is given.
+Healthy p99 ranged from 1.7 to 137 ms, and the machine was at its busiest for the last column. **The last build was not shown to be faster on real processes, and its rebuilds and drain were worse.**
+We put that down to the machine, and did not prove it: side by side, the last two builds gave 118 and 156 MiB/s. The returns were after 31 to 37 s.
 
-TABLE
+| incident | before (`41bfed0`) | midway (about `c2e00c8`) | last (about `34c3448`) |
+| --- | --- | --- | --- |
+| `rebuild` | 35 MiB/s; 2.30x. 120; 1.31x | 118; 1.52x | 169; 3.42x. 19; 2.90x. 156; 0.24x |
+| `rebuild-20` | 19; 1.44x | 51; 4.18x | 57; 1.10x |
+| `rebuild-60` | 134; 0.90x | | |
+| `rebuild-weak-20` | 8; 2.10x | | |
+| `rebuild-weak-60` | | 12; 15x, and a healthy node sidelined | 6; 4.8x, likewise |
+| `rebuild-thin-20` | 170; 0.36x | 34; 0.85x | 41; 1.01x |
+| `rebuild-narrow-20` | 30; 1.59x | | |
+| `rebuild-narrow-60` | | 41; 66x, overloaded | |
+| `rebuild-stalls` | 31; 30x | | |
+| `scrub-calm`, `scrub-stalls` | 10.3 s; 12.1 s | | |
+| `drain` | 199; 1.16x | | 36; 2.45x |
+| `drain-20` | | 138; 0.33x | |
+| `add` | 98; 0.74x | | 14; 1.12x |
+| `add-60` | | 35; 1.77x | |
+| `one-copy-idle`, in 0.4 s | 399 | | 417 |
+| `one-copy`, in under a second | 171; 2.15x | 223; 3.03x | |
+| `everything` | 1.51x | 5.34x | 1.58x |
+| `gray-in-rebuild` | 29x | 1.42x | |
+| `return-killed` | 4.8 s | 1.9 s | not clean within 15 s |
+| `return-paused` | | 3.1 s | |
+| `return-cut-off` | | | 13 s; 6.1 s |
+
+No run gave a wrong answer or an error. The incidents that are not listed have still not been played, but for `rebuild-weak-60-off`.
 
 ## Left undone
 
 - **At 60% of the peak on 20 MiB/s disks the busiest healthy node is sidelined,** with repair at its floor, as it was before. It does a tenth more than the median node, and the excuse of load wants half as much again.
   Without the rebuild p99 is 1.05x. So the harm comes from third copies: every learner is sent its groups' writes from the first moment, though most of their catch-ups have not begun.
-- A repair with one copy, and one beside a flood and a sick disk, missed 2x in their only runs.
+- A repair with one copy missed 2x in both of its runs, which were too short to go by.
+- Down to near the floor, a lower pace makes smaller pieces and no fewer. So where processors are the limit, the brake spares tenants little.
 - The brake still cannot tell harm from noise that begins after the repair did.
