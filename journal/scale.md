@@ -65,5 +65,42 @@ We thought of letting a node serve a request from an older interval, which would
 
 **Holding messages made pairs deaf.** Its first form held repeats too. If the timed packet lay beyond a gap that had yet to be sent again, nothing ended the hold. Ten minutes on real disks found it, and the transport's 450 storms had not. It now has a test.
 
-**Still wrong.** On 75 machines a cold start takes about a minute, where f130ff7 took 3 s with 72 gateways. Some nodes wait that long for the map, and lag meanwhile. The leader's history then held 28,000 changes for everyone, which we take to be substitutes for those nodes.
+**Wrong at that time,** and mended below. On 75 machines a cold start takes about a minute, where f130ff7 took 3 s with 72 gateways. Some nodes wait that long for the map, and lag meanwhile. The leader's history then held 28,000 changes for everyone, which we take to be substitutes for those nodes.
 Capping a burst of lags, and serving nodes before gateways, did not cure it. And at 375,000 requests a second the leader uses its whole core, on no one thing: the largest is the ledger of delays, at 9%. Under such load, and while 58,500 volumes were being created or opened, the lead changed 27 times in six minutes, and some volumes could not be opened. We did not find which rule hands it over.
+
+## The leader's work, bounded
+
+We ran the true shape three times on 19 machines, with a profile of the leader. Its cost was in many places, which is why no one function had stood out. Most of them grew with how often nodes are named as late, and under load every node is named all the time.
+
+| found | cure |
+| --- | --- |
+| each node that a gateway named had the roles of all its 131 groups sent back: up to 25 kB for a report, 4,000 times a second | only a node in trouble has them sent. A healthy one refuses the request itself |
+| each account in the ledger had up to a thousand accusers, and all were faded and sorted twenty times a second | sixteen, and a sum for the rest |
+| every naming could start three probes, and every turn of the loop looked at all that were pending | a budget, which the longest waits get first; and the next deadline is kept |
+| every renewal of a lease was a round of Raft | one round in a tick |
+| `volume create` asks for the status, which took 45 ms, and sixteen came at once. With the leader on two cores, the lead changed 25 times in 45 s | such questions share an answer, and the leader rests after each |
+| the first lag turned summaries on, and that sent all 2,500 processes the whole map, in the middle of whatever had caused it | summaries go on from the deltas that were kept |
+| 80 returning nodes fetched the map over one link, 80 times | one fetches it, and its neighbours have it from each other |
+| an idle leader passed 36,000 packets a second | reports ride with heartbeats, and a large fleet has no rounds |
+| a gateway that needed a later epoch while it was asking for an earlier one forgot that, until its next check half a second later | it asks again at once. We found this by reading, and have not measured it alone |
+
+The cold start then took 6 s from the last node's start, with one leader, and 59,520 volumes were created and opened in about 4 s. The longest wait as 80 nodes returned was 104 ms, where it had been 1,122. These were other machines, so part of that may be theirs.
+
+**A cure that did harm.** We first let the leader read only 128 links in a turn, so that Raft would never wait long. On a slower machine each turn then spent 30 ms on sending, and a gateway's question waited a second to be read. The limit is now 1,024, and a leader whose queue is long begins only five lags a second.
+That run's cold start also took 30 s, since 430 nodes were lagging before there was a group to lag in, and they came back in steps.
+
+**Why untouched nodes were sidelined.** There were two causes.
+
+- *The machine was slow.* In one run 83 nodes of one machine were sidelined. Its host had taken 1.2 of its cores, its disks in memory had a p99 of up to 80 ms, its bare round trip reached 500 ms, and it alone lost packets. That verdict is right.
+- *The leader was slow.* With the leader's link full, every probe took 250 to 700 ms, and 87 nodes all over the fleet were sidelined for the spread in that. Another 123 were sidelined while their machines were starting. Lagging now counts against nobody before the founding, or while the leader is behind, or for as long again after.
+
+**Lags under load still cost more than they save.** With those 16 machines three quarters busy, p99 was 123 and 138 ms with isolation on, and 41 with it off. In the simulator, which has processors to spare, the same rate of lags for each node only took p99 from 11.9 to 12.8 ms. A lag is about 3,500 messages, and some 800 of those are the leader's.
+
+**Left alone.** A commit that finds nothing to ride on within 0.2 s goes in a packet of its own. By our arithmetic that is a tenth of the packets at 400,000 requests a second, and almost none at the target. Deleting volumes one by one runs at 400 a second, and fills the leader.
+
+**It was not enough.** On 69 machines the lead never changed and nothing failed, but the leader's thread was still full from 380,000 requests a second. No function had 4% of it, and a third was the kernel.
+Nodes were then sidelined by the hundred, and this time we were wrong: their machines ranked anywhere by bare round trip, and most of their disks had a p99 under a millisecond. Their probes had taken up to a second.
+The leader's own pings show its queue only as the quickest node sees it, so the excuse above misses a few links that are slow. We did not record the links, and do not know whether they lost packets. Two things are untried: counting a lag only if a peer has also waited, and moving the links to other threads.
+
+**One machine.** `bench/shape` first spent 150 s deleting its volumes after each step, and polled the status from ten loads. It does neither now. On 16 cores it still collapsed at 10,000 a second. `ballast up` lowers the nodes, so a thousand waiting gateways took over half the processors from those that they waited for.
+A third of the nodes' time was their tick, which looks at every group. Ticking only the groups that had been touched did not end the collapse, and a test of repair on slow disks failed with it, so we did not keep it.
