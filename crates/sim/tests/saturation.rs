@@ -76,7 +76,6 @@ fn when_disks_are_the_limit() {
 }
 
 #[test]
-#[ignore = "the target is missed: docs/results/scale.md has the figures"]
 fn when_processors_are_the_limit() {
     overload(12_000.0, |cluster, node| cluster.cpu(node).each_input = micros(1500));
 }

@@ -54,6 +54,8 @@ struct Lag {
     felt: Duration,
     /// It has had an excuse, and so counts only for `length`.
     was_excused: bool,
+    /// It has been busy. A node that is dropped serves no reads, and so soon ceases to look it.
+    was_busy: bool,
     /// How long it has been down or cut off, until it returns; and whether it has before.
     absence: Duration,
     has_been_absent: bool,
@@ -64,6 +66,8 @@ struct Lag {
 pub enum Circumstance {
     Plain,
     Busy,
+    /// It answers no probe, which no load explains.
+    Hung,
     /// It has sent no heartbeat, and may yet be found down.
     Unheard,
     /// It is down or cut off.
@@ -75,6 +79,7 @@ impl Lag {
         length: Duration::ZERO,
         felt: Duration::ZERO,
         was_excused: true,
+        was_busy: false,
         absence: Duration::ZERO,
         has_been_absent: false,
     };
@@ -100,11 +105,14 @@ impl Conduct {
     /// never keeps up, and goes again, was not absent: it is that slow.
     pub fn count(&mut self, elapsed: Duration, circumstance: Circumstance) {
         let Some(lag) = &mut self.present else { return };
+        lag.was_busy |= circumstance == Circumstance::Busy;
         match circumstance {
             Circumstance::Absent if !lag.has_been_absent => lag.absence += elapsed,
             Circumstance::Unheard => {}
-            Circumstance::Busy => lag.length += elapsed / BUSY_DISCOUNT,
-            Circumstance::Plain | Circumstance::Absent => lag.length += elapsed,
+            Circumstance::Busy | Circumstance::Plain if lag.was_busy => {
+                lag.length += elapsed / BUSY_DISCOUNT
+            }
+            _ => lag.length += elapsed,
         }
         if lag.absence >= MIN_ABSENCE {
             *lag = Lag { absence: lag.absence, ..Lag::EXCUSED };

@@ -330,7 +330,9 @@ impl Health {
                 Circumstance::Absent
             } else if now - record.heard >= UNHEARD {
                 Circumstance::Unheard
-            } else if record.reflex.is_busy(&self.norms) && !record.reflex.has_hung(now) {
+            } else if record.reflex.has_hung(now) {
+                Circumstance::Hung
+            } else if record.reflex.is_busy(&self.norms) {
                 Circumstance::Busy
             } else {
                 Circumstance::Plain

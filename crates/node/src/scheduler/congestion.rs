@@ -30,7 +30,7 @@ const AMPLE_ROOM: f64 = 4.0;
 const SAMPLES: usize = 8;
 /// So many are quicker, by luck or from a cache. The slower ones may have waited for a busy backup.
 const QUICKER: usize = 2;
-/// They may have met a queue all the same. So they fade while one stands, until there are few again.
+/// How soon they fade while a queue stands.
 const MEMORY: Duration = Duration::from_secs(1);
 /// A request that has been here for this long is stalled, and is in nobody's way.
 const STALLED: Duration = Duration::from_secs(1);
@@ -52,9 +52,10 @@ pub(super) struct Congestion {
 #[derive(Default)]
 struct Period {
     began: Time,
-    /// To reads and to writes.
-    answers: [u32; 2],
+    answers: u32,
     latencies: Duration,
+    /// Of reads and of writes.
+    quickest: [Option<Duration>; 2],
     /// The most that any of their volumes had outstanding when it sent them.
     widest: u32,
 }
@@ -91,10 +92,12 @@ impl Congestion {
             samples[0] = latency;
         }
         let period = &mut self.period;
-        period.answers[way as usize] += 1;
+        period.answers += 1;
         period.latencies += latency;
+        let quickest = period.quickest[way as usize].get_or_insert(latency);
+        *quickest = latency.min(*quickest);
         period.widest = period.widest.max(visit.width);
-        if now - period.began >= PERIOD.0 && period.answers.iter().sum::<u32>() >= PERIOD.1 {
+        if now - period.began >= PERIOD.0 && period.answers >= PERIOD.1 {
             self.review(now);
         }
     }
@@ -113,25 +116,35 @@ impl Congestion {
         let period =
             std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
         let length = now - period.began;
-        self.rate = f64::from(period.answers.iter().sum::<u32>()) / length.as_secs_f64();
-        let targets = self.among_few.iter().zip(period.answers).map(|(samples, answers)| {
-            let mut samples = *samples;
-            (*samples.select_nth_unstable(QUICKER).1 * 2 + QUEUE) * answers
-        });
+        self.rate = f64::from(period.answers) / length.as_secs_f64();
+        // Many reads are answered from memory, and say nothing of the disk. So the slower kind decides.
+        let [reads, writes] = self.among_few.map(|mut it| *it.select_nth_unstable(QUICKER).1);
+        let target = reads.max(writes) * 2 + QUEUE;
         // How many times as much there is room for. By Little's law, few requests add up to the second.
-        let room = targets.sum::<Duration>().max(length.mul_f64(FEW));
+        let room = (target * period.answers).max(length.mul_f64(FEW));
         let room = room.div_duration_f64(period.latencies).min(AMPLE_ROOM);
-        if room < 1.0 {
-            let kept = share::fading(length, MEMORY);
-            self.among_few.as_flattened_mut().iter_mut().for_each(|it| *it = it.mul_f64(kept));
-        }
         self.queue_since = (room < 1.0).then(|| self.queue_since.unwrap_or(now));
         let stands = self.queue_since.is_some_and(|since| now - since >= STANDS_AFTER);
         let widest = f64::from(period.widest.max(1));
-        // One period is a poor sample, so the window goes half of the way.
-        let window = self.window.or(stands.then_some(widest));
-        let window = window.map(|window| (window * widest * room).sqrt());
-        self.window = window.filter(|window| room < AMPLE_ROOM || *window < 3.0 * widest);
+        let Some(old) = self.window.or(stands.then_some(widest)) else { return };
+        // One period is a poor sample, so the window goes half of the way. It may also have missed the
+        // widest volume, so a window that seems to hold nobody shrinks only for a queue that stands.
+        let may_shrink = stands || room < 1.0 && widest >= old;
+        let new = (old * widest * room).sqrt().max(if may_shrink { 0.0 } else { old });
+        if may_shrink {
+            self.doubt_samples(length, period.quickest);
+        }
+        self.window = (room < AMPLE_ROOM || new < 3.0 * widest).then_some(new);
+    }
+
+    /// Even a request among few may have met a queue, at a backup. So while one stands, the samples
+    /// fade, but only as far as some request has shown to be possible.
+    fn doubt_samples(&mut self, elapsed: Duration, quickest: [Option<Duration>; 2]) {
+        let kept = share::fading(elapsed, MEMORY);
+        for (samples, quickest) in self.among_few.iter_mut().zip(quickest) {
+            let Some(quickest) = quickest else { continue };
+            samples.iter_mut().for_each(|it| *it = it.mul_f64(kept).max(quickest).min(*it));
+        }
     }
 }
 

@@ -280,7 +280,7 @@ impl Scheduler {
 
     /// Whether tenants have lately asked for more than the node could start at once.
     pub fn is_saturated(&self, now: Time) -> bool {
-        now < self.saturated_until
+        now < self.saturated_until || self.congestion.has_queue(now)
     }
 
     pub fn poll_timeout(&self) -> Time {
