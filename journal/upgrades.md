@@ -83,4 +83,5 @@ The cause of the two that remain is not known. With no restart, the longest wait
 
 **The target is still not shown to be met.** Three more runs of the upgrade test, after this change, gave 165, 74 and 84 ms. Their long waits no longer
 bunch at the monitor's restart, and some came a second after anything was restarted. Other programs were using the same cores, which is the likely
-cause and is not proved. The test has not been run on a quiet machine, or with optimised builds.
+cause and is not proved. Three runs on an empty machine, still with the tests' build, then gave 76, 45 and 82 ms. Two of their 39 changes of host were over 50 ms, both on the leader's host.
+In nine restarts of an optimised leader on a busy machine, the long waits came as a monitor started, and none as it handed over. So the cause is still not known.

@@ -43,6 +43,27 @@ was before, and no window answers to a learner. Its link stays full until the lo
 - **A longer queue,** 40 ms and 32 requests, kept 65% of the peak where packets are the limit, against 59%, and took nodes to 100 MiB. The cause was elsewhere: one quiet tenant kept every node from gathering its work.
   Gathering it whenever volumes wait for their windows gave 84% (`d207918`). These three are of real processes.
 
+## Slow disks, a third time
+
+With every disk 50 ms slow, the hottest volume was still held now and then, for up to 1.8 s. The simulator's test of it passed throughout. Each row adds to or replaces the one above, and gives the p99 of `blameless-all-slow --quick`.
+A request there takes up to 100 ms with no window. The last column is the tests of `saturation.rs` and `gray.rs`, of which the second ran only from the sixth row on.
+
+| change | p99, in ms, run by run | tests that failed |
+| --- | --- | --- |
+| none | 96, 1,089 | processors |
+| a window that seems to hold nobody shrinks only for a queue that stands | 95, 96, 98, 599 | processors, disks |
+| the samples among few never fade | 98 four times, 129, 130, 476, 626 | processors, disks |
+| reads may take as long as writes | 101, 103, 104, 110 | disks |
+| they fade again, as at first; and a deep overload excuses a node that seems hung | 96, 97, 97, 1,836 | processors |
+| **they fade only as far as the period's quickest request** | 97, 98, 98, 98 | disks, the hot node |
+| **a lag keeps the excuse of load, and a node with a queue counts as saturated** | see [the results](../docs/results/results.md) | none |
+
+There were two causes. Many reads are answered from memory, so a node that served mostly reads expected them to be quick, and found a queue that was not there. And once a queue seemed to stand, its samples faded, which made it stand the more.
+
+The tests that then failed were false verdicts on the busiest node. We guessed that its probes were so late that it passed for hung, and then that the whole fleet's load should excuse it. Neither helped.
+A node that is dropped serves no reads, so it ceases to look busy just when it needs the excuse. And windows keep its queue short, so it no longer said that it had one.
+These tests are sensitive to any change of timing, and each row is one run of each. So their passing is weak evidence, and we did not try other seeds.
+
 ## What could not be deleted
 
 With the grace in place we turned off the detector's other excuses for load, and played the simulator's hot node on six kinds of hardware. Healthy nodes were sidelined 17 times without *busy*, 10 times without *hiccups*, and never with both.
@@ -55,7 +76,7 @@ A change of interval still has all that its groups hold sent again. With short q
 ## Left undone
 
 - **The onset.** A volume has no limit until a node has answered for 100 ms from a standing queue. Where one turn of a node takes most of a second, the queue is seconds long by then.
-  Two tests passed at `103c394` and failed on later commits of the same day. We think that drops at the onset had been hiding this. Naming a window at once, or after 30 ms, or allowing 24 to 64 requests, each left some test failing.
+  Two tests passed at `103c394` and failed on later commits of the same day, and the one of a modest volume still does. We think that drops at the onset had been hiding this. Naming a window at once, or after 30 ms, or allowing 24 to 64 requests, each left some test failing.
   A volume should begin with a window and grow it, as TCP does. That is on every request's path, and was not tried.
 - **One hot node among many.** A volume hears from it seldom, and widens its window between. So among 1,500 nodes a window does little for one node or one host. The reflex has to drop it.
 - **Large reads behind narrow links** queue where no node sees them, and get no window.
