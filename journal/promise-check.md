@@ -5,6 +5,48 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
 and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
 
+## The sixth check: windows and failure domains
+
+The list was made afresh, by someone who wrote none of the code. It gained one promise: no two members share a failure domain, even while a copy moves.
+The code is `f446d5b`, and the seeds are new. The one-machine runs had eight cores each of a busy machine, so waits there are not timings.
+
+**No run returned wrong bytes, lost a write or left copies that differed.** No limit or seed was changed. Four scenarios, two short plays and a run on separate machines also passed on a build of a few minutes earlier.
+
+| run | answers | snapshots judged | longest wait |
+| --- | --- | --- | --- |
+| 22 scenarios, among them `starved-hosts`, `collapse`, `one-rack-left`, `storm-when-full` and six of snapshots | 4.0 million | not counted | 31 s, in `storm-when-full`; 1.9 s in `starved-hosts` |
+| a play of overload: disks of 1,200 operations a second, 2,048 requests queued, and 52 kills, pauses, hangs, drains and reloads in 100 s | 0.35 million | 24 | 20 s |
+| a play of large writes, with small ones on top: 29 power cuts that tear sectors, ten of them of everything, and 14 beside a slow disk | 2.0 million | 143 | 1.1 s |
+| seven machines | 1.1 million | 46 | 8.9 s |
+
+Both plays had nine nodes in three racks. The separate machines had the fourth check's layout and faults, in three racks, with a drain, and with an overload for the first minute.
+That cluster was healthy, unaided, 72 s after its load stopped. Of 1,074 acting sets that we asked for during these three runs, none had two members in one rack.
+
+So promises 1 to 4 held, and those of snapshots, clones, rollbacks, diffs and backups. Repair completed in every run that ended. **`repair-at-peak` did not end:** we had only four minutes for a run, and it was in the last of its six repairs.
+
+### What it found
+
+| | found by | what went wrong | what became of it |
+| --- | --- | --- | --- |
+| 27 | separate machines | **under overload, one machine's loss stopped writes to 48 groups for 4 s or more, and to some for all the 8 s that it was away.** Their third node had been sidelined, though we had not touched it, and was still catching up | **not mended.** We made it happen by pausing a node for 23 s: the last group then waited about 11 s. At `41bfed0` groups were stalling for as long, in one run each |
+| 28 | reading `window.rs` | a read that rightly waits, as for the only good copy, can hold up its volume's other reads of that group. That needs an overload, but outlasts it | not mended, and not reproduced |
+
+Finding 18 stands, and led to finding 27: six of ten verdicts fell on nodes that we were not touching, all beside a gateway. Finding 17 is not wholly gone: `repair-at-peak` had one of its equal disks sidelined for 21 s.
+
+### The tests that were changed
+
+Every change to a test since `41bfed0` was read against its diff, and so was `ddc6b1d`. No simulated fault was narrowed, and `incidents.toml` is as it was.
+
+- **The simulator's time to heal was wrong,** since it ran while a fault still held up a link. Clean groups may now come up to 64 s later. Answers are due when they were.
+- **Its operator does more in two cases that the guarantees except.** It salvages a pair whose only witness went back again, and goes on when flattening has really outgrown a disk. Each still reads everything back, so they are as strict about answers,
+  and less so about service. The first excuse lasts for the rest of the round, even if the group has regained a third member, which is wider than its seed needs.
+- **The unit test of a lag in a crowded acting set** went with its policy. The check of every simulated map is stricter. New labels can still crowd a set, and then nothing keeps its last member of another domain.
+- **`hasty-restarts` is stricter.** The new `advice` test was loosened after it failed: it excuses a group whose own member begins to lag after the answer. Its first form did cause such lags, but only 8 of its 14 failures were traced to that.
+- **The trials of `promise_five.rs`** keep their limits, and now have a real disk's smaller allowance for a laggard. The test of `top` only types more slowly. The recording of 0.2.0's disks was made anew, as it is not released.
+- **The three tests of `saturation.rs` are no longer ignored,** and are unchanged. **One new test in `windows.rs` fails and is ignored.** It is not wrong: a modest volume does wait behind an overload's first seconds.
+
+**Not covered:** promise 5's p99; upgrades and NVMe, with its mended reload, which only the test suite tried; more than 96 nodes; the other long scenarios; and all that the fifth check left out.
+
 ## The fifth check: version 0.2
 
 The list was made afresh from the design, the README and `docs/`, by someone who wrote none of the code. It gained NVMe over TCP, reloads, maintenance and
