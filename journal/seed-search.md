@@ -69,9 +69,22 @@ All were of new seeds, in all four ranges, on one machine that was busy with oth
 | fcbb944 | 31,750 | 2 |
 | five states between 2459b93 and 73d1ad2 | 172,750 | 7 |
 | e2a17c2 | 68,000 | 3 |
-| 01acfc5 | 318,000 | 3, which are [open](../docs/internals/simulator.md#long-searches) |
+| 01acfc5 | 318,000 | [3](#the-last-three) |
+| 41bfed0 | 152,000 | 0 |
+| e687761 | 36,000 | 0 |
+| 548477f | 172,000 | 2 |
+| 6689d9c | 96,000 | 0 |
+| 71cc35a | 36,000 | 0 |
+| 4c9dc42 and 822a37a, which build the same program | 214,000 | 0 |
+| f446d5b | 84,000 | 1, which is [open](../docs/internals/simulator.md#long-searches) |
 
-So 200,000 seeds have not passed without a failure, and the million has not been run: it takes 22 hours of one core.
+So 200,000 seeds have passed in a row, but not on the last commit, and the million has not been run: it takes 22 hours of one core.
+
+The two at 548477f, 1500950078262 and 500950086637, were the simulated operator's. Flattening had outgrown a disk, and it waited for a repair for which there was no room, as it already did not in the next step.
+
+The open one, 1000950197120, was found last, and only half of its run has been read. The faults end at 3.6 s. Nodes 1 and 2, the only members of four groups, hear nothing of each other from 8.1 s on,
+and both complain of it. A swamped link would explain that until 68 s, but not a read that begins at 63.6 s and waits a minute. The run takes about two minutes of processor time, and
+a replay of 40 s got no further than 63.7 s. So look first at what the transport does when such a backlog lands.
 
 ## Rot in a tail
 
