@@ -76,15 +76,16 @@ All were of new seeds, in all four ranges, on one machine that was busy with oth
 | 6689d9c | 96,000 | 0 |
 | 71cc35a | 36,000 | 0 |
 | 4c9dc42 and 822a37a, which build the same program | 214,000 | 0 |
-| f446d5b | 84,000 | 1, which is [open](../docs/internals/simulator.md#long-searches) |
+| f446d5b | 84,000 | 1, since mended |
 
 So 200,000 seeds have passed in a row, but not on the last commit, and the million has not been run: it takes 22 hours of one core.
 
 The two at 548477f, 1500950078262 and 500950086637, were the simulated operator's. Flattening had outgrown a disk, and it waited for a repair for which there was no room, as it already did not in the next step.
 
-The open one, 1000950197120, was found last, and only half of its run has been read. The faults end at 3.6 s. Nodes 1 and 2, the only members of four groups, hear nothing of each other from 8.1 s on,
-and both complain of it. A swamped link would explain that until 68 s, but not a read that begins at 63.6 s and waits a minute. The run takes about two minutes of processor time, and
-a replay of 40 s got no further than 63.7 s. So look first at what the transport does when such a backlog lands.
+The one at f446d5b, 1000950197120, was the transport's. Two nodes had restarted with clocks that had gone back, and each then got a late packet from the other's earlier life. So each took the other's present stream for a replay.
+It answered, to say which stream it knew, but that answer was in a stream that the other refused too. They answered each other for ever, at the speed of the link, and their groups stalled. A refused packet's
+acknowledgement is now heeded as well. We had first suspected a backlog on a swamped link. A test of the transport alone passed without the mend, probably as its late packets had old keys, so the seed is the test.
+It does not explain [the five groups](long-stalls.md), since no clock went back there.
 
 ## Rot in a tail
 

@@ -205,14 +205,19 @@ impl Session {
         Ok(())
     }
 
-    fn handle_ack(&mut self, now: Time, ack: &Ack, shared: &mut Shared) {
+    /// Begins a later stream, if the peer knows one of an earlier life whose clock was ahead of ours.
+    pub fn overtake(&mut self, ack: &Ack, shared: &mut Shared) {
         if ack.stream > self.outgoing.stream && ack.stream < u64::MAX / 2 {
-            // An earlier life had a clock that was ahead of ours. A life in between may have had this
-            // very acknowledgement, and the peer would take our stream for its if we chose alike.
+            // A life in between may have had this very acknowledgement, and the peer would take our
+            // stream for its if we chose alike.
             let leap = 1 + (shared.random.number() >> u32::BITS);
             self.outgoing.renumber(ack.stream + leap, &mut shared.random);
-            return self.rewind();
+            self.rewind();
         }
+    }
+
+    fn handle_ack(&mut self, now: Time, ack: &Ack, shared: &mut Shared) {
+        self.overtake(ack, shared);
         let verdict = self.outgoing.handle_ack(ack, self.packet_len);
         if verdict.is_news {
             self.unheeded = (now, 0);

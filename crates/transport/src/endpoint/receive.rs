@@ -138,8 +138,10 @@ impl Endpoint {
         let mut delivered = 0;
         let outcome = self.sessions.touch(now, index, |session| {
             match header.stream.get().cmp(&known) {
-                // It is a replay, or the peer's clock has gone back. The answer tells it so.
+                // It is a replay, or the peer's clock has gone back. The answer tells it so. Ours may
+                // have too, and then neither would ever read the other's answer.
                 Ordering::Less => {
+                    session.overtake(&body.ack, shared);
                     session.send_ack((from, key), AckWanted::No, shared, sink);
                     return Ok(());
                 }
