@@ -95,3 +95,8 @@ No run gave a wrong answer or an error. The incidents that are not listed have s
 - A repair with one copy missed 2x in both of its runs, which were too short to go by.
 - Down to near the floor, a lower pace makes smaller pieces and no fewer. So where processors are the limit, the brake spares tenants little.
 - The brake still cannot tell harm from noise that begins after the repair did.
+
+## On a quiet machine
+
+f446d5b, one run each. At full size `rebuild` gave 263 MiB/s with a worst p99 of 1.21x, and `return-killed` was clean after 4.2 s. Both miss. [The results](../docs/results/results.md#repair) have the shortened runs.
+The worst of those is `rebuild-weak-20`, at 8.6x and 31 MiB/s, where the older brake gave 2.1x and 8 MiB/s on a busy machine. So the quick start probably overshoots on weak disks, and that should be looked at first.

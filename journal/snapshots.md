@@ -98,3 +98,6 @@ the bystander alone had 4.8x. In that state a flattening cost it about what a te
 
 **Volumes without snapshots** were run six times in turn on the commits before and after snapshots came, 3ee36aa and 11bbccd. The medians of processor time were 145 and 130 us for a write, and 41 and 39 for
 a read. That shows no cost, but the runs differed among themselves by a quarter, so **3% is not resolved.**
+
+On a quiet machine, f446d5b took a snapshot of 1 TiB in 7 to 10 ms, and held no write over 1.3 ms. The p99 of writes just after one was 0.86x, 0.98x at depth 16 and 1.31x for 512 bytes.
+For first writes to a clone it was 1.03x, 0.96x and **1.52x**. That run was stopped before its reads, its bystanders and its boot storm.
