@@ -6,6 +6,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 
 | on | page | about | superseded by |
 | --- | --- | --- | --- |
+| **bugs** | [their index](bugs/README.md) | one page for each bug that has been mended | |
 | **replication** | [peering](peering.md) | where it left the starting design | |
 | | [catch-up](catch-up.md) | copying a chunk that will not hold still | |
 | | [return](return.md) | a return that costs only what was missed | |

@@ -15,9 +15,9 @@ pub struct Format(pub u8);
 
 impl Format {
     /// The oldest that this program reads and writes. A release keeps its predecessor's newest.
-    pub const OLDEST: Self = Self(4);
+    pub const OLDEST: Self = Self(5);
     /// The newest that it does. A new cluster begins with this one.
-    pub const NEWEST: Self = Self(4);
+    pub const NEWEST: Self = Self(5);
 
     /// Whether this program can read and write it.
     pub fn is_known(self) -> bool {

@@ -88,7 +88,12 @@ fn assert_indexed(folder: &str) {
     let index = root().join(folder).join("README.md");
     let text = fs::read_to_string(&index).unwrap();
     let listed = Vec::from_iter(links(&text).map(|link| index.with_file_name(link)));
-    let all = pages(folder).map(|(path, _)| path);
+    // A folder with an index of its own is listed by that.
+    let is_ours = |path: &PathBuf| {
+        let nearest = path.with_file_name("README.md");
+        nearest == index || nearest == *path || !nearest.exists()
+    };
+    let all = pages(folder).map(|(path, _)| path).filter(is_ours);
     let left_out = Vec::from_iter(all.filter(|path| *path != index && !listed.contains(path)));
     assert!(left_out.is_empty(), "{folder}/README.md does not list {left_out:#?}");
 }
@@ -97,6 +102,7 @@ fn assert_indexed(folder: &str) {
 fn every_page_is_in_the_index() {
     assert_indexed("docs");
     assert_indexed("journal");
+    assert_indexed("journal/bugs");
 }
 
 #[test]
