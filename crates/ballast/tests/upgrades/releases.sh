@@ -3,6 +3,10 @@ set -o pipefail
 # It has a network of its own, as the monitors' state names their addresses.
 PATH=$PATH:/sbin
 ip link set lo up
+# And markers of its own. Every record is of one cluster, so another run's would convict these disks.
+markers=/dev/shm/ballast-$EUID
+mkdir -p -m 700 "$markers"
+mount -t tmpfs -o mode=700 tmpfs "$markers"
 export BALLAST_CLUSTER=$PWD/cluster
 ballast() { timeout 300 "$PROGRAM" "$@"; }
 field() { sed -n "s/.*\"$1\": \"\?\([^\",]*\).*/\1/p" cluster/cluster.json; }
