@@ -29,7 +29,12 @@ static USED_DISK: LazyLock<SimDisk> = LazyLock::new(|| {
         let key = ChunkKey::new(VolumeId(1), sequence.wrapped::<u32>() % 3);
         let mut data = aligned_zeroes(4 * BLOCK_SIZE);
         data.fill(FILLER);
-        let blocks = Blocks::checksummed(key, sequence.wrapped::<u16>() * 40, data.freeze());
+        let blocks = Blocks::checksummed(
+            store.checksum_key(),
+            key,
+            sequence.wrapped::<u16>() * 40,
+            data.freeze(),
+        );
         let op = if sequence % 5 == 0 {
             Op::Zero(Span { first: 41, count: 90 })
         } else {
@@ -83,7 +88,7 @@ pub fn run(input: &[u8]) {
         );
         settle(&mut store, &mut disk);
         let (_, blocks) = store.poll_read().expect("a read ends");
-        assert!(blocks.verify(key), "what is served matches its checksums");
+        assert!(blocks.verify(store.checksum_key(), key), "what is served matches its checksums");
     }
     match Store::open(&mut disk, &Config::tiny()) {
         // A forged counter may stand just short of the most that a root can hold, and then pass it.

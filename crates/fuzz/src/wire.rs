@@ -2,7 +2,7 @@
 
 use ballast_map::{ChunkKey, Map};
 use ballast_wire::client::{Action, Outcome, Write};
-use ballast_wire::{MapMessage, Message, frame};
+use ballast_wire::{ChecksumKey, MapMessage, Message, frame};
 use bytes::Bytes;
 
 /// Decodes `input` as a frame. Panics if the decoder does.
@@ -29,12 +29,12 @@ fn examine(message: &Message) {
     match message {
         Message::Request(request) => {
             if let Action::Write { write: Write::Blocks(blocks), .. } = &request.action {
-                blocks.verify(request.key);
+                blocks.verify(&ChecksumKey::default(), request.key);
             }
         }
         Message::Reply(reply) => {
             if let Outcome::Read(blocks) = &reply.outcome {
-                blocks.verify(ChunkKey::default());
+                blocks.verify(&ChecksumKey::default(), ChunkKey::default());
             }
         }
         Message::Map(MapMessage::Delta(delta)) => _ = Map::default().apply(delta),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, ChunkKey, Span};
 use ballast_wire::client::Write;
-use ballast_wire::{Blocks, Checksum};
+use ballast_wire::{Blocks, Checksum, ChecksumKey};
 use bytes::Bytes;
 
 use crate::job::Kind;
@@ -42,14 +42,26 @@ pub fn span_of(piece: &Range<u64>) -> Span {
 }
 
 /// Checksums a piece of a write. Without `data` it is zeroed.
-pub fn write_of(key: ChunkKey, piece: &Range<u64>, data: Option<Bytes>) -> Write {
+pub fn write_of(
+    secret: &ChecksumKey,
+    key: ChunkKey,
+    piece: &Range<u64>,
+    data: Option<Bytes>,
+) -> Write {
     let (span, len) = (span_of(piece), (piece.end - piece.start).exact::<usize>());
     if len < BLOCK_SIZE {
         let data = data.unwrap_or_else(|| Bytes::from_static(&ZEROES[..len]));
         let (block, offset) = (span.first, (piece.start % BLOCK) as u16);
-        return Write::Partial { block, offset, sum: Checksum::of(key, block, &data), data };
+        return Write::Partial {
+            block,
+            offset,
+            sum: Checksum::of(secret, key, block, &data),
+            data,
+        };
     }
-    data.map_or(Write::Zero(span), |data| Write::Blocks(Blocks::checksummed(key, span.first, data)))
+    data.map_or(Write::Zero(span), |data| {
+        Write::Blocks(Blocks::checksummed(secret, key, span.first, data))
+    })
 }
 
 #[cfg(test)]

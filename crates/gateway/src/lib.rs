@@ -231,8 +231,8 @@ impl Gateway {
 
     fn handle_monitor(&mut self, now: Time, message: ToGateway) {
         match message {
-            ToGateway::Welcome { nonce, incarnation } => {
-                self.lane.session.handle_welcome(now, nonce, incarnation);
+            ToGateway::Welcome { nonce, incarnation, checksum_key } => {
+                self.lane.session.handle_welcome(now, nonce, incarnation, checksum_key);
                 self.lane.volumes.due = now;
             }
             ToGateway::Occupied { nonce, incarnation } => {

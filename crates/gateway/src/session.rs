@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use ballast_map::{Incarnation, Time, Version};
+use ballast_wire::ChecksumKey;
 use ballast_wire::control::FromGateway;
 
 /// How soon anything that the monitor has not answered is said again.
@@ -18,17 +19,24 @@ pub struct Session {
     nonce: u64,
     incarnation: Option<Incarnation>,
     replaces: Option<Incarnation>,
+    /// Comes with the incarnation, and so before any volume is open.
+    checksum_key: ChecksumKey,
     lease_ends: Time,
     due: Time,
 }
 
 impl Session {
     pub fn new(name: String, nonce: u64) -> Self {
-        Self { name, nonce, incarnation: None, replaces: None, lease_ends: Time(0), due: Time(0) }
+        let (incarnation, replaces, checksum_key) = Default::default();
+        Self { name, nonce, incarnation, replaces, checksum_key, lease_ends: Time(0), due: Time(0) }
     }
 
     pub fn incarnation(&self) -> Option<Incarnation> {
         self.incarnation
+    }
+
+    pub fn checksum_key(&self) -> &ChecksumKey {
+        &self.checksum_key
     }
 
     pub fn is(&self, incarnation: Incarnation) -> bool {
@@ -39,9 +47,16 @@ impl Session {
         now < self.lease_ends
     }
 
-    pub fn handle_welcome(&mut self, now: Time, nonce: u64, incarnation: Incarnation) {
+    pub fn handle_welcome(
+        &mut self,
+        now: Time,
+        nonce: u64,
+        incarnation: Incarnation,
+        checksum_key: ChecksumKey,
+    ) {
         if nonce == self.nonce && self.incarnation.is_none() {
-            (self.incarnation, self.due) = (Some(incarnation), now);
+            (self.incarnation, self.checksum_key, self.due) =
+                (Some(incarnation), checksum_key, now);
         }
     }
 

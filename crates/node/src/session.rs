@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{Epoch, GroupId, Lineage, Time, Version};
-use ballast_store::Ticket;
+use ballast_store::{OtherKey, Ticket};
 use ballast_wire::client::PassKey;
 use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, ToNode};
 use ballast_wire::layers::CensusAnswer;
-use ballast_wire::{CopyState, Position, Requests};
+use ballast_wire::{ChecksumKey, CopyState, Position, Requests};
 
 use crate::config::Config;
 use crate::context::Context;
@@ -41,7 +41,7 @@ pub(crate) struct Session {
 enum Stage {
     Booting,
     /// Waiting for the map that names the incarnation.
-    Welcomed(PassKey, DiskAge, Epoch),
+    Welcomed(PassKey, ChecksumKey, DiskAge, Epoch),
     /// Waiting for the incarnation, and what we now know about the disk, to be durable.
     Recording(PassKey, Ticket),
     Serving(PassKey),
@@ -114,11 +114,17 @@ impl Session {
 
     pub fn handle(&mut self, cx: &mut Context, groups: &mut Groups, message: ToNode) {
         match message {
-            ToNode::Welcome { nonce, incarnation, epoch, disk, unbroken_since, key }
-                if self.awaits(nonce) =>
-            {
+            ToNode::Welcome {
+                nonce,
+                incarnation,
+                epoch,
+                disk,
+                unbroken_since,
+                key,
+                checksum_key,
+            } if self.awaits(nonce) => {
                 (cx.incarnation, cx.unbroken_since) = (incarnation, unbroken_since);
-                self.stage = Stage::Welcomed(key, disk, epoch);
+                self.stage = Stage::Welcomed(key, checksum_key, disk, epoch);
             }
             ToNode::Rejected { nonce, reason } if self.awaits(nonce) => {
                 self.rejection = Some(reason)
@@ -148,8 +154,14 @@ impl Session {
     pub fn advance(&mut self, cx: &mut Context) -> bool {
         let named = |cx: &Context| cx.map().nodes.get(&cx.id).map(|info| info.incarnation);
         match self.stage {
-            Stage::Welcomed(key, age, _) if named(cx) == Some(cx.incarnation) => {
-                self.stage = Stage::Recording(key, record_boot(cx, age));
+            Stage::Welcomed(key, checksum_key, age, _) if named(cx) == Some(cx.incarnation) => {
+                match cx.store.adopt_checksum_key(checksum_key) {
+                    Ok(()) => self.stage = Stage::Recording(key, record_boot(cx, age)),
+                    Err(OtherKey) => {
+                        (self.stage, self.rejection) =
+                            (Stage::Ended, Some(Rejection::OtherFounding))
+                    }
+                }
             }
             Stage::Welcomed(..) => _ = self.is_ended(cx),
             Stage::Recording(key, ticket) if cx.store.durable() >= ticket => {

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey};
-use ballast_wire::Blocks;
+use ballast_wire::{Blocks, ChecksumKey};
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
 use serde::Serialize;
@@ -91,7 +91,7 @@ impl Header {
     }
 
     /// The items of `frame`, which starts with this header, if every one is intact.
-    pub fn items<T: Item>(&self, frame: &Bytes, unit: u64) -> Option<Vec<T>> {
+    pub fn items<T: Item>(&self, secret: &ChecksumKey, frame: &Bytes, unit: u64) -> Option<Vec<T>> {
         let mut encoded = frame.get(HEADER_LEN..)?.get(..self.items_len.get() as usize)?;
         if crc(encoded) != self.items_crc.get() {
             return None;
@@ -104,7 +104,7 @@ impl Header {
                 let len = blocks.sums.iter().filter(|sum| sum.has_bytes()).count() * BLOCK_SIZE;
                 blocks.data = frame.slice_ref(frame.get(at..at + len)?);
                 at += len;
-                blocks.verify(key).then_some(())?;
+                blocks.verify(secret, key).then_some(())?;
             }
             items.push(item);
             encoded = rest;
@@ -223,13 +223,19 @@ impl<'a> Reader<'a> {
         Ok(header.filter(|header| header.bytes(self.unit) <= room))
     }
 
-    pub fn items<T: Item>(&mut self, at: u64, header: &Header) -> io::Result<Option<Vec<T>>> {
-        Ok(header.items(&self.bytes(at, header.bytes(self.unit))?, self.unit))
+    pub fn items<T: Item>(
+        &mut self,
+        secret: &ChecksumKey,
+        at: u64,
+        header: &Header,
+    ) -> io::Result<Option<Vec<T>>> {
+        Ok(header.items(secret, &self.bytes(at, header.bytes(self.unit))?, self.unit))
     }
 
     /// Visits the intact frames at `positions`, in an area where those wrap at `ring_bytes`.
     pub fn each_frame<T: Item>(
         &mut self,
+        secret: &ChecksumKey,
         positions: Range<u64>,
         ring_bytes: u64,
         mut visit: impl FnMut(Header, Vec<T>),
@@ -240,7 +246,7 @@ impl<'a> Reader<'a> {
             let at = position % ring_bytes;
             let header = self.header(at)?.filter(|header| header.stamp().position == position);
             if let Some(header) = header
-                && let Some(items) = self.items(at, &header)?
+                && let Some(items) = self.items(secret, at, &header)?
             {
                 visit(header, items);
             }

@@ -133,6 +133,10 @@ pub struct Layer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoSpace;
 
+/// The store has another key for its checksums already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OtherKey;
+
 /// A place in the sequence of all changes to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket(pub u64);

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
-use ballast_wire::{Blocks, Checksum};
+use ballast_wire::{Blocks, Checksum, ChecksumKey};
 use bytes::{Bytes, BytesMut};
 use smallvec::{SmallVec, smallvec};
 
@@ -17,7 +17,7 @@ use crate::device::IoClass;
 use crate::dirty::Block;
 use crate::index::Mapping;
 use crate::layout::{BLOCK, Place};
-use crate::ops::{Ops, Purpose};
+use crate::ops::Purpose;
 use crate::sums::{Digest, sum_in};
 use crate::{Core, ReadId, Want};
 
@@ -108,7 +108,7 @@ impl Reads {
         }
         read.in_flight += read.pieces.len();
         if read.in_flight == 0 {
-            self.done.push_back((id, read.finish()));
+            self.done.push_back((id, read.finish(&core.state.checksum_key)));
         } else {
             self.waiting.insert(self.begun, read);
         }
@@ -116,15 +116,15 @@ impl Reads {
 
     /// `bytes` is empty after an error. A longer piece is then read again block by block, so that
     /// a bad sector costs only the block that it held.
-    pub fn handle_data(&mut self, number: u64, piece: usize, bytes: Bytes, ops: &mut Ops) {
-        self.advance(number, |read| {
+    pub fn handle_data(&mut self, number: u64, piece: usize, bytes: Bytes, core: &mut Core) {
+        self.advance(number, core, |read, core| {
             let Piece { blocks, offset, data } = &mut read.pieces[piece];
             if !bytes.is_empty() || blocks.len() == 1 {
                 return *data = bytes;
             }
             for (at, offset) in std::mem::take(blocks).zip((*offset..).step_by(BLOCK_SIZE)) {
                 let purpose = Purpose::ReadData(number, read.pieces.len());
-                ops.read(purpose, read.request.class, offset, BLOCK_SIZE);
+                core.ops.read(purpose, read.request.class, offset, BLOCK_SIZE);
                 read.pieces.push(Piece { blocks: at..at + 1, offset, data: Bytes::new() });
                 read.in_flight += 1;
             }
@@ -133,7 +133,7 @@ impl Reads {
 
     /// `page` is empty after an error.
     pub fn handle_page(&mut self, number: u64, offset: u64, page: &[u8], core: &mut Core) {
-        self.advance(number, |read| {
+        self.advance(number, core, |read, core| {
             for unknown in read.unknown.iter().filter(|unknown| unknown.offset == offset) {
                 let Unknown { ref blocks, first, digest, .. } = *unknown;
                 let sums = core.layout.sums_in(page, first.extent());
@@ -145,13 +145,13 @@ impl Reads {
         });
     }
 
-    fn advance(&mut self, number: u64, step: impl FnOnce(&mut Read)) {
+    fn advance(&mut self, number: u64, core: &mut Core, step: impl FnOnce(&mut Read, &mut Core)) {
         let read = self.waiting.get_mut(&number).expect("it is waiting");
-        step(read);
+        step(read, core);
         read.in_flight -= 1;
         if read.in_flight == 0 {
             let read = self.waiting.remove(&number).expect("just seen");
-            self.done.push_back((read.request.id, read.finish()));
+            self.done.push_back((read.request.id, read.finish(&core.state.checksum_key)));
         }
     }
 }
@@ -239,8 +239,8 @@ impl Read {
         }
     }
 
-    fn finish(self) -> Blocks {
-        let sums = (0..self.blocks.len()).map(|at| self.verified_sum(at)).collect();
+    fn finish(self, secret: &ChecksumKey) -> Blocks {
+        let sums = (0..self.blocks.len()).map(|at| self.verified_sum(secret, at)).collect();
         let mut blocks = Blocks { first: self.request.span.first, sums, data: Bytes::new() };
         if self.request.want == Want::Data {
             blocks.data = self.gather(&blocks.sums);
@@ -248,15 +248,15 @@ impl Read {
         blocks
     }
 
-    fn verified_sum(&self, at: usize) -> Checksum {
+    fn verified_sum(&self, secret: &ChecksumKey, at: usize) -> Checksum {
         let Request { key, span, want, .. } = self.request;
         let Some(Block { sum, bytes, .. }) = &self.blocks[at] else { return Checksum::DAMAGED };
         let is_sound = want == Want::Sums
             || !sum.has_bytes()
             || bytes.is_some()
-            || self
-                .bytes(at)
-                .is_some_and(|b| Checksum::of(key, span.first + at.exact::<u16>(), b) == *sum);
+            || self.bytes(at).is_some_and(|b| {
+                Checksum::of(secret, key, span.first + at.exact::<u16>(), b) == *sum
+            });
         if is_sound { *sum } else { Checksum::DAMAGED }
     }
 

@@ -1,7 +1,7 @@
 //! What the journal holds: one record for each change.
 
 use ballast_map::{ChunkKey, GroupId, Incarnation, Rewrites};
-use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
+use ballast_wire::{Blocks, ChecksumKey, CopyState, Entry, Op, Position, Requests};
 use serde::{Deserialize, Serialize};
 
 use crate::claims::Grants;
@@ -64,6 +64,7 @@ pub enum Record {
         grants: Grants,
     },
     SetIncarnation(Incarnation),
+    SetChecksumKey(ChecksumKey),
     /// Added to those that are known.
     Rewrites(Box<Rewrites>),
     Damaged,

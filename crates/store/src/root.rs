@@ -4,6 +4,7 @@
 //! is enough. The blocks are written in turn, since a power cut may garble one that is in flight.
 
 use ballast_map::{BLOCK_SIZE, Format, Incarnation};
+use ballast_wire::ChecksumKey;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,7 @@ pub struct Point {
     pub incarnation: Incarnation,
     pub damaged: bool,
     pub group_bits: u8,
+    pub checksum_key: ChecksumKey,
 }
 
 impl Root {

@@ -105,7 +105,11 @@ impl Scrub {
             Target::Frame(frame) => {
                 let is_sound = Header::parse(bytes, frame.stamp().stream)
                     .filter(|found| found.crc() == frame.crc())
-                    .is_some_and(|found| found.items::<ImageItem>(bytes, BLOCK).is_some());
+                    .is_some_and(|found| {
+                        found
+                            .items::<ImageItem>(&self.root.point.checksum_key, bytes, BLOCK)
+                            .is_some()
+                    });
                 self.is_image_damaged |= !is_sound;
                 is_sound
             }

@@ -20,6 +20,13 @@ const BLOCK: u64 = BLOCK_SIZE as u64;
 const SECTOR: u64 = MIN_SECTOR_SIZE as u64;
 static ZEROES: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
+/// Ends a sector with the CRC-64 of the rest, as some guests' formats do. A CRC can tell no two such
+/// sectors apart, nor any blocks that are made of them.
+pub fn end_in_own_crc(sector: &mut [u8]) {
+    let (rest, end) = sector.split_last_chunk_mut().expect("it is longer than a CRC");
+    *end = crate::frame::crc(rest).to_le_bytes();
+}
+
 /// One bit for each 512 bytes of a block.
 type Sectors = u8;
 

@@ -1,16 +1,43 @@
 //! Blocks and the checksums that follow them from the gateway to the disk and back.
 
+use std::fmt;
+
 use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
 use bytes::Bytes;
-use crc_fast::CrcAlgorithm;
+use highway::{HighwayHash, HighwayHasher};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
 /// The most blocks of data in one message or entry. Larger requests are cut up by the gateway, so
 /// that a small request never waits long behind one.
 pub const MAX_BLOCKS: u16 = 64;
 
-/// Covers a block's address as well as its bytes, so that a misdirected write shows.
+/// The key of every [`Checksum`] in one cluster, for all its life. No guest may learn it.
+///
+/// The monitors draw it at the founding, and give it to each daemon as it boots. Every disk keeps
+/// it too, so a disk can be read without them. The default stands for none yet.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChecksumKey([u64; 4]);
+
+impl ChecksumKey {
+    /// Makes one from random bytes, and gives nothing away about their other uses.
+    pub fn derive(seed: &[u8]) -> Self {
+        let hash = Sha256::new().chain_update("ballast checksums").chain_update(seed).finalize();
+        Self(std::array::from_fn(|at| u64::from_le_bytes(hash.as_chunks().0[at])))
+    }
+}
+
+impl fmt::Debug for ChecksumKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("..")
+    }
+}
+
+/// A keyed hash of a block's address and bytes.
+///
+/// Catch-up, recovery and scrub take equal checksums for equal bytes in the right place. So it must
+/// not be linear, as a CRC is, nor anything that a guest can work out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Checksum(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -23,9 +50,14 @@ impl Checksum {
     pub const ZEROED: Self = Self(2);
 
     /// The checksum of these bytes at this address, so that a misplaced block fails too.
-    pub fn of(key: ChunkKey, block: u16, bytes: &[u8]) -> Self {
-        let address = key.hash() ^ u64::from(block).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        Self((crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes) ^ address).max(3))
+    ///
+    /// The layer is left out, since a merge moves blocks between layers. Stored data depends on the rest.
+    pub fn of(secret: &ChecksumKey, key: ChunkKey, block: u16, bytes: &[u8]) -> Self {
+        // As long as one packet of the hash, which then need not buffer the bytes.
+        let address = [key.volume.0.into(), key.index.into(), block.into(), bytes.len() as u64];
+        let mut hasher = HighwayHasher::new(highway::Key(secret.0));
+        hasher.append(address.map(u64::to_le_bytes).as_flattened());
+        Self(hasher.hash64(bytes).max(Self::ZEROED.0 + 1))
     }
 
     /// Whether it is that of real bytes, and not the sign for a hole or a zeroed or damaged block.
@@ -54,10 +86,10 @@ pub struct Blocks {
 
 impl Blocks {
     /// Checksums `data`, a whole number of blocks.
-    pub fn checksummed(key: ChunkKey, first: u16, data: Bytes) -> Self {
+    pub fn checksummed(secret: &ChecksumKey, key: ChunkKey, first: u16, data: Bytes) -> Self {
         assert!(data.len().is_multiple_of(BLOCK_SIZE));
         let blocks = data.chunks_exact(BLOCK_SIZE).zip(first..);
-        let sums = blocks.map(|(bytes, block)| Checksum::of(key, block, bytes)).collect();
+        let sums = blocks.map(|(bytes, block)| Checksum::of(secret, key, block, bytes)).collect();
         Self { first, sums, data }
     }
 
@@ -75,20 +107,20 @@ impl Blocks {
     }
 
     /// Whether blocks that came from outside lie within a chunk and match their checksums.
-    pub fn verify(&self, key: ChunkKey) -> bool {
+    pub fn verify(&self, secret: &ChecksumKey, key: ChunkKey) -> bool {
         let present = self.sums.iter().filter(|sum| sum.has_bytes()).count();
         self.span().is_valid()
             && self.data.len() == present * BLOCK_SIZE
-            && self
-                .iter()
-                .all(|(at, sum, bytes)| !sum.has_bytes() || sum == Checksum::of(key, at, bytes))
+            && self.iter().all(|(at, sum, bytes)| {
+                !sum.has_bytes() || sum == Checksum::of(secret, key, at, bytes)
+            })
     }
 
     /// Whether these are fit to be written: few enough, all with bytes, and intact.
-    pub fn is_writable(&self, key: ChunkKey) -> bool {
+    pub fn is_writable(&self, secret: &ChecksumKey, key: ChunkKey) -> bool {
         self.sums.len() <= MAX_BLOCKS.into()
             && self.sums.iter().all(|sum| sum.has_bytes())
-            && self.verify(key)
+            && self.verify(secret, key)
     }
 
     /// The checksums of `span`, which lies within these.
@@ -153,5 +185,29 @@ impl Blocks {
     /// Whether any of them is marked damaged.
     pub fn is_damaged(&self) -> bool {
         self.sums.contains(&Checksum::DAMAGED)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::VolumeId;
+
+    use super::*;
+
+    const KEY: ChunkKey = ChunkKey { volume: VolumeId(1), index: 2, layer: 0 };
+
+    #[test]
+    fn a_checksum_depends_on_the_key_and_the_address_but_not_on_the_layer() {
+        let (secret, bytes) = (ChecksumKey::derive(b"one"), [7; BLOCK_SIZE]);
+        let sum = Checksum::of(&secret, KEY, 3, &bytes);
+        assert_eq!(sum, Checksum(12413007226392096103), "stored data depends on it");
+        assert_eq!(sum, Checksum::of(&secret, KEY.in_layer(9), 3, &bytes));
+        let others = [
+            Checksum::of(&ChecksumKey::derive(b"two"), KEY, 3, &bytes),
+            Checksum::of(&secret, ChunkKey { volume: VolumeId(2), ..KEY }, 3, &bytes),
+            Checksum::of(&secret, ChunkKey { index: 3, ..KEY }, 3, &bytes),
+            Checksum::of(&secret, KEY, 4, &bytes),
+        ];
+        assert!(!others.contains(&sum));
     }
 }

@@ -11,6 +11,7 @@ use ballast_map::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::ChecksumKey;
 use crate::client::{Pass, PassKey};
 use crate::layers::{Census, CensusAnswer, View};
 use crate::share::{DiskUser, Weight};
@@ -227,6 +228,8 @@ pub enum ToNode {
         unbroken_since: Epoch,
         /// Verifies gateways' passes.
         key: PassKey,
+        /// The node's disk must have this one, or none yet.
+        checksum_key: ChecksumKey,
     },
     /// The node may not join.
     Rejected {
@@ -273,6 +276,12 @@ pub enum Rejection {
     /// No valid name is as long as its own, its host's or its rack's.
     #[error("its name, or that of its host or rack, is too long")]
     NameTooLong,
+    /// The node finds this out for itself: the monitors' [`ChecksumKey`] is not its disk's.
+    #[error(
+        "its disk was written under an earlier founding of this cluster. Keep the disk, and \
+         restore the monitors from a backup"
+    )]
+    OtherFounding,
     /// Its program is too old for the cluster, or too new.
     #[error(transparent)]
     Format(UnknownFormat),
@@ -396,6 +405,8 @@ pub enum ToGateway {
         nonce: u64,
         /// The lane's new life.
         incarnation: Incarnation,
+        /// For the blocks that it writes and reads.
+        checksum_key: ChecksumKey,
     },
     /// The lane has this incarnation, which a boot must name in order to end it.
     Occupied {

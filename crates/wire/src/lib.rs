@@ -29,7 +29,7 @@ mod waits;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use block::{Blocks, Checksum, MAX_BLOCKS};
+pub use block::{Blocks, Checksum, ChecksumKey, MAX_BLOCKS};
 pub use edition::{Digest, Edition, Referral};
 pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};

@@ -27,7 +27,15 @@ fn run(verb: &str, record: &Path) {
     .unwrap();
     let mut script = Command::new("unshare");
     script
-        .args(["--net", "--mount", "bash", "-exc", include_str!("releases.sh"), "releases.sh", verb])
+        .args([
+            "--net",
+            "--mount",
+            "bash",
+            "-exc",
+            include_str!("releases.sh"),
+            "releases.sh",
+            verb,
+        ])
         .arg(record);
     output_of(script.env("PROGRAM", PROGRAM).current_dir(&dir)).unwrap();
 }

@@ -276,14 +276,15 @@ impl Commands {
         }
         let range = divide::first_piece(&job.kind, job.cursor..job.range.end, max_blocks);
         let key = lane.volumes[job.volume].key_at(range.start);
+        let secret = lane.session.checksum_key();
         let work = match &job.kind {
             Kind::Read(_) => Work::Read { sums_only: false, salvage: None },
             Kind::Status(_) => Work::Read { sums_only: true, salvage: None },
-            Kind::Zero => Work::Write(divide::write_of(key, &range, None)),
+            Kind::Zero => Work::Write(divide::write_of(secret, key, &range, None)),
             Kind::Write(data) => {
                 let within = |offset: u64| (offset - job.range.start).exact::<usize>();
                 let data = data.slice(within(range.start)..within(range.end));
-                Work::Write(divide::write_of(key, &range, Some(data)))
+                Work::Write(divide::write_of(secret, key, &range, Some(data)))
             }
         };
         job.cursor = range.end;

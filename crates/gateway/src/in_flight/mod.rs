@@ -274,7 +274,7 @@ impl InFlight {
         let group = piece.group(lane.feed.map());
         let Work::Read { sums_only, salvage } = &mut piece.work else { return None };
         if blocks.span() != divide::span_of(&piece.range)
-            || !(*sums_only || blocks.verify(piece.key))
+            || !(*sums_only || blocks.verify(lane.session.checksum_key(), piece.key))
         {
             lane.counters.bad_answers += 1;
             self.retry_soon(lane, now, number, from);

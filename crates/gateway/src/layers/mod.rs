@@ -139,7 +139,7 @@ impl Layering {
             layers.absences.note_written(piece.key, divide::span_of(&piece.range));
         } else if let Work::Write(write @ Write::Overlay { .. }) = &mut piece.work {
             // The clone has been flattened meanwhile, and an absent block is now one of zeroes.
-            *write = through::without_base(piece.key, write);
+            *write = through::without_base(lane.session.checksum_key(), piece.key, write);
         }
         piece.path = Some(path);
         in_flight.launch(lane, now, piece);

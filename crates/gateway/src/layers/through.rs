@@ -6,7 +6,7 @@
 use ballast_map::{BLOCK_SIZE, ChunkKey, Span, Time};
 use ballast_wire::client::Write;
 use ballast_wire::layers::Absent;
-use ballast_wire::{Blocks, Checksum};
+use ballast_wire::{Blocks, Checksum, ChecksumKey};
 
 use super::Layering;
 use crate::divide;
@@ -124,7 +124,8 @@ impl Layering {
             }
             piece.begin_again();
             piece.key.volume = path.view.levels[0].volume;
-            piece.work = Work::Write(with_base(piece.key, *write, blocks));
+            piece.work =
+                Work::Write(with_base(lane.session.checksum_key(), piece.key, *write, blocks));
             self.launch_write(lane, in_flight, now, piece);
             return None;
         }
@@ -150,7 +151,7 @@ impl Layering {
 }
 
 /// A partial write, with the block that it is to make if the clone still lacks one.
-fn with_base(key: ChunkKey, partial: Write, base: &Blocks) -> Write {
+fn with_base(secret: &ChecksumKey, key: ChunkKey, partial: Write, base: &Blocks) -> Write {
     let Write::Partial { block, offset, data, .. } = partial else {
         unreachable!("only a partial write needs a base")
     };
@@ -158,13 +159,13 @@ fn with_base(key: ChunkKey, partial: Write, base: &Blocks) -> Write {
     bytes.resize(BLOCK_SIZE, 0);
     bytes[offset.into()..][..data.len()].copy_from_slice(&data);
     let len = u16::try_from(data.len()).expect("it is part of a block");
-    Write::Overlay { offset, len, whole: Blocks::checksummed(key, block, bytes.into()) }
+    Write::Overlay { offset, len, whole: Blocks::checksummed(secret, key, block, bytes.into()) }
 }
 
 /// Undoes [`with_base`].
-pub(super) fn without_base(key: ChunkKey, overlay: &Write) -> Write {
+pub(super) fn without_base(secret: &ChecksumKey, key: ChunkKey, overlay: &Write) -> Write {
     let &Write::Overlay { offset, len, ref whole } = overlay else { return overlay.clone() };
     let (block, data) =
         (whole.first, whole.data.slice(usize::from(offset)..usize::from(offset + len)));
-    Write::Partial { block, offset, sum: Checksum::of(key, block, &data), data }
+    Write::Partial { block, offset, sum: Checksum::of(secret, key, block, &data), data }
 }

@@ -11,7 +11,7 @@ use ballast_map::{
 };
 use ballast_wire::client::{Outcome, Reply, Request};
 use ballast_wire::control::{FromGateway, Grant, ToGateway};
-use ballast_wire::{Blocks, Checksum, Machine, MapMessage, Message, Position};
+use ballast_wire::{Blocks, Checksum, ChecksumKey, Machine, MapMessage, Message, Position};
 
 pub const BLOCK: usize = ballast_map::BLOCK_SIZE;
 pub const INCARNATION: Incarnation = Incarnation(1);
@@ -43,7 +43,9 @@ pub fn grant() -> Grant {
 /// Answers a read from the start of a chunk with blocks filled with one byte each, or damaged.
 pub fn answer(request: &Request, fills: &[Option<u8>]) -> Outcome {
     let sum = |(fill, at): (&Option<u8>, u16)| {
-        fill.map_or(Checksum::DAMAGED, |fill| Checksum::of(request.key, at, &[fill; BLOCK]))
+        fill.map_or(Checksum::DAMAGED, |fill| {
+            Checksum::of(&checksum_key(), request.key, at, &[fill; BLOCK])
+        })
     };
     let data = fills.iter().flatten().flat_map(|fill| [*fill; BLOCK]).collect();
     Outcome::Read(Blocks { first: 0, sums: fills.iter().zip(0..).map(sum).collect(), data })
@@ -67,7 +69,11 @@ impl Rig {
         let map =
             Map { epoch: Epoch(5), nodes, groups: vec![group(0..3, Epoch(3))], ..Map::default() };
         rig.deliver(Peer::Monitor(MONITOR), Message::Map(MapMessage::Whole(Arc::new(map))));
-        rig.monitor_says(ToGateway::Welcome { nonce: 1, incarnation: INCARNATION });
+        rig.monitor_says(ToGateway::Welcome {
+            nonce: 1,
+            incarnation: INCARNATION,
+            checksum_key: checksum_key(),
+        });
         let Some(&FromGateway::Attach { token, .. }) = rig.told.last() else { panic!("no attach") };
         rig.renew();
         rig.monitor_says(ToGateway::Attached {
@@ -190,4 +196,8 @@ impl Rig {
             }
         }
     }
+}
+
+fn checksum_key() -> ChecksumKey {
+    ChecksumKey::derive(b"a test")
 }

@@ -93,7 +93,10 @@ fn welcome(world: &mut World, node: NodeId, nonce: u64) -> bool {
     };
     let incarnation = state.map.nodes[&node].incarnation;
     let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
-    let unbroken_since = record.unbroken_since;
-    world.tell_node(node, ToNode::Welcome { nonce, incarnation, epoch, disk, unbroken_since, key });
+    let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
+    world.tell_node(
+        node,
+        ToNode::Welcome { nonce, incarnation, epoch, disk, unbroken_since, key, checksum_key },
+    );
     true
 }

@@ -178,7 +178,7 @@ impl Gateways {
             let reply = match state.map.gateways.get(&gateway).copied() {
                 _ if !version.knows(format) => ToGateway::Rejected(UnknownFormat(format)),
                 Some(incarnation) if state.gateways[&gateway].nonce == nonce => {
-                    ToGateway::Welcome { nonce, incarnation }
+                    ToGateway::Welcome { nonce, incarnation, checksum_key: state.checksum_key }
                 }
                 Some(incarnation) if *replaces != Some(incarnation) => {
                     ToGateway::Occupied { nonce, incarnation }

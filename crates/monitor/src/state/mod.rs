@@ -35,6 +35,7 @@ use ballast_map::{
     Change, Delta, Epoch, FailureDomain, Format, GatewayId, GroupId, Incarnation, Map, MonitorId,
     NodeId, Peer, Settings,
 };
+use ballast_wire::ChecksumKey;
 use ballast_wire::client::PassKey;
 use ballast_wire::old_disks::Continuity;
 pub use ballast_wire::old_disks::Doubts;
@@ -60,6 +61,7 @@ pub struct State {
     pub map: Arc<Map>,
     pub policy: Policy,
     pub key: PassKey,
+    pub checksum_key: ChecksumKey,
     pub monitors: BTreeMap<MonitorId, MonitorInfo>,
     pub nodes: BTreeMap<NodeId, Node>,
     /// Nodes that an operator has removed. None of these numbers ever boots again.
@@ -145,7 +147,8 @@ impl State {
             ..Policy::default()
         };
         let key = PassKey(*config.seed.first_chunk().expect("the seed is longer than a key"));
-        let mut state = Self { policy, key, ..Self::default() };
+        let checksum_key = ChecksumKey::derive(&config.seed);
+        let mut state = Self { policy, key, checksum_key, ..Self::default() };
         state.start_at(Epoch(1), config);
         Arc::make_mut(&mut state.map).settings.format = Format::NEWEST;
         state

@@ -210,7 +210,9 @@ impl Replica {
             && (last.interval..=self.interval).contains(&entry.position.interval)
             && match &entry.op {
                 Op::Write(blocks) => {
-                    in_group() && (blocks.is_writable(entry.key) || is_lost(blocks))
+                    in_group()
+                        && (blocks.is_writable(cx.store.checksum_key(), entry.key)
+                            || is_lost(blocks))
                 }
                 Op::Zero(span) | Op::Mask(span) => in_group() && span.is_valid(),
                 Op::Noop => true,

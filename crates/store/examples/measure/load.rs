@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SIZE, Span};
 use ballast_store::{Config, ReadId, Want};
-use ballast_wire::{Blocks, Op};
+use ballast_wire::{Blocks, ChecksumKey, Op};
 use hdrhistogram::Histogram;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -207,7 +207,8 @@ impl<'a> Load<'a> {
         self.issued += 1;
         let (chunk, span) = locate(block, count);
         let data = self.issued.to_le_bytes().repeat(count * BLOCK_SIZE / 4);
-        let blocks = Blocks::checksummed(key(chunk), span.first, data.into());
+        let blocks =
+            Blocks::checksummed(&ChecksumKey::default(), key(chunk), span.first, data.into());
         self.call(|driver| driver.append(chunk, Op::Write(blocks)));
         self.writes.push_back(Request { arrival: self.now, block, count, tag: self.issued });
     }
@@ -247,7 +248,9 @@ impl<'a> Load<'a> {
             let Request { arrival, block, count, tag } = self.reads.remove(&id).expect("asked for");
             let found = blocks.data.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
             assert!(
-                found >= tag && !blocks.is_damaged() && blocks.verify(key(locate(block, count).0))
+                found >= tag
+                    && !blocks.is_damaged()
+                    && blocks.verify(&ChecksumKey::default(), key(locate(block, count).0))
             );
             self.read_times += self.now - arrival;
         }

@@ -259,6 +259,7 @@ impl Checkpoints {
             life: journal.life(),
             incarnation: state.incarnation,
             damaged: state.damaged,
+            checksum_key: state.checksum_key,
             group_bits: state.index.group_bits(),
         };
         let (logs, claims) = (state.logs.clone(), state.claims.clone());

@@ -51,6 +51,7 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
     let extents = loader.take_extents(layout);
     let mut state = State::new(loader.index, extents);
     (state.incarnation, state.damaged) = (root.point.incarnation, root.point.damaged);
+    state.checksum_key = root.point.checksum_key;
     let is_intact = read_logs(device, root, &mut state)? && loader.is_intact;
     if !is_intact {
         // Which entries the chunks have had is unknown, so no position means anything.
@@ -69,12 +70,17 @@ fn read_logs(device: &mut dyn Device, root: &Root, state: &mut State) -> io::Res
         (root.shape.logs(root.number).start, LogsRoot::stream(root.number, root.salt));
     let mut reader = Reader::new(device, start..start + root.logs.bytes, stream, BLOCK);
     let (mut found, mut is_sound) = (LogsRoot::default(), true);
-    reader.each_frame(0..root.logs.bytes, u64::MAX, |header, records: Vec<Record>| {
-        found.add(&header);
-        for record in records {
-            is_sound &= state.replay(record);
-        }
-    })?;
+    reader.each_frame(
+        &root.point.checksum_key,
+        0..root.logs.bytes,
+        u64::MAX,
+        |header, records: Vec<Record>| {
+            found.add(&header);
+            for record in records {
+                is_sound &= state.replay(record);
+            }
+        },
+    )?;
     Ok(is_sound && found == root.logs)
 }
 
@@ -84,12 +90,17 @@ impl Loader {
         let stream = ImageRoot::stream(&layout, root.salt);
         let mut reader = Reader::new(device, layout.image(), stream, BLOCK);
         let mut frames = VecDeque::new();
-        reader.each_frame(start..end, layout.image_bytes(), |header, items| {
-            frames.push_back(header);
-            for item in items {
-                self.is_intact &= self.take(item).is_some();
-            }
-        })?;
+        reader.each_frame(
+            &root.point.checksum_key,
+            start..end,
+            layout.image_bytes(),
+            |header, items| {
+                frames.push_back(header);
+                for item in items {
+                    self.is_intact &= self.take(item).is_some();
+                }
+            },
+        )?;
         for changes in std::mem::take(&mut self.changes).into_values().filter_map(Run::finish) {
             self.is_intact &= self.take_chunks(&changes).is_some();
         }

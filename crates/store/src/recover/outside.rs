@@ -27,7 +27,7 @@ pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) {
                 continue;
             };
             blocks.data = read_extent(device, layout, holding.extent).unwrap_or_default();
-            if !blocks.verify(key) {
+            if !blocks.verify(&state.checksum_key, key) {
                 tracing::warn!(%group, "the bytes of a write in the log have rotted");
                 blocks.data = Bytes::new();
             }
@@ -82,7 +82,9 @@ fn missing_blocks(
                 Ok(data) => Ok(data.slice(start..start + BLOCK_SIZE)),
                 Err(_) => device.read(layout.offset_of(extent.place(at.into())), BLOCK_SIZE),
             };
-            if !bytes.is_ok_and(|bytes| Checksum::of(key, number, &bytes) == block.sum) {
+            if !bytes.is_ok_and(|bytes| {
+                Checksum::of(&state.checksum_key, key, number, &bytes) == block.sum
+            }) {
                 missing.push(number);
             }
         }

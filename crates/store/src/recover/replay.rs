@@ -9,6 +9,8 @@
 
 use std::io;
 
+use ballast_wire::ChecksumKey;
+
 use crate::device::Device;
 use crate::frame::Reader;
 use crate::journal::Found;
@@ -34,7 +36,7 @@ impl<'a> Replay<'a> {
     }
 
     pub fn apply(&mut self, state: &mut State) -> io::Result<()> {
-        while let Some(records) = self.next_batch()? {
+        while let Some(records) = self.next_batch(&state.checksum_key)? {
             for record in records {
                 self.has_refused |= !state.replay(record);
                 self.found.last.0 += 1;
@@ -57,7 +59,7 @@ impl<'a> Replay<'a> {
         Ok((self.found, is_cut_short))
     }
 
-    fn next_batch(&mut self) -> io::Result<Option<Vec<Record>>> {
+    fn next_batch(&mut self, secret: &ChecksumKey) -> io::Result<Option<Vec<Record>>> {
         let Found { start, end, life, .. } = self.found;
         let sector = self.shape.sector_size as u64;
         let at = end % self.shape.journal_bytes;
@@ -67,7 +69,7 @@ impl<'a> Replay<'a> {
                 && end + header.bytes(sector) <= start + self.shape.journal_bytes
         });
         let Some(header) = header else { return Ok(None) };
-        let records = self.reader.items(at, &header)?;
+        let records = self.reader.items(secret, at, &header)?;
         if records.is_some() {
             (self.found.end, self.found.life) = (end + header.bytes(sector), header.stamp().life);
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, Rewrites};
 use ballast_wire::buffer::Buffer;
-use ballast_wire::{Blocks, Checksum, CopyState, Entry, Op, Position};
+use ballast_wire::{Blocks, Checksum, ChecksumKey, CopyState, Entry, Op, Position};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -39,6 +39,7 @@ pub struct State {
     /// Segments that have lost some blocks, and may have none left. No checkpoint keeps these.
     pub thinned: BTreeSet<SegmentKey>,
     pub incarnation: Incarnation,
+    pub checksum_key: ChecksumKey,
     pub rewrites: Arc<Rewrites>,
     pub damaged: bool,
     /// No checkpoint keeps this. To forget it is safe.
@@ -64,6 +65,7 @@ impl State {
             dirty,
             thinned,
             incarnation,
+            checksum_key: ChecksumKey::default(),
             rewrites: Arc::default(),
             damaged,
             was_stopped_cleanly,
@@ -149,6 +151,7 @@ impl State {
                     (incarnation, false, false);
             }
             Record::Rewrites(news) => Arc::make_mut(&mut self.rewrites).merge(&news),
+            Record::SetChecksumKey(key) => self.checksum_key = key,
             Record::Damaged => self.damaged = true,
             Record::Sync => {}
             Record::CleanStop => self.was_stopped_cleanly = true,

@@ -3,18 +3,26 @@
 use std::sync::Arc;
 
 use ballast_map::{ChunkKey, GatewayId, GroupId, Incarnation, Rewrites, Span, VolumeSet};
-use ballast_wire::{Blocks, CopyState, Entry, MAX_BLOCKS, Op, Position, Requests};
+use ballast_wire::{Blocks, ChecksumKey, CopyState, Entry, MAX_BLOCKS, Op, Position, Requests};
 
 use crate::claims::{Grants, fills_a_segment, name_of};
 use crate::direct::Order;
 use crate::layout::{BLOCK, Extent};
 use crate::record::Record;
-use crate::{NoSpace, Store, Ticket};
+use crate::{NoSpace, OtherKey, Store, Ticket};
 
 /// The numbers of some of a chunk's segments.
 type Segments = smallvec::SmallVec<[u8; 2]>;
 
 impl Store {
+    /// Gives a new store its cluster's key, for good. No block may come until a later ticket is durable.
+    pub fn adopt_checksum_key(&mut self, key: ChecksumKey) -> Result<(), OtherKey> {
+        if *self.checksum_key() == ChecksumKey::default() {
+            self.record(Record::SetChecksumKey(key));
+        }
+        if *self.checksum_key() == key { Ok(()) } else { Err(OtherKey) }
+    }
+
     /// Records the node's new incarnation, which is then part of the disk's mark.
     pub fn set_incarnation(&mut self, incarnation: Incarnation) -> Ticket {
         let ticket = self.record(Record::SetIncarnation(incarnation));

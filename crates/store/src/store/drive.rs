@@ -72,9 +72,7 @@ impl Store {
         };
         let core = &mut self.core;
         match purpose {
-            Purpose::ReadData(read, piece) => {
-                self.reads.handle_data(read, piece, bytes, &mut core.ops)
-            }
+            Purpose::ReadData(read, piece) => self.reads.handle_data(read, piece, bytes, core),
             Purpose::ReadPage(read, offset) => self.reads.handle_page(read, offset, &bytes, core),
             // What the disk says of its writes can no longer be believed.
             _ if self.is_faulty => {}

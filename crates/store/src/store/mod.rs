@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use ballast_cast::Cast;
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, GroupId, Incarnation, VolumeId};
-use ballast_wire::{Blocks, Mark, Op, Position};
+use ballast_wire::{Blocks, ChecksumKey, Mark, Op, Position};
 
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
@@ -85,6 +85,11 @@ impl Store {
     /// Whose disk this is.
     pub fn label(&self) -> Label {
         self.checkpoints.root().label
+    }
+
+    /// See [`Store::adopt_checksum_key`].
+    pub fn checksum_key(&self) -> &ChecksumKey {
+        &self.core.state.checksum_key
     }
 
     /// Recovery met damage that may have cost durable changes. It goes on saying so, across

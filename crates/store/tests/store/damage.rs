@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 
 use crate::model::{Model, WINDOW};
 use crate::power_cuts::for_seeds;
-use crate::rig::{DISK_SIZE, GROUP, KEY, Rig, blocks};
+use crate::rig::{DISK_SIZE, GROUP, KEY, Rig, SECRET, blocks};
 use crate::workload::Workload;
 
 const ONE: Span = Span { first: 5, count: 1 };
@@ -21,7 +21,7 @@ fn rig_with_pages() -> Rig {
 }
 
 /// Settles, and returns the offsets of the writes of one class. The first `lost` of them are lost.
-fn watch(rig: &mut Rig, class: IoClass, lost: usize) -> Vec<u64> {
+pub fn watch(rig: &mut Rig, class: IoClass, lost: usize) -> Vec<u64> {
     let mut offsets = Vec::new();
     while let Some(io) = rig.store.poll_io() {
         if let IoOp::Write { offset, .. } = io.op
@@ -66,7 +66,7 @@ fn a_flipped_block_reads_damaged_until_it_is_patched() {
     }
     let found = rig.read(KEY, written.span(), Want::Data);
     assert_eq!(found.sums[..], [written.sums[0], Checksum::DAMAGED, written.sums[2]]);
-    assert!(found.verify(KEY));
+    assert!(found.verify(&SECRET, KEY));
     assert_eq!(sum(&mut rig, ONE, Want::Verified), Checksum::DAMAGED);
 
     rig.store.patch(KEY, written.slice(ONE)).unwrap();
@@ -181,7 +181,7 @@ fn a_damaged_extent_in_a_tail_costs_its_entry_the_bytes_until_they_are_restored(
         let found = rig.after_power_cut(0).read(KEY, entry.span().unwrap(), Want::Data);
         let damaged = found.sums.iter().filter(|sum| **sum == Checksum::DAMAGED).count();
         assert_eq!(damaged, usize::from(!is_restored));
-        assert!(found.verify(KEY));
+        assert!(found.verify(&SECRET, KEY));
     }
 }
 
@@ -334,7 +334,7 @@ fn an_unreadable_sector_of_data_costs_one_block() {
     let mut expected = written.sums.clone();
     expected[usize::from(ONE.first)] = Checksum::DAMAGED;
     let found = rig.read(KEY, written.span(), Want::Data);
-    assert!(found.sums == expected && found.verify(KEY));
+    assert!(found.sums == expected && found.verify(&SECRET, KEY));
 
     rig.store.patch(KEY, written.slice(ONE)).unwrap();
     rig.checkpoint();
@@ -456,7 +456,9 @@ fn a_direct_patch_of_zeroes_has_not_landed_if_its_sector_is_unreadable() {
     rig.store.set_state(GROUP, CopyState::Incomplete);
     rig.store.set_version(KEY, Position::UNSYNCED).unwrap();
     let zeroes = ballast_store::device::aligned_zeroes(4096).freeze();
-    rig.store.patch(KEY, ballast_wire::Blocks::checksummed(KEY, ONE.first, zeroes)).unwrap();
+    rig.store
+        .patch(KEY, ballast_wire::Blocks::checksummed(&SECRET, KEY, ONE.first, zeroes))
+        .unwrap();
     let patch = watch(&mut rig, IoClass::Background, 0)[0];
     rig.disk.spoil_sector(patch);
     assert_eq!(sum(&mut rig.after_power_cut(0), ONE, Want::Sums), Checksum::DAMAGED);

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use crate::power_cuts::for_seeds;
-use crate::rig::Rig;
+use crate::rig::{Rig, SECRET};
 use crate::workload::Workload;
 
 const HEADER_LEN: usize = 56;
@@ -76,7 +76,7 @@ fn exercise(mut rig: Rig) {
     for group in rig.store.groups().take(8).collect::<Vec<_>>() {
         rig.store.commit(group, u64::MAX);
         for (key, _) in rig.store.chunks(group, None).collect::<Vec<_>>() {
-            assert!(rig.read(key, Span { first: 508, count: 8 }, Want::Data).verify(key));
+            assert!(rig.read(key, Span { first: 508, count: 8 }, Want::Data).verify(&SECRET, key));
         }
     }
     rig.store.scrub_metadata();

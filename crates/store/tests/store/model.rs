@@ -7,7 +7,7 @@ use ballast_map::{ChunkKey, GroupId, Incarnation, Span};
 use ballast_store::{Log, Want};
 use ballast_wire::{Blocks, Checksum, CopyState, Entry, Op, Position};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, SECRET};
 
 /// The blocks that workloads use. They are two segments.
 pub const WINDOW: Span = Span { first: 448, count: 128 };
@@ -40,7 +40,7 @@ impl Model {
         let chunks: Vec<_> = groups.flat_map(|group| store.chunks(group, None)).collect();
         for (key, version) in chunks {
             let blocks = rig.read(key, WINDOW, Want::Data);
-            assert!(blocks.verify(key));
+            assert!(blocks.verify(&SECRET, key));
             model.set_version(key, version);
             model.put(key, &blocks, false);
         }

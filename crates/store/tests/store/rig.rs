@@ -1,23 +1,28 @@
 //! A store and its disk, with what every test needs to drive them.
 
+use std::sync::LazyLock;
+
 use ballast_map::{
     BLOCK_SIZE, ChunkKey, ClusterId, DiskId, Epoch, GroupId, NodeId, Span, VolumeId,
 };
-use ballast_store::device::IoId;
-use ballast_store::testing::SimDisk;
+use ballast_store::device::{IoId, MIN_SECTOR_SIZE};
+use ballast_store::testing::{SimDisk, end_in_own_crc};
 use ballast_store::{Config, Label, ReadId, Store, Ticket, Want};
-use ballast_wire::{Blocks, CopyState, Entry, Op, Position, Requests};
+use ballast_wire::{Blocks, ChecksumKey, CopyState, Entry, Op, Position, Requests};
 
 pub const LABEL: Label = Label { cluster: ClusterId(7), node: NodeId(3), disk: DiskId(11) };
+pub static SECRET: LazyLock<ChecksumKey> = LazyLock::new(|| ChecksumKey::derive(b"a test"));
 pub const DISK_SIZE: u64 = 36 << 20;
 pub const GROUP: GroupId = GroupId(0);
 pub const KEY: ChunkKey = ChunkKey { volume: VolumeId(1), index: 0, layer: 0 };
 
-/// Bytes that tell which `tag` and which block they were made for.
+/// Bytes that tell which `tag` and which block they were made for. Every such block has the same CRC.
 pub fn blocks(key: ChunkKey, span: Span, tag: u64) -> Blocks {
     let words = span.blocks().map(|block| (tag << 16 | u64::from(block)).to_le_bytes());
     let data: Vec<_> = words.map(|word| word.repeat(BLOCK_SIZE / word.len())).collect();
-    Blocks::checksummed(key, span.first, data.concat().into())
+    let mut data = data.concat();
+    data.chunks_mut(MIN_SECTOR_SIZE).for_each(end_in_own_crc);
+    Blocks::checksummed(&SECRET, key, span.first, data.into())
 }
 
 pub struct Rig {
@@ -49,7 +54,12 @@ impl Rig {
     }
 
     pub fn open(mut disk: SimDisk, config: Config) -> Self {
-        Self { store: Store::open(&mut disk, &config).unwrap(), disk, config }
+        let mut rig = Self { store: Store::open(&mut disk, &config).unwrap(), disk, config };
+        if *rig.store.checksum_key() != *SECRET {
+            rig.store.adopt_checksum_key(*SECRET).unwrap();
+            rig.settle();
+        }
+        rig
     }
 
     /// What would come back if the power were cut now.

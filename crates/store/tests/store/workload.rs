@@ -12,7 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::model::{Model, WINDOW};
-use crate::rig::{Rig, blocks};
+use crate::rig::{Rig, SECRET, blocks};
 
 pub struct Workload {
     pub rig: Rig,
@@ -107,7 +107,11 @@ impl Workload {
             for (&got, sum) in blocks.sums.iter().zip(expected) {
                 assert!(got == sum || self.is_damage_allowed && got == Checksum::DAMAGED);
             }
-            assert!(if want == Want::Data { blocks.verify(key) } else { blocks.data.is_empty() });
+            assert!(if want == Want::Data {
+                blocks.verify(&SECRET, key)
+            } else {
+                blocks.data.is_empty()
+            });
         }
         let is_durable =
             |(ticket, _): &(Option<_>, _)| ticket.is_some_and(|t| t <= store.durable());

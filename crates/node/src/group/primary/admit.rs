@@ -10,7 +10,7 @@ use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, Span};
 use ballast_store::Segment;
 use ballast_wire::client::{Outcome, Refusal, Write};
 use ballast_wire::layers::Stack;
-use ballast_wire::{Checksum, Op, Position, RequestId, Requests};
+use ballast_wire::{Checksum, ChecksumKey, Op, Position, RequestId, Requests};
 
 use super::Primary;
 use super::merge::Merges;
@@ -101,7 +101,7 @@ impl Primary {
         settled: u64,
         write: Write,
     ) {
-        if let Err(refusal) = check(key, stack.as_deref(), &write) {
+        if let Err(refusal) = check(cx.store.checksum_key(), key, stack.as_deref(), &write) {
             return cx.refuse(receipt, refusal);
         }
         let Receipt { gateway, incarnation, number, .. } = receipt;
@@ -257,18 +257,23 @@ fn is_same(one: RequestId, other: RequestId) -> bool {
     RequestId { settled: other.settled, ..one } == other
 }
 
-fn check(key: ChunkKey, stack: Option<&Stack>, write: &Write) -> Result<(), Refusal> {
+fn check(
+    secret: &ChecksumKey,
+    key: ChunkKey,
+    stack: Option<&Stack>,
+    write: &Write,
+) -> Result<(), Refusal> {
     let (makes_sense, intact) = match write {
-        Write::Blocks(blocks) => (blocks.span().is_valid(), blocks.is_writable(key)),
+        Write::Blocks(blocks) => (blocks.span().is_valid(), blocks.is_writable(secret, key)),
         Write::Partial { block, offset, sum, data } => (
             Span::block(*block).is_valid() && usize::from(*offset) + data.len() <= BLOCK_SIZE,
-            *sum == Checksum::of(key, *block, data),
+            *sum == Checksum::of(secret, key, *block, data),
         ),
         Write::Overlay { offset, len, whole } => (
             stack.is_some()
                 && whole.sums.len() == 1
                 && usize::from(*offset) + usize::from(*len) <= BLOCK_SIZE,
-            whole.is_writable(key),
+            whole.is_writable(secret, key),
         ),
         Write::Zero(span) => (span.is_valid(), true),
         Write::Fence => (true, true),

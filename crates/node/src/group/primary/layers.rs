@@ -76,7 +76,7 @@ impl Primary {
                 if !base.sums[0].has_bytes() && data.iter().all(|&byte| byte == 0) {
                     zero(Span::block(*block))
                 } else {
-                    Op::Write(overwrite(key, &base, (*offset).into(), data))
+                    Op::Write(overwrite(cx, key, &base, (*offset).into(), data))
                 }
             }
             Write::Overlay { offset, len, whole } => {
@@ -84,7 +84,7 @@ impl Primary {
                 let part = &whole.data[usize::from(*offset)..][..usize::from(*len)];
                 Op::Write(match base.sums[0] {
                     Checksum::HOLE => whole.clone(),
-                    _ => overwrite(key, &base, (*offset).into(), part),
+                    _ => overwrite(cx, key, &base, (*offset).into(), part),
                 })
             }
         };

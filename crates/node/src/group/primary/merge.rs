@@ -35,7 +35,8 @@ impl Merges {
         offset: usize,
         part: &[u8],
     ) -> Result<Blocks, Obstacle> {
-        Ok(overwrite(key, &self.sound_base(cx, replica, key, block)?, offset, part))
+        let base = self.sound_base(cx, replica, key, block)?;
+        Ok(overwrite(cx, key, &base, offset, part))
     }
 
     /// The block of one layer, as it will be once the tail is applied.
@@ -92,11 +93,17 @@ impl Merges {
 }
 
 /// The block `base`, with `part` at `offset`.
-pub(super) fn overwrite(key: ChunkKey, base: &Blocks, offset: usize, part: &[u8]) -> Blocks {
+pub(super) fn overwrite(
+    cx: &Context,
+    key: ChunkKey,
+    base: &Blocks,
+    offset: usize,
+    part: &[u8],
+) -> Blocks {
     let mut bytes = base.data.to_vec();
     bytes.resize(BLOCK_SIZE, 0);
     bytes[offset..offset + part.len()].copy_from_slice(part);
-    Blocks::checksummed(key, base.first, Buffer::copy(&bytes))
+    Blocks::checksummed(cx.store.checksum_key(), key, base.first, Buffer::copy(&bytes))
 }
 
 fn block_after(entry: &Entry, block: Span) -> Blocks {

@@ -152,7 +152,8 @@ impl Primary {
             if replica.append(cx, entry).is_err() {
                 cx.complain(cx.id, Trouble::Full(replica.id));
             }
-        } else if matches!(&entry.op, Op::Write(blocks) if blocks.is_writable(entry.key)) {
+        } else if matches!(&entry.op, Op::Write(blocks) if blocks.is_writable(cx.store.checksum_key(), entry.key))
+        {
             cx.store.restore(replica.id, entry);
         } else if replica.rotten(cx).any(|sequence| sequence == entry.position.sequence) {
             // The winner was itself given this entry as damaged blocks.

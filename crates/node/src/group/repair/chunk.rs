@@ -246,7 +246,7 @@ impl ChunkRepair {
                 }
             }
             Step::Ask(from, Question::Data { span, .. })
-                if blocks.span() == span && blocks.verify(self.key) =>
+                if blocks.span() == span && blocks.verify(cx.store.checksum_key(), self.key) =>
             {
                 let damaged = BlockSet::where_sum(&blocks, |sum| sum == Checksum::DAMAGED);
                 cx.repairs.bytes_copied += blocks.data.len() as u64;

@@ -12,7 +12,7 @@ use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, SEGMENT_BLOCKS, Span};
 use ballast_store::Config;
 use ballast_wire::buffer::{Buffer, set_pool_limit};
-use ballast_wire::{Blocks, Op};
+use ballast_wire::{Blocks, ChecksumKey, Op};
 use hdrhistogram::Histogram;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -152,7 +152,15 @@ impl Bench<'_> {
     fn draw(&mut self) -> (u32, Op) {
         let chunk = self.rng.random_range(0..self.chunks);
         let block = self.rng.random_range(0..self.options.segments * SEGMENT_BLOCKS);
-        (chunk, Op::Write(Blocks::checksummed(key(chunk), block, Buffer::copy(&[0; BLOCK_SIZE]))))
+        (
+            chunk,
+            Op::Write(Blocks::checksummed(
+                &ChecksumKey::default(),
+                key(chunk),
+                block,
+                Buffer::copy(&[0; BLOCK_SIZE]),
+            )),
+        )
     }
 
     fn report(&self, rate: f64, times: &Histogram<u64>, cpu_nanos: u64) {
