@@ -69,7 +69,7 @@ class Scene:
                 self.machine.ballast("volume", "create", *names[first : first + 250], "--size", size, "--json")
             marker.touch()
         through = [word for it in gateways for word in ("--gateway", self.machine.nbd_uri(it))]
-        argv = [self.options.ballast, "bench", "--json", *through, "--prefix", prefix, "--volumes", volumes, "--size", size]
+        argv = [self.options.ballast, "bench", "--json", "--overwrite", *through, "--prefix", prefix, "--volumes", volumes, "--size", size]
         argv += ["--seed", self.start + self.machine.index, *words]
         done = subprocess.run([str(word) for word in argv], capture_output=True, text=True)
         try:

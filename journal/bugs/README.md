@@ -5,3 +5,6 @@ Those that are still open are in the [known issues](../../README.md).
 
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
+- [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at
+- [layers-6](layers-6-a-stream-that-shrank-its-volume.md): an export wrote a stream that no import could take
+- [operator-18, operator-16](operator-18-up-took-over-a-directory.md): `up` spoilt the directory of a deployed cluster, and of an older one

@@ -29,6 +29,10 @@ impl ClusterDir {
         self.0.join("credentials").join(format!("{name}.pem"))
     }
 
+    pub fn client_path(&self) -> PathBuf {
+        self.0.join("client.toml")
+    }
+
     pub fn authority_path(&self) -> PathBuf {
         self.credential_path("authority")
     }
@@ -63,13 +67,13 @@ impl ClusterDir {
     }
 
     pub fn monitors(&self) -> anyhow::Result<Monitors> {
-        let config: ClientConfig = config::load(&self.0.join("client.toml"))
+        let config: ClientConfig = config::load(&self.client_path())
             .with_context(|| format!("{} is not a cluster's directory", self.0.display()))?;
         Ok(config.monitors)
     }
 
     pub fn set_monitors(&self, monitors: Monitors) -> anyhow::Result<()> {
-        files::replace(&self.0.join("client.toml"), &toml::to_string(&ClientConfig { monitors })?)
+        files::replace(&self.client_path(), &toml::to_string(&ClientConfig { monitors })?)
     }
 
     pub fn admin(&self) -> anyhow::Result<Credential> {

@@ -13,3 +13,4 @@ mod cluster_dir;
 mod deploy;
 mod local;
 pub mod output;
+mod route;

@@ -14,7 +14,7 @@ const LIMIT: Duration = Duration::from_secs(180);
 /// The bench fails if any request got an error, a wrong answer or none.
 fn under_load(cluster: &Cluster, seconds: u32, steps: &[&str]) -> Value {
     let load = "--volumes 100 --size 16M --rate 1000 --healthy 2s --read-back --keep --json";
-    let mut command = cluster.command(&format!("bench {load} --duration {seconds}s"));
+    let mut command = cluster.command(&format!("bench --overwrite {load} --duration {seconds}s"));
     command.args(steps.iter().flat_map(|step| ["--at", step]));
     let report: Value = serde_json::from_str(&output_of(&mut command).unwrap()).unwrap();
     cluster.wait_healthy(LIMIT).unwrap();

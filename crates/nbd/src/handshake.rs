@@ -61,6 +61,7 @@ mod export {
     pub const FAST_ZERO: u16 = 1 << 11;
 
     pub const INFO_SIZE: u16 = 0;
+    pub const INFO_DESCRIPTION: u16 = 2;
     pub const INFO_BLOCK_SIZE: u16 = 3;
     pub const PREFERRED_BLOCK_SIZE: u32 = 4096;
 }
@@ -156,6 +157,7 @@ pub struct Handshake {
     changes: Option<Vec<Range<u64>>>,
     block_status: bool,
     is_read_only: bool,
+    description: Option<String>,
     output: Vec<u8>,
 }
 
@@ -174,6 +176,7 @@ impl Handshake {
             changes: None,
             block_status: false,
             is_read_only: false,
+            description: None,
             output: [&SERVER_MAGIC[..], OPTION_MAGIC, &flags.to_be_bytes()].concat(),
         };
         (handshake, Step::Read(4))
@@ -212,6 +215,11 @@ impl Handshake {
         self.is_read_only = is_read_only;
     }
 
+    /// What the client is told of the volume that is about to be answered for.
+    pub fn set_description(&mut self, description: String) {
+        self.description = Some(description);
+    }
+
     /// While a snapshot is being opened: the older one that the client wants it compared with.
     pub fn changes_wanted(&self) -> Option<String> {
         self.changes_for.as_ref().map(|(_, old)| old.clone())
@@ -224,6 +232,7 @@ impl Handshake {
 
     /// Answers [`Step::Describe`] or [`Step::Open`].
     pub fn handle_volume(&mut self, size: Result<u64, Refusal>) -> Step {
+        let description = self.description.take();
         match (self.option, size) {
             // The oldest way to choose a volume has no error reply.
             (option::EXPORT_NAME, Err(_)) => Step::Close,
@@ -235,7 +244,7 @@ impl Handshake {
                 self.transmit(size)
             }
             (option, Ok(size)) => {
-                self.describe(size);
+                self.describe(size, description);
                 let next = self.conclude(answer::ACK, "");
                 if option == option::GO { self.transmit(size) } else { next }
             }
@@ -354,12 +363,15 @@ impl Handshake {
         Step::Transmit(session.with_changes(self.changes.take()))
     }
 
-    fn describe(&mut self, size: u64) {
+    fn describe(&mut self, size: u64, description: Option<String>) {
         let (kind, flags) = (export::INFO_SIZE.to_be_bytes(), self.export_flags().to_be_bytes());
         self.answer(answer::INFO, &[&kind, &size.to_be_bytes(), &flags]);
         // Any alignment will do: a primary merges part of a block atomically, which a client can't.
         let sizes = [1, export::PREFERRED_BLOCK_SIZE, MAX_BYTES].map(u32::to_be_bytes);
         self.answer(answer::INFO, &[&export::INFO_BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()]);
+        if let Some(text) = description {
+            self.answer(answer::INFO, &[&export::INFO_DESCRIPTION.to_be_bytes(), text.as_bytes()]);
+        }
     }
 
     /// Every answered write is durable and seen by all, so flush, FUA and several connections cost

@@ -65,10 +65,16 @@ pub enum Command {
 /// The bytes read, which for other commands are none, or the server's error number.
 pub type Reply<'a> = Result<&'a [u8], u32>;
 
+/// What the server has said of the volume.
+struct Export {
+    size: u64,
+    description: Option<String>,
+}
+
 /// Each request carries a `T`, which comes back with its reply.
 pub struct Connection<T> {
     socket: OwnedFd,
-    size: u64,
+    export: Export,
     output: Vec<u8>,
     sent: usize,
     input: Vec<u8>,
@@ -83,14 +89,19 @@ impl<T> Connection<T> {
         let (socket, export) = dial(uri)?;
         set_socket_timeout(&socket, Timeout::Recv, Some(PATIENCE)).map_err(io::Error::from)?;
         let mut socket = File::from(socket);
-        let size = negotiate(&mut socket, export)?;
+        let export = negotiate(&mut socket, export)?;
         let (output, input, in_flight) = (Vec::new(), vec![0; 8192], Slab::new());
-        Ok(Self { socket: socket.into(), size, output, sent: 0, input, received: 0, in_flight })
+        Ok(Self { socket: socket.into(), export, output, sent: 0, input, received: 0, in_flight })
     }
 
     /// The volume's size in bytes.
     pub fn size(&self) -> u64 {
-        self.size
+        self.export.size
+    }
+
+    /// How the server describes the volume, if it does.
+    pub fn description(&self) -> Option<&str> {
+        self.export.description.as_deref()
     }
 
     /// How many requests are waiting for their answers.
@@ -238,8 +249,7 @@ fn keep_alive(stream: &TcpStream) -> Result<(), Errno> {
     set_tcp_keepidle(stream, Duration::from_secs(2))
 }
 
-/// Returns the export's size.
-fn negotiate(socket: &mut File, export: &str) -> Result<u64, Error> {
+fn negotiate(socket: &mut File, export: &str) -> Result<Export, Error> {
     if take(socket, GREETING.len() + 2)?[..GREETING.len()] != *GREETING {
         return Err(Error::Protocol);
     }
@@ -248,14 +258,17 @@ fn negotiate(socket: &mut File, export: &str) -> Result<u64, Error> {
     request.extend([OPTION_GO, length + 6, length].iter().flat_map(|word| word.to_be_bytes()));
     request.extend(export.bytes().chain([0, 0]));
     socket.write_all(&request)?;
-    let mut size = None;
+    let (mut size, mut description) = (None, None);
     loop {
         let header = take(socket, 20)?;
         let length = u16::try_from(number(&header[16..])).map_err(|_| Error::Protocol)?;
         let body = take(socket, length.into())?;
         match number(&header[12..16]).exact::<u32>() {
-            REPLY_ACK => return size.ok_or(Error::Protocol),
+            REPLY_ACK => return Ok(Export { size: size.ok_or(Error::Protocol)?, description }),
             REPLY_INFO if body.starts_with(&[0, 0]) => size = body.get(2..10).map(number),
+            REPLY_INFO if body.starts_with(&[0, 2]) => {
+                description = Some(String::from_utf8_lossy(&body[2..]).into());
+            }
             REPLY_ERROR.. => return Err(Error::Refused(String::from_utf8_lossy(&body).into())),
             _ => {}
         }

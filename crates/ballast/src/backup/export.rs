@@ -3,31 +3,32 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ballast_daemon::api::Client;
-use ballast_monitor::admin::{Extent, NO_SNAPSHOT, VolumeDetail};
+use ballast_monitor::admin::{Extent, NO_SNAPSHOT, SnapshotSummary, VolumeDetail};
 use ballast_verify::nbd::Command;
 use indicatif::ProgressBar;
 
 use super::stream::Writer;
-use super::{Change, MAX_DATA, Section, WINDOW, open, pump, sift};
+use super::{Change, MAX_DATA, Section, WINDOW, pump, sift};
 use crate::cli::SnapshotName;
+use crate::route::Route;
 
 const UNWRITABLE: &str = "cannot write the stream";
 
 /// Returns how many bytes of data the stream holds.
 pub fn export(
-    (client, gateway): (&Client, &str),
+    route: Route,
     snapshot: &SnapshotName,
     from: Option<&SnapshotName>,
     output: impl Write,
     bar: &ProgressBar,
 ) -> anyhow::Result<u64> {
     // While it is open it cannot be deleted, so the extents are of the same snapshot.
-    let mut connection = open(gateway, &snapshot.to_string())?;
-    let size = connection.size();
+    let mut connection = route.open(&snapshot.to_string())?;
+    let (client, size) = (route.client, connection.size());
     let extents = match from {
-        Some(from) => snapshot.diff(client, from)?,
+        Some(from) => changed(client, snapshot, from, size)?,
         None => written(client, snapshot, size)?,
     };
     bar.set_length(extents.iter().map(|extent| extent.length).sum());
@@ -64,6 +65,23 @@ pub fn export(
             bar.inc(data.len() as u64);
         }
     }
+}
+
+/// Where the snapshot may differ from `from`, which a rollback can have left the larger of the two.
+fn changed(
+    client: &Client,
+    snapshot: &SnapshotName,
+    from: &SnapshotName,
+    size: u64,
+) -> anyhow::Result<Vec<Extent>> {
+    let extents = snapshot.diff(client, from)?;
+    let all: Vec<SnapshotSummary> = client.get(&["snapshots", &from.volume])?;
+    ensure!(
+        all.iter().all(|it| it.name != from.name || it.size <= size),
+        "{snapshot} is smaller than {from}, and no import can shrink a volume. Export it whole, or \
+         --from the snapshot that it was rolled back to, and roll the copy back to that one too"
+    );
+    Ok(extents)
 }
 
 /// Where the snapshot may hold anything. A clone's parent may hold something anywhere.

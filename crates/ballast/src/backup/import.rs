@@ -7,15 +7,15 @@
 use std::io::Read;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use ballast_daemon::api::Client;
 use ballast_monitor::admin::{
     NewVolume, SnapshotOrder, SnapshotSummary, VolumeDetail, VolumeOrder, check_name,
 };
 use ballast_verify::nbd::Command;
 
 use super::foreign::{DIFF_V1, DIFF_V2, IMAGE_V2, Raw, Rbd};
-use super::{Change, Section, Source, WINDOW, open, pump, stream, take_array};
+use super::{Change, Section, Source, WINDOW, pump, stream, take_array};
 use crate::cli::{SnapshotName, patiently};
+use crate::route::Route;
 
 const SECTOR: u64 = 512;
 /// The most that one request zeroes.
@@ -31,8 +31,7 @@ pub enum Format {
 }
 
 struct Import<'a> {
-    client: &'a Client,
-    gateway: &'a str,
+    route: Route<'a>,
     volume: &'a str,
     /// The snapshots that it has taken.
     taken: Vec<String>,
@@ -40,12 +39,13 @@ struct Import<'a> {
 
 /// Returns the snapshots that were taken. `name` is for the last, in place of the stream's own.
 pub fn import(
-    (client, gateway): (&Client, &str),
+    route: Route,
     (volume, name): (&str, Option<&str>),
     input: impl Read,
     format: Format,
 ) -> anyhow::Result<Vec<String>> {
-    let mut import = Import { client, gateway, volume, taken: Vec::new() };
+    let client = route.client;
+    let mut import = Import { route, volume, taken: Vec::new() };
     let mut source = recognise(input, format)?;
     let first = source.next_section()?.context("the stream holds nothing")?;
     name.map_or(Ok(()), check_name)?;
@@ -98,7 +98,7 @@ impl Import<'_> {
 
     /// The volume must be closed, and read as `from` does.
     fn check_builds_on(&self, from: &SnapshotName, to: Option<&str>) -> anyhow::Result<()> {
-        let (client, volume) = (self.client, self.volume);
+        let (client, volume) = (self.route.client, self.volume);
         let all: Vec<SnapshotSummary> = client.get(&["snapshots", volume])?;
         let find = |name: &str| all.iter().find(|snapshot| snapshot.name == name);
         let size = find(&from.name).map(|snapshot| snapshot.size).with_context(|| {
@@ -122,7 +122,7 @@ impl Import<'_> {
 
     fn wait_until_closed(&self) -> anyhow::Result<VolumeDetail> {
         Ok(patiently(|| {
-            let detail: VolumeDetail = self.client.get(&["volumes", self.volume])?;
+            let detail: VolumeDetail = self.route.client.get(&["volumes", self.volume])?;
             let open = format!("{} is open on {}", self.volume, detail.open_on.join(" and "));
             if detail.open_on.is_empty() {
                 Ok(detail)
@@ -147,7 +147,7 @@ impl Import<'_> {
                 "the stream's diffs are out of order"
             );
             if let Some(name) = name.filter(|_| next.is_none()).or(section.to.as_deref()) {
-                self.snapshot(name).order(self.client, &SnapshotOrder::Create)?;
+                self.snapshot(name).order(self.route.client, &SnapshotOrder::Create)?;
                 self.taken.push(format!("{}@{name}", self.volume));
             }
         }
@@ -157,8 +157,8 @@ impl Import<'_> {
     fn apply(&self, source: &mut dyn Source, section: &Section) -> anyhow::Result<()> {
         let size =
             section.size.checked_next_multiple_of(SECTOR).context("the size is too large")?;
-        self.client.order(&["volumes", self.volume], &VolumeOrder::Resize(size))?;
-        let mut connection = open::<()>(self.gateway, self.volume)?;
+        self.route.client.order(&["volumes", self.volume], &VolumeOrder::Resize(size))?;
+        let mut connection = self.route.open::<()>(self.volume)?;
         ensure!(connection.size() == size, "{} is open elsewhere", self.volume);
         // Requests that are under way together have no order, so one that goes back waits for them.
         let mut reached = 0;

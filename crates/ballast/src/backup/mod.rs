@@ -12,7 +12,7 @@ use std::io::{self, Read};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use ballast_verify::nbd::{Connection, Reply, export_uri};
+use ballast_verify::nbd::{Connection, Reply};
 pub use export::export;
 pub use import::{Format, import};
 use serde::{Deserialize, Serialize};
@@ -67,11 +67,6 @@ fn expect_end(input: &mut impl Read) -> anyhow::Result<()> {
         bail!("the stream goes on past its end");
     }
     Ok(())
-}
-
-fn open<T>(gateway: &str, export: &str) -> anyhow::Result<Connection<T>> {
-    let uri = export_uri(gateway, export);
-    Connection::open(&uri).with_context(|| format!("cannot open {uri}"))
 }
 
 /// Sends what is queued, and hands over the answers that come within a moment.

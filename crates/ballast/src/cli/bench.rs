@@ -43,7 +43,7 @@ struct Target {
     /// Exports of any NBD server. Without them, bench uses volumes of its own
     #[arg(value_name = "URI", conflicts_with_all = ["nodes", "gateway"])]
     uris: Vec<String>,
-    /// Allow writes to the URIs, which destroys what they hold
+    /// Allow writes to the URIs, or to volumes that exist already, which destroys what they hold
     #[arg(long)]
     overwrite: bool,
     /// Start a throwaway cluster of this many nodes, in memory or under $BALLAST_SCRATCH
@@ -64,7 +64,7 @@ struct Target {
     /// Spread the volumes over these gateways, such as nbd://host:10809 [default: the cluster's]
     #[arg(long, value_name = "URI", value_delimiter = ',')]
     gateway: Vec<String>,
-    /// Keep the volumes that it creates, for another run. --prefill does too
+    /// Keep the volumes that it creates, for another run with --overwrite. --prefill does too
     #[arg(long)]
     keep: bool,
     /// How many volumes. Those that the cluster lacks are created, and deleted at the end
@@ -159,12 +159,15 @@ impl Bench {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         let experiment = self.timing.experiment(self.load.workload()?)?;
         let writes = self.load.writes > 0 || self.target.prefill;
-        if writes && !self.target.uris.is_empty() && !self.target.overwrite {
+        let must_be_own = writes && !self.target.overwrite;
+        let cluster = self.target.cluster(options, self.timing.injects())?;
+        let names_others = cluster.is_none() && !self.target.gateway.is_empty();
+        if must_be_own && (names_others || !self.target.uris.is_empty()) {
             bail!("this would destroy what those volumes hold; add --overwrite if you mean to");
         }
-        let cluster = self.target.cluster(options, self.timing.injects())?;
-        let created = cluster.as_ref().map(|it| self.target.create(it)).transpose()?;
-        let outcome = self.measure(&experiment, cluster.as_ref());
+        let created = cluster.as_ref().map(|it| self.target.create(it, must_be_own)).transpose()?;
+        let checked = if must_be_own { self.target.check_gateways(options) } else { Ok(()) };
+        let outcome = checked.and_then(|()| self.measure(&experiment, cluster.as_ref()));
         if let Some((cluster, created)) = cluster.as_ref().zip(created) {
             let is_sound = outcome.as_ref().map_or(true, |it| it.report.tally.failures() == 0);
             self.target.clear_up(cluster, &created, is_sound);
@@ -271,17 +274,32 @@ impl Target {
     }
 
     /// Returns the names of those that the cluster lacked.
-    fn create(&self, cluster: &Cluster) -> cluster::Result<Vec<String>> {
+    fn create(&self, cluster: &Cluster, must_be_new: bool) -> anyhow::Result<Vec<String>> {
         let mut missing = self.names();
         if !missing.is_empty() {
             let listed: Vec<serde_json::Value> = cluster.json("volume list")?;
             let present: BTreeSet<_> = listed.iter().filter_map(|it| it["name"].as_str()).collect();
+            let taken = missing.iter().find(|name| present.contains(name.as_str()));
+            if let Some(name) = taken.filter(|_| must_be_new) {
+                bail!(
+                    "{name} exists already, and this would destroy what it holds; choose another \
+                     --prefix, or add --overwrite if you mean to"
+                );
+            }
             missing.retain(|name| !present.contains(name.as_str()));
         }
         for names in missing.chunks(CREATED_AT_ONCE) {
             cluster.run(&format!("volume create {} --size {}", names.join(" "), self.size))?;
         }
         Ok(missing)
+    }
+
+    /// Another cluster's gateway would lead to that cluster's volumes of the same names.
+    fn check_gateways(&self, options: &Options) -> anyhow::Result<()> {
+        for (gateway, name) in self.gateway.iter().zip(self.names()) {
+            options.route(&options.client()?, gateway)?.open::<()>(&name)?;
+        }
+        Ok(())
     }
 
     /// Volumes that gave a wrong answer are evidence, and are kept.

@@ -34,6 +34,7 @@ use crate::cluster_dir::ClusterDir;
 use crate::deploy::{self, InitArgs, JoinArgs, TokenCommand};
 use crate::local::{self, UpArgs};
 use crate::output::note;
+use crate::route::Route;
 
 const EXPIRY_WARNING: Duration = Duration::from_secs(90 * 24 * 3600);
 
@@ -63,6 +64,10 @@ pub struct Options {
 }
 
 impl Options {
+    fn route<'a>(&self, client: &'a Client, gateway: &'a str) -> anyhow::Result<Route<'a>> {
+        Ok(Route { cluster: self.credential()?.identity().cluster, client, gateway })
+    }
+
     fn cluster(&self) -> anyhow::Result<&Path> {
         self.cluster.as_deref().context("which cluster? Pass --cluster DIR, or set BALLAST_CLUSTER")
     }

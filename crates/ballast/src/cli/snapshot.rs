@@ -203,9 +203,10 @@ impl Export {
     fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
         let (gateway, bar, Self { snapshot, file, .. }) =
             (self.gateway.uri(options)?, wait::bar()?, self);
+        let route = options.route(client, &gateway)?;
         let export = |output: &mut dyn io::Write| {
             let (from, output) = (self.from.as_ref(), BufWriter::new(output));
-            let bytes = backup::export((client, &gateway), snapshot, from, output, &bar);
+            let bytes = backup::export(route, snapshot, from, output, &bar);
             bar.finish_and_clear();
             bytes.map(|bytes| format!("Exported {snapshot}, with {} of data.", show_size(bytes)))
         };
@@ -246,7 +247,7 @@ impl Import {
             "this is a qcow2 image. Convert it first, with `qemu-img convert -O raw`. To import its \
              bytes as they are, pass --raw and --size"
         );
-        let taken = backup::import((client, &gateway), target, input, format);
+        let taken = backup::import(options.route(client, &gateway)?, target, input, format);
         bar.finish_and_clear();
         options.done(match &taken?[..] {
             [] => format!("Imported {}.", target.0),

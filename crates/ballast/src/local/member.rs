@@ -74,7 +74,9 @@ impl Plan {
     pub fn first_files(&self) -> Vec<PathBuf> {
         let disks = self.all(Role::Node).filter(|node| node.disk_to_create().is_some());
         let states = self.all(Role::Monitor).map(|monitor| monitor.monitor_config().state);
-        let others = states.chain([self.dir.join(plan::FILE)]).filter(|path| !path.exists());
+        // The plan goes last, as a directory with only the other file is a deployed cluster's.
+        let files = [self.cluster_dir().client_path(), self.dir.join(plan::FILE)];
+        let others = states.chain(files).filter(|path| !path.exists());
         disks.map(|node| node.disk()).chain(others).collect()
     }
 

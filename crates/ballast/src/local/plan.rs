@@ -3,13 +3,14 @@
 
 use std::path::{self, Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ballast_daemon::units::parse_size;
 use ballast_daemon::{config, files};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 
 use super::layout::Layout;
+use crate::cluster_dir::ClusterDir;
 
 pub const FILE: &str = "plan.toml";
 const MAX_NODES: usize = 9_999;
@@ -93,6 +94,9 @@ pub struct Plan {
     pub layout: Layout,
     /// One for each node.
     pub disks: Vec<Disk>,
+    /// Another release's, which must still find them if this one cannot run the cluster.
+    #[serde(flatten)]
+    unknown: toml::Table,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,6 +121,11 @@ impl Plan {
     pub fn from_args(dir: &Path, args: &UpArgs) -> anyhow::Result<Self> {
         let mut plan = match Self::load(dir)? {
             Some(plan) => plan,
+            None if ClusterDir::new(dir).client_path().exists() => bail!(
+                "{} belongs to a cluster that `up` does not run. Start that cluster's daemons on \
+                 their machines, or give `up` a new directory",
+                dir.display()
+            ),
             None => Self::empty(dir, args)?,
         };
         ensure!(
@@ -159,6 +168,7 @@ impl Plan {
             disk_size: 4 << 30,
             layout: if args.any_ports { Layout::unused()? } else { Layout::STANDARD },
             disks: Vec::new(),
+            unknown: toml::Table::new(),
         })
     }
 

@@ -138,7 +138,7 @@ fn wait_for_groups(client: &Client, nodes: usize, founded: bool) -> usize {
 }
 
 fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<()> {
-    let mut serving = false;
+    let (mut serving, mut monitors_left) = (false, plan.monitors);
     loop {
         match news.recv()? {
             News::Stop => return Ok(()),
@@ -156,7 +156,9 @@ fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<
                     let Some(member) = plan.members().find(is_it) else { continue };
                     let words =
                         format!("{}: {}", member.name(), process::last_words(member, status));
-                    if !serving && (!plan.founded || member.role == Role::Gateway) {
+                    monitors_left -= u32::from(member.role == Role::Monitor);
+                    let is_hopeless = member.role == Role::Gateway || monitors_left == 0;
+                    if !serving && (!plan.founded || is_hopeless) {
                         bail!(words);
                     }
                     _ = writeln!(io::stderr(), "{words}");

@@ -222,3 +222,61 @@ fn a_disk_moves_from_ceph_in_each_of_its_formats() {
         assert_reads_as(&cluster, volume, "rbd.raw");
     }
 }
+
+#[test]
+fn no_data_goes_through_another_clusters_gateway() {
+    let live = start();
+    two_snapshots(&live);
+    run(&live, "snapshot export disk@1 whole");
+    run(&live, "volume clone disk@2 same-0");
+    let socket = path_of(&live, "gateway-0", "nbd_socket");
+    let other = start();
+    sh(&live, &format!("cp whole {}", other.scratch("").display()));
+    let slip = |line: &str| {
+        let line = format!("{line} --gateway nbd+unix://?socket={socket}");
+        refused(&mut here(&other, &line), "is not this cluster's");
+    };
+
+    slip("snapshot import whole disk");
+    slip("bench --prefix same --volumes 1 --size 32M --duration 1s");
+    assert_eq!(other.json::<Value>("volume list").unwrap(), json!([]));
+    run(&other, "snapshot import whole disk");
+    slip("snapshot export disk@1 stream");
+    for volume in ["disk", "same-0"] {
+        sh(&live, &format!("nbdcopy 'nbd+unix:///{volume}?socket={socket}' - | cmp - 2"));
+    }
+}
+
+#[test]
+fn a_stream_that_would_shrink_its_volume_is_not_written_and_the_advice_works() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    run(&cluster, "volume resize disk --size 64M");
+    run(&cluster, "snapshot create disk@large");
+    run(&cluster, "snapshot rollback disk@1 --yes");
+    change(&cluster, "disk", "1", &["write -P 7 1M 4k"]);
+    run(&cluster, "snapshot create disk@small");
+    refused(&mut here(&cluster, "snapshot export disk@small c --from disk@large"), "is smaller");
+
+    run(&cluster, "snapshot export disk@1 a");
+    run(&cluster, "snapshot export disk@large b --from disk@1");
+    run(&cluster, "snapshot export disk@small c --from disk@1");
+    run(&cluster, "snapshot import a copy");
+    run(&cluster, "snapshot import b copy");
+    run(&cluster, "snapshot rollback copy@1 --yes");
+    run(&cluster, "snapshot import c copy");
+    assert_reads_as(&cluster, "copy@small", "1");
+}
+
+#[test]
+fn bench_writes_to_no_volume_that_it_has_not_made() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    run(&cluster, "volume clone disk@2 bench-1");
+    let bench = "bench --volumes 2 --size 32M --warm-up 0s --duration 1s --rate 100";
+    refused(&mut cluster.command(bench), "bench-1 exists already");
+    let alone = format!("{} {bench} --gateway {}", crate::PROGRAM, cluster.gateways()[0]);
+    refused(&mut command(&cluster, &alone), "--overwrite");
+    assert_reads_as(&cluster, "bench-1", "2");
+    run(&cluster, &format!("{bench} --overwrite"));
+}

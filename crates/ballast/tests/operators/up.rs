@@ -41,6 +41,13 @@ impl Local {
         command
     }
 
+    /// For a command that would never end if it were not refused.
+    fn ballast_for_a_while(&self, line: &str) -> Command {
+        let mut command = self.unprivileged(&["/usr/bin/timeout", &LIMIT.as_secs().to_string()]);
+        command.arg(self.0.path().join("ballast")).args(line.split(' '));
+        command
+    }
+
     fn up(&self, arguments: &str) -> (Background, Vec<Process>) {
         let path = self.0.path().join("c/cluster.json");
         _ = fs::remove_file(&path);
@@ -163,4 +170,28 @@ fn a_whole_cluster_comes_up_from_a_copy() {
     copies.iter().for_each(|copy| copy.restore().unwrap());
     cluster.up().unwrap();
     io(&uri, "read -P 1 0 4k");
+}
+
+#[test]
+fn the_directory_of_a_deployed_cluster_is_not_taken_over() {
+    let local = Local::new();
+    output_of(&mut local.ballast("init --dir c --monitor 127.9.0.1")).unwrap();
+    let client = || fs::read_to_string(local.0.path().join("c/client.toml")).unwrap();
+    let before = client();
+    refused(&mut local.ballast_for_a_while(&format!("up --dir c {SMALL}")), "`up` does not run");
+    assert_eq!(client(), before);
+}
+
+#[test]
+fn a_cluster_that_this_release_cannot_run_is_given_up_and_keeps_its_plan() {
+    let local = Local::new();
+    let (mut up, processes) = local.up(SMALL);
+    assert!(up.stop());
+    let plan = local.0.path().join("c/plan.toml");
+    fs::write(&plan, format!("couriers = 2\n{}", fs::read_to_string(&plan).unwrap())).unwrap();
+    for state in processes.iter().filter_map(|process| process.state.as_ref()) {
+        fs::remove_dir_all(state).and_then(|()| fs::write(state, "not ours")).unwrap();
+    }
+    refused(&mut local.ballast_for_a_while("up --dir c"), "error: monitor-");
+    assert!(fs::read_to_string(&plan).unwrap().contains("couriers = 2"));
 }

@@ -176,7 +176,7 @@ fn is_refused(error: &anyhow::Error) -> bool {
 /// A majority that is up and still has no quorum is waiting for the rest.
 fn advise(troubles: &[Trouble]) -> &'static str {
     if troubles.iter().all(|it| matches!(it, Trouble::Absent)) {
-        return "\nNo monitor is running. Start them, or for a cluster on this machine: \
+        return "\nNo monitor is running. Start them, or if `up` made the cluster: \
                 `ballast up --dir DIR`";
     }
     let up = troubles.iter().filter(|it| matches!(it, Trouble::Alone)).count();

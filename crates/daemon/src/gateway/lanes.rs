@@ -9,7 +9,7 @@ use std::{process, thread};
 
 use anyhow::ensure;
 use ballast_gateway::{ClientId, Gateway};
-use ballast_map::Time;
+use ballast_map::{ClusterId, Time, VolumeId};
 use ballast_runtime::trust::Keyring;
 use ballast_runtime::{Reactor, ReactorConfig, Sender};
 use ballast_wire::control::{AttachError, Grant, Listing, Migration};
@@ -41,6 +41,7 @@ pub enum OpenError {
 }
 
 pub struct Lanes {
+    pub cluster: ClusterId,
     lane_handles: Vec<LaneHandle>,
     /// Held from asking where a volume is until its lane has been told to open it.
     choosing: Mutex<()>,
@@ -64,6 +65,7 @@ impl Lanes {
         let pool = Pool::default();
         let lane_handles = (0..count).map(|lane| spawn(config, keyring, lane, pool.clone()));
         Ok(Self {
+            cluster: keyring.identity().cluster,
             lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
             choosing: Mutex::new(()),
         })
@@ -226,6 +228,11 @@ impl LaneHandle {
 }
 
 impl Claim {
+    /// Which volume the name led to.
+    pub fn volume(&self) -> Option<VolumeId> {
+        self.grant.borrow().as_ref().map(|grant| grant.volume)
+    }
+
     /// Moves the guest to the volume's lane.
     pub fn seat(mut self, guest: impl Guest + 'static) {
         if let Some(client) = self.client.take() {

@@ -24,6 +24,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::export_description;
 use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::Connection;
 use super::nvme::Target;
@@ -276,6 +277,9 @@ async fn negotiate(
             Step::Open(name) => {
                 let size = lanes.open(name.clone()).await.map(|it| claim.insert(it).size);
                 let mut size = size.map_err(|error| refusal(&name, error));
+                if let Some(volume) = claim.as_ref().and_then(Claim::volume) {
+                    handshake.set_description(export_description(lanes.cluster, volume));
+                }
                 if let Some(old) = handshake.changes_wanted().filter(|_| size.is_ok()) {
                     match lanes.diff(name.clone(), old.clone()).await {
                         Ok(changes) => handshake.set_changes(changes),

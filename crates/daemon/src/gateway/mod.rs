@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::thread;
 
 use ballast_cast::Cast;
+use ballast_map::{ClusterId, VolumeId};
 use ballast_runtime::trust::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -38,6 +39,12 @@ use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
 pub(crate) use reload::{Invocation, SavedGuest, inherited_listener, take_over};
+
+/// What an NBD client is told of the volume or snapshot that it has opened. Unlike a name, it is true
+/// of no other, in this cluster or elsewhere.
+pub fn export_description(cluster: ClusterId, volume: VolumeId) -> String {
+    format!("volume {volume} of Ballast cluster {:016x}", cluster.0)
+}
 
 /// Serves volumes until the process is told to stop.
 pub(crate) fn run(
