@@ -8,3 +8,8 @@ Those that are still open are in the [known issues](../../README.md).
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at
 - [layers-6](layers-6-a-stream-that-shrank-its-volume.md): an export wrote a stream that no import could take
 - [operator-18, operator-16](operator-18-up-took-over-a-directory.md): `up` spoilt the directory of a deployed cluster, and of an older one
+- [store-4](store-4-the-sweeps-mark.md): the sweep's mark outgrew its limit, and how long every other counter lasts
+- [store-7](store-7-a-fold-after-damage.md): after damage to the image, a fold destroyed verified blocks
+- [store-8](store-8-one-bad-sector-in-each-root.md): one unreadable sector in each root block cost the disk
+- [store-R3](store-R3-the-page-cache.md): a restart after a failed write trusted the page cache
+- [promises-11c](promises-11c-a-lingering-lock.md): a daemon that restarted at once had no marker

@@ -23,3 +23,5 @@ The CRCs that are left cover only the store's own records, the monitors' and exp
 put back, `catch_up::a_returning_node_copies_only_what_changed` fails (store-1), and so do the first three tests of `store/tests/store/equal_crcs.rs`, one for each of the others.
 
 **Cost.** Disks, messages and the monitors' state have a new format.
+
+**The reproducers** now give 0 of 64 writes read back old, 0 blocks of the deleted volume after 3 kills, 0 wrong writes after 12 power cuts, and 0 of 32 lost writes unnoticed.

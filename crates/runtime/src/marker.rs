@@ -5,14 +5,14 @@
 //! of the disk, so that the markers of disks that are gone can be swept away.
 
 use std::ffi::OsStr;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::ptr;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{ptr, thread};
 
 use ballast_map::{Incarnation, Lineage};
 use ballast_wire::{Mark, Marker};
@@ -23,6 +23,7 @@ use crate::trust::Identity;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Of many processes that start together, only the first sweeps.
 const SWEEP_AFTER: Duration = Duration::from_secs(10);
+const WAIT_FOR_LOCK: Duration = Duration::from_secs(2);
 
 /// The start of the file. The boot id follows, on a line of its own, and then the disk's path.
 #[repr(C)]
@@ -76,7 +77,7 @@ impl Mapping {
         let (boot, disk) = (fs::read(BOOT_ID)?, std::path::absolute(disk)?);
         let mut file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        file.try_lock()?;
+        lock(&file)?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
         if !bytes.get(size_of::<Words>()..).is_some_and(|rest| rest.starts_with(&boot)) {
@@ -104,6 +105,15 @@ impl Drop for Mapping {
         // SAFETY: this is the mapping that `new` made, and nothing borrows it any more.
         unsafe { munmap(self.words.cast(), size_of::<Words>()).ok() };
     }
+}
+
+/// The lock of a process that has just died can outlive it, and a sweep holds it for a moment too.
+fn lock(file: &File) -> io::Result<()> {
+    let give_up_at = Instant::now() + WAIT_FOR_LOCK;
+    while Instant::now() < give_up_at && matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
+        thread::sleep(Duration::from_millis(5));
+    }
+    Ok(file.try_lock()?)
 }
 
 /// Anyone can make a directory in shared memory, so it counts only if it is ours alone.
@@ -154,6 +164,19 @@ mod tests {
         let file = File::options().write(true).open(dir.path().join("marker")).unwrap();
         file.write_all_at(b"another boot", size_of::<Words>() as u64).unwrap();
         assert_eq!(open(dir.path()).take(), None);
+    }
+
+    #[test]
+    fn a_marker_is_found_though_its_last_holder_lingers() {
+        let dir = tempfile::tempdir().unwrap();
+        open(dir.path()).keep(MARKER);
+        let lingering = File::open(dir.path().join("marker")).unwrap();
+        lingering.lock().unwrap();
+        thread::spawn(move || {
+            thread::sleep(Duration::from_millis(80));
+            drop(lingering);
+        });
+        assert_eq!(open(dir.path()).take(), Some(MARKER));
     }
 
     #[test]

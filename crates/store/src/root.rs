@@ -13,6 +13,7 @@ use crate::checkpoint::logs::LogsRoot;
 use crate::device::{Device, MIN_SECTOR_SIZE, aligned};
 use crate::frame::crc;
 use crate::layout::{BLOCK, Layout, ROOTS, Shape};
+use crate::recover::salvage;
 use crate::{Label, OpenError, Ticket};
 
 const MAGIC: &[u8; 8] = b"BALLAST\0";
@@ -78,12 +79,19 @@ impl Root {
         !block.is_empty() && block.chunks_exact(SECTOR_SIZE).all(holds)
     }
 
-    /// One of them may be unreadable, and is then empty.
+    /// Sectors that cannot be read come as zeroes.
     pub fn read_blocks(device: &mut dyn Device) -> Result<[Bytes; 2], OpenError> {
-        match ROOTS.map(|offset| device.read(offset, BLOCK_SIZE)) {
-            [Err(error), Err(_)] => Err(error.into()),
-            blocks => Ok(blocks.map(Result::unwrap_or_default)),
+        let mut errors = Vec::new();
+        let [first, second] = ROOTS.map(|offset| {
+            let whole = device.read(offset, BLOCK_SIZE).map_err(|error| errors.push(error));
+            whole.or_else(|()| salvage::read(device, offset, BLOCK_SIZE))
+        });
+        let blocks = [first?, second?];
+        // A disk whose roots cannot be read must not pass for a blank one.
+        if errors.len() == ROOTS.len() && !matches!(Self::newest(&blocks), Ok(Some(_))) {
+            return Err(errors.remove(0).into());
         }
+        Ok(blocks)
     }
 
     /// Writes it durably to one of [`ROOTS`].
@@ -110,10 +118,10 @@ impl Root {
         Some(Ok(Self { format, ..root }))
     }
 
-    fn is_valid(&self) -> bool {
+    pub fn is_valid(&self) -> bool {
         let Point { ticket, journal, life, group_bits, .. } = self.point;
-        let (ImageRoot { start, end, sweep, .. }, logs) = (self.image, self.logs.bytes);
-        let counters = [self.number, end, sweep.mark, ticket.0, journal, life];
+        let (ImageRoot { start, end, .. }, logs) = (self.image, self.logs.bytes);
+        let counters = [self.number, end, ticket.0, journal, life];
         self.shape.is_valid()
             && [start, end, logs].iter().all(|bytes| bytes.is_multiple_of(BLOCK))
             && journal.is_multiple_of(self.shape.sector_size as u64)
@@ -134,4 +142,61 @@ pub fn rechecksum(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<(
     edit(&mut sector);
     block.copy_from_slice(&postcard::from_bytes::<Root>(&sector).ok()?.encode());
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::{ChunkKey, ClusterId, DiskId, NodeId, VolumeId};
+    use ballast_wire::Position;
+
+    use super::*;
+    use crate::frame::MAX_COUNT;
+    use crate::testing::SimDisk;
+    use crate::{Config, Store};
+
+    /// A store whose root has been wound on, as years of use would.
+    fn aged(wind_on: impl FnOnce(&mut Root)) -> (Store, SimDisk) {
+        let (mut disk, config) = (SimDisk::new(64 << 20), Config::tiny());
+        let label = Label { cluster: ClusterId(1), node: NodeId(1), disk: DiskId(1) };
+        Store::format(&mut disk, label, &config).unwrap();
+        let mut root = Root::newest(&Root::read_blocks(&mut disk).unwrap()).unwrap().unwrap();
+        wind_on(&mut root);
+        ROOTS.into_iter().for_each(|at| root.write(&mut disk, at).unwrap());
+        (Store::open(&mut disk, &config).unwrap(), disk)
+    }
+
+    /// Makes a chunk, and a checkpoint.
+    fn add_chunk(store: &mut Store, disk: &mut SimDisk, index: u32) {
+        store.set_version(ChunkKey::new(VolumeId(1), index), Position::UNSYNCED).unwrap();
+        store.checkpoint();
+        while let Some(io) = store.poll_io() {
+            let id = io.id;
+            disk.submit(io);
+            store.handle_io(id, disk.complete(id));
+        }
+    }
+
+    #[test]
+    fn a_disk_opens_however_far_the_sweep_has_come() {
+        for limit in [MAX_COUNT, 1 << 63, 0] {
+            let (mut store, mut disk) =
+                aged(|root| root.image.sweep.mark = limit.wrapping_sub(1 << 35));
+            for index in 0..12 {
+                add_chunk(&mut store, &mut disk, index);
+                let found = Store::open(&mut disk.clone(), &Config::tiny()).unwrap();
+                assert!(!found.was_damaged() && !store.is_faulty());
+                assert_eq!(found.core.state.index.count(), index + 1);
+                let image = store.checkpoints.root().image;
+                assert!(image.end - image.start <= 3 * BLOCK, "old frames are still dropped");
+            }
+        }
+    }
+
+    #[test]
+    fn a_root_that_would_not_be_read_is_not_written() {
+        let (mut store, mut disk) = aged(|root| root.number = MAX_COUNT);
+        add_chunk(&mut store, &mut disk, 0);
+        assert!(store.is_faulty());
+        assert_eq!(Store::open(&mut disk, &Config::tiny()).unwrap().core.state.index.count(), 1);
+    }
 }

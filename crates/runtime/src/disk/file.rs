@@ -103,6 +103,7 @@ impl Disk {
             }
             Medium::Extents | Medium::Other => BLOCK_SIZE,
         };
+        forget_cached(&file).map_err(failed)?;
         Ok(Self {
             file: file.into(),
             medium,
@@ -114,12 +115,9 @@ impl Disk {
         })
     }
 
-    /// Another handle, under the same lock, that reads what the medium holds: after a failed
-    /// write, a cache may say otherwise.
+    /// Another handle, under the same lock, that reads what the medium holds now.
     pub fn try_clone(&self) -> io::Result<Self> {
-        if !self.is_direct {
-            fadvise(&self.file, 0, None, Advice::DontNeed)?;
-        }
+        forget_cached(&self.file)?;
         Ok(Self { file: self.file.clone(), path: self.path.clone(), ..*self })
     }
 
@@ -199,6 +197,12 @@ fn open_exclusively(path: &Path, is_device: bool) -> io::Result<Option<File>> {
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(error)) => Err(error),
     }
+}
+
+/// After a failed write, by this process or an earlier one, the kernel's cache keeps bytes that the
+/// medium lacks, and calls them clean. Without direct I/O, recovery would take them for durable.
+fn forget_cached(file: &File) -> io::Result<()> {
+    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
 fn medium_of(file: &File) -> io::Result<Medium> {

@@ -151,3 +151,19 @@ fn the_injector_stalls_slows_fails_and_flips() {
     assert_ne!(rig.run(read(0)).unwrap(), contents(0));
     assert!(fault::send(&rig.sockets.path().join("s"), "melt").is_err());
 }
+
+/// After a failed write the cache holds clean pages that the medium lacks. No others can be staged here.
+#[test]
+fn opening_a_disk_drops_what_the_kernel_has_cached_of_it() {
+    let file = NamedTempFile::new_in(ON_DISK).unwrap();
+    std::fs::write(file.path(), [7; 64 << 10]).unwrap();
+    file.as_file().sync_all().unwrap();
+    let is_cached = || {
+        let mut fincore = std::process::Command::new("fincore");
+        let output = fincore.args(["--raw", "--noheadings", "--output=PAGES"]).arg(file.path());
+        String::from_utf8(output.output().unwrap().stdout).unwrap().trim().parse::<u32>() != Ok(0)
+    };
+    assert!(is_cached());
+    let _disk = Disk::open(file.path(), true).unwrap();
+    assert!(!is_cached());
+}

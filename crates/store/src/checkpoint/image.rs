@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Step;
-use super::sweep::{LAP, Sweep};
+use super::sweep::Sweep;
 use crate::frame::{Builder, Header, Item, Stamp};
 use crate::index::packed;
 use crate::layout::{BLOCK, Extent, Layout};
@@ -124,7 +124,8 @@ pub struct ImageWriter {
     start: u64,
     end: u64,
     sweep: Sweep,
-    lap_end: u64,
+    /// Where the sweep stood at the start.
+    first_mark: u64,
     /// The chunks that this stage has yet to write, each as it was at the boundary.
     keys: Vec<ChunkKey>,
     changed_bytes: usize,
@@ -140,7 +141,7 @@ impl ImageWriter {
             start: old.start,
             end: old.end,
             sweep,
-            lap_end: sweep.untouched() + LAP,
+            first_mark: sweep.untouched(),
             keys: core.state.dirty.oldest().touched().collect(),
             changed_bytes: 0,
             added: Vec::new(),
@@ -170,8 +171,7 @@ impl ImageWriter {
 
     /// The root of the image that `old` becomes.
     pub fn root(&self, old: &VecDeque<Header>) -> ImageRoot {
-        let is_obsolete =
-            |frame: &&Header| frame.stamp().mark.saturating_add(LAP) <= self.sweep.mark;
+        let is_obsolete = |frame: &&Header| self.sweep.has_lapped(frame.stamp().mark);
         let old = old.iter().filter(|_| self.scope == Scope::Changes);
         let kept = old.chain(&self.added).skip_while(is_obsolete);
         let start = kept.clone().next().map_or(self.end, |frame| frame.stamp().position);
@@ -197,7 +197,7 @@ impl ImageWriter {
                 }
                 self.changed_bytes += frame.len() - before;
             }
-            Stage::Sweeping(left) if left > 0 && self.sweep.mark < self.lap_end => {
+            Stage::Sweeping(left) if left > 0 && !self.sweep.has_lapped(self.first_mark) => {
                 self.sweep.step(core).into_iter().for_each(|mut item| frame.push(&mut item));
                 self.stage = Stage::Sweeping(left.saturating_sub(frame.len() - before));
             }

@@ -362,6 +362,8 @@ impl Checkpoints {
                     logs: logs.root,
                     ..self.root
                 };
+                // The last root still opens, which this one would not.
+                root.is_valid().then_some(()).ok_or(Overflow)?;
                 return Ok(Phase::Written(Next { root, frames }));
             }
             Step::Overflow => return Err(Overflow),

@@ -10,8 +10,8 @@ use crate::index::{HashRange, packed};
 use crate::layout::Extent;
 
 /// A mark says how far the sweep has come in all. Within a lap, the reversed hashes of the index
-/// come first, and then the extents.
-pub const LAP: u64 = 1 << 33;
+/// come first, and then the extents. A small, busy disk makes fifty laps a second, so marks wrap.
+const LAP: u64 = 1 << 33;
 const FIRST_EXTENT: u64 = 1 << 32;
 /// An item takes the digests of up to this many extents, and ends sooner if it has many loose checksums.
 const ITEM_EXTENTS: u32 = 128;
@@ -29,7 +29,12 @@ pub struct Sweep {
 impl Sweep {
     /// At the start of a lap which is more than a lap beyond anything that `self` has written.
     pub fn afresh(self) -> Self {
-        Self { mark: (self.mark / LAP + 2) * LAP, within: None }
+        Self { mark: (self.mark / LAP * LAP).wrapping_add(2 * LAP), within: None }
+    }
+
+    /// Whether it has gone a whole lap beyond `mark`, which is less than 2^30 laps away.
+    pub fn has_lapped(&self, mark: u64) -> bool {
+        self.mark.wrapping_sub(mark).cast_signed() >= LAP.cast_signed()
     }
 
     /// Nothing from this mark on has been swept.
@@ -72,7 +77,7 @@ impl Sweep {
     fn step_digests(&mut self, lap: u64, first: Extent, core: &Core) -> Option<ImageItem> {
         let mut end = Extent(first.0.saturating_add(ITEM_EXTENTS).min(core.sums_end().0));
         if first >= end {
-            self.mark = lap + LAP;
+            self.mark = lap.wrapping_add(LAP);
             return None;
         }
         let mut loose = Vec::with_capacity(2 * ITEM_LOOSE_BYTES);

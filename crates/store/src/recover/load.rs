@@ -17,8 +17,9 @@ use crate::index::{Index, Mapping};
 use crate::layout::{BLOCK, Extent, Layout};
 use crate::record::Record;
 use crate::root::Root;
+use crate::sparse::POSITIONS;
 use crate::state::State;
-use crate::sums::{Change, Sums};
+use crate::sums::{Change, Sums, sum_in};
 
 pub struct Loaded {
     pub state: State,
@@ -49,6 +50,9 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
     };
     let frames = loader.read_image(device, root)?;
     let extents = loader.take_extents(layout);
+    if !loader.is_intact {
+        agree_on_sides(device, &Layout::new(root.shape), &mut loader.sums);
+    }
     let mut state = State::new(loader.index, extents);
     (state.incarnation, state.damaged) = (root.point.incarnation, root.point.damaged);
     state.checksum_key = root.point.checksum_key;
@@ -62,6 +66,32 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
         }
     }
     Ok(Loaded { state, sums: loader.sums, frames, is_intact })
+}
+
+/// A fold takes every extent of a page to have it on the same side, which a lost frame can undo.
+/// An extent that disagrees with the first keeps its checksums as loose ones, and changes sides.
+fn agree_on_sides(device: &mut dyn Device, layout: &Layout, sums: &mut Sums) {
+    for extent in (0..layout.extents_end()).map(Extent) {
+        let (page, digest) = (layout.page_of(extent), sums.digest(extent));
+        let side = sums.digest(page.0).side();
+        if digest.side() == side {
+            continue;
+        }
+        let mut kept = Vec::new();
+        if sums.needs_page(extent) {
+            let offset = layout.offset_of_page(page, digest.side());
+            let bytes = device.read(offset, layout.shape.sector_size).unwrap_or_default();
+            let found = layout.sums_in(&bytes, extent);
+            if digest.matches(found) {
+                kept.extend((0..POSITIONS).map(|at| (at, sum_in(found, at))));
+            }
+        }
+        kept.extend(sums.loose(extent).iter().map(|(at, sum)| (at, *sum)));
+        sums.load_digest(extent, digest.on_side(side));
+        if !kept.is_empty() {
+            sums.load_sums(extent, &kept);
+        }
+    }
 }
 
 /// Says whether they were all there.

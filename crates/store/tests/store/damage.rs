@@ -463,3 +463,60 @@ fn a_direct_patch_of_zeroes_has_not_landed_if_its_sector_is_unreadable() {
     rig.disk.spoil_sector(patch);
     assert_eq!(sum(&mut rig.after_power_cut(0), ONE, Want::Sums), Checksum::DAMAGED);
 }
+
+#[test]
+fn a_copy_that_was_verified_after_damage_to_the_image_stays_whole() {
+    let config = Config { loose_checksums: 0, ..Config::for_disk(8 << 30) };
+    let mut rig = Rig::format(8 << 30, config).with_group();
+    // So many that a lap of the sweep takes many checkpoints.
+    for index in 2..20_000 {
+        rig.store.set_version(ChunkKey { index, ..KEY }, Position::UNSYNCED).unwrap();
+    }
+    let (neighbour, segment) = (ChunkKey { index: 1, ..KEY }, Span::segment(0));
+    rig.write(neighbour, ONE, 1);
+    rig.write(KEY, segment, 1);
+    rig.checkpoint();
+    // This checkpoint turns the page over, and its first frame says so.
+    let newest = rig.write(KEY, ONE, 2);
+    rig.store.checkpoint();
+    let frame = watch(&mut rig, IoClass::Apply, 0)[2];
+    // This one says which side the page's first extent has, and nothing of the others.
+    rig.apply(neighbour, Op::Zero(Span::WHOLE));
+    rig.checkpoint();
+    rig.disk.flip_bit(frame + 60, 0);
+
+    // What catch-up does: it verifies every block, and fetches those that are wrong.
+    let mut rig = rig.after_power_cut(0);
+    assert!(rig.store.was_damaged());
+    let damaged = |rig: &mut Rig| {
+        let sums = rig.read(KEY, segment, Want::Verified).sums;
+        sums.iter().filter(|sum| **sum == Checksum::DAMAGED).count()
+    };
+    assert_eq!(damaged(&mut rig), 1);
+    rig.store.patch(KEY, newest).unwrap();
+    rig.store.set_state(GROUP, CopyState::Complete);
+    rig.settle();
+    assert_eq!(damaged(&mut rig), 0);
+
+    // No further fault. The restart only empties the cache of checksums, as other reads would.
+    let mut rig = rig.after_power_cut(0);
+    rig.checkpoint();
+    assert_eq!(damaged(&mut rig), 0, "blocks of a complete copy that the fold has destroyed");
+}
+
+#[test]
+fn one_readable_sector_of_the_roots_is_enough() {
+    let mut rig = Rig::on(SimDisk::with_sectors(DISK_SIZE, 512), Config::tiny());
+    [0, 251 * 4096].into_iter().for_each(|root| rig.disk.spoil_sector(root));
+    let opened = Store::open(&mut rig.disk, &rig.config);
+    assert!(opened.is_ok(), "fourteen of sixteen copies are good: {:?}", opened.err());
+}
+
+#[test]
+fn a_disk_whose_roots_cannot_be_read_does_not_pass_for_a_blank_one() {
+    let mut rig = Rig::on(SimDisk::with_sectors(DISK_SIZE, 512), Config::tiny());
+    for root in [0, 251 * 4096] {
+        (0..8).for_each(|sector| rig.disk.spoil_sector(root + sector * 512));
+    }
+    assert!(matches!(Store::inspect(&mut rig.disk), Err(OpenError::Io(_))));
+}
