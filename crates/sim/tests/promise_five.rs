@@ -2,8 +2,12 @@
 //!
 //! A fixed starting rate and floor once broke that on each of these.
 
+use ballast_map::NodeId;
+use ballast_monitor::admin::{Order, Setting};
+use ballast_sim::check::Intent;
+use ballast_sim::load::{Flood, Load, Profile, Samples};
 use ballast_sim::repair::{Case, Hardware, Outcome, Trial};
-use ballast_sim::world::millis;
+use ballast_sim::world::{Cluster, DiskModel, Spec, gateway, millis, seconds};
 
 /// The promise is 2, and real machines are noisier than this one.
 const WITH_SLACK: f64 = 1.8;
@@ -51,4 +55,66 @@ fn a_node_that_returns_after_forty_seconds_is_clean_within_three() {
 fn from_the_first_seconds_on_disks_that_stall_as_they_fill() {
     let outcome = run(Case::Rebuild, Hardware::Thin, 11_400.0, 5);
     assert!(outcome.sidelined == 0 && outcome.worst_window < WITH_SLACK, "{outcome}");
+}
+
+#[test]
+#[should_panic = "known issue own-7"]
+fn on_slow_disks_at_three_fifths_of_their_peak() {
+    let outcome = run(Case::Rebuild, Hardware::Slow, 3420.0, 6);
+    assert!(outcome.worst_window < 2.0, "known issue own-7: {outcome}");
+}
+
+/// Nine nodes with disks of 4 GiB, and the stores that the real program would give those.
+fn nine_nodes() -> Cluster {
+    let disk_bytes = 4 << 30;
+    Cluster::serving(Spec {
+        nodes: 9,
+        disk_bytes,
+        store: ballast_store::Config::for_disk(disk_bytes),
+        max_retained_bytes: ballast_node::retained_bytes_for(disk_bytes),
+        max_copies_per_node: 180,
+        ..Spec::default()
+    })
+}
+
+/// Sixteen volumes that will each keep 32 small requests outstanding.
+fn floods(cluster: &mut Cluster) -> Load {
+    let idle = Profile { volumes: 1, requests_per_second: 0.001, ..Profile::default() };
+    let mut floods = Load::attach(cluster, idle);
+    for intent in [Intent::Write, Intent::Write, Intent::Read].into_iter().cycle().take(16) {
+        let (blocks, depth, chunks, blocks_per_chunk) = (1, 32, 8, 64);
+        let flood = Flood { intent, blocks, depth, sequential: false, chunks, blocks_per_chunk };
+        floods.add_flood(cluster, gateway(0), flood);
+    }
+    floods
+}
+
+#[test]
+#[should_panic = "known issue node-6"]
+fn a_flood_that_is_over_does_not_loosen_the_brake() {
+    let mut cluster = nine_nodes();
+    let shape = Profile { chunks_per_volume: 12, blocks_per_chunk: 1024, ..Profile::default() };
+    let mut load = Load::attach(&mut cluster, Profile { requests_per_second: 1110.0, ..shape });
+    load.prefill(&mut cluster);
+    let mut floods = floods(&mut cluster);
+    cluster.run_for(seconds(3));
+    let (bytes_per_second, operations_per_second) = (Some(20 << 20), Some(2000));
+    let weak = DiskModel { bytes_per_second, operations_per_second, ..DiskModel::default() };
+    (0..9).for_each(|node| cluster.disk_mut(NodeId(node)).model = weak);
+    cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+    floods.start_floods(&mut cluster);
+    floods.run(&mut cluster, seconds(3));
+    floods.drain(&mut cluster);
+
+    load.run(&mut cluster, seconds(2));
+    let healthy = load.run(&mut cluster, seconds(5)).quantile(0.99);
+    cluster.kill(NodeId(3));
+    let mut samples = Samples::default();
+    for second in 0..15 {
+        if second < 2 || !cluster.is_clean() {
+            samples.0.extend(load.run(&mut cluster, seconds(1)).0);
+        }
+    }
+    let ratio = samples.quantile(0.99).div_duration_f64(healthy);
+    assert!(ratio < 2.0, "known issue node-6: p99 is {ratio:.2} times what it was");
 }

@@ -26,13 +26,14 @@ fn overloaded(skewed: bool) -> (Cluster, Load) {
 }
 
 #[test]
-#[ignore = "the target is missed: docs/results/scale.md has the figures"]
+#[should_panic = "known issue own-8"]
 fn a_volume_that_asks_for_less_than_its_share_does_not_wait_for_the_backlog() {
     let (mut cluster, mut load) = overloaded(true);
     load.run(&mut cluster, seconds(3));
     let samples = load.run(&mut cluster, seconds(2));
     let median = |volume| samples.filter(|it| it.volume == volume).quantile(0.5);
-    assert!(median(0) > seconds(2) && median(15) < millis(200), "{:?}", [median(0), median(15)]);
+    assert!(median(0) > seconds(2), "there is no backlog: {:?}", median(0));
+    assert!(median(15) < millis(200), "known issue own-8: it waits {:?}", median(15));
 }
 
 #[test]

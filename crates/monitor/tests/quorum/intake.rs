@@ -76,6 +76,27 @@ fn all_the_lanes_of_a_gateway_have_one_share_and_a_flood_leaves_room_for_others(
 }
 
 #[test]
+#[should_panic = "known issue monitor-R1"]
+fn a_gateway_that_never_heeds_its_grants_is_reminded_ever_less() {
+    const VOLUMES: usize = 50;
+    let mut quorum = Quorum::new(3, 0);
+    let incarnation = boot(&mut quorum, 1, 0);
+    for token in 1..=VOLUMES as u64 {
+        let name = format!("v{token}");
+        quorum.ask(1, create(&name)).unwrap();
+        say(&mut quorum, 1, 0, FromGateway::Attach { incarnation, token, name });
+    }
+    for sent in 0..60 {
+        quorum.sent.clear();
+        say(&mut quorum, 1, 0, FromGateway::Renew { incarnation, sent });
+        quorum.run(seconds(1));
+    }
+    let is_reminder = |it: &&(_, _)| matches!(it.1, Message::ToGateway(ToGateway::Changed { .. }));
+    let reminders = quorum.sent.iter().filter(is_reminder).count();
+    assert!(reminders <= VOLUMES, "known issue monitor-R1: {reminders} a second, a minute later");
+}
+
+#[test]
 fn long_names_and_lists_are_refused_before_they_reach_the_log() {
     let mut quorum = Quorum::new(3, 0);
     quorum.ask(1, create("v")).unwrap();

@@ -1,0 +1,61 @@
+//! The open bugs that only real processes show. Each has a script that is expected to fail.
+//!
+//! A script exits 1 while its bug is there and 0 once it has gone, and its last line says what it saw.
+//! CONTRIBUTING.md says how to add one.
+
+mod script;
+
+use ballast_verify::cluster::has_namespaces;
+use libtest_mimic::{Arguments, Failed, Trial};
+
+use crate::Expected::{Always, Sometimes};
+use crate::script::Outcome;
+
+/// Each bug's id, its script with any arguments, and how surely that shows it.
+const OPEN_BUGS: &[(&str, &str, Expected)] = &[
+    ("monitor-4a", "discovery_deposes_leader.py", Sometimes),
+    ("monitor-4b", "listing_deposes_leader.py", Sometimes),
+    ("vms-6", "nvme_refusal_hangs_host.py", Always("was still hung")),
+    ("vms-7", "nvme_stall_without_multipath.py", Always("only the host without multipath")),
+    ("layers-11e", "rollbacks_slow_grants.py", Sometimes),
+    ("monitor-5", "slow_path_to_leader.py", Sometimes),
+    ("promises-9", "large_floods.py", Sometimes),
+    ("promises-10", "sick_disk_returns.py", Sometimes),
+    ("promises-11b", "second_fault_in_overload.py", Sometimes),
+    ("promises-11d", "no_hole_in_part.py", Always("is still a hole")),
+    ("promises-11e", "datagrams_cut.py", Sometimes),
+    ("own-9", "crowded_fleet.py load", Sometimes),
+    ("own-10", "bystander.py", Sometimes),
+    ("own-11", "crowded_fleet.py start", Sometimes),
+];
+
+#[derive(Clone, Copy)]
+enum Expected {
+    /// The script must fail, with these words in its last line.
+    Always(&'static str),
+    /// It is a race, or depends on the machine's speed. The test only reports what it saw.
+    Sometimes,
+}
+
+fn main() {
+    let is_possible = has_namespaces();
+    let tests = OPEN_BUGS.iter().map(|&(id, command, expected)| {
+        let test = move || judge(id, expected, &script::run(command)?);
+        Trial::test(id, test).with_ignored_flag(!is_possible)
+    });
+    let mut arguments = Arguments::from_args();
+    arguments.test_threads.get_or_insert(1);
+    libtest_mimic::run(&arguments, tests.collect()).exit()
+}
+
+fn judge(id: &str, expected: Expected, outcome: &Outcome) -> Result<(), Failed> {
+    println!("known issue {id} {outcome}");
+    match (expected, outcome) {
+        (Sometimes, _) => Ok(()),
+        (Always(words), Outcome::Shown(seen)) if seen.contains(words) => Ok(()),
+        (Always(_), Outcome::NotShown(_)) => {
+            Err("if it is mended, give it an ordinary test and take it off the known issues".into())
+        }
+        (Always(words), _) => Err(format!("it was expected to fail with {words:?}").into()),
+    }
+}
