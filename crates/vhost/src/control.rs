@@ -1,20 +1,19 @@
 //! What a front end says over the control socket, and what it is told.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use ballast_cast::Cast;
-use bytes::{Buf, BufMut, TryGetError};
+use bytes::{Buf, TryGetError};
 
 use crate::block;
 use crate::device::{Device, Watch};
-use crate::in_flight::InFlight;
-use crate::memory::{self, MAX_REGIONS, Region};
+use crate::memory::{MAX_REGIONS, Region};
 use crate::message::{self, IS_REPLY, Message, VERSION, kind};
 use crate::queue::Queue;
+use crate::quota::{OverQuota, Usage};
 use crate::ring::MAX_RING_SIZE;
-use crate::shrink::Tolerant;
 
 /// A queue's number is one byte in some messages. QEMU asks for one queue for each processor.
 const MAX_QUEUES: u16 = 256;
@@ -31,8 +30,8 @@ pub mod feature {
 
 const PROTOCOL_FEATURES: u64 = {
     let (queues, shared_log, reply_ack, back_channel) = (1 << 0, 1 << 1, 1 << 3, 1 << 5);
-    let (configuration, in_flight, memory_slots) = (1 << 9, 1 << 12, 1 << 15);
-    queues | shared_log | reply_ack | back_channel | configuration | in_flight | memory_slots
+    let (configuration, memory_slots) = (1 << 9, 1 << 15);
+    queues | shared_log | reply_ack | back_channel | configuration | memory_slots
 };
 
 /// The connection must be closed.
@@ -53,6 +52,12 @@ pub enum ControlError {
     /// A message asks for this, which cannot be done.
     #[error("the front end has asked for {0}")]
     Invalid(&'static str),
+    /// The front end has shared too much.
+    #[error(transparent)]
+    OverQuota(#[from] OverQuota),
+    /// What was under way is done again when the front end reconnects.
+    #[error("the guest's memory has faulted: its file has shrunk, or its file system is full")]
+    MemoryLost,
 }
 
 use ControlError::{Invalid, NoFile};
@@ -61,7 +66,6 @@ pub(crate) enum Reply {
     /// An acknowledgement, if the front end asked for one.
     Done,
     Body(Vec<u8>),
-    File(Vec<u8>, OwnedFd),
     /// When the queue has drained.
     Later,
 }
@@ -73,19 +77,30 @@ fn number(value: u64) -> Reply {
 impl Device {
     /// Acts on one message. Returns false if there is none, or if it must wait for a queue to drain.
     pub fn handle_message(&mut self) -> Result<bool, ControlError> {
-        let _tolerant = Tolerant::begin();
+        self.check_memory()?;
+        // This comes first, since the next message may end the migration.
+        if self.memory.report_more() {
+            return Ok(true);
+        }
         if !self.finish_stopping()? {
             return Ok(false);
         }
-        let Some(message) = self.inbox.receive(&self.socket)? else { return Ok(false) };
+        let Some(message) = self.inbox.receive(&self.socket)? else {
+            self.share.set(self.usage())?;
+            return Ok(false);
+        };
         let (kind, needs_reply) = (message.kind, message.needs_reply);
         match self.obey(message)? {
-            Reply::Done if needs_reply => self.reply(kind, &[0; 8], None)?,
+            Reply::Done if needs_reply => self.reply(kind, &[0; 8])?,
             Reply::Done | Reply::Later => {}
-            Reply::Body(body) => self.reply(kind, &body, None)?,
-            Reply::File(body, file) => self.reply(kind, &body, Some(&file))?,
+            Reply::Body(body) => self.reply(kind, &body)?,
         }
         Ok(true)
+    }
+
+    /// Fails once the guest's memory has faulted. No request is taken or answered after that.
+    pub fn check_memory(&self) -> Result<(), ControlError> {
+        if self.memory.is_lost() { Err(ControlError::MemoryLost) } else { Ok(()) }
     }
 
     /// Whether the front end is waiting for a queue to drain.
@@ -106,6 +121,21 @@ impl Device {
     }
 
     pub(crate) fn obey(&mut self, message: Message) -> Result<Reply, ControlError> {
+        let reply = self.dispatch(message)?;
+        self.share.set(self.usage())?;
+        Ok(reply)
+    }
+
+    fn usage(&self) -> Usage {
+        let of_queue = |queue: &Queue| [queue.kick.is_some(), queue.call.is_some()];
+        let signals = self.queues.iter().flat_map(of_queue).filter(|&is_open| is_open).count();
+        let unwatched = self.watches.iter().filter(|it| matches!(it, Watch::Remove(_))).count();
+        let files = signals + unwatched + self.inbox.files() + self.back_channel.iter().count();
+        let mapped = self.memory.usage();
+        Usage { files: mapped.files + files as u64, ..mapped }
+    }
+
+    fn dispatch(&mut self, message: Message) -> Result<Reply, ControlError> {
         let (body, mut files) = (&mut &message.body[..], message.files.into_iter());
         let mut file = || files.next().ok_or(NoFile);
         match message.kind {
@@ -114,24 +144,19 @@ impl Device {
             kind::GET_QUEUE_NUM => return Ok(number(MAX_QUEUES.into())),
             kind::GET_MAX_MEM_SLOTS => return Ok(number(MAX_REGIONS as u64)),
             kind::GET_CONFIG => return self.get_configuration(body),
-            kind::GET_INFLIGHT_FD => return create_in_flight(body),
             kind::GET_VRING_BASE => return self.begin_stopping(body.try_get_u32_ne()?),
             kind::SET_LOG_BASE => return self.set_log(body, file()?),
             kind::SET_OWNER | kind::SET_PROTOCOL_FEATURES | kind::SET_VRING_ERR => {}
             kind::SET_FEATURES => self.set_features(body.try_get_u64_ne()?),
             kind::SET_BACKEND_REQ_FD => self.back_channel = Some(file()?),
-            kind::SET_INFLIGHT_FD => {
-                let (len, offset, _, queue_size) = read_in_flight(body)?;
-                self.in_flight = InFlight::open(file()?, offset, len, queue_size)?;
-            }
             kind::SET_MEM_TABLE => {
                 self.memory.clear();
                 let (regions, _padding) = (body.try_get_u32_ne()?, body.try_get_u32_ne()?);
                 for _ in 0..regions {
-                    self.memory.add(read_region(body)?, file()?)?;
+                    self.add_region(read_region(body)?, file()?)?;
                 }
             }
-            kind::ADD_MEM_REG => self.memory.add(read_padded_region(body)?, file()?)?,
+            kind::ADD_MEM_REG => self.add_region(read_padded_region(body)?, file()?)?,
             kind::REM_MEM_REG => self.memory.remove(read_padded_region(body)?)?,
             kind::SET_VRING_KICK => {
                 self.start_queue(body.try_get_u64_ne()?.wrapped::<u8>(), file()?)?
@@ -151,13 +176,23 @@ impl Device {
     }
 
     fn set_features(&mut self, features: u64) {
-        self.features = features;
-        self.memory.logging = features & feature::LOG_DIRTY != 0;
+        let is_logging = features & feature::LOG_DIRTY != 0;
+        if self.features.replace(features).is_none() && is_logging {
+            // The migration began before this connection did.
+            self.memory.doubt_every_page();
+        }
+        self.memory.set_logging(is_logging);
+    }
+
+    fn add_region(&mut self, region: Region, file: OwnedFd) -> Result<(), ControlError> {
+        self.share.set(self.usage().with_mapping(region.size))?;
+        Ok(self.memory.add(region, file)?)
     }
 
     fn set_log(&mut self, body: &mut &[u8], file: OwnedFd) -> Result<Reply, ControlError> {
         let (len, offset) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?);
-        self.memory.log = (len > 0).then(|| memory::map(file, offset, len)).transpose()?;
+        self.share.set(self.usage().with_mapping(len))?;
+        self.memory.set_log(file, offset, len)?;
         Ok(number(0))
     }
 
@@ -182,7 +217,7 @@ impl Device {
         let kick = Arc::new(kick);
         let old = self.queue(index.into())?.kick.replace(kick.clone());
         self.watches.extend(old.map(Watch::Remove).into_iter().chain([Watch::Add(kick)]));
-        let (index, features) = (usize::from(index), self.features);
+        let (index, features) = (usize::from(index), self.features.unwrap_or(0));
         let queue = &mut self.queues[index];
         if queue.layout.size == 0 {
             return Err(Invalid("a queue with no size"));
@@ -191,7 +226,7 @@ impl Device {
         if queue.ring.is_none() {
             let by_index = features & feature::NOTIFY_BY_INDEX != 0;
             // The guest chose the addresses, so bad ones are no reason to drop the front end.
-            match queue.start(by_index, &self.memory, self.in_flight.of(index)) {
+            match queue.start(by_index, &self.memory) {
                 Ok(()) => queue.interrupt(),
                 Err(error) => self.halt(index, error),
             }
@@ -228,7 +263,7 @@ impl Device {
         if let Some(index) = self.stopping.take_if(|index| self.queues[*index].is_drained()) {
             let base = self.queues[index].stop(&self.memory);
             let body = [index.exact::<u32>(), base.into()].map(u32::to_ne_bytes);
-            self.reply(kind::GET_VRING_BASE, body.as_flattened(), None)?;
+            self.reply(kind::GET_VRING_BASE, body.as_flattened())?;
         }
         Ok(self.stopping.is_none())
     }
@@ -240,8 +275,8 @@ impl Device {
         }
     }
 
-    fn reply(&self, kind: u32, body: &[u8], file: Option<&OwnedFd>) -> io::Result<()> {
-        message::send(&self.socket, kind, VERSION | IS_REPLY, body, file.map(AsFd::as_fd))
+    fn reply(&self, kind: u32, body: &[u8]) -> io::Result<()> {
+        message::send(&self.socket, kind, VERSION | IS_REPLY, body, None)
     }
 }
 
@@ -276,24 +311,4 @@ fn read_region(body: &mut &[u8]) -> Result<Region, TryGetError> {
 fn read_padded_region(body: &mut &[u8]) -> Result<Region, TryGetError> {
     body.try_get_u64_ne()?;
     read_region(body)
-}
-
-/// The region's length and offset, and the number and size of the queues.
-fn read_in_flight(body: &mut &[u8]) -> Result<(u64, u64, u16, u16), ControlError> {
-    let (len, offset) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?);
-    let (queues, queue_size) = (body.try_get_u16_ne()?, body.try_get_u16_ne()?);
-    if queues > MAX_QUEUES || queue_size > MAX_RING_SIZE {
-        return Err(Invalid("too many queues, or too large"));
-    }
-    Ok((len, offset, queues, queue_size))
-}
-
-fn create_in_flight(body: &mut &[u8]) -> Result<Reply, ControlError> {
-    let (_, _, queues, queue_size) = read_in_flight(body)?;
-    let (file, len) = InFlight::create(queues, queue_size)?;
-    let mut reply = [len, 0].map(u64::to_ne_bytes).concat();
-    reply.put_u16_ne(queues);
-    reply.put_u16_ne(queue_size);
-    reply.put_u32_ne(0);
-    Ok(Reply::File(reply, file))
 }

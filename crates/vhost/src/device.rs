@@ -9,12 +9,11 @@ use ballast_gateway::{Answer, Command, CommandError};
 use slab::Slab;
 
 use crate::block::{self, Request, Status};
-use crate::in_flight::InFlight;
 use crate::memory::Memory;
 use crate::message::Inbox;
 use crate::queue::Queue;
+use crate::quota::Share;
 use crate::ring::{Buffers, Chain, RingError};
-use crate::shrink::Tolerant;
 
 /// One virtual machine's disk: its control socket, its memory and its queues.
 pub struct Device {
@@ -24,9 +23,9 @@ pub struct Device {
     pub(crate) inbox: Inbox,
     /// Carries our messages to the front end.
     pub(crate) back_channel: Option<OwnedFd>,
-    pub(crate) features: u64,
+    /// Nothing until the front end has named them.
+    pub(crate) features: Option<u64>,
     pub(crate) memory: Memory,
-    pub(crate) in_flight: InFlight,
     pub(crate) queues: Vec<Queue>,
     /// A queue that must drain before the front end is told that it has stopped.
     pub(crate) stopping: Option<usize>,
@@ -34,6 +33,8 @@ pub struct Device {
     next_queue: usize,
     pending: Slab<Pending>,
     held: usize,
+    /// Last, so that it is given back only after what it counts.
+    pub(crate) share: Share,
 }
 
 /// A change to the descriptors whose readiness means that there may be requests. They are never
@@ -76,14 +77,14 @@ impl Device {
     /// Serves the volume `name` to the front end that has connected on `socket`.
     pub fn new(socket: OwnedFd, name: String, size: u64) -> Self {
         Self {
+            share: Share::new(&name),
             name,
             size,
             socket,
             inbox: Inbox::default(),
             back_channel: None,
-            features: 0,
+            features: None,
             memory: Memory::default(),
-            in_flight: InFlight::default(),
             queues: Vec::new(),
             stopping: None,
             watches: VecDeque::new(),
@@ -95,7 +96,6 @@ impl Device {
 
     /// Takes the next request, from each queue in turn, if `admits` allows its cost in bytes.
     pub fn take(&mut self, mut admits: impl FnMut(usize) -> bool) -> Taken {
-        let _tolerant = Tolerant::begin();
         for _ in 0..self.queues.len() {
             let queue = self.next_queue % self.queues.len();
             match self.take_from(queue, &mut admits) {
@@ -114,7 +114,6 @@ impl Device {
 
     /// Answers the request that was taken with this tag.
     pub fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
-        let _tolerant = Tolerant::begin();
         let mut pending = self.pending.remove(tag.exact::<usize>());
         self.held -= pending.cost;
         self.queues[pending.queue].outstanding -= 1;
@@ -128,7 +127,6 @@ impl Device {
 
     /// Interrupts the guest for what has been answered. Call it once for a batch.
     pub fn announce(&mut self) {
-        let _tolerant = Tolerant::begin();
         self.queues.iter_mut().for_each(|queue| queue.announce(&self.memory));
     }
 
@@ -160,8 +158,7 @@ impl Device {
     ) -> Result<Taken, RingError> {
         let (queue, memory) = (&mut self.queues[index], &self.memory);
         let is_open = queue.enabled && !queue.broken && self.stopping != Some(index);
-        let is_served = is_open || queue.is_owing();
-        let Some(ring) = queue.ring.as_mut().filter(|_| is_served) else {
+        let Some(ring) = queue.ring.as_mut().filter(|_| is_open) else {
             return Ok(Taken::Nothing);
         };
         let Some(head) = ring.peek(memory)? else { return Ok(Taken::Nothing) };
@@ -174,7 +171,7 @@ impl Device {
         if !admits(cost) {
             return Ok(Taken::Blocked);
         }
-        ring.take(head, self.in_flight.of(index));
+        ring.take(head, memory)?;
         let mut pending =
             Pending { queue: index, head, room: writable.len, writable, status, cost };
         let result = match request.and_then(|request| request.command(&mut readable, memory)) {
@@ -199,14 +196,13 @@ impl Device {
             (pending.room - pending.writable.len).wrapped::<u32>() + u32::from(has_status);
         let ring =
             self.queues[pending.queue].ring.as_mut().expect("a queue drains before it stops");
-        let record = self.in_flight.of(pending.queue);
-        if let Err(error) = ring.give_back(pending.head, written, &self.memory, record) {
+        if let Err(error) = ring.give_back(pending.head, written, &self.memory) {
             self.halt(pending.queue, error);
         }
     }
 
     pub(crate) fn halt(&mut self, queue: usize, error: RingError) {
-        if !std::mem::replace(&mut self.queues[queue].broken, true) {
+        if !std::mem::replace(&mut self.queues[queue].broken, true) && !self.memory.is_lost() {
             tracing::warn!(volume = self.name, queue, "halting a guest's queue: {error}");
         }
     }

@@ -11,12 +11,15 @@ use rustix::fs::MemfdFlags;
 
 pub use crate::block::kind as request;
 use crate::control::feature;
-use crate::in_flight::InFlight;
 pub use crate::message::kind as message;
 use crate::message::{VERSION, send};
 use crate::ring::DESCRIPTOR_LEN;
 pub use crate::ring::{INDIRECT, NEXT, WRITABLE};
 
+/// The features that it uses.
+pub const FEATURES: u64 = feature::ALL & !feature::PROTOCOL & !feature::LOG_DIRTY;
+/// Those, and the log of dirty pages.
+pub const MIGRATING: u64 = FEATURES | feature::LOG_DIRTY;
 /// How many descriptors the ring has.
 pub const RING_SIZE: u16 = 16;
 /// How much memory the guest has.
@@ -45,7 +48,6 @@ pub struct Descriptor {
 pub struct FrontEnd {
     /// The guest's memory.
     pub memory: File,
-    in_flight: (OwnedFd, u64),
     kick: OwnedFd,
 }
 
@@ -54,7 +56,7 @@ impl Default for FrontEnd {
         let memory = File::from(rustix::fs::memfd_create("guest", MemfdFlags::CLOEXEC).unwrap());
         memory.set_len(MEMORY_SIZE).unwrap();
         let kick = eventfd(0, EventfdFlags::CLOEXEC).unwrap();
-        Self { memory, in_flight: InFlight::create(1, RING_SIZE).unwrap(), kick }
+        Self { memory, kick }
     }
 }
 
@@ -74,10 +76,8 @@ impl FrontEnd {
                 file,
             );
         };
-        let (in_flight, len) = &self.in_flight;
         let size = u64::from(RING_SIZE);
-        tell(message::SET_FEATURES, &[feature::ALL & !feature::PROTOCOL], None);
-        tell(message::SET_INFLIGHT_FD, &[*len, 0, 1 | size << 16], Some(in_flight.as_fd()));
+        tell(message::SET_FEATURES, &[FEATURES], None);
         tell(message::ADD_MEM_REG, &[0, 0, MEMORY_SIZE, 0, 0], Some(self.memory.as_fd()));
         tell(message::SET_VRING_NUM, &[size << 32], None);
         tell(message::SET_VRING_BASE, &[u64::from(self.index(USED)) << 32], None);

@@ -11,14 +11,16 @@
 mod block;
 mod control;
 mod device;
+mod dirty;
+mod fault;
 pub mod front_end;
-mod in_flight;
 mod memory;
 mod message;
 mod queue;
+mod quota;
 mod ring;
 mod saved;
-mod shrink;
+mod used;
 
 pub use control::ControlError;
 pub use device::{Device, Taken, Watch};

@@ -1,20 +1,28 @@
 //! The guest's memory, reached only through checked, volatile accesses.
+//!
+//! Once an access has faulted, the memory is *lost*: that access and every later one fail. So no
+//! request is submitted or answered with bytes that were not the guest's.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::Ordering;
 
 use ballast_cast::Cast;
 use vm_memory::{
     Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryError, GuestMemoryMmap,
-    GuestMemoryRegion, GuestRegionMmap, MmapRegion, VolatileMemory,
+    GuestMemoryRegion, GuestRegionMmap, MmapRegion,
 };
 
+use crate::dirty::DirtyLog;
+use crate::fault;
+use crate::quota::Usage;
+
 pub const MAX_REGIONS: usize = 256;
-/// One bit of the log of dirty pages stands for this much.
-const LOG_PAGE: u64 = 4096;
 
 /// An address that the guest has no memory at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,16 +48,22 @@ pub struct Region {
 pub struct Memory {
     mapped: GuestMemoryMmap,
     regions: Vec<Region>,
-    /// During a live migration, tells the front end which pages it must send again.
-    pub log: Option<MmapRegion>,
-    pub logging: bool,
+    log: DirtyLog,
+    /// Our own addresses of the regions and the log.
+    mappings: Vec<Range<usize>>,
+    is_lost: Cell<bool>,
 }
 
-pub fn map(file: OwnedFd, offset: u64, size: u64) -> io::Result<MmapRegion> {
+fn map(file: OwnedFd, offset: u64, size: u64) -> io::Result<MmapRegion> {
     let file = File::from(file);
     let found = file.metadata()?;
     if found.is_file() && offset.checked_add(size).is_none_or(|end| end > found.len()) {
         return Err(io::Error::other("a region reaches past the end of its file"));
+    }
+    let system = rustix::fs::fstatfs(&file)?;
+    if system.f_type == libc::HUGETLBFS_MAGIC && !size.is_multiple_of(found.blksize()) {
+        // It could be neither replaced nor unmapped.
+        return Err(io::Error::other("a region ends within a huge page"));
     }
     MmapRegion::from_file(FileOffset::new(file, offset), size.exact::<usize>())
         .map_err(io::Error::other)
@@ -65,6 +79,7 @@ impl Memory {
             .ok_or_else(|| io::Error::other("a region wraps around"))?;
         self.mapped = self.mapped.insert_region(Arc::new(mapping)).map_err(io::Error::other)?;
         self.regions.push(region);
+        self.list_mappings();
         Ok(())
     }
 
@@ -72,6 +87,7 @@ impl Memory {
         let without = self.mapped.remove_region(GuestAddress(region.guest), region.size);
         self.mapped = without.map_err(io::Error::other)?.0;
         self.regions.retain(|kept| kept.guest != region.guest);
+        self.list_mappings();
         Ok(())
     }
 
@@ -89,6 +105,56 @@ impl Memory {
     pub fn clear(&mut self) {
         self.mapped = GuestMemoryMmap::default();
         self.regions.clear();
+        self.list_mappings();
+    }
+
+    pub fn log(&self) -> Option<&MmapRegion> {
+        self.log.bits.as_ref()
+    }
+
+    pub fn set_log(&mut self, file: OwnedFd, offset: u64, len: u64) -> io::Result<()> {
+        self.log.bits = (len > 0).then(|| map(file, offset, len)).transpose()?;
+        self.list_mappings();
+        Ok(())
+    }
+
+    pub fn set_logging(&mut self, is_on: bool) {
+        self.log.is_on = is_on;
+    }
+
+    /// Has [`Memory::report_more`] mark every page as dirty.
+    pub fn doubt_every_page(&mut self) {
+        self.log.unreported = Some(0);
+    }
+
+    /// Says that the log, if there is one, lacks nothing.
+    pub fn trust_log(&mut self) {
+        self.log.unreported.take_if(|_| self.log.bits.is_some());
+    }
+
+    /// Marks some of the pages that are in doubt, or returns false if there is nothing to do.
+    pub fn report_more(&mut self) -> bool {
+        let regions = self.regions.iter().map(|it| it.guest..it.guest.saturating_add(it.size));
+        let Some(piece) = self.log.next_unreported(regions) else { return false };
+        self.access(|| {
+            self.log.mark(piece);
+            Ok(())
+        })
+        .is_ok()
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_lost.get()
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.mappings.iter().fold(Usage::NONE, |usage, it| usage.with_mapping(it.len() as u64))
+    }
+
+    fn list_mappings(&mut self) {
+        let regions = self.mapped.iter().map(|region| &**region);
+        let span = |it: &MmapRegion| it.as_ptr().addr()..it.as_ptr().addr() + it.size();
+        self.mappings = regions.chain(&self.log.bits).map(span).collect();
     }
 
     /// The guest's address for one of the front end's.
@@ -107,31 +173,52 @@ impl Memory {
     }
 
     pub fn read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
-        Ok(self.mapped.read_slice(into, GuestAddress(address))?)
+        self.access(|| self.mapped.read_slice(into, GuestAddress(address)))
     }
 
     pub fn write(&self, address: u64, bytes: &[u8]) -> Result<(), BadAddress> {
-        self.mapped.write_slice(bytes, GuestAddress(address))?;
-        self.note_dirty(address, bytes.len() as u64);
-        Ok(())
+        self.change(address, bytes.len(), |at| self.mapped.write_slice(bytes, at))
     }
 
     pub fn load(&self, address: u64) -> Result<u16, BadAddress> {
-        Ok(u16::from_le(self.mapped.load(GuestAddress(address), Ordering::Acquire)?))
+        self.access(|| self.mapped.load(GuestAddress(address), Ordering::Acquire)).map(u16::from_le)
     }
 
     pub fn store(&self, address: u64, value: u16) -> Result<(), BadAddress> {
-        self.mapped.store(value.to_le(), GuestAddress(address), Ordering::Release)?;
-        self.note_dirty(address, 2);
-        Ok(())
+        self.change(address, 2, |at| self.mapped.store(value.to_le(), at, Ordering::Release))
     }
 
-    fn note_dirty(&self, address: u64, len: u64) {
-        let Some(log) = self.log.as_ref().filter(|_| self.logging) else { return };
-        for page in address / LOG_PAGE..(address + len).div_ceil(LOG_PAGE) {
-            if let Ok(bits) = log.get_atomic_ref::<AtomicU8>((page / 8) as usize) {
-                bits.fetch_or(1 << (page % 8), Ordering::SeqCst);
-            }
+    pub fn load_word(&self, address: u64) -> Result<u32, BadAddress> {
+        self.access(|| self.mapped.load(GuestAddress(address), Ordering::Acquire)).map(u32::from_le)
+    }
+
+    pub fn store_word(&self, address: u64, value: u32) -> Result<(), BadAddress> {
+        self.change(address, 4, |at| self.mapped.store(value.to_le(), at, Ordering::Release))
+    }
+
+    fn change(
+        &self,
+        address: u64,
+        len: usize,
+        change: impl FnOnce(GuestAddress) -> Result<(), GuestMemoryError>,
+    ) -> Result<(), BadAddress> {
+        self.access(|| {
+            change(GuestAddress(address))?;
+            self.log.mark(address..address + len as u64);
+            Ok(())
+        })
+    }
+
+    fn access<T>(
+        &self,
+        access: impl FnOnce() -> Result<T, GuestMemoryError>,
+    ) -> Result<T, BadAddress> {
+        if self.is_lost() {
+            return Err(BadAddress);
         }
+        // SAFETY: the list follows every change of our mappings, which only `vm_memory` touches.
+        let result = unsafe { fault::survive(&self.mappings, access) };
+        self.is_lost.set(result.is_none());
+        Ok(result.ok_or(BadAddress)??)
     }
 }

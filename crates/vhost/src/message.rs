@@ -57,10 +57,6 @@ pub mod kind {
     pub const SET_BACKEND_REQ_FD: u32 = 21;
     /// Reads the device's configuration, such as its size.
     pub const GET_CONFIG: u32 = 24;
-    /// Asks for memory in which requests in flight are recorded.
-    pub const GET_INFLIGHT_FD: u32 = 31;
-    /// Passes that memory back, as after the device has restarted.
-    pub const SET_INFLIGHT_FD: u32 = 32;
     /// Asks how many regions of memory the device can map.
     pub const GET_MAX_MEM_SLOTS: u32 = 36;
     /// Shares one more region.
@@ -90,6 +86,11 @@ impl Inbox {
     /// Whether no part of a message has been read.
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
+    }
+
+    /// How many descriptors have come with that part.
+    pub fn files(&self) -> usize {
+        self.files.len()
     }
 
     /// Returns nothing if the socket would block first.

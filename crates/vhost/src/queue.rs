@@ -3,7 +3,6 @@
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
-use crate::in_flight::Record;
 use crate::memory::Memory;
 use crate::ring::{Layout, Ring, RingError};
 
@@ -11,6 +10,7 @@ use crate::ring::{Layout, Ring, RingError};
 pub struct Queue {
     /// In the front end's addresses.
     pub layout: Layout,
+    /// What the front end is told when it stops the queue. A ring knows better when it starts.
     pub base: u16,
     pub enabled: bool,
     /// The guest signals this when it has offered requests.
@@ -25,30 +25,20 @@ pub struct Queue {
 }
 
 impl Queue {
-    pub fn start(
-        &mut self,
-        by_index: bool,
-        memory: &Memory,
-        record: Record,
-    ) -> Result<(), RingError> {
+    pub fn start(&mut self, by_index: bool, memory: &Memory) -> Result<(), RingError> {
         let layout = Layout {
             size: self.layout.size,
             table: memory.translate(self.layout.table)?,
             available: memory.translate(self.layout.available)?,
             used: memory.translate(self.layout.used)?,
         };
-        self.ring = Some(Ring::start(layout, by_index, self.base, memory, record)?);
+        self.ring = Some(Ring::start(layout, by_index, memory)?);
         self.broken = false;
         Ok(())
     }
 
-    /// Whether it has requests from a previous life to do, which stopping does not excuse.
-    pub fn is_owing(&self) -> bool {
-        !self.broken && self.ring.as_ref().is_some_and(Ring::is_owing)
-    }
-
     pub fn is_drained(&self) -> bool {
-        self.outstanding == 0 && !self.is_owing()
+        self.outstanding == 0
     }
 
     /// Returns the place in the available ring to go on from.

@@ -1,13 +1,14 @@
 //! A split virtqueue: the table of descriptors, the guest's available ring and our used ring.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{Ordering, fence};
 
 use ballast_cast::Cast;
 use bytes::Buf;
 use smallvec::SmallVec;
 
-use crate::in_flight::Record;
 use crate::memory::{BadAddress, Memory};
+use crate::used::UsedRing;
 
 pub const MAX_RING_SIZE: u16 = 1024;
 pub const DESCRIPTOR_LEN: u64 = 16;
@@ -48,74 +49,60 @@ pub struct Ring {
     layout: Layout,
     /// Each side says at which index it next wants to be told.
     by_index: bool,
-    next_available: u16,
-    next_used: u16,
+    used: UsedRing,
     /// The used index when the guest was last considered for an interrupt.
     announced: u16,
-    /// Chains that a previous life took and did not return.
-    owed: Vec<u16>,
+    /// Chains that a previous life took and did not return, and this one has yet to take.
+    inherited: VecDeque<u16>,
 }
 
 impl Ring {
-    pub fn start(
-        layout: Layout,
-        by_index: bool,
-        base: u16,
-        memory: &Memory,
-        record: Record,
-    ) -> Result<Self, RingError> {
+    pub fn start(layout: Layout, by_index: bool, memory: &Memory) -> Result<Self, RingError> {
         let size = usize::from(layout.size);
         memory.check(layout.table, size * DESCRIPTOR_LEN.exact::<usize>())?;
         memory.check(layout.available, 4 + 2 * size + if by_index { 2 } else { 0 })?;
         memory.check(layout.used, 4 + 8 * size + if by_index { 2 } else { 0 })?;
-        let next_used = memory.load(layout.used + 2)?;
-        let owed = record.recover(next_used);
-        let next_available = if owed.is_empty() {
-            base
-        } else {
-            next_used.wrapping_add(owed.len().wrapped::<u16>())
-        };
-        Ok(Self { layout, by_index, next_available, next_used, announced: next_used, owed })
+        let offered = memory.load(layout.available + 2)?;
+        let used = UsedRing::recover(layout.used, layout.size, offered, memory)?;
+        let (announced, inherited) = (used.index(), used.owed().collect());
+        Ok(Self { layout, by_index, used, announced, inherited })
     }
 
-    /// Where a successor should go on from.
+    /// Where a successor should go on from. It finds what is owed beyond that in the used ring.
     pub fn base(&self) -> u16 {
-        self.next_available
-    }
-
-    pub fn is_owing(&self) -> bool {
-        !self.owed.is_empty()
+        self.used.index()
     }
 
     /// The head of the next chain. If there is none, the guest has been asked to kick.
     pub fn peek(&self, memory: &Memory) -> Result<Option<u16>, RingError> {
         let Layout { size, available, used, .. } = self.layout;
-        if let Some(&head) = self.owed.last() {
+        if let Some(&head) = self.inherited.front() {
             return if head < size { Ok(Some(head)) } else { Err(RingError::Index) };
         }
+        let next = self.used.taken();
         let mut offered = memory.load(available + 2)?;
-        if offered == self.next_available && self.by_index {
-            memory.store(used + 4 + 8 * u64::from(size), self.next_available)?;
+        if offered == next && self.by_index {
+            memory.store(used + 4 + 8 * u64::from(size), next)?;
             fence(Ordering::SeqCst);
             offered = memory.load(available + 2)?;
         }
-        if offered == self.next_available {
+        if offered == next {
             return Ok(None);
         }
-        let is_within = |index: u16| index.wrapping_sub(self.next_used) <= size;
-        if !is_within(offered) || !is_within(self.next_available.wrapping_add(1)) {
+        let is_within = |index: u16| index.wrapping_sub(self.used.index()) <= size;
+        if !is_within(offered) || !is_within(next.wrapping_add(1)) {
             return Err(RingError::Overrun);
         }
-        let head = memory.load(available + 4 + 2 * u64::from(self.next_available % size))?;
+        let head = memory.load(available + 4 + 2 * u64::from(next % size))?;
         if head < size { Ok(Some(head)) } else { Err(RingError::Index) }
     }
 
     /// Takes the chain that [`Ring::peek`] showed.
-    pub fn take(&mut self, head: u16, record: Record) {
-        if self.owed.pop().is_none() {
-            record.take(head);
-            self.next_available = self.next_available.wrapping_add(1);
+    pub fn take(&mut self, head: u16, memory: &Memory) -> Result<(), RingError> {
+        if self.inherited.pop_front().is_none() {
+            self.used.take(head, memory)?;
         }
+        Ok(())
     }
 
     pub fn chain(&self, head: u16, memory: &Memory) -> Result<Chain, RingError> {
@@ -151,27 +138,14 @@ impl Ring {
     }
 
     /// Hands a chain back, with how many of its bytes were written.
-    pub fn give_back(
-        &mut self,
-        head: u16,
-        written: u32,
-        memory: &Memory,
-        record: Record,
-    ) -> Result<(), RingError> {
-        let Layout { size, used, .. } = self.layout;
-        let element = [head.into(), written].map(u32::to_le_bytes);
-        record.begin_return(head, self.next_used);
-        memory.write(used + 4 + 8 * u64::from(self.next_used % size), element.as_flattened())?;
-        self.next_used = self.next_used.wrapping_add(1);
-        memory.store(used + 2, self.next_used)?;
-        record.end_return(head);
-        Ok(())
+    pub fn give_back(&mut self, head: u16, written: u32, memory: &Memory) -> Result<(), RingError> {
+        Ok(self.used.give_back(head, written, memory)?)
     }
 
     /// Whether the guest wants an interrupt for what was handed back since the last call.
     pub fn wants_interrupt(&mut self, memory: &Memory) -> bool {
-        let returned = self.next_used.wrapping_sub(self.announced);
-        self.announced = self.next_used;
+        let returned = self.used.index().wrapping_sub(self.announced);
+        self.announced = self.used.index();
         if returned == 0 {
             return false;
         }
@@ -179,7 +153,7 @@ impl Ring {
         let Layout { size, available, .. } = self.layout;
         if self.by_index {
             let wanted = memory.load(available + 4 + 2 * u64::from(size));
-            wanted.is_ok_and(|at| self.next_used.wrapping_sub(at).wrapping_sub(1) < returned)
+            wanted.is_ok_and(|at| self.used.index().wrapping_sub(at).wrapping_sub(1) < returned)
         } else {
             memory.load(available).is_ok_and(|flags| flags & NO_INTERRUPT == 0)
         }

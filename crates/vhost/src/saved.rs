@@ -13,7 +13,6 @@ use crate::device::Device;
 use crate::memory::Region;
 use crate::message::{Message, kind};
 use crate::queue::Queue;
-use crate::shrink::Tolerant;
 
 /// One message of a saved device.
 pub struct Step {
@@ -30,11 +29,10 @@ fn step(kind: u32, body: &[&[u8]], file: Option<&dyn AsFd>) -> io::Result<Step> 
     Ok(Step { kind, body: body.concat(), file })
 }
 
-/// A message that begins with a mapping's length and offset.
-fn mapping(kind: u32, region: &MmapRegion, rest: &[u8]) -> io::Result<Step> {
+fn log_step(region: &MmapRegion) -> io::Result<Step> {
     let source = region.file_offset().ok_or(io::ErrorKind::NotFound)?;
     let place = [region.size() as u64, source.start()].map(u64::to_ne_bytes);
-    step(kind, &[place.as_flattened(), rest], Some(source.file()))
+    step(kind::SET_LOG_BASE, &[place.as_flattened()], Some(source.file()))
 }
 
 impl Device {
@@ -45,18 +43,17 @@ impl Device {
             return Err(io::Error::other("the device is in the middle of something"));
         }
         self.announce();
-        let mut steps = vec![step(kind::SET_FEATURES, &[&self.features.to_ne_bytes()], None)?];
+        while self.memory.report_more() {}
+        self.check_memory().map_err(io::Error::other)?;
+        let mut steps = Vec::new();
+        if let Some(features) = self.features {
+            steps.push(step(kind::SET_FEATURES, &[&features.to_ne_bytes()], None)?);
+        }
         for (Region { guest, size, front_end, file_offset }, file) in self.memory.files() {
             let body = [0, guest, size, front_end, file_offset].map(u64::to_ne_bytes);
             steps.push(step(kind::ADD_MEM_REG, &[body.as_flattened()], Some(file))?);
         }
-        if let Some(log) = &self.memory.log {
-            steps.push(mapping(kind::SET_LOG_BASE, log, &[])?);
-        }
-        if let Some((region, queue_size)) = self.in_flight.region() {
-            let shape = [0, queue_size].map(u16::to_ne_bytes);
-            steps.push(mapping(kind::SET_INFLIGHT_FD, region, shape.as_flattened())?);
-        }
+        steps.extend(self.memory.log().map(log_step).transpose()?);
         if let Some(channel) = &self.back_channel {
             steps.push(step(kind::SET_BACKEND_REQ_FD, &[], Some(channel))?);
         }
@@ -68,11 +65,12 @@ impl Device {
 
     /// Makes a new device what [`Device::save`] described. The front end is told nothing.
     pub fn restore(&mut self, steps: Vec<Step>) -> Result<(), ControlError> {
-        let _tolerant = Tolerant::begin();
         steps.into_iter().try_for_each(|Step { kind, body, file }| {
             let message = Message { kind, needs_reply: false, body, files: Vec::from_iter(file) };
             self.obey(message).map(drop)
-        })
+        })?;
+        self.memory.trust_log();
+        Ok(())
     }
 }
 

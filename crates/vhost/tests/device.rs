@@ -5,8 +5,8 @@ use std::os::unix::net::UnixStream;
 
 use ballast_gateway::{Answer, Command, Segment};
 use ballast_vhost::front_end::{
-    AVAILABLE, Descriptor, FrontEnd, INDIRECT, MEMORY_SIZE, NEXT, RING_SIZE, USED, WRITABLE,
-    message, request, tell,
+    AVAILABLE, Descriptor, FrontEnd, INDIRECT, MEMORY_SIZE, MIGRATING, NEXT, RING_SIZE, USED,
+    WRITABLE, message, request, tell,
 };
 use ballast_vhost::{Device, Taken};
 
@@ -187,6 +187,7 @@ fn every_page_that_the_device_changes_is_logged_for_a_migration() {
         length_and_offset.as_flattened(),
         Some(log.memory.as_fd()),
     );
+    tell(&socket, message::SET_FEATURES, &MIGRATING.to_ne_bytes(), None);
     while device.handle_message().unwrap() {}
     guest.prepare(0, request::READ, 0, 10 * 4096 - 512, 1024);
     guest.prepare(3, request::WRITE, 0, 20 * 4096, 1024);

@@ -116,6 +116,7 @@ impl Guest for Connection {
 
     fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool> {
         self.device.announce();
+        self.device.check_memory().map_err(io::Error::other)?;
         while let Some(watch) = self.device.poll_watch() {
             match watch {
                 Watch::Add(kick) => {

@@ -1,0 +1,50 @@
+//! The log of dirty pages, which tells a migrating front end what it must send again.
+//!
+//! QEMU throws its log away unread when the connection closes. A gateway that arrives in the middle
+//! of a migration cannot know what was in it, so it reports every page.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use vm_memory::{MmapRegion, VolatileMemory};
+
+/// One bit stands for this much.
+const PAGE: u64 = 4096;
+/// How much memory is reported at a time, so that a large guest does not hold up its lane.
+const STEP: u64 = 256 << 20;
+
+#[derive(Default)]
+pub struct DirtyLog {
+    pub bits: Option<MmapRegion>,
+    pub is_on: bool,
+    /// From this address up, pages may have changed that the front end has not heard of.
+    pub unreported: Option<u64>,
+}
+
+impl DirtyLog {
+    pub fn mark(&self, addresses: Range<u64>) {
+        let Some(bits) = self.bits.as_ref().filter(|_| self.is_on) else { return };
+        let (mut page, end) = (addresses.start / PAGE, addresses.end.div_ceil(PAGE));
+        while page < end {
+            let count = (8 - page % 8).min(end - page);
+            let Ok(byte) = bits.get_atomic_ref::<AtomicU8>((page / 8) as usize) else { return };
+            byte.fetch_or(u8::MAX >> (8 - count) << (page % 8), Ordering::SeqCst);
+            page += count;
+        }
+    }
+
+    /// The next piece of `regions` that must be marked, once there is a log to mark it in.
+    pub fn next_unreported(
+        &mut self,
+        regions: impl Iterator<Item = Range<u64>>,
+    ) -> Option<Range<u64>> {
+        let from = self.unreported.filter(|_| self.is_on && self.bits.is_some())?;
+        let first = regions.filter(|region| region.end > from).min_by_key(|region| region.start);
+        let piece = first.map(|region| {
+            let start = region.start.max(from);
+            start..region.end.min(start.saturating_add(STEP))
+        });
+        self.unreported = piece.as_ref().map(|piece| piece.end);
+        piece
+    }
+}

@@ -1,0 +1,184 @@
+//! The used ring, which also records the requests that have been taken and not yet returned.
+//!
+//! Requests finish out of order, so the rings' indexes do not tell a successor which are owed. The
+//! record must be in the guest's memory, since nothing else reaches the target of a migration. Each
+//! owed request will fill one slot beyond the used index, and until then the guest does not look at
+//! those slots. So they hold the owed heads, in any order, each with a mark in place of its length.
+//!
+//! To return a request, we change one word at a time, and every instant can be recovered from:
+//!
+//! 1. The ring's flags name its head. The one flag that a guest reads stays clear.
+//! 2. The head in the first slot is copied over it.
+//! 3. The first slot is filled in.
+//! 4. The flags are cleared and the index moves, in one store. The request is the guest's again.
+//!
+//! Owed requests are simply done again. The guest has seen no answer, so their buffers are intact,
+//! and the cluster lets no write of the old life land after one of the new.
+
+use std::collections::VecDeque;
+
+use ballast_cast::Cast;
+
+use crate::memory::{BadAddress, Memory};
+
+// A later version of the gateway must understand these two.
+/// With the slot's index in its low half. No answer is nearly so long.
+const OWED: u32 = 0xba11 << 16;
+/// In the flags, with a head in the bits from 1 up.
+const RETURNING: u16 = 1 << 15;
+
+/// An address, and the word to put there.
+type Store = (u64, u32);
+
+pub struct UsedRing {
+    address: u64,
+    size: u16,
+    index: u16,
+    /// What the slots beyond the index hold. The guest could change those, but not this.
+    owed: VecDeque<u16>,
+}
+
+impl UsedRing {
+    /// Takes over a ring as it was left. The guest's available index stands at `offered`.
+    pub fn recover(
+        address: u64,
+        size: u16,
+        offered: u16,
+        memory: &Memory,
+    ) -> Result<Self, BadAddress> {
+        let (flags, index) = (memory.load(address)?, memory.load(address + 2)?);
+        let mut ring = Self { address, size, index, owed: VecDeque::new() };
+        let is_returning = flags & RETURNING != 0;
+        for ahead in 0..offered.wrapping_sub(index).min(size) {
+            let place = index.wrapping_add(ahead);
+            let is_marked = memory.load_word(ring.slot(place) + 4)? == mark(place);
+            if !(is_marked || is_returning && ahead == 0) {
+                break;
+            }
+            ring.owed.push_back(memory.load(ring.slot(place))?);
+        }
+        if is_returning && !ring.owed.is_empty() {
+            let head = (flags & !RETURNING) >> 1;
+            if !ring.owed.contains(&head) {
+                ring.owed[0] = head;
+            }
+            apply(&ring.listing(index, ring.owed[0]), memory)?;
+        }
+        apply(&[ring.header(0, index)], memory)?;
+        Ok(ring)
+    }
+
+    /// How many requests have been returned.
+    pub fn index(&self) -> u16 {
+        self.index
+    }
+
+    /// How many have been taken.
+    pub fn taken(&self) -> u16 {
+        self.index.wrapping_add(self.owed.len().exact::<u16>())
+    }
+
+    pub fn owed(&self) -> impl Iterator<Item = u16> {
+        self.owed.iter().copied()
+    }
+
+    /// Records a request, before anything is done about it.
+    pub fn take(&mut self, head: u16, memory: &Memory) -> Result<(), BadAddress> {
+        apply(&self.listing(self.taken(), head), memory)?;
+        self.owed.push_back(head);
+        Ok(())
+    }
+
+    /// Hands an owed chain back, with how many of its bytes were written.
+    pub fn give_back(
+        &mut self,
+        head: u16,
+        written: u32,
+        memory: &Memory,
+    ) -> Result<(), BadAddress> {
+        let ahead = self.owed.iter().position(|&owed| owed == head).expect("it was taken");
+        apply(&self.returning(ahead, written), memory)?;
+        self.owed.swap_remove_front(ahead);
+        self.index = self.index.wrapping_add(1);
+        Ok(())
+    }
+
+    fn listing(&self, place: u16, head: u16) -> [Store; 2] {
+        [(self.slot(place), head.into()), (self.slot(place) + 4, mark(place))]
+    }
+
+    /// The steps that return the request which is listed so many slots beyond the index.
+    fn returning(&self, ahead: usize, written: u32) -> [Store; 5] {
+        let (head, first) = (self.owed[ahead], self.slot(self.index));
+        [
+            self.header(RETURNING | head << 1, self.index),
+            (self.slot(self.index.wrapping_add(ahead.exact::<u16>())), self.owed[0].into()),
+            (first, head.into()),
+            (first + 4, written),
+            self.header(0, self.index.wrapping_add(1)),
+        ]
+    }
+
+    fn header(&self, flags: u16, index: u16) -> Store {
+        (self.address, u32::from(flags) | u32::from(index) << 16)
+    }
+
+    fn slot(&self, place: u16) -> u64 {
+        self.address + 4 + 8 * u64::from(place % self.size)
+    }
+}
+
+fn mark(place: u16) -> u32 {
+    OWED | u32::from(place)
+}
+
+fn apply(stores: &[Store], memory: &Memory) -> Result<(), BadAddress> {
+    stores.iter().try_for_each(|&(address, word)| memory.store_word(address, word))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::front_end::{FrontEnd, MEMORY_SIZE};
+    use crate::memory::Region;
+
+    /// A ring of four that owes `heads`, and whose index is about to wrap.
+    fn owing(heads: &[u16]) -> (UsedRing, Memory) {
+        let mut memory = Memory::default();
+        let region = Region { guest: 0, size: MEMORY_SIZE, front_end: 0, file_offset: 0 };
+        memory.add(region, FrontEnd::default().memory.into()).unwrap();
+        memory.store(2, u16::MAX).unwrap();
+        let mut ring = recover(&memory);
+        heads.iter().for_each(|&head| ring.take(head, &memory).unwrap());
+        (ring, memory)
+    }
+
+    fn recover(memory: &Memory) -> UsedRing {
+        UsedRing::recover(0, 4, 3, memory).unwrap()
+    }
+
+    #[test]
+    fn a_request_is_owed_until_the_used_index_has_passed_it_whenever_the_gateway_dies() {
+        for heads in (1..=4).map(|count| &[0, 1, 2, 3][4 - count..]) {
+            for (ahead, steps) in (0..heads.len()).flat_map(|at| (0..=5).map(move |n| (at, n))) {
+                let (ring, memory) = owing(heads);
+                apply(&ring.returning(ahead, 1)[..steps], &memory).unwrap();
+                assert_eq!(memory.load(0).unwrap() & 1, 0, "the guest must go on kicking");
+                let mut expected = heads.to_vec();
+                expected.retain(|&head| steps < 5 || head != heads[ahead]);
+                for _life in 0..2 {
+                    let mut owed = Vec::from_iter(recover(&memory).owed());
+                    owed.sort_unstable();
+                    assert_eq!(owed, expected, "{steps} steps of returning {}", heads[ahead]);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_request_that_is_half_recorded_is_still_in_the_available_ring() {
+        let (ring, memory) = owing(&[2]);
+        apply(&ring.listing(ring.taken(), 3)[..1], &memory).unwrap();
+        assert_eq!(recover(&memory).taken(), ring.taken());
+    }
+}

@@ -1,0 +1,107 @@
+//! A guest that migrates while its gateway dies or restarts.
+
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+
+use ballast_cast::Cast;
+use ballast_gateway::{Answer, Command};
+use ballast_vhost::front_end::{
+    AVAILABLE, FrontEnd, MEMORY_SIZE, MIGRATING, RING_SIZE, USED, message, request, tell,
+};
+use ballast_vhost::{Device, Taken};
+
+const DATA: u64 = 0x1000;
+const LOG_BYTES: usize = 32;
+
+fn connect(introduce: impl FnOnce(&UnixStream)) -> (UnixStream, Device) {
+    let (socket, theirs) = UnixStream::pair().unwrap();
+    introduce(&socket);
+    let mut device = Device::new(theirs.into(), "disk".into(), 1 << 30);
+    while device.handle_message().unwrap() {}
+    (socket, device)
+}
+
+/// Nothing but the guest's memory reaches the target.
+fn migrate(source: &FrontEnd) -> FrontEnd {
+    let target = FrontEnd::default();
+    target.write(0, &source.read(0, MEMORY_SIZE.exact::<usize>()));
+    target
+}
+
+fn give_log(socket: &UnixStream, device: &mut Device) -> FrontEnd {
+    let log = FrontEnd::default();
+    let place = [LOG_BYTES as u64, 0].map(u64::to_ne_bytes);
+    tell(socket, message::SET_LOG_BASE, place.as_flattened(), Some(log.memory.as_fd()));
+    tell(socket, message::SET_FEATURES, &MIGRATING.to_ne_bytes(), None);
+    while device.handle_message().unwrap() {}
+    log
+}
+
+/// Each write goes to the sector whose number is that of its head.
+fn offer(guest: &FrontEnd, head: u16) {
+    guest.prepare(head, request::WRITE, head.into(), DATA, 512);
+    guest.offer(head);
+}
+
+/// The head and tag of every request that can be taken.
+fn take_all(device: &mut Device) -> Vec<(u16, u64)> {
+    let take = || match device.take(|_| true) {
+        Taken::Command(tag, Command::Write { offset, .. }) => {
+            Some(((offset / 512).exact::<u16>(), tag))
+        }
+        Taken::Nothing => None,
+        other => panic!("{other:?}"),
+    };
+    std::iter::from_fn(take).collect()
+}
+
+#[test]
+fn the_target_does_exactly_what_a_dead_gateway_left_undone() {
+    let mut guest = FrontEnd::default();
+    let mut unanswered = vec![0, 3, 6, 9, 12];
+    unanswered.iter().for_each(|&head| offer(&guest, head));
+    // The first request is overtaken for several laps of the ring.
+    for round in 0..4 * usize::from(RING_SIZE) {
+        let (_socket, mut device) = connect(|socket| guest.introduce(socket));
+        let mut taken = take_all(&mut device);
+        taken.sort_unstable();
+        assert_eq!(Vec::from_iter(taken.iter().map(|&(head, _)| head)), unanswered, "{round}");
+        let (head, tag) = taken[1 + round % 4];
+        device.complete(tag, Ok(Answer::Done));
+        assert_eq!(guest.status(head), Some(0));
+        offer(&guest, head);
+        guest = migrate(&guest);
+    }
+
+    let (_socket, mut device) = connect(|socket| guest.introduce(socket));
+    for (head, tag) in take_all(&mut device) {
+        device.complete(tag, Ok(Answer::Done));
+        let place = u64::from((guest.index(USED) - 1) % RING_SIZE);
+        let element = [head.into(), 1].map(u32::to_le_bytes);
+        assert_eq!(guest.read(USED + 4 + 8 * place, 8), element.as_flattened());
+        unanswered.retain(|&other| other != head);
+    }
+    assert!(unanswered.is_empty() && guest.index(USED) == guest.index(AVAILABLE));
+}
+
+#[test]
+fn a_gateway_that_starts_during_a_migration_has_every_page_sent_again() {
+    let guest = FrontEnd::default();
+    let (socket, mut device) = connect(|socket| {
+        tell(socket, message::SET_FEATURES, &MIGRATING.to_ne_bytes(), None);
+        guest.introduce(socket);
+    });
+    assert_eq!(give_log(&socket, &mut device).read(0, LOG_BYTES), [u8::MAX; LOG_BYTES]);
+}
+
+#[test]
+fn a_migration_that_loses_no_gateway_sends_no_page_again_even_over_a_reload() {
+    let guest = FrontEnd::default();
+    let (socket, mut device) = connect(|socket| guest.introduce(socket));
+    let log = give_log(&socket, &mut device);
+    let (_socket, mut next) = connect(|_| ());
+    next.restore(device.save().unwrap()).unwrap();
+    while next.handle_message().unwrap() {}
+    // The first page holds the rings.
+    assert_eq!(log.read(0, LOG_BYTES), [&[1][..], &[0; LOG_BYTES - 1]].concat());
+}
