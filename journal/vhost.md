@@ -13,6 +13,8 @@ The risk is in misreading the protocol, so the tests use two front ends that we 
 
 ## In-flight tracking
 
+*Superseded by [vms-1](bugs/vms-1-owed-requests-did-not-migrate.md): the record is now in the used ring.*
+
 The specification suggests a layout with a counter for each request and a list of the last batch. The front end never looks
 inside, and block requests have no order, so ours is one word for each chain: idle, taken, or *returning at place p*. The last
 state closes the window between publishing the used index and clearing the word. Every step is then a single store.
@@ -26,7 +28,7 @@ log of dirty pages. Each therefore has a direct test as well, and a pass under Q
 Checksumming a write in the guest's buffer and sending it from there would save one copy. But the guest could then make the
 checksum and the data differ, and every retry could carry other bytes. We copy first. A front end can also shrink the file
 behind its memory, and the next touch would kill the gateway with SIGBUS. Demanding sealed memory would shut out hugetlbfs
-files, so a handler maps a private page in its place.
+files, so a handler maps a private page in its place. (That alone gave [wrong answers](bugs/guests-4-faults-in-guest-memory.md).)
 
 ## Operating it
 

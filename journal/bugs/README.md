@@ -13,3 +13,6 @@ Those that are still open are in the [known issues](../../README.md).
 - [store-8](store-8-one-bad-sector-in-each-root.md): one unreadable sector in each root block cost the disk
 - [store-R3](store-R3-the-page-cache.md): a restart after a failed write trusted the page cache
 - [promises-11c](promises-11c-a-lingering-lock.md): a daemon that restarted at once had no marker
+- [guests-4, guests-5a, guests-5b](guests-4-faults-in-guest-memory.md): a guest's memory gave wrong answers, or killed the gateway
+- [vms-1](vms-1-owed-requests-did-not-migrate.md): a migration away from a dead gateway lost some requests and repeated others
+- [vms-2](vms-2-dirty-pages-were-lost.md): a gateway that restarted during a migration left the guest with stale pages

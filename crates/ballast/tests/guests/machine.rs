@@ -42,6 +42,15 @@ pub fn initrd(cluster: &Cluster) -> PathBuf {
     cluster.scratch("initrd")
 }
 
+/// Asks the QEMU of this name whether its guest is running.
+pub fn is_running(cluster: &Cluster, name: &str) -> bool {
+    UnixStream::connect(cluster.scratch(&format!("{name}.monitor"))).is_ok_and(|mut monitor| {
+        writeln!(monitor, "info status").unwrap();
+        let mut lines = BufReader::new(monitor).lines().map(Result::unwrap);
+        lines.find(|line| line.contains("VM status")).unwrap().contains("running")
+    })
+}
+
 pub struct Machine {
     /// Nothing if libvirt runs it.
     qemu: Option<Child>,
@@ -88,16 +97,24 @@ impl Machine {
 
     #[track_caller]
     pub fn run(&mut self, line: &str) {
+        assert!(self.succeeds(line));
+    }
+
+    pub fn succeeds(&mut self, line: &str) -> bool {
         println!("guest# {line}");
         writeln!(self.console.get_mut(), "{line}").unwrap();
-        self.await_success();
+        self.await_status() == "0"
     }
 
     #[track_caller]
     pub fn await_success(&mut self) {
+        assert_eq!(self.await_status(), "0");
+    }
+
+    fn await_status(&mut self) -> String {
         for line in (&mut self.console).lines().map(Result::unwrap) {
             match line.split_once("@status ") {
-                Some((_, status)) => return assert_eq!(status.trim(), "0"),
+                Some((_, status)) => return status.trim().to_owned(),
                 None => println!("guest: {line}"),
             }
         }

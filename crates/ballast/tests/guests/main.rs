@@ -14,6 +14,7 @@ mod large;
 mod late;
 mod libvirt;
 mod machine;
+mod migration;
 mod nvme;
 mod nvme_linux;
 mod qemu;

@@ -13,7 +13,7 @@ pub fn cluster() -> Cluster {
     Options { nodes: 6, injector: Injector::BuiltIn, ..options() }.start().unwrap()
 }
 
-fn vhost_device(socket: &str) -> String {
+pub fn vhost_device(socket: &str) -> String {
     format!(
         "-chardev socket,id=disk,path={socket},reconnect=1 -device vhost-user-blk-pci,chardev=disk"
     )

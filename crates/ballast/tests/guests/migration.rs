@@ -1,0 +1,117 @@
+//! A guest on vhost-user-blk migrates under QEMU while the source's gateway dies or restarts.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+
+use ballast_cast::Cast;
+use ballast_verify::cluster::{Cluster, Injector, Options};
+
+use crate::machine::{Machine, NO_ERRORS, is_running};
+use crate::qemu::vhost_device;
+use crate::vhost::export;
+use crate::{MIB, eventually, options, path_of};
+
+/// A card full of this byte is sent after the guest's memory. It keeps the migration from ending.
+const FILLER: u8 = 0xb7;
+const CARD: &str = "-object memory-backend-file,id=card,mem-path=card,size=32M \
+    -device ivshmem-plain,memdev=card,master=on";
+const READ_DIRECTLY: &str = "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct";
+const AWAIT_REQUEST: &str = "until grep -q '[1-9]' /sys/block/vda/inflight; do sleep 0.1; done";
+const COMPARE: &str = "cmp -n 1048576 /dev/vda /bin/busybox";
+
+/// A migration that the test carries, so that it goes no further than the test allows.
+struct Migration {
+    socket: UnixStream,
+    sent: Vec<u8>,
+    monitor: UnixStream,
+}
+
+impl Migration {
+    /// Returns when each page has been sent once, and QEMU has yet to look for those that changed.
+    fn begin(cluster: &Cluster) -> Self {
+        let listener = UnixListener::bind(cluster.scratch("migration")).unwrap();
+        let mut monitor = UnixStream::connect(cluster.scratch("first.monitor")).unwrap();
+        writeln!(monitor, "migrate_set_parameter downtime-limit 10\nmigrate -d unix:migration")
+            .unwrap();
+        let (mut socket, mut sent) = (listener.accept().unwrap().0, Vec::new());
+        let mut piece = [0; 2048];
+        while piece != [FILLER; 2048] {
+            socket.read_exact(&mut piece).unwrap();
+            sent.extend(piece);
+        }
+        Self { socket, sent, monitor }
+    }
+
+    fn finish(mut self, cluster: &Cluster, source: Machine) -> Machine {
+        writeln!(self.monitor, "migrate_set_parameter downtime-limit 100000").unwrap();
+        self.socket.read_to_end(&mut self.sent).unwrap();
+        drop(source);
+        fs::write(cluster.scratch("sent"), self.sent).unwrap();
+        let there = path_of(cluster, "gateway-1", "vhost");
+        let socket = cluster.run(&format!("vhost add disk --dir {there}")).unwrap();
+        let devices = format!("{} {CARD} -incoming 'exec:cat sent'", vhost_device(socket.trim()));
+        let target = Machine::start(cluster, "second", &devices);
+        // What is typed at its console before it runs is lost.
+        eventually("the target to run", || is_running(cluster, "second").then_some(()));
+        target
+    }
+}
+
+fn boot() -> (Cluster, Machine) {
+    let cluster =
+        Options { gateways: 2, injector: Injector::BuiltIn, ..options() }.start().unwrap();
+    fs::write(cluster.scratch("card"), vec![FILLER; 32 * MIB.exact::<usize>()]).unwrap();
+    let device = vhost_device(&export(&cluster, 64 * MIB));
+    cluster.run("volume share disk").unwrap();
+    let machine = Machine::boot(&cluster, &format!("{device} {CARD}"));
+    (cluster, machine)
+}
+
+fn order_disks(cluster: &Cluster, order: &str) {
+    cluster.names("node").iter().for_each(|node| cluster.disk_fault(node, order).unwrap());
+}
+
+/// Has the gateway fill pages of the guest's cache that a migration has already sent.
+fn read_during_a_migration() -> (Cluster, Machine, Migration) {
+    let (cluster, mut source) = boot();
+    source.run("dd if=/bin/busybox of=/dev/vda bs=1M count=1 oflag=direct && exec 3</dev/vda");
+    order_disks(&cluster, "stall");
+    source.run(&format!("{COMPARE} & {AWAIT_REQUEST}"));
+    let migration = Migration::begin(&cluster);
+    order_disks(&cluster, "heal");
+    source.run(&format!("wait; {COMPARE}"));
+    (cluster, source, migration)
+}
+
+#[test]
+fn a_write_that_was_overtaken_when_the_gateway_died_is_done_on_the_target() {
+    let (cluster, mut source) = boot();
+    order_disks(&cluster, "stall");
+    let write = "taskset 1 dd if=/bin/busybox of=/dev/vda bs=1M count=1 oflag=direct";
+    source.run(&format!("({write} && touch /written) & {AWAIT_REQUEST}"));
+    source.run("taskset 1 cat /sys/block/vda/serial");
+    cluster.kill("gateway-0").unwrap();
+    order_disks(&cluster, "heal");
+
+    let mut target = Migration::begin(&cluster).finish(&cluster, source);
+    target.run(&format!("until [ -e /written ]; do sleep 0.1; done; {COMPARE} && {NO_ERRORS}"));
+}
+
+#[test]
+fn pages_that_a_gateway_filled_before_it_restarted_reach_the_target() {
+    let (cluster, mut source, migration) = read_during_a_migration();
+    cluster.restart("gateway-0").unwrap();
+    source.run(READ_DIRECTLY);
+    migration.finish(&cluster, source).run(COMPARE);
+}
+
+/// QEMU drops the log of dirty pages unread when the socket closes, and lets the migration end.
+#[test]
+#[should_panic = "known issue vms-8"]
+fn pages_that_a_gateway_filled_before_it_died_for_good_reach_the_target() {
+    let (cluster, source, migration) = read_during_a_migration();
+    cluster.kill("gateway-0").unwrap();
+    let mut target = migration.finish(&cluster, source);
+    assert!(target.succeeds(COMPARE), "known issue vms-8: the target has stale pages");
+}

@@ -1,0 +1,21 @@
+# vms-2: a gateway that restarted during a migration left the guest with stale pages
+
+**How it showed.** After the migration, 256 pages of the guest's cache differed from the source's, and nothing reported an error.
+
+**Cause.** There were two. When QEMU reconnects it starts the queues before it gives the log of dirty pages, and inherited requests were served
+in between. Trying the fix showed the second, which needs no race: QEMU drops the old log unread when the socket closes, so every page that the
+last gateway had filled since QEMU's last look was lost too.
+
+**Fix.** No request is served until its queue is enabled. And a connection that begins with logging already on marks all of the guest's memory
+as dirty, 256 MiB at a time, before it hears another message (`crates/vhost/src/dirty.rs`). A reload keeps the log, and marks nothing.
+
+**Tests.** `a_gateway_that_starts_during_a_migration_has_every_page_sent_again`, and under QEMU `pages_that_a_gateway_filled_before_it_restarted_reach_the_target`.
+
+**Afterwards** the reproducer gave `0 pages differ`. So did a variant that kills the gateway after the read, which gave 257 before.
+
+**Cost.** Each restart during a migration sends the guest's memory once more.
+
+**What is left** is vms-8. If the gateway dies during a migration, and the migration ends before QEMU has reconnected, the pages are still lost.
+`pages_that_a_gateway_filled_before_it_died_for_good_reach_the_target` shows it, and is expected to fail. The gateway had marked them correctly; QEMU
+should read the log or fail the migration. The gateway could hold each answer until QEMU had collected its marks, but QEMU does that once in each pass over the memory, so every
+request of every migration would wait for seconds or minutes. The other way is a second process that keeps the socket open and answers for a dead gateway. Neither was built.
