@@ -16,3 +16,7 @@ Those that are still open are in the [known issues](../../README.md).
 - [guests-4, guests-5a, guests-5b](guests-4-faults-in-guest-memory.md): a guest's memory gave wrong answers, or killed the gateway
 - [vms-1](vms-1-owed-requests-did-not-migrate.md): a migration away from a dead gateway lost some requests and repeated others
 - [vms-2](vms-2-dirty-pages-were-lost.md): a gateway that restarted during a migration left the guest with stale pages
+- [trust-1](trust-1-a-node-could-forge-the-map.md): any node's credential could forge the map
+- [trust-3, trust-5](trust-3-any-node-could-read-any-group.md): messages were not checked against their senders
+- [trust-6, own-5](trust-6-a-pass-altered-snapshots.md): a pass could alter snapshots, and so other tenants' clones
+- [own-3, own-5](own-5-liars-stopped-the-monitors.md): one honest node could not stop old monitors, and two liars could stop good ones

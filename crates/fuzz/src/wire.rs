@@ -37,8 +37,8 @@ fn examine(message: &Message) {
                 blocks.verify(&ChecksumKey::default(), ChunkKey::default());
             }
         }
-        Message::Map(MapMessage::Delta(delta)) => _ = Map::default().apply(delta),
-        Message::Map(MapMessage::Whole(map)) => _ = map.is_well_formed(),
+        Message::Map(MapMessage::Delta(delta, _)) => _ = Map::default().apply(delta),
+        Message::Map(MapMessage::Whole(map, _)) => _ = map.is_well_formed(),
         _ => {}
     }
 }

@@ -44,9 +44,11 @@ pub enum Change {
     Lagging(NodeId, bool),
     /// The next round of merging and freeing layers, in place of the last.
     Reclaim(Reclaim),
-    /// The volume's layers have changed. That is not in the map, but it moves the epoch on, so that
-    /// monitors which have all forgotten it are found out.
+    /// The volume is new, or its layers have changed. That is not in the map, but it moves the epoch
+    /// on, so that monitors which have all forgotten it are found out.
     Layers(VolumeId),
+    /// The volume has a new snapshot, whose highest layer is this.
+    Frozen(VolumeId, u32),
     /// It names its own epoch, since a summary spans many.
     Rewrite(Epoch, Rewrite),
 }
@@ -105,7 +107,11 @@ impl Map {
                 self.groups.iter_mut().for_each(|group| group.interval = self.epoch);
                 self.groups.extend_from_within(..);
             }
-            Change::DeleteVolume(volume) => self.deleted.insert(*volume),
+            Change::DeleteVolume(volume) => {
+                self.deleted.insert(*volume);
+                self.frozen.remove(volume);
+            }
+            Change::Frozen(volume, layer) => drop(self.frozen.insert(*volume, *layer)),
             Change::Reclaim(reclaim) => self.reclaim.clone_from(reclaim),
             Change::Layers(_) => {}
             Change::Rewrite(epoch, rewrite) => self.rewrites.insert(*epoch, *rewrite),

@@ -103,6 +103,16 @@ impl From<GatewayId> for Peer {
     }
 }
 
+impl Peer {
+    /// Stands for all that share its credential, as a gateway's lanes do.
+    pub fn credential(self) -> Self {
+        match self {
+            Self::Gateway(id) => Self::Gateway(GatewayId { lane: 0, ..id }),
+            other => other,
+        }
+    }
+}
+
 impl fmt::Display for Peer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -23,7 +23,9 @@ pub use id::{
     VolumeId,
 };
 pub use layers::{LayerSet, Reclaim, ReclaimPlan};
-pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, Roles, Settings};
+pub use map::{
+    COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, PublicKey, Roles, Settings,
+};
 pub use placement::FailureDomain;
 pub use rewrites::{MAX_REWRITES, Rewrite, Rewrites};
 pub use time::Time;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ChunkKey, Epoch, Format, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Reclaim, Rewrites,
-    VolumeSet,
+    VolumeId, VolumeSet,
 };
 
 /// How many copies of each group the cluster keeps.
@@ -23,6 +23,8 @@ pub type Members = ArrayVec<NodeId, COPIES>;
 pub struct Map {
     /// Rises by one with each delta.
     pub epoch: Epoch,
+    /// Checks the monitors' signature of a later map. The empty map has none.
+    pub public_key: Option<PublicKey>,
     /// Where each monitor listens.
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
     /// Every node that has joined and not been removed.
@@ -34,6 +36,9 @@ pub struct Map {
     pub gateways: BTreeMap<GatewayId, Incarnation>,
     /// Indexed by [`GroupId`]. Empty until enough nodes have joined; after that a power of two.
     pub groups: Vec<Group>,
+    /// For each volume that has had a snapshot, the highest layer of its latest. A pass that is for
+    /// no higher layer was given out before that snapshot was taken, and writes no more.
+    pub frozen: BTreeMap<VolumeId, u32>,
     /// Nodes free these volumes' chunks, each in its own time.
     pub deleted: VolumeSet,
     /// The layers that primaries are to merge or free.
@@ -43,6 +48,10 @@ pub struct Map {
     /// What the operator has set that nodes and gateways must know.
     pub settings: Settings,
 }
+
+/// The public half of the Ed25519 key with which the monitors sign the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicKey(pub [u8; 32]);
 
 /// What the map says of one node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,14 +220,7 @@ impl Map {
         let is_possible =
             |(at, node): (usize, &NodeId)| known.informs(*node) && !acting[..at].contains(node);
         let is_possible = acting.len() >= 2 && acting.iter().enumerate().all(is_possible);
-        let rest = known.nodes().filter(|node| !acting.contains(node)).take(COPIES);
-        let learners = rest.map(|node| Learner { node, wanted: false }).collect();
-        (is_news && is_possible).then(|| Group {
-            acting,
-            learners,
-            interval: roles.interval,
-            ..known.clone()
-        })
+        (is_news && is_possible).then(|| known.with_roles(acting, roles.interval))
     }
 
     /// Whether `node` has died, and this map may not say who has taken over its roles.
@@ -251,6 +253,13 @@ impl Group {
     /// The member that orders the group's writes.
     pub fn primary(&self) -> NodeId {
         self.acting[0]
+    }
+
+    /// The same nodes, of which these act and the others follow the log.
+    pub fn with_roles(&self, acting: Members, interval: Epoch) -> Self {
+        let rest = self.nodes().filter(|node| !acting.contains(node)).take(COPIES);
+        let learners = rest.map(|node| Learner { node, wanted: false }).collect();
+        Self { acting, learners, interval, ..self.clone() }
     }
 
     /// The node's entry among the learners, if it is one.

@@ -1,4 +1,4 @@
-//! The latest deltas, for subscribers that are a little behind.
+//! The latest deltas, for subscribers that are a little behind, each with its signature.
 //!
 //! Once the cluster uses summaries, the deltas are kept without their changes of role. Those concern
 //! only each group's own nodes, and it is enough to know when each group last had one.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ballast_cast::Cast;
 use ballast_map::{Change, Delta, Epoch, GroupId, Map};
-use ballast_wire::LARGE_NEWS;
+use ballast_wire::{LARGE_NEWS, Signature, Signer};
 
 use crate::state::State;
 
@@ -16,8 +16,10 @@ use crate::state::State;
 const MIN_KEPT: usize = 4096;
 
 /// Holds no more changes than would make it cheaper to send the whole map.
-#[derive(Default)]
 pub struct History {
+    signer: Signer,
+    /// Of each delta's epoch. The last is the present map's, even if no delta is kept.
+    signatures: VecDeque<Arc<Signature>>,
     deltas: VecDeque<Arc<Delta>>,
     weight: usize,
     /// For each group, the last epoch in which a change to it was left out. Empty without summaries.
@@ -25,9 +27,24 @@ pub struct History {
 }
 
 impl History {
+    /// Begins at `state`.
+    pub fn new(state: &State) -> Self {
+        let mut signer = Signer::new(state.map_key, &state.map);
+        let signatures = [Arc::new(signer.sign(&state.map, None, state.reach()))].into();
+        Self { signer, signatures, deltas: VecDeque::new(), weight: 0, left_out_in: Vec::new() }
+    }
+
+    /// Of the present map's epoch, or that of a delta which is kept.
+    pub fn signature(&self, epoch: Epoch) -> Arc<Signature> {
+        let at = self.signatures.partition_point(|it| it.reach().epoch < epoch);
+        self.signatures[at].clone()
+    }
+
     /// `delta` has just led to `state`.
     pub fn push(&mut self, mut delta: Delta, state: &State) {
         let map = &state.map;
+        self.signatures.drain(..self.signatures.len().saturating_sub(self.deltas.len()));
+        self.signatures.push_back(Arc::new(self.signer.sign(map, Some(&delta), state.reach())));
         if map.settings.summaries {
             if self.left_out_in.is_empty() && !is_large(map, &delta) {
                 self.begin_summaries(map);
@@ -63,7 +80,8 @@ impl History {
     }
 
     fn forget(&mut self, map: &Map) {
-        *self = Self { left_out_in: vec![Epoch(0); map.groups.len()], ..Self::default() };
+        self.deltas.clear();
+        (self.weight, self.left_out_in) = (0, vec![Epoch(0); map.groups.len()]);
     }
 
     /// All that has happened since `have`, but for changes of role outside the groups in `own`.

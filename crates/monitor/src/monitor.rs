@@ -62,7 +62,7 @@ impl Monitor {
                 now,
             )?,
             state: State::default(),
-            history: History::default(),
+            history: History::new(&State::default()),
             leader: None,
             forwarder: Forwarder::default(),
             shares: Shares::default(),
@@ -156,7 +156,7 @@ impl Monitor {
                 Committed::Snapshot(bytes) => {
                     self.state =
                         decode_record(&bytes).expect("a snapshot is checked as it arrives");
-                    self.history = History::default();
+                    self.history = History::new(&self.state);
                 }
                 Committed::Entry(bytes) => {
                     let proposal =

@@ -21,6 +21,7 @@ mod receipt;
 mod repairs;
 mod retained;
 mod scheduler;
+mod senders;
 mod session;
 mod space;
 mod tempo;
@@ -38,7 +39,7 @@ use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
 use ballast_wire::control::Rejection;
 use ballast_wire::replica::{Body, Envelope, Follow, Lead};
-use ballast_wire::{Machine, MapMessage, Marker, Message, Tempo};
+use ballast_wire::{Machine, Marker, Message, Tempo};
 
 pub use crate::config::{Config, MAX_RETAINED_BYTES};
 use crate::context::Context;
@@ -46,6 +47,7 @@ use crate::group::{Group, Groups, abandon_read, repair};
 use crate::held::Held;
 use crate::receipt::Receipt;
 use crate::scheduler::{Admission, Turn};
+use crate::senders::Senders;
 use crate::session::Session;
 
 /// How often timers are checked while anything is unfinished. An idle node wakes only to send its
@@ -62,6 +64,7 @@ pub struct Node {
     cx: Context,
     session: Session,
     groups: Groups,
+    senders: Senders,
     held: Held,
     next_tick: Time,
 }
@@ -75,6 +78,7 @@ impl Node {
             cx: Context::new(store, &config),
             session: Session::new(config, lineage),
             groups: Groups::default(),
+            senders: Senders::default(),
             held: Held::default(),
             next_tick: Time(0),
         }
@@ -171,20 +175,18 @@ impl Node {
         self.groups.get(group).is_some_and(|group| group.replica.work.is_stuck())
     }
 
-    fn route(&mut self, from: Peer, message: Message) {
+    fn route(&mut self, from: Peer, mut message: Message) {
+        if !self.senders.admit(&self.cx, from, &mut message) {
+            return tracing::debug!(%from, "a message was dropped: it is not for that peer to send");
+        }
         match (from, message) {
             (Peer::Gateway(gateway), Message::Request(request)) => self.request(gateway, request),
             (Peer::Node(node), Message::Replica(envelope)) => self.envelope(node, envelope),
             (Peer::Monitor(_), Message::ToNode(message)) => {
                 self.session.handle(&mut self.cx, &mut self.groups, message)
             }
-            (_, Message::Map(mut message)) => {
+            (_, Message::Map(message)) => {
                 let cx = &mut self.cx;
-                // Of its own groups a node hears from the monitor alone.
-                if let MapMessage::Roles(roles) = &mut message {
-                    let is_foreign = |id| cx.map().group(id).is_some_and(|it| !it.informs(cx.id));
-                    roles.retain(|it| is_foreign(it.group) && it.interval <= cx.map().epoch);
-                }
                 if let Some(news) = cx.feed.handle(cx.now, from, message, &mut cx.out) {
                     self.follow_map(&news);
                 }
@@ -203,7 +205,10 @@ impl Node {
         let cx = &mut self.cx;
         let receipt = Receipt::new(gateway, &request, Turn::new(cx.now, &request));
         cx.tempo.handle_request(cx.now, gateway, &request);
-        let Some(key) = self.session.key().filter(|_| request.epoch <= cx.map().epoch) else {
+        if self.session.key().is_some_and(|key| !key.allows(gateway.number, &request)) {
+            return cx.refuse(receipt, Refusal::Denied);
+        }
+        if !self.session.is_serving() || request.epoch > cx.map().epoch {
             if !self.session.is_serving() {
                 // The gateway may not know that others have taken over meanwhile.
                 cx.tell_roles(Peer::Gateway(gateway), cx.map().group_of(request.key));
@@ -214,9 +219,6 @@ impl Node {
                 request.epoch,
                 Message::Request(request),
             );
-        };
-        if !key.allows(gateway.number, &request) {
-            return cx.refuse(receipt, Refusal::Denied);
         }
         match cx.scheduler.admit(cx.now, cx.feed.map(), gateway, request) {
             Admission::Start(turn, request) => self.start(gateway, turn, request),
@@ -299,6 +301,7 @@ impl Node {
     fn tick(&mut self) {
         let cx = &mut self.cx;
         cx.peers.excuse(cx.now - self.next_tick);
+        self.held.expire(cx.now);
         let busy = self.groups.tick(cx) | cx.tick() | self.session.tick(cx, &self.groups);
         self.next_tick = if busy { cx.now + TICK } else { self.session.next_heartbeat() };
     }
@@ -361,7 +364,10 @@ impl Machine for Node {
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
         let Context { out, notices, .. } = &mut self.cx;
-        out.pop_front().inspect(|(peer, _)| notices.release(*peer, out))
+        out.pop_front().inspect(|(peer, message)| {
+            self.senders.note_sent(*peer, message);
+            notices.release(*peer, out);
+        })
     }
 
     fn address_of(&self, peer: Peer) -> Option<SocketAddr> {

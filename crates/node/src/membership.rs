@@ -19,6 +19,7 @@ impl Node {
         if !self.session.is_serving() {
             return;
         }
+        self.cx.store.keep_signature(self.cx.feed.signature());
         self.cx.store.keep_rewrites(&self.cx.feed.map().rewrites);
         match news {
             MapNews::Everything => self.review_everything(),
@@ -29,8 +30,8 @@ impl Node {
         }
         self.groups.follow_scrub_round(&mut self.cx);
         self.cx.repairs.reorder();
-        for (from, message) in self.held.take() {
-            self.route(from, message);
+        for early in self.held.take(self.cx.map().epoch) {
+            self.route(early.from, early.message);
         }
     }
 

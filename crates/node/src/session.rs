@@ -281,6 +281,7 @@ impl Session {
 /// The incarnation goes last. A crash before it leaves the disk's mark low, and so the monitor
 /// gives the same judgement again.
 fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
+    cx.store.keep_signature(cx.feed.signature());
     let bits = cx.map().group_bits();
     if bits > cx.store.group_bits() {
         cx.store.split(bits);

@@ -1,7 +1,9 @@
 //! What the journal holds: one record for each change.
 
+use std::sync::Arc;
+
 use ballast_map::{ChunkKey, GroupId, Incarnation, Rewrites};
-use ballast_wire::{Blocks, ChecksumKey, CopyState, Entry, Op, Position, Requests};
+use ballast_wire::{Blocks, ChecksumKey, CopyState, Entry, Op, Position, Requests, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::claims::Grants;
@@ -67,6 +69,8 @@ pub enum Record {
     SetChecksumKey(ChecksumKey),
     /// Added to those that are known.
     Rewrites(Box<Rewrites>),
+    /// Of the latest map, in place of the one that is known.
+    Signature(Arc<Signature>),
     Damaged,
     Sync,
     CleanStop,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{GatewayId, Peer};
+use ballast_map::Peer;
 
 /// The most that is held of frames which have arrived in part, from all gateways and nodes together.
 pub const MAX_UNFINISHED: usize = 16 << 20;
@@ -33,11 +33,7 @@ pub fn admits(me: Peer, queued: usize, total: usize) -> bool {
 pub fn heaviest(holdings: impl Iterator<Item = (Peer, usize)>) -> Vec<Peer> {
     let mut by_credential: BTreeMap<Peer, (usize, Vec<Peer>)> = BTreeMap::new();
     for (peer, bytes) in holdings.filter(|(_, bytes)| *bytes > 0) {
-        let credential = match peer {
-            Peer::Gateway(id) => Peer::Gateway(GatewayId { lane: 0, ..id }),
-            other => other,
-        };
-        let (sum, peers) = by_credential.entry(credential).or_default();
+        let (sum, peers) = by_credential.entry(peer.credential()).or_default();
         *sum += bytes;
         peers.push(peer);
     }
@@ -46,7 +42,7 @@ pub fn heaviest(holdings: impl Iterator<Item = (Peer, usize)>) -> Vec<Peer> {
 
 #[cfg(test)]
 mod tests {
-    use ballast_map::NodeId;
+    use ballast_map::{GatewayId, NodeId};
 
     use super::*;
 

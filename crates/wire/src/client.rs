@@ -3,7 +3,7 @@
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, Epoch, Incarnation, Span, VolumeId};
+use ballast_map::{ChunkKey, Epoch, Incarnation, Map, Span, VolumeId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -206,6 +206,7 @@ impl PassKey {
         hasher.write(&self.pass(gateway_number, incarnation, volume).0.to_le_bytes());
         hasher.write(&[stack.has_parent.into(), stack.floor.is_some().into()]);
         hasher.write(&stack.floor.unwrap_or(0).to_le_bytes());
+        hasher.write(&stack.flattening.map_or(u64::MAX, |export| export.0.into()).to_le_bytes());
         for (first, last) in stack.layers.ranges() {
             hasher.write(&first.to_le_bytes());
             hasher.write(&last.to_le_bytes());
@@ -229,7 +230,31 @@ impl PassKey {
     }
 }
 
+impl Write {
+    /// Whether this could alter a snapshot that was taken after its pass was given out. An honest
+    /// gateway has the answer to all such writes before the snapshot is published.
+    pub fn is_outdated(&self, map: &Map, volume: VolumeId, stack: Option<&Stack>) -> bool {
+        let top = stack.and_then(|stack| stack.layers.top()).unwrap_or(0);
+        match stack.and_then(|stack| stack.flattening) {
+            _ if *self == Self::Fence => false,
+            Some(export) => map.deleted.contains(export),
+            None => map.frozen.get(&volume).is_some_and(|frozen| top <= *frozen),
+        }
+    }
+}
+
 impl Request {
+    /// The memory that its checksums and its stack take.
+    pub fn list_bytes(&self) -> usize {
+        let sums = match &self.action {
+            Action::Write {
+                write: Write::Blocks(it) | Write::Overlay { whole: it, .. }, ..
+            } => size_of_val(&it.sums[..]),
+            _ => 0,
+        };
+        sums + self.stack.as_ref().map_or(0, |stack| size_of_val(stack.layers.ranges()))
+    }
+
     pub(crate) fn payload_mut(&mut self) -> Option<&mut Bytes> {
         match &mut self.action {
             Action::Write { write: Write::Blocks(blocks), .. } => Some(&mut blocks.data),
@@ -265,6 +290,7 @@ mod tests {
             Stack { floor: Some(0), ..frozen.clone() },
             Stack { layers: LayerSet::up_to(4), ..frozen.clone() },
             Stack { has_parent: true, ..frozen.clone() },
+            Stack { flattening: Some(VolumeId(0)), ..frozen.clone() },
         ];
         let mut passes = others.map(|stack| key.layered_pass(1, life, volume, &stack)).to_vec();
         passes.extend([key.pass(1, life, volume), key.layered_pass(1, life, VolumeId(3), &frozen)]);

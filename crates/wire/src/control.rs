@@ -538,7 +538,7 @@ pub struct Grant {
     pub revision: u64,
     /// Its size in bytes.
     pub size: u64,
-    /// Goes with each request to a node.
+    /// Goes with each request to a node. With a view it opens nothing, and each level has its own.
     pub pass: Pass,
     /// The gateway waits for this map before it acts on the grant.
     pub epoch: Epoch,

@@ -21,9 +21,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// A cold start has a whole map and then a delta going round at once.
 const MAX_KEPT: usize = 2;
 
-/// The SHA-256 of an [`Edition`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digest([u8; 32]);
+/// The SHA-256 of an [`Edition`], or of what a [`Signature`](crate::Signature) covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(pub(crate) [u8; 32]);
 
 /// A [`MapMessage::Whole`] or [`MapMessage::Delta`], encoded.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,6 +38,12 @@ pub struct Referral {
     pub holder: NodeId,
     /// The subscriber may have no map yet.
     pub address: SocketAddr,
+}
+
+impl Digest {
+    pub(crate) fn of(value: &(impl Serialize + ?Sized)) -> Self {
+        Self(Sha256::digest(postcard::to_stdvec(value).expect("it serializes")).into())
+    }
 }
 
 impl Edition {
@@ -139,7 +145,7 @@ mod tests {
     use super::*;
 
     fn whole(epoch: u64) -> MapMessage {
-        MapMessage::Whole(Arc::new(Map { epoch: Epoch(epoch), ..Map::default() }))
+        MapMessage::Whole(Arc::new(Map { epoch: Epoch(epoch), ..Map::default() }), Arc::default())
     }
 
     #[test]

@@ -18,6 +18,8 @@ pub struct Stack {
     pub floor: Option<u32>,
     /// Some gateway may read absent blocks from a parent, so a trim must never leave one absent.
     pub has_parent: bool,
+    /// The export through which the clone is being flattened, if that is what the stack is for.
+    pub flattening: Option<VolumeId>,
 }
 
 /// How a gateway reads and writes a snapshot, a clone, or a volume that has had snapshots.

@@ -21,6 +21,7 @@ pub mod old_disks;
 pub mod replica;
 pub mod send_queue;
 pub mod share;
+mod signature;
 mod traffic;
 mod uplink;
 pub mod vitals;
@@ -36,6 +37,7 @@ pub use log::{CopyState, Entry, Mark, Op, Position, RequestId, Requests};
 pub use machine::{Machine, Outbox, Tempo};
 pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews};
 pub use old_disks::Marker;
+pub use signature::{MapKey, Reach, Signature, Signer};
 pub use traffic::{Traffic, VolumeTraffic};
 pub use uplink::{Allowance, Complaints};
 pub use waits::{Debt, Delay, Stake, Waits};
@@ -78,6 +80,13 @@ pub enum Message {
 }
 
 impl Message {
+    /// About the most memory that it takes. Each byte of its head may have been a whole number.
+    pub fn footprint(&mut self) -> usize {
+        let head = postcard::experimental::serialized_size(self).expect("messages serialize");
+        let payload = self.payload_mut().map_or(0, |payload| payload.len());
+        size_of::<Self>() + head * size_of::<u64>() + payload
+    }
+
     /// The bulk of the message, which travels beside the serialized part and is never parsed.
     pub fn payload_mut(&mut self) -> Option<&mut Bytes> {
         match self {

@@ -3,6 +3,9 @@
 //! In a large cluster the leader sends *summaries*, which leave out changes of role in groups that
 //! are not the subscriber's own. A gateway then learns a group's roles from the node that refuses it.
 //! Old roles are safe: a node judges a request by the epoch that it names, and knows its own groups.
+//!
+//! A node that is ahead passes the map on, with the monitors' [`Signature`]. It is believed about
+//! nothing that the signature does not cover, except the roles in its own groups.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -11,11 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Change, Delta, Epoch, Group, GroupId, Map, MonitorId, Peer, Roles, Time};
+use ballast_map::{
+    COPIES, Change, Delta, Epoch, Group, GroupId, Map, MonitorId, NodeId, Peer, Roles, Time,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::edition::EditionCache;
-use crate::{Allowance, Digest, Edition, Message, Outbox, Referral};
+use crate::{Allowance, Digest, Edition, Message, Outbox, Referral, Signature};
 
 /// How often a follower of the map checks in with the leader: just after two heartbeats of a node.
 const POLL: Duration = Duration::from_millis(520);
@@ -45,11 +50,13 @@ pub enum MapMessage {
         /// The leader has said that it sent more than that. Only then does it send anything twice:
         /// a subscriber that is merely slow would drown in copies.
         lost: bool,
+        /// The latest that the subscriber has, which stops monitors that have forgotten making it.
+        seen: Arc<Signature>,
     },
     /// The step to the next epoch.
-    Delta(Arc<Delta>),
+    Delta(Arc<Delta>, Arc<Signature>),
     /// The whole map, for a subscriber that is too far behind for deltas.
-    Whole(Arc<Map>),
+    Whole(Arc<Map>, Arc<Signature>),
     /// The sender leads the monitors.
     Leading {
         /// Its Raft term, which tells it from a leader that has been deposed.
@@ -76,6 +83,8 @@ pub enum MapMessage {
         after: Epoch,
         /// The changes since then, as one.
         delta: Arc<Delta>,
+        /// Of the epoch that it leads to.
+        signature: Arc<Signature>,
     },
     /// What summaries may have left out: from the leader, or from a node of each of these groups.
     Roles(Vec<Roles>),
@@ -105,7 +114,9 @@ impl MapNews {
 pub struct MapFeed {
     /// Shared until written, so that a simulated fleet can start from one copy.
     map: Arc<Map>,
-    history: VecDeque<Arc<Delta>>,
+    /// Of that map, or until there is one, of the last that an earlier process had.
+    signature: Arc<Signature>,
+    history: VecDeque<(Arc<Delta>, Arc<Signature>)>,
     /// Roles that came before their epoch, and from whom.
     early_roles: BTreeMap<GroupId, (Peer, Roles)>,
     shelf: EditionCache,
@@ -127,6 +138,8 @@ pub struct MapFeed {
     allowance: Allowance,
     /// The highest epoch known to exist, and a node that has it.
     wanted: (Epoch, Option<Peer>),
+    /// The nodes that have been asked for the map, and whose answers are worth checking.
+    stand_ins: VecDeque<Peer>,
     /// The highest that has been named since the last poll, whose answer cannot rule it out.
     named: Epoch,
     /// The leader is to be asked for that as soon as it owes no answer, whatever the allowance.
@@ -141,9 +154,10 @@ impl MapFeed {
     /// Starts with an empty map, and the monitors to ask for one.
     pub fn new(seeds: BTreeMap<MonitorId, SocketAddr>) -> Self {
         let monitor = *seeds.keys().next().expect("at least one monitor is configured");
-        let (map, history, wanted, sent) = Default::default();
+        let (map, signature, history, wanted, sent) = Default::default();
         Self {
             map,
+            signature,
             history,
             early_roles: BTreeMap::new(),
             shelf: EditionCache::default(),
@@ -157,12 +171,23 @@ impl MapFeed {
             last_poll: None,
             last_inquiry: Time(0),
             wanted,
+            stand_ins: VecDeque::new(),
             named: Epoch(0),
             must_ask: false,
             sent,
             common: Epoch(0),
             next_whole: Time(0),
         }
+    }
+
+    /// Shows the monitors what an earlier process saw, until they have sent a map.
+    pub fn having_seen(self, signature: Option<Arc<Signature>>) -> Self {
+        Self { signature: signature.unwrap_or_default(), ..self }
+    }
+
+    /// The monitors' signature of the latest map.
+    pub fn signature(&self) -> &Arc<Signature> {
+        &self.signature
     }
 
     /// The latest map.
@@ -230,14 +255,17 @@ impl MapFeed {
         if from == self.monitor.into() {
             self.asked = None;
         }
-        let is_trusted = matches!(from, Peer::Monitor(_)) || self.stand_in() == Some(from);
         match (from, message) {
             (_, MapMessage::Subscribe { have, .. }) => self.pass_on(now, from, have, out),
-            (_, news @ (MapMessage::Delta(_) | MapMessage::Whole(_))) if is_trusted => {
+            (Peer::Monitor(_), news @ (MapMessage::Delta(..) | MapMessage::Whole(..))) => {
                 return self.take_in(now, from, news);
             }
-            (Peer::Monitor(_), MapMessage::Summary { after, delta }) => {
-                return self.take_summary(now, from, after, delta);
+            (Peer::Node(node), news @ (MapMessage::Delta(..) | MapMessage::Whole(..))) => {
+                let news = self.vet(node, news)?;
+                return self.take_in(now, from, news);
+            }
+            (Peer::Monitor(_), MapMessage::Summary { after, delta, signature }) => {
+                return self.take_summary(now, from, after, delta, signature);
             }
             (_, MapMessage::Roles(roles)) if self.map.settings.summaries => {
                 return self.take_roles(now, from, roles);
@@ -292,8 +320,7 @@ impl MapFeed {
         if now >= self.inquiry_due() {
             self.last_inquiry = now;
             self.allowance.spend(now, &self.map);
-            let subscribe = MapMessage::Subscribe { have: self.map.epoch, lost: false };
-            out.push_back((self.next_monitor().into(), Message::Map(subscribe)));
+            out.push_back((self.next_monitor().into(), self.subscription(false)));
         }
         let must_ask = self.asked.is_none() && take(&mut self.must_ask);
         if must_ask && self.is_behind() && self.term.is_some() {
@@ -328,14 +355,23 @@ impl MapFeed {
         (self.named, self.must_ask) = (Epoch(0), false);
         self.shelf.expire(now);
         let lost = take(&mut self.sent) > have && !self.shelf.is_fetching();
-        let subscribe = Message::Map(MapMessage::Subscribe { have, lost });
-        out.extend(self.stand_in().map(|node| (node, subscribe.clone())));
-        out.push_back((self.monitor.into(), subscribe));
+        if let Some(node) = self.stand_in() {
+            self.stand_ins.retain(|asked| *asked != node);
+            self.stand_ins.truncate(COPIES - 1);
+            self.stand_ins.push_front(node);
+            out.push_back((node, self.subscription(lost)));
+        }
+        out.push_back((self.monitor.into(), self.subscription(lost)));
         self.asked.get_or_insert(now);
         if self.term.is_none() {
             self.retry = RETRY.min(self.retry * 3 / 2);
         }
         self.last_poll = Some(now);
+    }
+
+    fn subscription(&self, lost: bool) -> Message {
+        let (have, seen) = (self.map.epoch, self.signature.clone());
+        Message::Map(MapMessage::Subscribe { have, lost, seen })
     }
 
     /// When [`Self::advance`] next has something to do.
@@ -371,14 +407,16 @@ impl MapFeed {
     /// was made from summaries will do for a gateway, but would mislead a node about its own groups.
     fn pass_on(&mut self, now: Time, to: Peer, have: Epoch, out: &mut Outbox) {
         let mut send = |message| out.push_back((to, Message::Map(message)));
-        let missed = self.history.iter().filter(|delta| delta.epoch > have);
+        let missed = self.history.iter().filter(|(delta, _)| delta.epoch > have);
         if missed.clone().count() as u64 >= self.map.epoch.0.saturating_sub(have.0) {
-            missed.for_each(|delta| send(MapMessage::Delta(delta.clone())));
+            missed
+                .cloned()
+                .for_each(|(delta, signature)| send(MapMessage::Delta(delta, signature)));
         } else if now >= self.next_whole
             && (!self.map.settings.summaries || matches!(to, Peer::Gateway(_)))
         {
             self.next_whole = now + REST_FOR_EACH_GROUP * self.map.groups.len().clamped::<u32>();
-            send(MapMessage::Whole(self.map.clone()));
+            send(MapMessage::Whole(self.map.clone(), self.signature.clone()));
         }
     }
 
@@ -386,15 +424,41 @@ impl MapFeed {
         self.wanted.0 > self.map.epoch
     }
 
-    /// A node is trusted to pass on the map only while no monitor answers.
+    /// A node is asked for the map only while a monitor owes an answer.
     fn stand_in(&self) -> Option<Peer> {
         self.wanted.1.filter(|_| self.is_behind() && (self.term.is_none() || self.asked.is_some()))
     }
 
+    /// What can be believed of the news from a node. Checking takes time, so a node that has not been
+    /// asked gets none, and nor does one that has sent a forgery since.
+    fn vet(&mut self, node: NodeId, news: MapMessage) -> Option<MapMessage> {
+        let place = self.stand_ins.iter().position(|asked| *asked == node.into())?;
+        let (known, epoch) = (&self.map, self.map.epoch);
+        match news {
+            MapMessage::Delta(delta, _) if delta.epoch != epoch.next() => return None,
+            MapMessage::Whole(map, _) if map.epoch <= epoch => return None,
+            MapMessage::Delta(ref delta, ref signature) if signature.covers_delta(known, delta) => {
+                return Some(news);
+            }
+            MapMessage::Whole(mut map, signature) if signature.covers_map(known, &map) => {
+                if map.settings.summaries {
+                    keep_foreign_roles(Arc::make_mut(&mut map), known, node);
+                }
+                return Some(MapMessage::Whole(map, signature));
+            }
+            _ => {}
+        }
+        self.stand_ins.remove(place);
+        None
+    }
+
     fn take_in(&mut self, now: Time, from: Peer, news: MapMessage) -> Option<MapNews> {
         match news {
-            MapMessage::Delta(delta) => self.apply(now, from, delta),
-            MapMessage::Whole(map) if map.epoch > self.map.epoch && map.is_well_formed() => {
+            MapMessage::Delta(delta, signature) => self.apply(now, from, delta, signature),
+            MapMessage::Whole(map, signature)
+                if map.epoch > self.map.epoch && map.is_well_formed() =>
+            {
+                self.signature = signature;
                 let old = std::mem::replace(&mut self.map, map);
                 self.keep_later_roles(&old);
                 self.history.clear();
@@ -422,12 +486,14 @@ impl MapFeed {
         from: Peer,
         after: Epoch,
         delta: Arc<Delta>,
+        signature: Arc<Signature>,
     ) -> Option<MapNews> {
         if after != self.map.epoch {
             self.want(now, delta.epoch, from);
             return None;
         }
         Arc::make_mut(&mut self.map).apply_summary(&delta).ok()?;
+        self.signature = signature;
         self.history.clear();
         if delta.changes.len() >= LARGE_NEWS {
             self.last_poll = None;
@@ -471,7 +537,13 @@ impl MapFeed {
         Some(change)
     }
 
-    fn apply(&mut self, now: Time, from: Peer, delta: Arc<Delta>) -> Option<MapNews> {
+    fn apply(
+        &mut self,
+        now: Time,
+        from: Peer,
+        delta: Arc<Delta>,
+        signature: Arc<Signature>,
+    ) -> Option<MapNews> {
         if delta.epoch != self.map.epoch.next() {
             self.want(now, delta.epoch, from);
             return None;
@@ -484,7 +556,8 @@ impl MapFeed {
         if self.history.len() == HISTORY {
             self.history.pop_front();
         }
-        self.history.push_back(delta.clone());
+        self.history.push_back((delta.clone(), signature.clone()));
+        self.signature = signature;
         Some(if self.map.groups.len() == groups {
             MapNews::Delta(delta)
         } else {
@@ -521,10 +594,20 @@ impl MapFeed {
     }
 }
 
+/// With summaries no signature covers roles, and `sender` speaks only for its own groups. The others
+/// keep the interval that was `known`, so that the true roles are news when one of their nodes tells them.
+fn keep_foreign_roles(map: &mut Map, known: &Map, sender: NodeId) {
+    for (group, old) in map.groups.iter_mut().zip(known.groups.iter().cycle()) {
+        if !group.informs(sender) || group.interval > map.epoch {
+            let may_still_act = old.acting.iter().all(|node| group.informs(*node));
+            let acting = if may_still_act { &old.acting } else { &group.acting };
+            *group = group.with_roles(acting.clone(), old.interval);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use ballast_map::NodeId;
-
     use super::*;
 
     #[test]

@@ -150,7 +150,8 @@ impl NodeDaemon {
             if self.node.store().is_faulty() {
                 self.revive();
             }
-            match self.node.rejection() {
+            let dismissal = self.keyring.is_dismissed().then_some(Rejection::Removed);
+            match self.node.rejection().or(dismissal) {
                 None => {}
                 // This is no failure, and a supervisor that took it for one would retry for ever.
                 Some(reason @ Rejection::Removed) => {

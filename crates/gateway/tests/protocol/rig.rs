@@ -68,7 +68,10 @@ impl Rig {
         let nodes = (0..3).map(|id| (NodeId(id), node.clone())).collect();
         let map =
             Map { epoch: Epoch(5), nodes, groups: vec![group(0..3, Epoch(3))], ..Map::default() };
-        rig.deliver(Peer::Monitor(MONITOR), Message::Map(MapMessage::Whole(Arc::new(map))));
+        rig.deliver(
+            Peer::Monitor(MONITOR),
+            Message::Map(MapMessage::Whole(Arc::new(map), Arc::default())),
+        );
         rig.monitor_says(ToGateway::Welcome {
             nonce: 1,
             incarnation: INCARNATION,
@@ -126,7 +129,10 @@ impl Rig {
 
     pub fn change(&mut self, changes: Vec<Change>) {
         let delta = Arc::new(Delta { epoch: self.gateway.map().epoch.next(), changes });
-        self.deliver(Peer::Monitor(MONITOR), Message::Map(MapMessage::Delta(delta)));
+        self.deliver(
+            Peer::Monitor(MONITOR),
+            Message::Map(MapMessage::Delta(delta, Arc::default())),
+        );
     }
 
     pub fn begin_interval(&mut self, acting: impl IntoIterator<Item = u32>) {

@@ -61,12 +61,14 @@ impl Editions {
         let will_do = |it: &EditionId| it.is_whole && world.history.after(it.epoch).is_some();
         let title = self.0.iter().map(|print| print.title).rfind(will_do);
         let title = title.unwrap_or(EditionId { epoch: map.epoch, is_whole: true });
-        self.print(world.now, title, size_of_whole(map), MapMessage::Whole(map.clone()))
+        let news = MapMessage::Whole(map.clone(), world.history.signature(map.epoch));
+        self.print(world.now, title, size_of_whole(map), news)
     }
 
-    pub fn delta(&mut self, now: Time, delta: &Arc<Delta>) -> &mut Fingerprint {
+    pub fn delta(&mut self, world: &World, delta: &Arc<Delta>) -> &mut Fingerprint {
         let title = EditionId { epoch: delta.epoch, is_whole: false };
-        self.print(now, title, weight(delta), MapMessage::Delta(delta.clone()))
+        let news = MapMessage::Delta(delta.clone(), world.history.signature(delta.epoch));
+        self.print(world.now, title, weight(delta), news)
     }
 
     fn print(

@@ -56,9 +56,16 @@ impl Layers {
         self.epochs.insert(node, epoch);
     }
 
-    pub fn hear_reclaimed(&mut self, state: &State, round: Epoch, groups: Vec<GroupId>) {
+    pub fn hear_reclaimed(
+        &mut self,
+        state: &State,
+        from: NodeId,
+        round: Epoch,
+        groups: Vec<GroupId>,
+    ) {
         if round == self.round.0 {
-            self.round.2.extend(groups.into_iter().filter(|it| state.map.group(*it).is_some()));
+            let is_own = |id: &GroupId| state.map.group(*id).is_some_and(|it| it.primary() == from);
+            self.round.2.extend(groups.into_iter().filter(is_own));
         }
     }
 

@@ -177,7 +177,7 @@ impl Leader {
         }
         match (from, message) {
             _ if self.evidence.outdated_by().is_some() => {}
-            (_, Message::Map(MapMessage::Subscribe { have, lost })) => {
+            (_, Message::Map(MapMessage::Subscribe { have, lost, .. })) => {
                 self.publisher.subscribe(world, from, have, lost, self.term);
             }
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
@@ -238,7 +238,7 @@ impl Leader {
             }
             FromNode::Groups(statuses) => self.groups.hear(world, node, statuses),
             FromNode::Reclaimed { round, groups } => {
-                self.layers.hear_reclaimed(world.state, round, groups);
+                self.layers.hear_reclaimed(world.state, node, round, groups);
             }
             FromNode::Census(answer) => self.has_news |= self.censuses.hear(world, node, answer),
             FromNode::Promote(promotions) => {

@@ -96,17 +96,14 @@ impl Leader {
         Some(answer)
     }
 
-    /// An outdated state is good only as a backup to restore from. But the dissenter may be lying, so
-    /// a credential can still be revoked. The leader then starts afresh, and honest nodes stop it again.
+    /// An outdated state is good only as a backup to restore from. But what the dissenter has seen may
+    /// have been given up on purpose, so it can be revoked. The leader then starts afresh.
     pub(super) fn turn_operator_away(
         &mut self,
         world: &mut World,
         dissenter: NodeId,
     ) -> Vec<Command> {
         let (mut commands, mut has_revoked) = (Vec::new(), false);
-        if self.evidence.is_lone() && world.now - Time(0) < EVIDENCE_WAIT {
-            return commands;
-        }
         self.answer_waiting(world, |leader, world, key, since, request| match request {
             Request::Query(
                 query @ (Query::Backup | Query::Certificates | Query::IsRevoked { .. }),

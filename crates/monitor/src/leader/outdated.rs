@@ -5,9 +5,9 @@
 //! copies that are long out of date, and a new volume would get another's number and bytes. So from
 //! the first sign the leader does nothing more, which also keeps it from overtaking the evidence.
 //!
-//! But one node may be lying, or have another cluster's disk, and must not be able to stop the rest.
-//! Every acknowledged write is on two nodes, so a lost history that matters has two dissenters. A lone
-//! one is ignored once the other nodes have had their say; see [`Evidence::corroborates`].
+//! But a node may be lying, or have another cluster's disk, and must not be able to stop the rest. So
+//! the sign is the monitors' own signature of a state that they have forgotten. One is enough, and
+//! any number of bare claims are not. Monitors that have forgotten even their key are the exception.
 //!
 //! A leader that has been deposed without knowing it sees the same signs, and loses nothing by them.
 
@@ -21,8 +21,8 @@ use super::{Leader, World};
 use crate::admin::Error;
 use crate::state::State;
 
-/// Whether a node's message shows that it has been further than `state`.
-pub fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
+/// Whether a node's message claims that it has been further than `state`.
+fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
     let issued = state.incarnation_of(node).unwrap_or(state.last_incarnation());
     match message {
         Message::Map(MapMessage::Subscribe { have, .. }) => *have > state.map.epoch,
@@ -36,44 +36,25 @@ pub fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
     }
 }
 
+/// Whether the message proves that the monitors have been further than `state`.
+fn is_proof(state: &State, message: &Message) -> bool {
+    matches!(message, Message::Map(MapMessage::Subscribe { seen, .. })
+        if seen.reach().exceeds(state.reach()) && seen.is_genuine(&state.map))
+}
+
 /// What the nodes have told this leader about the age of its state.
 #[derive(Default)]
 pub struct Evidence {
-    /// Nodes that have claimed to be ahead of it.
+    /// The node for whose word the leader has stopped.
+    outdated_by: Option<NodeId>,
+    /// Those that have claimed to be ahead, and have shown no proof.
     dissenters: BTreeSet<NodeId>,
-    /// The others that have said how far they have been.
-    agreeing: BTreeSet<NodeId>,
-    /// A lone dissenter is ignored. Once true, it stays so: the state has been shown to be current.
-    is_corroborated: bool,
 }
 
 impl Evidence {
-    /// A node for whose word the leader has stopped.
+    /// The node for whose word the leader has stopped.
     pub fn outdated_by(&self) -> Option<NodeId> {
-        self.dissenters.first().copied().filter(|_| !(self.is_lone() && self.is_corroborated))
-    }
-
-    /// Whether exactly one node claims to be ahead.
-    pub fn is_lone(&self) -> bool {
-        self.dissenters.len() == 1
-    }
-
-    /// Two nodes must agree with the state. If the monitors' disks are not proved, so must every
-    /// other node that is thought to be alive, since a silent one might be the second dissenter.
-    fn corroborates(&self, world: &World) -> bool {
-        let map = &world.state.map;
-        let has_spoken = |node| self.agreeing.contains(node) || self.dissenters.contains(node);
-        let all_have_spoken = || map.nodes.keys().all(|it| has_spoken(it) || !map.is_alive(*it));
-        self.agreeing.len() >= 2 && (!world.consensus.leads_unproved() || all_have_spoken())
-    }
-}
-
-/// Whether a message that is not ahead shows that its sender has seen nothing later than `state`.
-fn agrees(state: &State, message: &Message) -> bool {
-    match message {
-        Message::FromNode(FromNode::Heartbeat(heartbeat)) => heartbeat.epoch <= state.map.epoch,
-        Message::FromNode(FromNode::Boot(_)) => true,
-        _ => false,
+        self.outdated_by
     }
 }
 
@@ -86,35 +67,22 @@ impl Leader {
         message: &Message,
     ) -> bool {
         let (state, evidence) = (world.state, &mut self.evidence);
-        let (was_stopped, is_ahead) =
-            (evidence.outdated_by().is_some(), is_ahead(state, node, message));
-        let is_new = if is_ahead {
-            evidence.agreeing.remove(&node);
-            evidence.dissenters.insert(node)
-        } else {
-            let counts = agrees(state, message) && !evidence.dissenters.contains(&node);
-            counts && evidence.agreeing.insert(node)
-        };
-        if !is_new {
-            return !is_ahead;
-        }
-        evidence.is_corroborated = evidence.is_corroborated || evidence.corroborates(world);
-        match (evidence.outdated_by(), evidence.dissenters.first()) {
-            (Some(_), _) if is_ahead => {
-                tracing::error!("{}", complaint(&state.name_of(node.into())))
-            }
-            (None, Some(&dissenter)) if is_ahead || was_stopped => tracing::error!(
-                "{} claims to have seen a later state than the monitors', and is ignored because \
-                 no other node has. Check its disk, or revoke its credential",
-                state.name_of(dissenter.into())
-            ),
-            _ => {}
-        }
-        if was_stopped && evidence.outdated_by().is_none() {
-            let evidence = std::mem::take(evidence);
-            self.start_afresh(world);
-            self.evidence = evidence;
+        if evidence.outdated_by.is_some() {
             return false;
+        }
+        let is_ahead = is_ahead(state, node, message);
+        // Monitors that have all come back empty have a new key, and as yet nothing to be kept from.
+        if is_proof(state, message) || is_ahead && state.map.groups.is_empty() {
+            tracing::error!("{}", complaint(&state.name_of(node.into())));
+            evidence.outdated_by = Some(node);
+            return false;
+        }
+        if is_ahead && evidence.dissenters.insert(node) {
+            tracing::error!(
+                "{} claims to have seen a later state than the monitors', and is ignored unless it \
+                 shows their signature of one. Check its disk, or revoke its credential",
+                state.name_of(node.into())
+            );
         }
         !is_ahead
     }

@@ -296,7 +296,7 @@ fn next_edition<'a>(
     match world.history.after(sent) {
         Some(mut deltas) => {
             let large = deltas.next().filter(|delta| is_worth_printing(map, weight(delta)));
-            large.map(|delta| editions.delta(world.now, delta))
+            large.map(|delta| editions.delta(world, delta))
         }
         None => is_worth_printing(map, size_of_whole(map)).then(|| editions.whole(world)),
     }
@@ -344,18 +344,19 @@ impl Subscriber {
             && let Some(delta) = world.history.summary(map, self.sent, own)
         {
             let size = weight(&delta);
-            send(MapMessage::Summary { after: self.sent, delta: Arc::new(delta) });
+            let signature = world.history.signature(map.epoch);
+            send(MapMessage::Summary { after: self.sent, delta: Arc::new(delta), signature });
             self.sent = map.epoch;
             return size;
         }
         let Some(deltas) = world.history.after(self.sent) else {
-            send(MapMessage::Whole(map.clone()));
+            send(MapMessage::Whole(map.clone(), world.history.signature(map.epoch)));
             self.sent = map.epoch;
             return size_of_whole(map);
         };
         let mut size = 0;
         for delta in deltas.take_while(|delta| !is_worth_printing(map, weight(delta))) {
-            send(MapMessage::Delta(delta.clone()));
+            send(MapMessage::Delta(delta.clone(), world.history.signature(delta.epoch)));
             (self.sent, size) = (delta.epoch, size + weight(delta));
         }
         size

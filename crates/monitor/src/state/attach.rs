@@ -106,17 +106,20 @@ impl State {
         id: VolumeId,
         volume: &Volume,
     ) -> Grant {
+        let view = self.view((gateway, life), id, volume);
+        // The plain pass writes the bottom layer, which in a view belongs to snapshots.
+        let pass = view.is_none().then(|| self.key.pass(gateway.number, life, id));
         Grant {
             volume: id,
             revision: volume.revision,
             size: volume.size,
-            pass: self.key.pass(gateway.number, life, id),
+            pass: pass.unwrap_or_default(),
             epoch: self.map.epoch,
             exclusive: !volume.is_shared(),
             fence: volume.fence,
             limits: volume.limits,
             hosts: self.catalogue.hosts_of(volume).to_vec(),
-            view: self.view((gateway, life), id, volume),
+            view,
         }
     }
 

@@ -139,7 +139,16 @@ impl State {
     pub(super) fn forget_unstarted(&mut self, name: String) {
         let number = self.members.enrolled.remove(&(Role::Node, name.clone()));
         self.removed.extend(number.map(NodeId));
+        self.revoke_removed_node(&name);
         self.record(EventKind::Ordered, name, "removed");
+    }
+
+    /// Its machine may go anywhere, and its credential would still be a member's.
+    pub(super) fn revoke_removed_node(&mut self, name: &str) {
+        let held = self.members.certificates.iter();
+        let held = held.filter(|it| it.role == Role::Node.as_str() && it.name == name);
+        let serials: Vec<u64> = held.map(|it| it.serial).collect();
+        self.change_settings(|settings| settings.revoked.extend(serials));
     }
 
     /// The certificates that were signed without the monitors, for the admin and present members.

@@ -39,6 +39,7 @@ use ballast_wire::ChecksumKey;
 use ballast_wire::client::PassKey;
 use ballast_wire::old_disks::Continuity;
 pub use ballast_wire::old_disks::Doubts;
+use ballast_wire::{MapKey, Reach};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
@@ -62,6 +63,7 @@ pub struct State {
     pub policy: Policy,
     pub key: PassKey,
     pub checksum_key: ChecksumKey,
+    pub map_key: MapKey,
     pub monitors: BTreeMap<MonitorId, MonitorInfo>,
     pub nodes: BTreeMap<NodeId, Node>,
     /// Nodes that an operator has removed. None of these numbers ever boots again.
@@ -148,7 +150,9 @@ impl State {
         };
         let key = PassKey(*config.seed.first_chunk().expect("the seed is longer than a key"));
         let checksum_key = ChecksumKey::derive(&config.seed);
-        let mut state = Self { policy, key, checksum_key, ..Self::default() };
+        let map_key = MapKey::from_seed(&config.seed);
+        let mut state = Self { policy, key, checksum_key, map_key, ..Self::default() };
+        Arc::make_mut(&mut state.map).public_key = Some(map_key.public());
         state.start_at(Epoch(1), config);
         Arc::make_mut(&mut state.map).settings.format = Format::NEWEST;
         state
@@ -164,10 +168,20 @@ impl State {
     pub fn apply(&mut self, proposal: Proposal) -> Option<Delta> {
         let (unix_ms, epoch) = (proposal.unix_ms, self.map.epoch.next());
         self.step = Step { unix_ms, epoch, ..Step::default() };
+        let last_volume = self.catalogue.last_id();
         proposal.commands.into_iter().for_each(|command| self.execute(command));
+        // A node that stores a volume must hold the monitors' signature that its number is taken.
+        if self.catalogue.last_id() > last_volume {
+            self.change(Change::Layers(self.catalogue.last_id()));
+        }
         self.plan_groups();
         let changes = std::mem::take(&mut self.step.changes);
         (!changes.is_empty()).then_some(Delta { epoch, changes })
+    }
+
+    pub fn reach(&self) -> Reach {
+        let (incarnation, volume) = (self.last_incarnation, self.catalogue.last_id());
+        Reach { epoch: self.map.epoch, incarnation, volume }
     }
 
     /// Whether the last entry changed nothing about `group` but which of its nodes act.

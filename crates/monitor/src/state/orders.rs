@@ -268,6 +268,7 @@ impl State {
         }
         self.removed.insert(id);
         self.forget_member(Role::Node, id.0.into(), &node.name);
+        self.revoke_removed_node(&node.name);
         self.change(Change::Node(id, None));
         self.record(EventKind::Ordered, node.name, "removed");
         Ok(())

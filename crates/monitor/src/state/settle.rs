@@ -134,6 +134,7 @@ impl State {
         let volume = self.catalogue.get(id).expect("its deletion gives the snapshot up");
         let (name, size, fence) = (format!("{}@{name}", volume.name), volume.size, volume.fence);
         let export = Volume { name, size, shared_since: Some(0), ..Volume::default() };
+        let top = layers.top().expect("every view has a layer");
         let answer = self.catalogue.add_export(id, export).map(|export| {
             let (unix_ms, clones) = (self.step.unix_ms, BTreeSet::new());
             let snapshot = Snapshot { layers, size, fence, unix_ms, clones };
@@ -144,7 +145,7 @@ impl State {
             self.revise(id);
         }
         push_bounded(&mut self.answers, (key, answer), ANSWERS_KEPT);
-        self.change(Change::Layers(id));
+        self.change(Change::Frozen(id, top));
     }
 
     /// The new layer stays, since it may have been written, and is merged with the old one.

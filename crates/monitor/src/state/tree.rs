@@ -203,7 +203,8 @@ impl State {
             level(volume, Some(id), Stack { layers: layers.clone(), ..Stack::default() }, *fence)
         };
         let writable = |layers: LayerSet, floor| {
-            let stack = Stack { layers, floor: Some(floor), has_parent: tree.parent.is_some() };
+            let (has_parent, flattening) = (tree.parent.is_some(), (id != owner).then_some(id));
+            let stack = Stack { layers, floor: Some(floor), has_parent, flattening };
             level(owner, None, stack, export.fence)
         };
         let own = if id == owner {

@@ -310,5 +310,5 @@ fn handicap(demand: Demand) -> Duration {
 }
 
 fn bytes_of(request: &Request) -> usize {
-    size_of::<Waiting>() + request.action.payload_len()
+    size_of::<Waiting>() + request.action.payload_len() + request.list_bytes()
 }

@@ -1,7 +1,8 @@
 //! From a TCP connection to a link: TLS, then a hello each way.
 //!
 //! The acceptor says hello only after it has checked the dialler's certificate, so a dialler never
-//! trusts messages to a link that is about to be refused.
+//! trusts messages to a link that is about to be refused. A node that has been removed, and so revoked,
+//! is told that instead, or it would try for ever.
 
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -11,7 +12,7 @@ use rustls::{ClientConnection, Connection, ServerConnection};
 
 use super::link::{Direction, Link};
 use crate::Keyring;
-use crate::trust::{Identity, TrustError, server_name_of};
+use crate::trust::{Identity, Role, TrustError, server_name_of};
 
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
@@ -23,6 +24,8 @@ pub enum HandshakeError {
     Trust(#[from] TrustError),
     #[error("{0} is not a monitor, node or gateway")]
     NotAMember(Identity),
+    #[error("a monitor says that this node is no longer a member")]
+    Dismissed,
     #[error("the peer does not speak Ballast's protocol")]
     NotBallast,
     #[error(
@@ -45,6 +48,8 @@ struct Hello {
 
 impl Hello {
     const LEN: usize = 7;
+    /// In place of one.
+    const DISMISSAL: &[u8; Self::LEN] = b"REMOVED";
 
     fn encode(&self) -> [u8; Self::LEN] {
         [b'B', b'L', b'S', b'T', self.newest.0, self.in_use.0, self.lane]
@@ -104,6 +109,10 @@ impl Handshake {
         loop {
             self.flush()?;
             if let Some(identity) = self.identity.take_if(|_| self.hello.len() == Hello::LEN) {
+                if self.hello == Hello::DISMISSAL && identity.role == Role::Monitor {
+                    keyring.dismiss();
+                    return Err(HandshakeError::Dismissed);
+                }
                 let peer = member(&identity, Hello::decode(&self.hello, keyring.format())?.lane)?;
                 return Ok(Some(Greeting { peer, identity }));
             }
@@ -133,7 +142,12 @@ impl Handshake {
 
     fn exchange_hellos(&mut self, keyring: &Keyring) -> Result<(), HandshakeError> {
         if self.identity.is_none() {
-            let identity = self.identity.insert(keyring.identify(self.tls.peer_certificates())?);
+            let identity = keyring.identify(self.tls.peer_certificates());
+            if matches!(&identity, Err(TrustError::Revoked(it)) if keyring.is_former_node(it)) {
+                self.tls.writer().write_all(Hello::DISMISSAL)?;
+                self.flush()?;
+            }
+            let identity = self.identity.insert(identity?);
             member(identity, 0)?;
             let hello = Hello { newest: Format::NEWEST, in_use: keyring.format(), lane: self.lane };
             self.tls.writer().write_all(&hello.encode())?;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use ballast_map::{Format, Map, UnknownFormat};
+use ballast_map::{Format, Map, NodeId, Peer, UnknownFormat};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::CertificateDer;
@@ -27,6 +27,9 @@ struct Shared {
     orders: Mutex<Option<Orders>>,
     /// The latest format that a map has named, or zero.
     format: AtomicU8,
+    /// Those of the latest map.
+    nodes: Mutex<Vec<NodeId>>,
+    is_dismissed: AtomicBool,
 }
 
 /// What the map says about renewing this credential.
@@ -55,6 +58,8 @@ impl Keyring {
             revocations: 0.into(),
             orders: Mutex::default(),
             format: 0.into(),
+            nodes: Mutex::default(),
+            is_dismissed: false.into(),
         })))
     }
 
@@ -91,6 +96,7 @@ impl Keyring {
     /// Takes in what a new map says about credentials. Fails if this program does not know the format
     /// that the cluster now uses, in which case the daemon must stop.
     pub fn follow(&self, map: &Map) -> Result<(), UnknownFormat> {
+        *lock(&self.0.nodes) = map.nodes.keys().copied().collect();
         self.revoke(&map.settings.revoked);
         if !map.monitors.is_empty() {
             self.0.format.fetch_max(map.settings.format.0, Ordering::Relaxed);
@@ -116,6 +122,20 @@ impl Keyring {
     /// Whether the certificate with this serial number is refused.
     pub fn is_revoked(&self, serial: u64) -> bool {
         lock(&self.0.revoked).contains(&serial)
+    }
+
+    /// Whether the holder of a revoked certificate is a node that is not in the map.
+    pub(crate) fn is_former_node(&self, revoked: &Identity) -> bool {
+        matches!(revoked.peer(0), Some(Peer::Node(node)) if !lock(&self.0.nodes).contains(&node))
+    }
+
+    pub(crate) fn dismiss(&self) {
+        self.0.is_dismissed.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether a monitor has refused this credential as that of a node which has been removed.
+    pub fn is_dismissed(&self) -> bool {
+        self.0.is_dismissed.load(Ordering::Relaxed)
     }
 
     pub(crate) fn revoked(&self) -> BTreeSet<u64> {

@@ -63,6 +63,13 @@ impl Cluster {
         self.watched = Some(route);
     }
 
+    /// Hands `to` a message as if `from` had sent it, as whoever has stolen that credential can.
+    pub fn inject(&mut self, from: impl Into<Peer>, to: impl Into<Peer>, message: Message) {
+        let (from, to) = (from.into(), to.into());
+        self.network.accept(from, to);
+        self.give(to, Input::Message(from, message));
+    }
+
     pub(super) fn transmit(&mut self, from: Peer, local: Time) {
         loop {
             let machine = self.process(from).role.machine().expect("it is up");

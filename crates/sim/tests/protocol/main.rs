@@ -8,6 +8,7 @@ mod former;
 mod gateways;
 mod hindered;
 mod layers;
+mod liars;
 mod markers;
 mod membership;
 mod monitors;

@@ -237,9 +237,9 @@ fn monitors_that_have_all_forgotten_a_volume_do_not_give_its_number_to_another()
     assert!(matches!(s.answer(key), Some(Err(Error::Refused(_)))));
 }
 
-/// Starts `node` on a disk from a cluster in which it has had a later incarnation.
+/// Starts `node` on a disk from another cluster, in which it has had a later incarnation.
 fn claim_to_be_ahead(s: &mut Script, node: NodeId) {
-    let mut elsewhere = Script::exclusive();
+    let mut elsewhere = Script::elsewhere();
     elsewhere.restart(node);
     elsewhere.run_for(seconds(1));
     s.replace_disk(node, Some(elsewhere.image(node)));
@@ -262,33 +262,59 @@ fn one_node_that_claims_to_be_ahead_stops_no_failover() {
 }
 
 #[test]
-fn unless_the_monitors_may_be_old_and_a_node_that_might_agree_is_silent() {
+fn nor_do_two_even_if_the_monitors_may_be_old_and_a_node_is_silent() {
     let mut s = Script::exclusive();
-    let [.., silent, spare] = s.cast;
+    let [_, _, silent, other, spare] = s.cast;
     let monitors: Vec<_> = s.monitors().collect();
     monitors.iter().for_each(|id| s.power_off(*id));
     s.pause(silent);
+    claim_to_be_ahead(&mut s, other);
     claim_to_be_ahead(&mut s, spare);
     monitors.iter().for_each(|id| s.start(*id));
     s.run_for(seconds(10));
-    assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
-
-    s.resume(silent);
-    s.run_for(seconds(5));
     s.create_volume("new", 1 << 30, false);
+    s.write(block(0, 0));
+}
+
+/// Every monitor goes back to before a `change` that only the spare node knows of.
+fn forget_what_one_node_has_seen(s: &mut Script, change: impl Fn(&mut Script)) {
+    let [.., spare] = s.cast;
+    let monitors: Vec<_> = s.monitors().collect();
+    let images: Vec<_> = monitors.iter().map(|id| s.image(*id)).collect();
+    let others: Vec<_> = s.nodes().filter(|node| *node != spare).collect();
+    others.iter().for_each(|node| s.keep_in_the_dark(*node));
+    change(s);
+    monitors.iter().zip(images).for_each(|(id, image)| s.replace_disk(*id, Some(image)));
+    monitors.iter().for_each(|id| s.start(*id));
+    s.mend_all();
 }
 
 #[test]
-fn a_leader_that_two_nodes_have_stopped_goes_on_once_they_are_revoked() {
+fn one_node_that_proves_a_later_map_stops_them_though_all_the_others_agree_with_them() {
     let mut s = Script::exclusive();
-    let [a, b, c, other, spare] = s.cast;
-    claim_to_be_ahead(&mut s, other);
-    claim_to_be_ahead(&mut s, spare);
+    let [.., spare] = s.cast;
+    forget_what_one_node_has_seen(&mut s, |s| {
+        s.restart(spare);
+        s.run_for(seconds(1));
+        s.power_off(spare);
+    });
+    s.start(spare);
+    s.run_for(seconds(10));
+    assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_leader_that_a_node_has_stopped_goes_on_once_that_is_revoked() {
+    let mut s = Script::exclusive();
+    let [a, b, c, _, spare] = s.cast;
+    forget_what_one_node_has_seen(&mut s, |s| {
+        s.create_volume("forgotten", 1 << 30, false);
+        s.run_for(seconds(1));
+    });
     s.run_for(seconds(60));
     assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
 
-    // The simulator has no credentials, so this stands for the closing of their links.
-    s.kill(other);
+    // The simulator has no credentials, so this stands for the closing of its links.
     s.kill(spare);
     let interval = s.group().interval;
     s.order(Order::Revoke { serial: 1 });

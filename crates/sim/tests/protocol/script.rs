@@ -66,6 +66,11 @@ impl Script {
         Self::of(false, Spec { racks: 3, ..Spec::default() })
     }
 
+    /// A cluster like the others, but with secrets of its own.
+    pub fn elsewhere() -> Self {
+        Self::of(false, Spec { seed: 1, ..Spec::default() })
+    }
+
     pub fn shared() -> Self {
         Self::new(true, 0)
     }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use ballast_map::{Epoch, GroupId, Rewrites};
+use ballast_map::{Epoch, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::{Boundary, Step};
@@ -46,8 +46,8 @@ pub struct LogWriter {
     claims: Claims,
     /// How many records of the last log are written.
     records: usize,
-    /// Until they are written.
-    rewrites: Option<Arc<Rewrites>>,
+    /// What the disk keeps of the map, until it is written.
+    of_map: Vec<Record>,
 }
 
 impl LogWriter {
@@ -56,7 +56,9 @@ impl LogWriter {
             (boundary.logs.drain().collect(), std::mem::take(&mut boundary.claims));
         let rewrites =
             Some(std::mem::take(&mut boundary.rewrites)).filter(|it| it.latest() > Epoch(0));
-        Self { root: LogsRoot::default(), logs, claims, records: 0, rewrites }
+        let rewrites = rewrites.map(|it| Record::Rewrites(Box::new(Arc::unwrap_or_clone(it))));
+        let of_map = boundary.signature.take().map(Record::Signature).into_iter().chain(rewrites);
+        Self { root: LogsRoot::default(), logs, claims, records: 0, of_map: of_map.collect() }
     }
 
     /// Writes one frame, for the checkpoint with this number.
@@ -83,8 +85,8 @@ impl LogWriter {
     }
 
     fn next_record(&mut self) -> Option<Record> {
-        if let Some(rewrites) = self.rewrites.take() {
-            return Some(Record::Rewrites(Box::new(Arc::unwrap_or_clone(rewrites))));
+        if let Some(record) = self.of_map.pop() {
+            return Some(record);
         }
         let &(group, ref log) = self.logs.last()?;
         let record = match self.records.checked_sub(1).map(|at| log.tail[at].clone()) {

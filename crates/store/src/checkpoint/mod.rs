@@ -18,6 +18,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use ballast_map::Rewrites;
+use ballast_wire::Signature;
 
 use self::drain::Drain;
 use self::fold::Fold;
@@ -56,6 +57,7 @@ struct Boundary {
     logs: Logs,
     claims: Claims,
     rewrites: Arc<Rewrites>,
+    signature: Option<Arc<Signature>>,
     clock: u64,
 }
 
@@ -263,8 +265,15 @@ impl Checkpoints {
             group_bits: state.index.group_bits(),
         };
         let (logs, claims) = (state.logs.clone(), state.claims.clone());
-        let rewrites = state.rewrites.clone();
-        self.boundaries.push_back(Boundary { point, logs, claims, rewrites, clock: self.opened });
+        let (rewrites, signature) = (state.rewrites.clone(), state.signature.clone());
+        self.boundaries.push_back(Boundary {
+            point,
+            logs,
+            claims,
+            rewrites,
+            signature,
+            clock: self.opened,
+        });
         state.dirty.close();
     }
 

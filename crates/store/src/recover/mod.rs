@@ -149,6 +149,7 @@ impl Store {
             found: Mark { incarnation: state.incarnation, records: found.last.0 },
             incarnation: state.incarnation,
             next_incarnations: VecDeque::new(),
+            next_signature: None,
             was_damaged: state.damaged,
             core: Core {
                 layout,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, Rewrites};
 use ballast_wire::buffer::Buffer;
-use ballast_wire::{Blocks, Checksum, ChecksumKey, CopyState, Entry, Op, Position};
+use ballast_wire::{Blocks, Checksum, ChecksumKey, CopyState, Entry, Op, Position, Signature};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -41,6 +41,7 @@ pub struct State {
     pub incarnation: Incarnation,
     pub checksum_key: ChecksumKey,
     pub rewrites: Arc<Rewrites>,
+    pub signature: Option<Arc<Signature>>,
     pub damaged: bool,
     /// No checkpoint keeps this. To forget it is safe.
     pub was_stopped_cleanly: bool,
@@ -67,6 +68,7 @@ impl State {
             incarnation,
             checksum_key: ChecksumKey::default(),
             rewrites: Arc::default(),
+            signature: None,
             damaged,
             was_stopped_cleanly,
             tail_bytes,
@@ -150,6 +152,7 @@ impl State {
                 (self.incarnation, self.damaged, self.was_stopped_cleanly) =
                     (incarnation, false, false);
             }
+            Record::Signature(signature) => self.signature = Some(signature),
             Record::Rewrites(news) => Arc::make_mut(&mut self.rewrites).merge(&news),
             Record::SetChecksumKey(key) => self.checksum_key = key,
             Record::Damaged => self.damaged = true,

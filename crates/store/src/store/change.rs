@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use ballast_map::{ChunkKey, GatewayId, GroupId, Incarnation, Rewrites, Span, VolumeSet};
-use ballast_wire::{Blocks, ChecksumKey, CopyState, Entry, MAX_BLOCKS, Op, Position, Requests};
+use ballast_wire::{
+    Blocks, ChecksumKey, CopyState, Entry, MAX_BLOCKS, Op, Position, Requests, Signature,
+};
 
 use crate::claims::{Grants, fills_a_segment, name_of};
 use crate::direct::Order;
@@ -46,6 +48,18 @@ impl Store {
     /// All that it has been given to keep.
     pub fn rewrites(&self) -> &Rewrites {
         &self.core.state.rewrites
+    }
+
+    /// Keeps the signature of the latest map, if any change follows. It is durable no later than that.
+    pub fn keep_signature(&mut self, signature: &Arc<Signature>) {
+        if self.signature().is_none_or(|kept| kept != signature) {
+            self.next_signature = Some(signature.clone());
+        }
+    }
+
+    /// Of a map that is at least as late as any under which the disk has been changed.
+    pub fn signature(&self) -> Option<&Arc<Signature>> {
+        self.core.state.signature.as_ref()
     }
 
     /// Moves the disk on to a later format, in the background. An older program then refuses it.
@@ -198,6 +212,10 @@ impl Store {
     }
 
     pub(crate) fn record(&mut self, mut record: Record) -> Ticket {
+        let is_change = !matches!(record, Record::Commit { .. } | Record::Sync);
+        if let Some(signature) = self.next_signature.take_if(|_| is_change) {
+            self.record(Record::Signature(signature));
+        }
         assert!(self.core.state.accepts(&record), "the caller has checked {record:?}");
         self.checkpoints.close_if_due(&mut self.core);
         let ticket = self.core.journal.push(&mut record);

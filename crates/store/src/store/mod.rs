@@ -62,6 +62,8 @@ pub struct Store {
     /// For data, which lives until its checkpoint.
     /// The last record that changed anything.
     pub(crate) changed: Ticket,
+    /// It goes to the disk ahead of the next change.
+    pub(crate) next_signature: Option<std::sync::Arc<ballast_wire::Signature>>,
     /// How far the disk had come before this opening wrote to it.
     pub(crate) found: Mark,
     /// The last that is durable, and those that are not yet.

@@ -195,6 +195,9 @@ impl Primary {
             Refusal::Denied
         } else if log.requests.contains(waiting.id) {
             return Some(Outcome::Written(log.commit));
+        } else if waiting.write.is_outdated(cx.map(), waiting.key.volume, waiting.stack.as_deref())
+        {
+            Refusal::Denied
         } else if self.admission.without_space.contains(waiting.id) {
             Refusal::NoSpace
         } else if self.admission.unreadable.contains(waiting.id) {

@@ -1,0 +1,205 @@
+//! Whoever has stolen one node's or one gateway's credential sends what that role has no use for.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use ballast_map::{Change, ChunkKey, Delta, GroupId, Map, NodeId, Peer, Span, VolumeId};
+use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder};
+use ballast_sim::check::Intent;
+use ballast_sim::world::{Route, gateway, kind_of, millis, seconds};
+use ballast_wire::client::{Action, Outcome, Refusal, Request, Write};
+use ballast_wire::control::ToGateway;
+use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
+use ballast_wire::{MapMessage, Message, Position, Signature};
+
+use crate::script::{Script, VOLUME, block};
+
+const VICTIM: VolumeId = VolumeId(1);
+
+/// Every message that has been sent since it began, with its receiver.
+struct Tap(Rc<RefCell<Vec<(Peer, Message)>>>);
+
+impl Tap {
+    fn new(s: &mut Script) -> Self {
+        let heard = Rc::<RefCell<Vec<_>>>::default();
+        let writer = heard.clone();
+        s.forger = Some(Box::new(move |_, to, message| {
+            writer.borrow_mut().push((to, message.clone()));
+            None
+        }));
+        Self(heard)
+    }
+
+    fn last<T>(&self, pick: impl Fn(Peer, Message) -> Option<T>) -> Option<T> {
+        self.0.borrow().iter().rev().find_map(|(to, message)| pick(*to, message.clone()))
+    }
+
+    fn last_write(&self) -> Request {
+        let write = self.last(|_, message| match message {
+            Message::Request(it) if matches!(it.action, Action::Write { .. }) => Some(it),
+            _ => None,
+        });
+        write.expect("there has been a write")
+    }
+
+    /// What the primary makes of a trim with the pass of `model`.
+    fn trim(&self, s: &mut Script, model: Request) -> Option<Outcome> {
+        let (number, epoch, primary) = (1 << 60, s.map().epoch, s.group().primary());
+        let action = Action::Write { settled: 0, write: Write::Zero(Span::block(0)) };
+        s.inject(gateway(0), primary, Message::Request(Request { number, epoch, action, ..model }));
+        s.run_for(millis(100));
+        self.last(|_, message| match message {
+            Message::Reply(reply) if reply.number == number => Some(reply.outcome),
+            _ => None,
+        })
+    }
+}
+
+fn envelope(s: &Script, body: Body) -> Message {
+    Message::Replica(Envelope { group: GroupId(0), interval: s.group().interval, body })
+}
+
+/// With the monitors gone, the spare node has a member ask it for the map, and answers with `forge`.
+fn offer_map(forge: impl Fn(&Map, Arc<Signature>) -> MapMessage) {
+    let mut s = Script::exclusive();
+    let ([a, .., liar], tap) = (s.cast, Tap::new(&mut s));
+    s.keep_in_the_dark(a);
+    s.create_volume("other", 1 << 30, false);
+    s.run_for(millis(100));
+    let genuine = tap.last(|_, message| match message {
+        Message::Map(MapMessage::Delta(_, signature)) => Some(signature),
+        _ => None,
+    });
+    let forged = forge(s.map(), genuine.expect("the volume began an epoch"));
+    s.monitors().collect::<Vec<_>>().into_iter().for_each(|id| s.kill(id));
+    let (interval, body) = (s.map().epoch, Body::Confirm { round: 0 });
+    s.inject(liar, a, Message::Replica(Envelope { group: GroupId(0), interval, body }));
+    for _ in 0..100 {
+        s.inject(liar, a, Message::Map(forged.clone()));
+        s.run_for(millis(10));
+    }
+    assert!(s.node(a).unwrap().map().deleted.is_empty(), "a node's word has deleted a volume");
+}
+
+#[test]
+fn a_node_cannot_forge_a_step_of_the_map() {
+    offer_map(|map, signature| {
+        let changes = vec![Change::DeleteVolume(VICTIM)];
+        MapMessage::Delta(Arc::new(Delta { epoch: map.epoch, changes }), signature)
+    });
+}
+
+#[test]
+fn a_node_cannot_forge_the_whole_map() {
+    offer_map(|map, signature| {
+        let mut forged = map.clone();
+        forged.change(&Change::DeleteVolume(VICTIM));
+        MapMessage::Whole(Arc::new(forged), signature)
+    });
+}
+
+#[test]
+fn a_node_cannot_read_a_group_that_is_not_its_own() {
+    let mut s = Script::exclusive();
+    let ([a, b, .., outsider], tap) = (s.cast, Tap::new(&mut s));
+    s.write(block(0, 0));
+    let question = Question::Data { key: ChunkKey::new(VICTIM, 0), span: Span::block(0) };
+    let ask = Ask { token: 1, since: Position::ZERO, urgency: Urgency::Now, question };
+    let answered = [b, outsider].map(|asker| {
+        let ask = envelope(&s, Body::Ask(ask.clone()));
+        s.inject(asker, a, ask);
+        s.run_for(millis(100));
+        tap.last(|to, it| (to == asker.into() && kind_of(&it) == "Answer").then_some(())).is_some()
+    });
+    assert_eq!(answered, [true, false]);
+}
+
+/// The liar is a member, so that only the question's address tells against it.
+#[test]
+fn a_repair_takes_an_answer_only_from_the_node_that_it_asked() {
+    let mut s = Script::exclusive();
+    let [_, liar, away] = s.down_to_two();
+    s.write(block(0, 0));
+    let (tap, questions) = (Tap::new(&mut s), s.hold(Route::default().only("AskChunks")));
+    s.start(away);
+    s.until_sent(questions);
+    let token = tap.last(|to, message| match message {
+        Message::Replica(Envelope { body: Body::Ask(ask), .. }) if to != liar.into() => {
+            Some(ask.token)
+        }
+        _ => None,
+    });
+    let finding = Finding::Chunks { versions: Vec::new(), more: false };
+    let (token, commit) = (token.unwrap(), Position::ZERO);
+    let nothing = Answer { token, commit, finding, usual_tail_us: None, spent_us: 0 };
+    let nothing = envelope(&s, Body::Answer(nothing));
+    s.inject(liar, away, nothing);
+    s.run_for(millis(200));
+    assert!(!s.group().acting.contains(&away), "an empty copy has become a member");
+    s.mend(questions);
+    s.run_for(seconds(2));
+    s.end();
+}
+
+fn take_snapshot(s: &mut Script) {
+    s.order(Order::Snapshot {
+        volume: VOLUME.into(),
+        name: "s".into(),
+        order: SnapshotOrder::Create,
+    });
+    s.run_for(millis(10));
+}
+
+const DENIED: Option<Outcome> = Some(Outcome::Refused(Refusal::Denied));
+
+#[test]
+fn a_pass_does_not_alter_a_snapshot_that_was_taken_since() {
+    let mut s = Script::exclusive();
+    let tap = Tap::new(&mut s);
+    s.write(block(0, 0));
+    take_snapshot(&mut s);
+    assert_eq!(tap.trim(&mut s, tap.last_write()), DENIED);
+}
+
+/// A clone has no snapshot, and so only its pass keeps a gateway from the layer beneath it.
+#[test]
+fn a_grant_with_a_view_has_no_pass_for_the_bottom_layer() {
+    let mut s = Script::exclusive();
+    take_snapshot(&mut s);
+    let order = SnapshotOrder::Clone(vec!["clone".into()]);
+    s.order(Order::Snapshot { volume: VOLUME.into(), name: "s".into(), order });
+    let tap = Tap::new(&mut s);
+    let guest = s.open(gateway(0), "clone");
+    s.perform(guest, Intent::Write, block(0, 0));
+    let pass = tap.last(|_, message| match message {
+        Message::ToGateway(ToGateway::Attached { result: Ok(grant), .. }) => Some(grant.pass),
+        _ => None,
+    });
+    let plain = Request { stack: None, pass: pass.unwrap(), ..tap.last_write() };
+    assert_eq!(tap.trim(&mut s, plain), DENIED);
+}
+
+#[test]
+fn early_messages_of_one_credential_do_not_crowd_out_another_s() {
+    let mut s = Script::exclusive();
+    let ([a, b, .., liar], tap) = (s.cast, Tap::new(&mut s));
+    let news = s.hold(Route::towards(a).only("Delta"));
+    s.order_node(b, NodeOrder::Sideline);
+    let early = |interval| {
+        Message::Replica(Envelope {
+            group: GroupId(0),
+            interval,
+            body: Body::Confirm { round: 77 },
+        })
+    };
+    (0..200_000).for_each(|_| s.inject(liar, a, early(ballast_map::Epoch(u64::MAX))));
+    let (honest, question): (NodeId, _) = (s.group().acting[1], early(s.group().interval));
+    s.inject(honest, a, question);
+    s.run_for(millis(1));
+    s.mend(news);
+    s.run_for(millis(10));
+    let is_answer =
+        |it| matches!(it, Message::Replica(Envelope { body: Body::Confirmed { round: 77 }, .. }));
+    assert!(tap.last(|_, message| is_answer(message).then_some(())).is_some());
+}
