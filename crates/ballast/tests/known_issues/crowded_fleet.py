@@ -1,25 +1,30 @@
-"""The target fleet's shape on too few processors does not get through its start (`start`), or collapses under load (`load`).
+"""The target fleet's shape on too few processors goes backwards as it starts (`start`), or collapses under load (`load`).
 
-The bugs were seen with the whole shape on 32 cores. To spare other tests, this is a part of it on two.
+The bugs were seen with the whole shape on 32 cores. This is a part of it on two.
 `bench/shape` runs the whole.
 """
 
 import os
+import re
 import sys
+from contextlib import suppress
+from pathlib import Path
 
 from rig import Cluster, Load, verdict
 
 CORES = 2
-START_SECONDS = 150
+START_SECONDS = 120
 PATIENCE_MS = 5000
 
 
 def start():
-    try:
-        blamed = len(Cluster("--nodes", 375, "--gateways", 250, patience=START_SECONDS).sidelinings())
-    except TimeoutError as progress:
-        verdict(True, f"it did not serve in {START_SECONDS} s: {progress}")
-    verdict(blamed, f"it served, with {blamed} healthy nodes sidelined")
+    """It may be slow, but must go on getting closer to serving."""
+    with suppress(TimeoutError):
+        Cluster("--nodes", 375, "--gateways", 250, patience=START_SECONDS)
+    active = [int(it) for it in re.findall(r"(\d+) of \d+ groups active", Path("up.log").read_text())]
+    fall = max((max(active[: index + 1]) - count for index, count in enumerate(active)), default=0)
+    blamed = sum(log.read_text().count(" Sidelined ") for log in Path("cluster/logs").glob("monitor-*.log"))
+    verdict(fall or blamed, f"active groups fell by as many as {fall}, and {blamed} healthy nodes were sidelined")
 
 
 def load():
@@ -34,8 +39,5 @@ def load():
 
 
 assert os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") > 32 << 30, "this needs 32 GiB of memory"
-# The two may run at once, so they take different cores.
-cores = sorted(os.sched_getaffinity(0))
-play, cores = {"start": (start, cores[:CORES]), "load": (load, cores[-CORES:])}[sys.argv[1]]
-os.sched_setaffinity(0, cores)
-play()
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CORES])
+{"start": start, "load": load}[sys.argv[1]]()
