@@ -20,3 +20,5 @@ Those that are still open are in the [known issues](../../README.md).
 - [trust-3, trust-5](trust-3-any-node-could-read-any-group.md): messages were not checked against their senders
 - [trust-6, own-5](trust-6-a-pass-altered-snapshots.md): a pass could alter snapshots, and so other tenants' clones
 - [own-3, own-5](own-5-liars-stopped-the-monitors.md): one honest node could not stop old monitors, and two liars could stop good ones
+- [operator-2, operator-7, operator-8, operator-10, store-3](operator-7-disks-were-taken-by-name.md): disks were formatted, written to or given away on the strength of their names
+- [operator-19, operator-20](operator-19-join-could-not-be-repeated.md): a repeated `join` believed its own files, or had lost its key

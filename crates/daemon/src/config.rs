@@ -87,6 +87,8 @@ pub struct NodeConfig {
     pub listen: SocketAddr,
     /// A block device or a file that exists, used at its present size.
     pub disk: PathBuf,
+    /// The [identity](crate::drive::identity) of the block device that it was given. It formats no other.
+    pub drive: Option<String>,
     /// Leaves the holes in a disk file unallocated.
     #[serde(default)]
     pub sparse: bool,

@@ -6,14 +6,36 @@ use std::path::{Path, PathBuf};
 
 use ballast_wire::control::Drive;
 
+/// What a volume says that it is, when it is attached over NVMe.
+const VOLUME_MODEL: &str = "Ballast";
+/// In sysfs, a SCSI adapter that reaches its drives over a network has one of these.
+const REMOTE_ADAPTERS: [&str; 3] = ["iscsi_host", "fc_host", "srp_host"];
+
+fn in_sysfs(number: u64) -> PathBuf {
+    format!("/sys/dev/block/{}:{}", libc::major(number), libc::minor(number)).into()
+}
+
+/// Nothing unless `path` leads to a block device.
+fn device_number(path: &Path) -> Option<u64> {
+    path.metadata().ok().filter(|found| found.file_type().is_block_device()).map(|it| it.rdev())
+}
+
+fn attribute(device: &Path, name: &str) -> Option<String> {
+    let text = fs::read_to_string(device.join(name)).ok()?.replace(char::is_control, "");
+    Some(text.trim().to_owned()).filter(|text| !text.is_empty())
+}
+
+fn entries(directory: PathBuf) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
+    paths.sort();
+    paths
+}
+
 /// The model and serial number are those of the device at `path`, or of the one that holds the file.
 pub fn describe(path: &Path) -> Drive {
-    let number = path.metadata().map(|found| match found.file_type().is_block_device() {
-        true => found.rdev(),
-        false => found.dev(),
-    });
-    let in_sysfs = |it| format!("/sys/dev/block/{}:{}", libc::major(it), libc::minor(it));
-    let drive = number.map(|number| describe_device(in_sysfs(number).as_ref())).unwrap_or_default();
+    let number = device_number(path).or_else(|| Some(path.metadata().ok()?.dev()));
+    let drive = number.map(|number| describe_device(&in_sysfs(number))).unwrap_or_default();
     let path = fs::canonicalize(path).unwrap_or(path.to_owned());
     Drive { path: path.display().to_string(), ..drive }
 }
@@ -48,28 +70,74 @@ fn describe_device(device: &Path) -> Drive {
     Drive { path: String::new(), model, serial: serial.unwrap_or_default() }
 }
 
-/// The whole, fixed, writable drives beneath `root` that have no partitions and that nothing is built
-/// on. Each is given by a name that outlasts a reboot, if it has one.
+/// Tells the block device at `path` from every other, whatever the kernel calls them. Nothing for a file.
+pub fn identity(path: &Path) -> Option<String> {
+    let number = device_number(path)?;
+    // A device that does not say who it is can be told only by its number, and only until a reboot.
+    let boot = || attribute("/proc/sys/kernel/random".as_ref(), "boot_id").unwrap_or_default();
+    Some(
+        identify(&in_sysfs(number))
+            .unwrap_or_else(|| format!("device {number} in boot {}", boot())),
+    )
+}
+
+fn identify(device: &Path) -> Option<String> {
+    if let Some(number) = attribute(device, "partition") {
+        return Some(format!("{} part {number}", identify(&device.join(".."))?));
+    }
+    let names = ["wwid", "device/wwid", "dm/uuid", "dm/name", "md/uuid", "loop/backing_file"];
+    let serial = || Some(describe_device(device).serial).filter(|serial| !serial.is_empty());
+    names.into_iter().find_map(|name| attribute(device, name)).or_else(serial)
+}
+
+/// Whether the device at `path` is a Ballast volume that has been attached to this machine, or lies on one.
+pub fn is_volume(path: &Path) -> bool {
+    device_number(path).is_some() && describe(path).model == VOLUME_MODEL
+}
+
+/// Whether any process has the block device at `path` open. QEMU takes no lock that would show it.
+pub fn is_open(path: &Path) -> bool {
+    let Some(number) = device_number(path) else { return false };
+    let files = entries("/proc".into()).into_iter().flat_map(|process| entries(process.join("fd")));
+    // Asking after any other file could hang with its file system.
+    let mut devices =
+        files.filter(|file| fs::read_link(file).is_ok_and(|it| it.starts_with("/dev")));
+    devices.any(|file| device_number(&file) == Some(number))
+}
+
+/// A name for the drive at `path` that outlasts a reboot, if the machine beneath `root` has one.
+pub fn lasting_name(root: &Path, path: &Path) -> Option<PathBuf> {
+    let node = fs::canonicalize(path).ok()?;
+    let mut links =
+        ["dev/disk/by-id", "dev/disk/by-path"].into_iter().flat_map(|it| entries(root.join(it)));
+    links.find(|link| fs::canonicalize(link).is_ok_and(|it| it == node))
+}
+
+/// Whether a drive is reached over a network, and so may be anybody's.
+fn is_remote(device: &Path) -> bool {
+    let Ok(parent) = fs::canonicalize(device.join("device")) else { return true };
+    // An NVMe drive belongs to its controller, or to a subsystem that has several.
+    let mut controllers = [parent.clone()].into_iter().chain(entries(parent.clone()));
+    let is_adapter = |it: &Path| REMOTE_ADAPTERS.iter().any(|kind| it.join(kind).exists());
+    controllers.any(|it| attribute(&it, "transport").is_some_and(|transport| transport != "pcie"))
+        || parent.ancestors().any(|it| is_adapter(it) || it.ends_with("devices/rbd"))
+        || describe_device(device).model == VOLUME_MODEL
+}
+
+/// The whole, fixed, writable drives in the machine beneath `root` that have no partitions and that
+/// nothing is built on. Each is given by a name that outlasts a reboot, if it has one.
 pub fn unpartitioned(root: &Path) -> Vec<PathBuf> {
-    let entries = |path: PathBuf| {
-        let entries = fs::read_dir(path).into_iter().flatten().flatten();
-        let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
-        paths.sort();
-        paths
-    };
     let is_fit = |device: &PathBuf| {
-        let is_zero = |file| fs::read_to_string(device.join(file)).map(|it| it.trim() == "0").ok();
-        device.join("device").exists()
+        let is_zero = |name| attribute(device, name).map(|it| it == "0");
+        !is_remote(device)
             && ["removable", "ro", "hidden"].into_iter().all(|flag| is_zero(flag) != Some(false))
             && is_zero("size") == Some(false)
             && entries(device.join("holders")).is_empty()
             && entries(device.clone()).iter().all(|child| !child.join("partition").exists())
     };
-    let links = entries(root.join("dev/disk/by-id"));
     let name = |device: PathBuf| {
         let node = fs::canonicalize(root.join("dev").join(device.file_name()?)).ok()?;
-        let link = links.iter().find(|link| fs::canonicalize(link).is_ok_and(|it| it == node));
-        Some(link.cloned().unwrap_or(node))
+        Some(lasting_name(root, &node).unwrap_or(node))
     };
     entries(root.join("sys/block")).into_iter().filter(is_fit).filter_map(name).collect()
 }
@@ -108,5 +176,33 @@ mod tests {
         let described = |name| describe_device(&root.join("sys/block").join(name));
         assert_eq!([described("nvme0n1").model, described("nvme0n1").serial], ["Model 9", "N1"]);
         assert_eq!(described("sda/sda1").serial, "S2");
+    }
+
+    #[test]
+    fn no_drive_that_is_reached_over_a_network_is_found() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path().canonicalize().unwrap();
+        let put = |path: &str, text: &str| {
+            fs::create_dir_all(root.join(path).parent().unwrap()).unwrap();
+            fs::write(root.join(path), text).unwrap();
+        };
+        let drives = [
+            ("nvme0n1", "nvme0", "nvme0/transport", "pcie"),
+            ("nvme1n1", "nvme1", "nvme1/transport", "tcp"),
+            ("nvme2n1", "subsystem2", "subsystem2/nvme2/transport", "rdma"),
+            ("nvme3n1", "subsystem3", "subsystem3/model", "Ballast   "),
+            ("sda", "host0/session1/0:0:0:0", "host0/iscsi_host/host0", ""),
+            ("sdb", "host1/rport-1/1:0:0:0", "host1/fc_host/host1", ""),
+            ("rbd0", "rbd/0", "rbd/0/pool", "vms"),
+        ];
+        for (name, parent, file, text) in drives {
+            put(&format!("dev/{name}"), "");
+            put(&format!("sys/block/{name}/size"), "2048\n");
+            put(&format!("sys/devices/{parent}/uevent"), "");
+            put(&format!("sys/devices/{file}"), text);
+            let link = root.join(format!("sys/block/{name}/device"));
+            symlink(root.join("sys/devices").join(parent), link).unwrap();
+        }
+        assert_eq!(unpartitioned(&root), [root.join("dev/nvme0n1")]);
     }
 }

@@ -31,7 +31,7 @@ use serde::de::DeserializeOwned;
 
 use crate::config::{GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
 pub use monitor::restore;
-pub use node::{check_size, claim, inventory, open_vetted};
+pub use node::{MayFormat, check_size, claim, erase, give_disk, inventory, open_vetted, owner};
 
 /// Runs the monitor that the file at `path` configures, until it is told to stop.
 pub fn run_monitor(path: &Path) -> anyhow::Result<()> {

@@ -23,7 +23,7 @@ const RENEW_WITH_LEFT: Duration = Duration::from_secs(365 * 24 * 3600);
 const MAX_RETRY: Duration = Duration::from_secs(3600);
 
 /// Where renewed credentials go. The package's units name a file, since `/etc` is read-only to them.
-fn renewed_path(given: &Path) -> PathBuf {
+pub(crate) fn renewed_path(given: &Path) -> PathBuf {
     env::var_os("BALLAST_RENEWED_CREDENTIAL").map_or(given.to_owned(), PathBuf::from)
 }
 

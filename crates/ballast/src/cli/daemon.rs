@@ -12,6 +12,9 @@ pub enum Daemon {
         /// Format the disk even if it holds foreign data, or another cluster's
         #[arg(long)]
         force: bool,
+        /// Only make this user the owner of the disk, if it is this node's
+        #[arg(long, value_name = "USER", conflicts_with = "force")]
+        give_disk_to: Option<String>,
     },
     /// Serve volumes to the VMs of this machine
     ///
@@ -28,7 +31,12 @@ impl Daemon {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Monitor { config } => ballast_daemon::run_monitor(&config),
-            Self::Node { config, force } => ballast_daemon::run_node(&config, force),
+            Self::Node { config, give_disk_to: Some(user), .. } => {
+                ballast_daemon::give_disk(&ballast_daemon::load(&config)?, &user)
+            }
+            Self::Node { config, force, give_disk_to: None } => {
+                ballast_daemon::run_node(&config, force)
+            }
             Self::Gateway { config, check: Some(format) } => {
                 ballast_daemon::check_gateway(&config, ballast_map::Format(format))
             }

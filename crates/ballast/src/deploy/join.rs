@@ -12,14 +12,14 @@ use std::{fs, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ballast_daemon::config::{self, GatewayConfig, LogConfig, NodeConfig, Ports};
-use ballast_daemon::drive;
 use ballast_daemon::files::{self, SYSTEM_DIR};
+use ballast_daemon::{MayFormat, drive};
 use ballast_map::{FailureDomain, NodeId};
 use ballast_monitor::admin;
-use ballast_runtime::trust::{Credential, Role};
+use ballast_runtime::trust::{Credential, KeyRequest, Role};
 use ballast_store::device::Device;
 
-use super::{Token, obtain};
+use super::{Token, certify, open_if_removed};
 use crate::output::note;
 
 #[derive(clap::Args)]
@@ -40,13 +40,13 @@ pub struct JoinArgs {
     /// A block device or file, which becomes one node. It can be repeated
     #[arg(long = "disk", value_name = "PATH")]
     disks: Vec<PathBuf>,
-    /// Every drive of this machine that is blank, has no partitions and is not in use
+    /// Every drive inside this machine that is blank, has no partitions and is not in use
     #[arg(long)]
     all_disks: bool,
     /// Only say what would join
     #[arg(long)]
     dry_run: bool,
-    /// Erase the disk even if it holds foreign data, or another cluster's
+    /// Erase the disk even if it holds foreign data, another cluster's, or a removed node's
     #[arg(long, requires = "disks", conflicts_with = "all_disks")]
     force: bool,
     /// Leave the holes in a disk file unallocated, so that a full file system can fail writes later
@@ -105,15 +105,19 @@ impl JoinArgs {
         if !self.all_disks {
             return Ok(self.disks.clone());
         }
-        let mut disks = drive::unpartitioned("/".as_ref());
-        disks.retain(|disk| {
-            let vet = || {
-                self.name_for(Some(disk))
-                    .and_then(|name| self.open(disk, self.begun(&name).as_ref()))
+        let mut disks = Vec::new();
+        for disk in drive::unpartitioned("/".as_ref()) {
+            let verdict = match self.node_on(&disk) {
+                Some(name) if self.is_removed(&name)? => Err(anyhow!("{name} has been removed")),
+                Some(_) => Ok(()),
+                None if drive::is_open(&disk) => Err(anyhow!("{} is in use", disk.display())),
+                None => self.name_for(Some(&disk)).and_then(|it| self.open(&disk, &it)).map(drop),
             };
-            self.node_on(disk).is_some()
-                || vet().inspect_err(|why| note(format!("left alone: {why:#}"))).is_ok()
-        });
+            match verdict {
+                Ok(()) => disks.push(disk),
+                Err(why) => note(format!("left alone: {why:#}")),
+            }
+        }
         ensure!(!disks.is_empty(), "this machine has no blank drive; name one with --disk");
         Ok(disks)
     }
@@ -122,11 +126,19 @@ impl JoinArgs {
         let known = disk.and_then(|disk| self.node_on(disk));
         let name = known.clone().map_or_else(|| self.name_for(disk), Ok)?;
         let config = self.file(&name, "toml");
-        let is_finished = config.exists();
+        let is_removed = self.is_removed(&name)?;
+        ensure!(
+            !is_removed || self.force,
+            "{name} has been removed; --force erases the disk, and joins it as a new node"
+        );
+        let is_finished = config.exists() && !is_removed;
         if is_finished {
             let is_same = self.begun(&name).is_some() && (known.is_some() || disk.is_none());
             ensure!(is_same, "{} already exists, for another disk or cluster", config.display());
         } else {
+            if is_removed && !self.dry_run {
+                self.forget(&name)?;
+            }
             self.enrol(role, &name, disk)?;
         }
         let on_disk = disk.map(|disk| format!(", on {}", disk.display())).unwrap_or_default();
@@ -141,39 +153,89 @@ impl JoinArgs {
 
     fn enrol(&self, role: Role, name: &str, path: Option<&Path>) -> anyhow::Result<()> {
         // Whatever can fail here fails before the token is spent and the name taken.
-        let (ports, begun) = (self.free_ports()?, self.begun(name));
-        let disk = path.map(|path| self.open(path, begun.as_ref())).transpose()?;
+        let ports = self.free_ports()?;
+        if let Some(path) = path.filter(|_| self.force)
+            && let Some(mut disk) =
+                open_if_removed(path, self.token.cluster, |it| self.ask_if_removed(it))?
+        {
+            if self.dry_run {
+                return Ok(());
+            }
+            ballast_daemon::erase(&mut disk)?;
+        }
+        let disk = path.map(|path| self.open(path, name)).transpose()?;
         if self.dry_run {
             return Ok(());
         }
-        let ask = || obtain(&self.token.client()?, &["join", &self.token.secret], role, name);
-        let credential = begun.map_or_else(ask, Ok)?;
-        files::replace_secret(&self.file(name, "pem"), credential.to_pem())?;
+        let credential = self.begun(name).map_or_else(|| self.apply(role, name), Ok)?;
+        _ = fs::remove_file(self.file(name, "key"));
         let Some((mut disk, path)) = disk.zip(path) else {
             let config = toml::to_string(&self.gateway_config(name, ports))?;
             return files::replace(&self.file(name, "toml"), config);
         };
         let node = NodeId(credential.identity().number.try_into()?);
         let sizes = ballast_store::Config::for_disk(disk.size());
-        ballast_daemon::claim(&mut disk, self.token.cluster, node, &sizes, self.force)?;
-        let (target, link) = (path::absolute(path)?, path::absolute(self.file(name, "disk"))?);
-        if target != link {
-            if link.is_symlink() {
-                fs::remove_file(&link)?;
-            }
-            symlink(target, &link).with_context(|| format!("cannot make {}", link.display()))?;
-        }
-        files::replace(&self.file(name, "toml"), toml::to_string(&self.node_config(name, ports)?)?)
+        let format = MayFormat::by_order(self.force);
+        ballast_daemon::claim(&mut disk, self.token.cluster, node, &sizes, &format)?;
+        self.link(name, path)?;
+        let config = self.node_config(name, path, ports)?;
+        files::replace(&self.file(name, "toml"), toml::to_string(&config)?)
     }
 
-    fn open(
-        &self,
-        disk: &Path,
-        begun: Option<&Credential>,
-    ) -> anyhow::Result<ballast_runtime::Disk> {
-        let node = begun.and_then(|it| it.identity().number.try_into().ok()).map(NodeId);
-        let owner = node.map(|node| (self.token.cluster, node));
-        ballast_daemon::open_vetted(disk, self.sparse, owner, self.force)
+    /// The key is saved first, since the monitors give a name's certificate again only for the same key.
+    fn apply(&self, role: Role, name: &str) -> anyhow::Result<Credential> {
+        admin::check_name(name)?;
+        let path = self.file(name, "key");
+        let saved = fs::read_to_string(&path).ok().and_then(|pem| KeyRequest::from_pem(&pem).ok());
+        let key = saved.map_or_else(KeyRequest::generate, Ok)?;
+        files::replace_secret(&path, key.to_pem())?;
+        let credential =
+            certify(key, &self.token.client()?, &["join", &self.token.secret], role, name)?;
+        files::replace_secret(&self.file(name, "pem"), credential.to_pem())?;
+        Ok(credential)
+    }
+
+    /// The kernel's name for a drive may be another's after a reboot.
+    fn link(&self, name: &str, disk: &Path) -> anyhow::Result<()> {
+        let (given, link) = (path::absolute(disk)?, path::absolute(self.file(name, "disk"))?);
+        if given == link {
+            return Ok(());
+        }
+        let target = drive::lasting_name("/".as_ref(), &given).unwrap_or(given);
+        if link.is_symlink() {
+            fs::remove_file(&link)?;
+        }
+        symlink(target, &link).with_context(|| format!("cannot make {}", link.display()))
+    }
+
+    fn open(&self, disk: &Path, name: &str) -> anyhow::Result<ballast_runtime::Disk> {
+        let (cluster, format) = (self.token.cluster, MayFormat::by_order(self.force));
+        ballast_daemon::open_vetted(disk, self.sparse, cluster, self.node(name), &format)
+    }
+
+    /// The number of the node that has joined under this name, or has begun to.
+    fn node(&self, name: &str) -> Option<NodeId> {
+        let credential = self.begun(name).filter(|it| it.identity().role == Role::Node)?;
+        credential.identity().number.try_into().ok().map(NodeId)
+    }
+
+    fn is_removed(&self, name: &str) -> anyhow::Result<bool> {
+        let Some(node) = self.node(name) else { return Ok(false) };
+        let answer = self.ask_if_removed(node);
+        answer.with_context(|| format!("cannot tell whether {name} is still a member"))
+    }
+
+    fn ask_if_removed(&self, node: NodeId) -> anyhow::Result<bool> {
+        let path = ["join", &self.token.secret, "removed", &node.to_string()];
+        Ok(self.token.client()?.post(&path, &())?)
+    }
+
+    /// The credential goes last, since it is what shows that the rest was a removed node's.
+    fn forget(&self, name: &str) -> anyhow::Result<()> {
+        let files = ["toml", "key", "pem"].map(|extension| self.file(name, extension));
+        files.iter().filter(|path| path.exists()).try_for_each(|path| {
+            fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))
+        })
     }
 
     fn file(&self, name: &str, extension: &str) -> PathBuf {
@@ -264,11 +326,12 @@ impl JoinArgs {
         Ok(socket.local_addr()?.ip())
     }
 
-    fn node_config(&self, name: &str, ports: Ports) -> io::Result<NodeConfig> {
+    fn node_config(&self, name: &str, disk: &Path, ports: Ports) -> io::Result<NodeConfig> {
         Ok(NodeConfig {
             credential: format!("{name}.pem").into(),
             listen: ports.cluster(),
             disk: format!("{name}.disk").into(),
+            drive: drive::identity(disk),
             sparse: self.sparse,
             never_poll: false,
             checksum_cache_bytes: None,

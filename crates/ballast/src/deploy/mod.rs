@@ -10,7 +10,11 @@ pub use join::{JoinArgs, join};
 pub use monitors::{InitArgs, NewMonitor, add_monitor, init};
 pub use token::{Token, TokenCommand};
 
+use std::path::Path;
+
 use ballast_daemon::api::{Application, Certified, Client};
+use ballast_map::{ClusterId, NodeId};
+use ballast_runtime::Disk;
 use ballast_runtime::trust::{Credential, KeyRequest, Role};
 
 /// Makes a key here, and has the monitors sign it at `path`.
@@ -20,9 +24,29 @@ pub fn obtain(
     role: Role,
     name: &str,
 ) -> anyhow::Result<Credential> {
-    let key = KeyRequest::generate()?;
+    certify(KeyRequest::generate()?, client, path, role, name)
+}
+
+fn certify(
+    key: KeyRequest,
+    client: &Client,
+    path: &[&str],
+    role: Role,
+    name: &str,
+) -> anyhow::Result<Credential> {
     let application =
         Application { role: role.to_string(), name: name.into(), public_key: key.public_key_pem() };
     let Certified { certificates } = client.post(path, &application)?;
     Ok(key.complete(&certificates)?)
+}
+
+/// Opens a disk if it holds the store of a node that has been removed from this cluster.
+pub fn open_if_removed(
+    path: &Path,
+    cluster: ClusterId,
+    is_removed: impl FnOnce(NodeId) -> anyhow::Result<bool>,
+) -> anyhow::Result<Option<Disk>> {
+    let mut disk = Disk::open(path, true)?;
+    let Some(node) = ballast_daemon::owner(&mut disk, cluster) else { return Ok(None) };
+    Ok(is_removed(node)?.then_some(disk))
 }

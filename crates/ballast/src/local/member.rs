@@ -12,7 +12,7 @@ use ballast_daemon::config::{
     self, FailureDomain, GatewayConfig, LogConfig, MonitorConfig, Monitors, NodeConfig, Ports,
 };
 use ballast_daemon::files;
-use ballast_map::MonitorId;
+use ballast_map::{MonitorId, NodeId};
 use ballast_runtime::trust::{self, Authority};
 use serde::Serialize;
 
@@ -150,9 +150,20 @@ impl Member<'_> {
 
     pub fn disk(&self) -> PathBuf {
         match &self.plan.disks[self.index as usize] {
-            Disk::Given { path } => path.clone(),
+            Disk::Given { path, .. } => path.clone(),
             Disk::Created { .. } => self.path("", "disk"),
         }
+    }
+
+    fn drive(&self) -> Option<String> {
+        match &self.plan.disks[self.index as usize] {
+            Disk::Given { drive, .. } => drive.clone(),
+            Disk::Created { .. } => None,
+        }
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        NodeId(self.index)
     }
 
     /// What follows the program's name in `argv`.
@@ -218,6 +229,7 @@ impl Member<'_> {
             credential: self.credential(),
             listen: self.ports().cluster(),
             disk: self.disk(),
+            drive: self.drive(),
             sparse: self.plan.sparse,
             never_poll: self.plan.never_poll,
             checksum_cache_bytes: self.plan.checksum_cache.map(|bytes| bytes.exact::<usize>()),

@@ -5,7 +5,7 @@ use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use ballast_daemon::units::parse_size;
-use ballast_daemon::{config, files};
+use ballast_daemon::{config, drive, files};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ pub struct DiskArgs {
     /// An existing file or block device, used at its present size; each makes one node
     #[arg(long = "disk", value_name = "PATH")]
     paths: Vec<PathBuf>,
-    /// Format disks even if they hold foreign data, or another cluster's
+    /// Format new nodes' disks even if they hold foreign data, or another cluster's
     #[arg(long)]
     pub force: bool,
 }
@@ -102,8 +102,23 @@ pub struct Plan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Disk {
-    Given { path: PathBuf },
-    Created { size: u64 },
+    /// With the device's identity when it was given, unless it is a file.
+    Given {
+        path: PathBuf,
+        drive: Option<String>,
+    },
+    Created {
+        size: u64,
+    },
+}
+
+impl Disk {
+    pub fn given_path(&self) -> Option<&Path> {
+        match self {
+            Self::Given { path, .. } => Some(path),
+            Self::Created { .. } => None,
+        }
+    }
 }
 
 impl Plan {
@@ -147,7 +162,12 @@ impl Plan {
         let fewest = if plan.disks.is_empty() && given.is_empty() { 6 } else { 0 };
         let nodes = if given.is_empty() { args.nodes.unwrap_or(fewest) } else { given.len() };
         plan.grow_to(nodes)?;
-        plan.disks[..given.len()].clone_from_slice(&given);
+        for (disk, given) in plan.disks.iter_mut().zip(given) {
+            // The same words may lead to another drive by now, and are no order to format that.
+            if !plan.founded || disk.given_path() != given.given_path() {
+                *disk = given;
+            }
+        }
         plan.check_failure_domains()?;
         Ok(plan)
     }
@@ -207,7 +227,12 @@ impl Plan {
 
 impl DiskArgs {
     fn given(&self) -> anyhow::Result<Vec<Disk>> {
-        let absolute = |path| Ok(Disk::Given { path: path::absolute(path).context("--disk")? });
+        let absolute = |path: &PathBuf| {
+            Ok(Disk::Given {
+                path: path::absolute(path).context("--disk")?,
+                drive: drive::identity(path),
+            })
+        };
         self.paths.iter().map(absolute).collect()
     }
 }

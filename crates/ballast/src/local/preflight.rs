@@ -4,10 +4,10 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
-use ballast_cast::Cast;
 use ballast_daemon::units::show_size;
-use ballast_daemon::{open_vetted, patiently};
-use ballast_map::{ClusterId, NodeId};
+use ballast_daemon::{MayFormat, open_vetted, owner, patiently};
+use ballast_map::ClusterId;
+use ballast_runtime::Disk;
 
 use super::member::Member;
 
@@ -35,13 +35,26 @@ pub fn check_disks<'a>(
             ballast_daemon::check_size(size).with_context(|| node.name())?;
             continue;
         }
-        held.push(open_vetted(
-            &node.disk(),
-            false,
-            Some((cluster, NodeId(node.number().clamped::<u32>()))),
-            force,
-        )?);
+        let (id, format) = (Some(node.node_id()), MayFormat::by_order(force));
+        held.push(open_vetted(&node.disk(), false, cluster, id, &format)?);
     }
+    Ok(())
+}
+
+/// `--disk` may follow a store that has moved, or replace a disk that has lost it, but not abandon one.
+pub fn check_replacement(old: Member, new: Member, cluster: ClusterId) -> anyhow::Result<()> {
+    let holds_store = |node: Member| {
+        Disk::open(&node.disk(), true)
+            .is_ok_and(|mut it| owner(&mut it, cluster) == Some(node.node_id()))
+    };
+    ensure!(
+        holds_store(new) || !holds_store(old),
+        "{} has its data on {}, and not on {}. Name the disks in the order of their nodes, or add \
+         one with `ballast node add --disk`",
+        old.name(),
+        old.disk().display(),
+        new.disk().display()
+    );
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! `ballast up`: start every member, wait until they serve, say so, and stay until told to stop.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{self, Path};
@@ -11,6 +12,7 @@ use anyhow::{Context, bail, ensure};
 use ballast_cast::Cast;
 use ballast_daemon::api::Client;
 use ballast_daemon::patiently;
+use ballast_map::NodeId;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -19,6 +21,7 @@ use super::plan::{DiskArgs, Plan, UpArgs};
 use super::preflight;
 use super::process::{self, Pids};
 use super::readiness::{self, Progress};
+use crate::deploy::open_if_removed;
 use crate::output::{note, print};
 
 /// A daemon that cannot start has usually said so by then.
@@ -64,8 +67,9 @@ fn run(plan: &mut Plan, force: bool) -> anyhow::Result<()> {
     let (tell, news) = mpsc::channel();
     forward_signals(tell.clone())?;
     let members: Vec<_> = plan.members().collect();
-    prepare(plan, &members, if plan.founded { &[] } else { &members }, force)?;
-    let pids = start(&members, force)?;
+    let new = nodes_with_new_disks(plan)?;
+    prepare(plan, &members, &new, force)?;
+    let pids = start(&members, if force { &new } else { &[] })?;
     let client = plan.client()?;
     let (nodes, founded) = (plan.disks.len(), plan.founded);
     let gateways: Vec<_> = plan.all(Role::Gateway).map(|gateway| gateway.nbd()).collect();
@@ -79,11 +83,28 @@ fn run(plan: &mut Plan, force: bool) -> anyhow::Result<()> {
     watch(plan, &pids, &news)
 }
 
+/// All of a new cluster's, and otherwise those that this command line has added or given another disk.
+fn nodes_with_new_disks(plan: &Plan) -> anyhow::Result<Vec<Member<'_>>> {
+    let earlier = Plan::load(&plan.dir)?.filter(|it| it.founded);
+    let (mut before, mut new) = (earlier.iter().flat_map(|it| it.all(Role::Node)), Vec::new());
+    for node in plan.all(Role::Node) {
+        match before.next() {
+            Some(old) if old.disk() == node.disk() => continue,
+            Some(old) => {
+                preflight::check_replacement(old, node, plan.cluster_dir().authority()?.cluster())?
+            }
+            None => {}
+        }
+        new.push(node);
+    }
+    Ok(new)
+}
+
 /// Writes the members' files, once the disks of those that are `new` have been found fit.
 fn prepare(plan: &Plan, members: &[Member], new: &[Member], force: bool) -> anyhow::Result<()> {
     let authority = plan.cluster_dir().authority()?;
     let is_node = |member: &&Member| member.role == Role::Node;
-    preflight::check_disks(new.iter().filter(is_node), authority.cluster(), force)?;
+    preflight::check_disks(new.iter(), authority.cluster(), force)?;
     if !plan.sparse {
         let sizes = members.iter().filter(is_node).filter_map(Member::disk_to_create);
         preflight::check_room(&plan.dir, sizes.fold(0, u64::saturating_add))?;
@@ -96,9 +117,11 @@ fn prepare(plan: &Plan, members: &[Member], new: &[Member], force: bool) -> anyh
     members.iter().try_for_each(|member| member.write_files(&authority))
 }
 
-fn start(members: &[Member], force: bool) -> anyhow::Result<Pids> {
+/// Those that are `forced` format a disk that holds foreign data.
+fn start(members: &[Member], forced: &[Member]) -> anyhow::Result<Pids> {
+    let forced: BTreeSet<_> = forced.iter().map(Member::name).collect();
     let start = |member: &Member| {
-        Ok((member.name(), process::start(*member, force && member.role == Role::Node)?))
+        Ok((member.name(), process::start(*member, forced.contains(&member.name()))?))
     };
     members.iter().map(start).collect()
 }
@@ -220,7 +243,7 @@ pub fn start_again(dir: &Path, names: &[String]) -> anyhow::Result<String> {
     let mut members: Vec<_> = names.iter().map(find).collect::<Result<_, _>>()?;
     let running: Pids = process::running(&plan).into_iter().collect();
     members.retain(|member| !running.contains_key(&member.name()));
-    let pids = start(&members, false)?;
+    let pids = start(&members, &[])?;
     thread::sleep(START_CHECK);
     check_alive(&members, &pids)?;
     publish_running(&plan)?;
@@ -239,12 +262,20 @@ pub fn add_node(dir: &Path, args: &DiskArgs) -> anyhow::Result<Vec<String>> {
     let (mut plan, _turn) = take_plan(dir, "ballast join")?;
     let (client, mut names) = (plan.client()?, Vec::new());
     client.status()?;
+    let cluster = plan.cluster_dir().admin()?.identity().cluster;
+    let is_removed = |node: NodeId| Ok(client.get(&["removed", &node.to_string()])?);
     for disk in plan.disks_to_add(args)? {
+        if let Some(path) = disk.given_path().filter(|_| args.force)
+            && let Some(mut old) = open_if_removed(path, cluster, is_removed)?
+        {
+            ballast_daemon::erase(&mut old)?;
+        }
         plan.add_node(disk)?;
         let node = plan.all(Role::Node).last().expect("one has just been added");
         let new_file = node.disk_to_create().map(|_| node.disk());
+        let forced = Vec::from_iter(args.force.then_some(node));
         let started =
-            prepare(&plan, &[node], &[node], args.force).and_then(|()| start(&[node], args.force));
+            prepare(&plan, &[node], &[node], args.force).and_then(|()| start(&[node], &forced));
         let mut failure = started.as_ref().err().map(|error| format!("{error:#}"));
         while failure.is_none() && client.status()?.nodes.iter().all(|it| it.name != node.name()) {
             thread::sleep(POLL);

@@ -18,7 +18,7 @@ fn the_package_holds_the_program_its_manuals_and_hardened_units() {
         for role in monitor node gateway; do
             units=root/lib/systemd/system
             cat $units/ballast-$role@.service $units/ballast-$role@.service.d/* |
-                sed "s,=/usr/bin/ballast,=$PWD/root/usr/bin/ballast," > $role.service
+                sed "s,/usr/bin/ballast,$PWD/root&," > $role.service
             systemd-analyze verify --man=no ./$role.service 2>&1 | (! grep "$role.service" >&2)
             systemd-analyze security --offline=true --threshold=25 ./$role.service >&2
         done"#

@@ -20,17 +20,19 @@ use utoipa_axum::routes;
 
 use super::error::ApiError;
 use super::server::Api;
-use super::session::{Answer, Session};
+use super::session::{Answer, Session, respond};
 use crate::config::CREDENTIAL_LIFETIME;
 
 /// Room for a name and any public key.
 const MAX_JOIN_BYTES: usize = 16 << 10;
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
-    let for_strangers = OpenApiRouter::new().routes(routes!(join));
+    let for_strangers =
+        OpenApiRouter::new().routes(routes!(join)).routes(routes!(is_removed_for_join));
     OpenApiRouter::new()
         .merge(for_strangers.layer(DefaultBodyLimit::max(MAX_JOIN_BYTES)))
         .routes(routes!(list_tokens, add_token, withdraw_tokens))
+        .routes(routes!(is_removed))
         .routes(routes!(renew))
         .routes(routes!(renew_all))
         .routes(routes!(list_credentials, issue))
@@ -114,6 +116,26 @@ async fn join(
         certify(&api, Some(hash(&secret)), application).await
     });
     join.await.expect("a panic ends the process")
+}
+
+/// Whether a node has been removed for good, so that its disk may be used again
+#[utoipa::path(get, path = "/v1/removed/{node}", responses((status = OK, body = bool)))]
+async fn is_removed(session: Session, Path(node): Path<u32>) -> Answer {
+    session.query(Query::IsRemoved { node, token: None }).await
+}
+
+/// Whether a node has been removed, with the secret of a node's token instead of a credential
+#[utoipa::path(post, path = "/v1/join/{secret}/removed/{node}", responses((status = OK, body = bool)))]
+async fn is_removed_for_join(
+    State(api): State<Arc<Api>>,
+    Path((secret, node)): Path<(String, u32)>,
+) -> Answer {
+    let query = Query::IsRemoved { node, token: Some(hash(&secret)) };
+    // It takes its turn as a join does.
+    let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
+    let asked = (api.ask)(Key(rand::random()), Request::Query(query));
+    let answer = tokio::spawn(async move { (asked.await, turn).0 });
+    Ok(respond(answer.await.expect("a panic ends the process")?))
 }
 
 /// Sign a key. A member that is known by this name keeps its number, so this also renews

@@ -1,4 +1,4 @@
-//! Who is asking, and whether they may. Every path but `join` begins with a [`Session`].
+//! Who is asking, and whether they may. Every path but the two of `join` begins with a [`Session`].
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -124,7 +124,7 @@ impl Session {
     }
 }
 
-fn respond(reply: Reply) -> Response {
+pub(super) fn respond(reply: Reply) -> Response {
     match reply {
         Reply::Done | Reply::Enrolled(_) => Json(json!({})).into_response(),
         Reply::Status(status) => {
@@ -133,7 +133,7 @@ fn respond(reply: Reply) -> Response {
         Reply::Activity(activity) => Json(activity).into_response(),
         Reply::Certificates(certificates) => Json(certificates).into_response(),
         Reply::Tokens(tokens) => Json(tokens).into_response(),
-        Reply::IsRevoked(is_revoked) => Json(is_revoked).into_response(),
+        Reply::IsRevoked(answer) | Reply::IsRemoved(answer) => Json(answer).into_response(),
         Reply::Volumes(volumes) => Json(volumes).into_response(),
         Reply::Volume(volume) => Json(volume).into_response(),
         Reply::Snapshots(snapshots) => Json(snapshots).into_response(),

@@ -1,12 +1,39 @@
 //! Whose disk is this?
+//!
+//! Names of disks change places, and command lines are repeated. So nothing here erases a store of
+//! the node's own cluster, whatever it is told: that takes [`erase`], once the node has been removed.
 
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ballast_map::{ClusterId, DiskId, NodeId};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
 use ballast_store::{Config, Contents, Label, OpenError, Store};
+
+use super::signature;
+use crate::drive;
+
+/// So much at each end of a disk is where it says what it holds.
+const END_BYTES: usize = 1 << 20;
+
+/// What may be formatted, if a disk does not hold the node's own store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MayFormat {
+    /// Nothing, since this drive, given by its [identity](drive::identity), is not the node's.
+    NotThisDrive(String),
+    /// A blank disk.
+    Blank,
+    /// Foreign data too, or another cluster's.
+    Foreign,
+}
+
+impl MayFormat {
+    /// For a disk that an operator has just named.
+    pub fn by_order(force: bool) -> Self {
+        if force { Self::Foreign } else { Self::Blank }
+    }
+}
 
 /// Opens the store on the disk if it is this node's, and otherwise makes one if that harms nothing.
 pub fn claim(
@@ -14,28 +41,40 @@ pub fn claim(
     cluster: ClusterId,
     node: NodeId,
     config: &Config,
-    force: bool,
+    format: &MayFormat,
 ) -> anyhow::Result<Store> {
-    let is_ours = vet(disk, Some((cluster, node)), force)?;
+    let is_ours = vet(disk, cluster, Some(node), format)?;
     disk.preallocate()?;
     if !is_ours {
         tracing::info!(bytes = disk.size(), "formatting");
+        if *format == MayFormat::Foreign {
+            erase(disk)?;
+        }
         Store::format(disk, Label { cluster, node, disk: DiskId(rand::random()) }, config)?;
     }
     Ok(Store::open(disk, config)?)
 }
 
-/// Opens a disk that [`claim`] would accept for this owner, and changes nothing on it.
+/// Opens a disk that [`claim`] would accept, and changes nothing on it. A new node may have no number yet.
 pub fn open_vetted(
     path: &Path,
     sparse: bool,
-    owner: Option<(ClusterId, NodeId)>,
-    force: bool,
+    cluster: ClusterId,
+    node: Option<NodeId>,
+    format: &MayFormat,
 ) -> anyhow::Result<Disk> {
     let mut disk = Disk::open(path, sparse)?;
-    vet(&mut disk, owner, force)
-        .and_then(|is_ours| if is_ours { Ok(()) } else { check_size(disk.size()) })
-        .with_context(|| format!("cannot use the disk {}", path.display()))?;
+    let mut check = || {
+        if vet(&mut disk, cluster, node, format)? {
+            return Ok(());
+        }
+        ensure!(
+            *format == MayFormat::Foreign || !drive::is_volume(path),
+            "it is a tenant's Ballast volume; --force erases that and formats it"
+        );
+        check_size(disk.size())
+    };
+    check().with_context(|| format!("cannot use the disk {}", path.display()))?;
     Ok(disk)
 }
 
@@ -44,23 +83,60 @@ pub fn check_size(size: u64) -> anyhow::Result<()> {
     if Config::for_disk(size).fits(size) { Ok(()) } else { Err(OpenError::TooSmall(size).into()) }
 }
 
-/// Says whether the disk holds its owner's store. Fails if it holds anything else of value.
-fn vet(disk: &mut Disk, owner: Option<(ClusterId, NodeId)>, force: bool) -> anyhow::Result<bool> {
-    let data = match (Store::inspect(disk), owner) {
-        (Ok(Contents::Blank), _) => return Ok(false),
-        (Ok(Contents::Store(label)), _) if Some((label.cluster, label.node)) == owner => {
-            return Ok(true);
-        }
-        (Ok(Contents::Store(label)), Some((ours, _))) if label.cluster != ours => {
-            "another cluster's data"
-        }
-        (Ok(Contents::Store(_)), _) => "another node's data",
-        (Ok(Contents::Foreign), _) => "foreign data",
-        (Err(OpenError::RootDamaged), _) => "a store with every copy of its label damaged",
-        (Err(error), _) => return Err(error.into()),
+/// The node of this cluster whose store is on the disk, if there is one.
+pub fn owner(disk: &mut Disk, cluster: ClusterId) -> Option<NodeId> {
+    match Store::inspect(disk) {
+        Ok(Contents::Store(label)) if label.cluster == cluster => Some(label.node),
+        _ => None,
+    }
+}
+
+/// Makes a disk blank, so that neither Ballast nor any other program finds a trace of what it held.
+pub fn erase(disk: &mut Disk) -> Result<(), OpenError> {
+    let zeroes = vec![0; END_BYTES];
+    disk.write(disk.size() - END_BYTES as u64, &zeroes)?;
+    disk.write(0, &zeroes)?;
+    Ok(disk.flush()?)
+}
+
+/// Says whether the disk holds the node's store. Fails if it holds anything else of value.
+fn vet(
+    disk: &mut Disk,
+    cluster: ClusterId,
+    node: Option<NodeId>,
+    format: &MayFormat,
+) -> anyhow::Result<bool> {
+    let data = match Store::inspect(disk) {
+        Ok(Contents::Blank) => match format {
+            MayFormat::NotThisDrive(drive) => bail!(
+                "it looks blank, but it is not the drive that this node was given. If it is to \
+                 take that one's place, put `drive = {drive:?}` in the node's configuration"
+            ),
+            MayFormat::Blank | MayFormat::Foreign => return Ok(false),
+        },
+        Ok(Contents::Store(label)) if label.cluster != cluster => "another cluster's data",
+        Ok(Contents::Store(label)) if Some(label.node) != node => bail!(
+            "it holds another node's data, that of number {} in this cluster. Disks can change \
+             names at a reboot: give each node its own again. Only after `ballast node remove` can \
+             `join --force` or `node add --force` erase it",
+            label.node
+        ),
+        // A copy of the root can outlive a new partition table or file system.
+        Ok(Contents::Store(_)) => match signature::find(disk) {
+            Some(newer) => newer,
+            None => return Ok(true),
+        },
+        Ok(Contents::Foreign) => "foreign data",
+        Err(OpenError::RootDamaged) => "a store with every copy of its label damaged",
+        Err(error) => return Err(error.into()),
     };
-    ensure!(force, "it holds {data}; --force erases that and formats it");
-    Ok(false)
+    match format {
+        MayFormat::Foreign => Ok(false),
+        MayFormat::Blank => bail!("it holds {data}; --force erases that and formats it"),
+        MayFormat::NotThisDrive(_) => {
+            bail!("it holds {data}, and is not the drive that this node was given")
+        }
+    }
 }
 
 #[cfg(test)]
@@ -75,7 +151,10 @@ mod tests {
         file.as_file().set_len(config.disk_bytes_for(2)).unwrap();
         file.as_file().write_all_at(b"BALLAST\0 and then rot", 0).unwrap();
         let mut disk = Disk::open(file.path(), true).unwrap();
-        let mut claim = |force| claim(&mut disk, ClusterId(1), NodeId(1), &config, force).map(drop);
+        let mut claim = |force| {
+            claim(&mut disk, ClusterId(1), NodeId(1), &config, &MayFormat::by_order(force))
+                .map(drop)
+        };
         assert!(claim(false).unwrap_err().to_string().contains("--force"));
         claim(true).unwrap();
         claim(false).unwrap();

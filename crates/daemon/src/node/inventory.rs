@@ -10,7 +10,7 @@ use ballast_store::{Contents, Store};
 use ballast_wire::CopyState;
 use ballast_wire::control::Boot;
 
-use super::open_vetted;
+use super::{MayFormat, open_vetted};
 use crate::config::NodeConfig;
 use crate::load_keyring;
 
@@ -18,7 +18,7 @@ use crate::load_keyring;
 pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     let identity = load_keyring(&config.credential, Role::Node)?.identity();
     let (cluster, node) = (identity.cluster, NodeId(identity.number.try_into()?));
-    let mut disk = open_vetted(&config.disk, false, Some((cluster, node)), false)?;
+    let mut disk = open_vetted(&config.disk, false, cluster, Some(node), &MayFormat::Blank)?;
     ensure!(Store::inspect(&mut disk)? != Contents::Blank, "{} is blank", config.disk.display());
     let sizes = ballast_store::Config::for_disk(disk.size());
     let marker_file = MarkerFile::open(&identity, &config.disk);

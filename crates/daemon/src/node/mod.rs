@@ -2,9 +2,12 @@
 
 mod claim;
 mod inventory;
+mod removal;
 mod revival;
+mod signature;
 
 use std::io;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -20,8 +23,9 @@ use ballast_wire::Machine;
 use ballast_wire::control::Rejection;
 use tokio::sync::oneshot;
 
-pub use self::claim::{check_size, claim, open_vetted};
+pub use self::claim::{MayFormat, check_size, claim, erase, open_vetted, owner};
 pub use self::inventory::inventory;
+use self::removal::Removal;
 use self::revival::Revival;
 use super::load_keyring;
 use crate::config::NodeConfig;
@@ -44,7 +48,13 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
     let keyring = load_keyring(&config.credential, Role::Node)?;
     let identity = keyring.identity();
     let id = NodeId(identity.number.try_into()?);
+    let removal = Removal::of(&identity, &config.credential);
+    if removal.is_on_record() {
+        removal.record();
+        return Ok(());
+    }
     let mut disk = Disk::open(&config.disk, config.sparse)?;
+    let format = if force { MayFormat::Foreign } else { may_format(config) };
     let reactor = listen(config, &keyring)?;
     let scrapes = serve_metrics(config, &keyring, &reactor)?;
     let mut sizes = ballast_store::Config::for_disk(disk.size());
@@ -53,7 +63,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
     ballast_wire::buffer::set_pool_limit(sizes.journal_bytes.try_into()?);
     let marker_file = MarkerFile::open(&identity, &config.disk);
     let mut marker = marker_file.take();
-    let claim = |disk: &mut Disk| claim(disk, identity.cluster, id, &sizes, force);
+    let claim = |disk: &mut Disk| claim(disk, identity.cluster, id, &sizes, &format);
     let store = claim(&mut disk)
         .or_else(|failure| {
             // The attempt may have moved an old disk on.
@@ -89,12 +99,33 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         reactor,
         disk,
         marker_file,
+        removal,
         revival,
         next_cpu_reading,
         keyring,
         scrapes,
     }
     .serve()
+}
+
+/// Makes `user` the owner of the node's disk, but of nothing else that has come to bear its name.
+pub fn give_disk(config: &NodeConfig, user: &str) -> anyhow::Result<()> {
+    let identity = load_keyring(&config.credential, Role::Node)?.identity();
+    if Removal::of(&identity, &config.credential).is_on_record() {
+        return Ok(());
+    }
+    let node = Some(NodeId(identity.number.try_into()?));
+    let _held = open_vetted(&config.disk, true, identity.cluster, node, &may_format(config))?;
+    let status = Command::new("chown").args(["--", user]).arg(&config.disk).status();
+    ensure!(status.context("cannot run chown")?.success(), "cannot give the disk to {user}");
+    Ok(())
+}
+
+/// Unlike a file's name, a device's can lead to another drive after a reboot.
+fn may_format(config: &NodeConfig) -> MayFormat {
+    let stranger =
+        crate::drive::identity(&config.disk).filter(|it| Some(it) != config.drive.as_ref());
+    stranger.map_or(MayFormat::Blank, MayFormat::NotThisDrive)
 }
 
 fn listen(config: &NodeConfig, keyring: &Keyring) -> anyhow::Result<Reactor> {
@@ -133,6 +164,7 @@ struct NodeDaemon {
     reactor: Reactor,
     disk: DiskQueue,
     marker_file: MarkerFile,
+    removal: Removal,
     revival: Revival,
     next_cpu_reading: Time,
     keyring: Keyring,
@@ -153,9 +185,8 @@ impl NodeDaemon {
             let dismissal = self.keyring.is_dismissed().then_some(Rejection::Removed);
             match self.node.rejection().or(dismissal) {
                 None => {}
-                // This is no failure, and a supervisor that took it for one would retry for ever.
-                Some(reason @ Rejection::Removed) => {
-                    tracing::warn!("{reason}; to use its disk again, join it as a new node");
+                Some(Rejection::Removed) => {
+                    self.removal.record();
                     return Ok(());
                 }
                 Some(reason) => bail!("the monitors will not have this node: {reason}"),

@@ -13,7 +13,7 @@ use ballast_map::Time;
 use ballast_runtime::{Disk, Mailbox, Reactor, Sender};
 use ballast_store::{Config, Label, OpenError, Store};
 
-use super::claim::claim;
+use super::claim::{MayFormat, claim};
 
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 const MAX_WAIT: Duration = Duration::from_secs(600);
@@ -139,7 +139,8 @@ impl Revival {
     fn recover(&mut self) {
         let (disk, sizes, sender) = (self.disk.clone(), self.sizes.clone(), self.sender.clone());
         let Label { cluster, node, .. } = self.label;
-        let recover = move || claim(&mut disk.try_clone()?, cluster, node, &sizes, false);
+        let recover =
+            move || claim(&mut disk.try_clone()?, cluster, node, &sizes, &MayFormat::Blank);
         thread::spawn(move || drop(sender.send(recover())));
         self.stage = Stage::Recovering;
     }

@@ -102,6 +102,7 @@ impl Query {
             | Self::Certificates
             | Self::Tokens
             | Self::IsRevoked { .. }
+            | Self::IsRemoved { .. }
             | Self::Backup => Ok(()),
         }
     }

@@ -109,6 +109,13 @@ pub enum Query {
         /// Its serial number.
         serial: u64,
     },
+    /// Whether a node has been removed for good, so that its disk may be used again.
+    IsRemoved {
+        /// Its number.
+        node: u32,
+        /// The hash of a node's token, from a machine that is joining and so has no credential.
+        token: Option<[u8; 32]>,
+    },
     /// Holds secrets, so it is not for read-only credentials.
     Backup,
 }
@@ -443,6 +450,8 @@ pub enum Reply {
     Tokens(Vec<TokenSummary>),
     /// Answers [`Query::IsRevoked`].
     IsRevoked(bool),
+    /// Answers [`Query::IsRemoved`].
+    IsRemoved(bool),
     /// For [`Stored::restore`](crate::Stored::restore).
     Backup(Bytes),
     /// The number of the round that [`Order::Scrub`] has begun.

@@ -49,6 +49,10 @@ impl Leader {
             ),
             Query::Certificates => Reply::Certificates(state.certificates()),
             Query::Tokens => Reply::Tokens(state.tokens(world.unix_ms)),
+            Query::IsRemoved { node, token } => {
+                token.map_or(Ok(()), |it| state.check_node_token(world.unix_ms, &it))?;
+                Reply::IsRemoved(state.is_removed(NodeId(*node)))
+            }
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
             Query::Backup => Reply::Backup(encode_record(state)),
         })

@@ -29,6 +29,8 @@ pub struct Members {
     /// By hash, so that a backup holds no usable token.
     tokens: BTreeMap<[u8; 32], Token>,
     enrolled: BTreeMap<(Role, String), u32>,
+    /// How each member joined, so that it can finish doing so with a later token.
+    joins: BTreeMap<(Role, String), ([u8; 32], Enrolled)>,
     issued: u32,
     certificates: Vec<Certificate>,
     retired_monitors: BTreeSet<MonitorId>,
@@ -132,12 +134,17 @@ impl State {
         unstarted.map(|((_, name), _)| name.clone()).collect()
     }
 
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.removed.contains(&node)
+    }
+
     pub(super) fn is_unstarted(&self, name: &str) -> bool {
         self.find_node(name).is_err() && self.number_of(Role::Node, name).is_some()
     }
 
     pub(super) fn forget_unstarted(&mut self, name: String) {
         let number = self.members.enrolled.remove(&(Role::Node, name.clone()));
+        self.members.joins.remove(&(Role::Node, name.clone()));
         self.removed.extend(number.map(NodeId));
         self.revoke_removed_node(&name);
         self.record(EventKind::Ordered, name, "removed");
@@ -209,6 +216,14 @@ impl State {
         self.members.tokens.insert(hash, Token { role, expires_ms, uses, joined: BTreeMap::new() });
     }
 
+    fn live_token(&self, unix_ms: u64, hash: &[u8; 32], role: Role) -> Option<&Token> {
+        self.members.tokens.get(hash).filter(|it| it.role == role && it.expires_ms > unix_ms)
+    }
+
+    pub fn check_node_token(&self, unix_ms: u64, hash: &[u8; 32]) -> Result<(), Error> {
+        self.live_token(unix_ms, hash, Role::Node).map(drop).ok_or(Error::BadToken)
+    }
+
     /// The answer to a join that changes nothing: a refusal, or a repeat of an earlier one. The
     /// leader gives it without a proposal, so only the bearer of a good token reaches the log.
     pub fn settled_join(
@@ -217,12 +232,13 @@ impl State {
         Enrolment { join, role, name, .. }: &Enrolment,
     ) -> Option<Result<Enrolled, Error>> {
         let join = join.as_ref()?;
-        let token = self.members.tokens.get(&join.token);
-        let Some(token) = token.filter(|it| it.role == *role && it.expires_ms > unix_ms) else {
+        let Some(token) = self.live_token(unix_ms, &join.token, *role) else {
             return Some(Err(Error::BadToken));
         };
         let namesake = self.number_of(*role, name);
-        match token.joined.get(&join.fingerprint) {
+        let earlier = self.members.joins.get(&(*role, name.clone()));
+        let earlier = earlier.filter(|(it, _)| *it == join.fingerprint).map(|(_, first)| first);
+        match earlier.or(token.joined.get(&join.fingerprint)) {
             Some(&first) if namesake == Some(first.number) && !self.is_revoked(first.serial) => {
                 Some(Ok(first))
             }
@@ -253,6 +269,7 @@ impl State {
             let token = self.members.tokens.get_mut(&join.token).expect("the token is good");
             token.uses -= 1;
             token.joined.insert(join.fingerprint, enrolled);
+            self.members.joins.insert((role, name.clone()), (join.fingerprint, enrolled));
         }
         self.certify(Certificate { serial, ..first_certificate(role.as_str(), &name) });
         Ok(enrolled)
@@ -261,6 +278,7 @@ impl State {
     /// Its certificates stay on record, as they are good until they are revoked.
     pub(super) fn forget_member(&mut self, role: Role, number: u64, name: &str) {
         self.members.enrolled.remove(&(role, name.to_owned()));
+        self.members.joins.remove(&(role, name.to_owned()));
         if is_founder(number) {
             self.members.certificates.push(first_certificate(role.as_str(), name));
         }

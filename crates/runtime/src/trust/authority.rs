@@ -135,9 +135,19 @@ impl Authority {
 pub struct KeyRequest(KeyPair);
 
 impl KeyRequest {
-    /// Makes a private key, which never leaves this process.
+    /// Makes a private key, which never leaves this machine.
     pub fn generate() -> Result<Self, TrustError> {
         Ok(Self(new_key()?))
+    }
+
+    /// Reads what [`KeyRequest::to_pem`] wrote.
+    pub fn from_pem(pem: &str) -> Result<Self, TrustError> {
+        Ok(Self(KeyPair::from_pem(pem)?))
+    }
+
+    /// The private key, to be kept while its certificate is on the way.
+    pub fn to_pem(&self) -> String {
+        self.0.serialize_pem()
     }
 
     /// The public half, for an authority to sign.

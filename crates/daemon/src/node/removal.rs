@@ -1,0 +1,39 @@
+//! A node remembers that it has been removed, since it must open its disk before it can ask again,
+//! and by then the disk may be somebody else's. The note lies beside its renewed credential.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ballast_runtime::trust::Identity;
+use ballast_wire::control::Rejection;
+
+use crate::{files, renewal};
+
+pub struct Removal {
+    path: PathBuf,
+    /// Says which node, as a later one may be given the same name.
+    note: String,
+}
+
+impl Removal {
+    pub fn of(node: &Identity, credential: &Path) -> Self {
+        let note = format!("node {} of cluster {:016x}\n", node.number, node.cluster.0);
+        Self { path: renewal::renewed_path(credential).with_extension("removed"), note }
+    }
+
+    pub fn is_on_record(&self) -> bool {
+        fs::read_to_string(&self.path).is_ok_and(|found| found == self.note)
+    }
+
+    /// This is no failure, and a supervisor that took it for one would retry for ever.
+    pub fn record(&self) {
+        tracing::warn!(
+            note = %self.path.display(),
+            "{}; to use its disk again, join it as a new node",
+            Rejection::Removed
+        );
+        if let Err(error) = files::replace(&self.path, &self.note) {
+            tracing::error!("{error:#}. Do not start this node again");
+        }
+    }
+}
