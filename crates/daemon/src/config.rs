@@ -169,6 +169,10 @@ pub struct GatewayConfig {
     /// Allows NVMe beyond loopback without secrets, so that a host is whoever it says it is.
     #[serde(default)]
     pub nvme_insecure: bool,
+    /// Says that NBD or NVMe clients may come through a proxy or a tunnel, which can hide a client's
+    /// death. A connection then writes only until its volume gets a newer client.
+    #[serde(default)]
+    pub behind_proxy: bool,
     /// The directory in which vhost-user-blk sockets appear.
     pub vhost: Option<PathBuf>,
     /// How many threads serve volumes. By default this follows the number of cores.

@@ -57,15 +57,16 @@ pub fn run_gateway(path: &Path) -> anyhow::Result<()> {
     if guests.is_none() {
         _ = patiently(|| config.nbd.map(TcpListener::bind).transpose());
     }
-    logged(&config.log, || gateway::run(&config, &invocation, guests.unwrap_or_default()))
+    logged(&config.log, || gateway::run(&config, &invocation, guests))
 }
 
-/// Fails if this program could not read a gateway's configuration or its credential, or does not know
+/// Fails if this program could not start on a gateway's configuration, or does not know
 /// the cluster's `format`. A gateway asks this of its successor before it reloads.
 pub fn check_gateway(path: &Path, format: ballast_map::Format) -> anyhow::Result<()> {
     let config: GatewayConfig = load(path)?;
-    load_keyring(&config.credential, Role::Gateway)?;
-    Ok(format.check()?)
+    format.check()?;
+    logging::start(&config.log)?;
+    gateway::try_start(&config, &load_keyring(&config.credential, Role::Gateway)?)
 }
 
 /// Tries for a moment: the kernel frees a killed process's ports and locks after the signal is sent.

@@ -7,13 +7,13 @@
 use std::time::Duration;
 
 use ballast_map::{Incarnation, Time, VolumeId};
-use ballast_wire::control::{AttachError, FromGateway, Grant, Limits};
+use ballast_wire::control::{AttachError, FromGateway, Grant, Limits, Tenure};
 
-use crate::guest::{ClientId, Event, Opened};
+use crate::guest::{ClientId, Event, Opened, Opener};
 use crate::limit::Throttle;
 use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
-use crate::volume::{Client, State, Volume};
+use crate::volume::{Client, Opening, State, Volume};
 use crate::{Gateway, catalogue, layers};
 
 /// A client that moves between gateways may get here before the other has detached.
@@ -22,25 +22,30 @@ const HANDOVER: Duration = Duration::from_secs(1);
 const TAKEOVER: Duration = Duration::from_secs(30);
 
 impl Gateway {
-    /// Answered by [`Event::Opened`].
+    /// Opens a volume for a newcomer.
     pub fn open(&mut self, now: Time, name: &str) -> ClientId {
+        self.open_for(now, name, Opener::Newcomer)
+    }
+
+    /// Answered by [`Event::Opened`].
+    pub fn open_for(&mut self, now: Time, name: &str, opener: Opener) -> ClientId {
         // Such an export is the cluster's own.
         if name.starts_with('@') {
             let (client, result) = (ClientId(self.lane.next_number()), Err(AttachError::Unknown));
             self.lane.events.push_back(Event::Opened { client, result });
             return client;
         }
-        self.open_export(now, name)
+        self.open_export(now, name, opener)
     }
 
-    pub(crate) fn open_export(&mut self, now: Time, name: &str) -> ClientId {
+    pub(crate) fn open_export(&mut self, now: Time, name: &str, opener: Opener) -> ClientId {
         let client = ClientId(self.lane.next_number());
         let slot = *self.lane.volumes.names.entry(name.to_owned()).or_insert_with(|| {
             VolumeSlot(
                 self.lane.volumes.all.insert(Volume { name: name.to_owned(), ..Volume::default() }),
             )
         });
-        self.lane.volumes[slot].opening.push((client, now));
+        self.lane.volumes[slot].opening.push(Opening { client, opener, since: now });
         self.lane.volumes.due = now;
         client
     }
@@ -60,7 +65,7 @@ impl Gateway {
             self.commands.guard_writes(&mut self.lane, volume);
         } else {
             for (_, volume) in &mut self.lane.volumes.all {
-                volume.opening.retain(|(other, _)| *other != client);
+                volume.opening.retain(|other| other.client != client);
             }
         }
         self.lane.events.retain(|event| event.client() != Some(client));
@@ -108,6 +113,10 @@ impl Gateway {
         token: u64,
         result: Result<Grant, AttachError>,
     ) {
+        let announced = self.lane.volumes.all.iter().find(|(_, it)| it.arrivals.awaits(token));
+        if let Some((slot, _)) = announced {
+            return self.handle_announced(now, VolumeSlot(slot), token, result);
+        }
         let Some((_, volume)) =
             self.lane.volumes.all.iter_mut().find(|(_, volume)| volume.awaits(token))
         else {
@@ -176,7 +185,9 @@ impl Gateway {
         for slot in slots {
             if let Some(incarnation) = self.lane.session.incarnation() {
                 self.accept_offer(now, slot);
-                self.serve_clients(slot);
+                self.serve_clients(incarnation, slot);
+                self.announce(now, incarnation, slot);
+                self.report_made_way(incarnation, slot);
                 self.ask_monitor(now, incarnation, slot);
             }
             let patience =
@@ -185,7 +196,10 @@ impl Gateway {
             self.lane.events.extend(volume.turn_away(now, patience, &AttachError::NoQuorum));
             if matches!(volume.state, State::Detached) && volume.is_unused() {
                 self.lane.volumes.names.remove(&self.lane.volumes.all.remove(slot.0).name);
-            } else if volume.grant().is_none() || volume.offered.is_some() {
+            } else if volume.grant().is_none()
+                || volume.offered.is_some()
+                || !volume.opening.is_empty()
+            {
                 self.lane.volumes.due = now + ASK_AGAIN / 4;
             }
         }
@@ -217,19 +231,23 @@ impl Gateway {
         self.layering.follow_grant(&mut self.lane, &mut self.in_flight, now, slot);
     }
 
-    fn serve_clients(&mut self, slot: VolumeSlot) {
+    fn serve_clients(&mut self, incarnation: Incarnation, slot: VolumeSlot) {
         let volume = &mut self.lane.volumes.all[slot.0];
         let Some(&Grant { volume: id, size, .. }) = volume.grant() else { return };
         if self.lane.feed.map().deleted.contains(id) {
             return self.drop_volume(slot);
         }
-        if volume.opening.is_empty() {
+        let opening = std::mem::take(&mut volume.opening).into_iter();
+        let (held, ready): (_, Vec<_>) = opening.partition(|it| volume.holds_back(it));
+        volume.opening = held;
+        if ready.is_empty() {
             return;
         }
-        for (client, _) in volume.opening.drain(..) {
+        let opened = Opened { size, tenure: Tenure { volume: id, incarnation } };
+        for Opening { client, .. } in ready {
             volume.clients.push(client);
             self.lane.volumes.clients.insert(client, Client::new(slot));
-            self.lane.events.push_back(Event::Opened { client, result: Ok(Opened { size }) });
+            self.lane.events.push_back(Event::Opened { client, result: Ok(opened) });
         }
         self.commands.guard_writes(&mut self.lane, slot);
     }
@@ -255,7 +273,11 @@ impl Gateway {
         volume.due = now + ASK_AGAIN;
         let message = match volume.state {
             State::Attaching { token } => {
-                FromGateway::Attach { incarnation, token, name: volume.name.clone() }
+                let resumes = volume.opening.iter().find_map(|it| match it.opener {
+                    Opener::Resumed(tenure) => Some(tenure),
+                    Opener::Newcomer | Opener::Companion => None,
+                });
+                FromGateway::Attach { incarnation, token, name: volume.name.clone(), resumes }
             }
             State::Detaching { token, volume } => {
                 FromGateway::Detach { incarnation, token, volume }

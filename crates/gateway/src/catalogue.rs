@@ -15,7 +15,6 @@ pub const PATIENCE: Duration = Duration::from_secs(8);
 /// Beyond this many ranges, a diff is made coarser.
 const MAX_RANGES: usize = 1 << 18;
 
-#[derive(Default)]
 pub struct Catalogue {
     /// By token. Each page of a list has its own, so that a repeated page is ignored.
     questions: BTreeMap<u64, Question>,
@@ -53,8 +52,13 @@ pub enum Topic {
 }
 
 impl Catalogue {
+    /// Tokens begin at random, since the leader may still be answering this lane's last process.
+    pub fn new(nonce: u64) -> Self {
+        Self { questions: BTreeMap::new(), last_token: nonce }
+    }
+
     pub fn ask(&mut self, now: Time, ticket: Ticket, topic: Topic) {
-        self.last_token += 1;
+        self.last_token = self.last_token.wrapping_add(1);
         let question = Question { ticket, topic, due: now, deadline: now + PATIENCE };
         self.questions.insert(self.last_token, question);
     }

@@ -24,6 +24,11 @@ pub struct Guard {
 }
 
 impl Drain {
+    /// Whether every guarded write with a lower serial has ended.
+    pub fn is_done_below(&self, serial: u64) -> bool {
+        self.guarded.iter().all(|guard| guard.serial >= serial)
+    }
+
     /// Only an older command holds a newer, so they never wait in a circle.
     pub fn holds(&self, job: &Job) -> bool {
         self.guarded.iter().any(|guard| {

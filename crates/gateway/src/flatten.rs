@@ -12,7 +12,7 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_wire::control::{FlattenObstacle, FlattenProgress, FromGateway};
 
-use crate::{Answer, ClientId, Command, CommandError, Event, Gateway, Opened, Segment};
+use crate::{Answer, ClientId, Command, CommandError, Event, Gateway, Opened, Opener, Segment};
 
 /// On one lane. The monitor goes on asking for the others.
 const MAX_FLATTENINGS: usize = 4;
@@ -108,7 +108,7 @@ impl Gateway {
         if let Some(at) = all.iter().position(|it| it.name == name) {
             self.report_flattening(at);
         } else if all.len() < MAX_FLATTENINGS {
-            let client = self.open_export(now, &name);
+            let client = self.open_export(now, &name, Opener::Newcomer);
             let volume = self.lane.volumes.names[&name];
             self.lane.volumes[volume].backlog.is_background = true;
             self.flattenings.push(Flattening {
@@ -143,7 +143,9 @@ impl Gateway {
         while let Some((at, event)) = self.take_flattening_event() {
             let flattening = &mut self.flattenings[at];
             match event {
-                Event::Opened { result: Ok(Opened { size }), .. } => flattening.size = Some(size),
+                Event::Opened { result: Ok(Opened { size, .. }), .. } => {
+                    flattening.size = Some(size)
+                }
                 Event::Completed { client, result, .. } => {
                     let writes = flattening.handle_answer(now, result);
                     if flattening.size == Some(flattening.done()) {

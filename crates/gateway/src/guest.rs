@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ballast_wire::control::{AttachError, Listing};
+use ballast_wire::control::{Arrival, AttachError, Listing, Tenure};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
@@ -111,11 +111,24 @@ pub enum CommandError {
     ReadOnly,
 }
 
+/// What a client that opens a volume is to those that have had it before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opener {
+    /// It may be the successor of any of them.
+    Newcomer,
+    /// It is one more connection of a client that has the volume open.
+    Companion,
+    /// It has come through a reload, and must find the volume as it left it.
+    Resumed(Tenure),
+}
+
 /// What a client learns when it opens a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Opened {
     /// The volume's size in bytes.
     pub size: u64,
+    /// What to resume after a reload.
+    pub tenure: Tenure,
 }
 
 /// What a gateway has to tell the transport that a guest speaks.
@@ -155,6 +168,14 @@ pub enum Event {
         /// The client that is dropped.
         client: ClientId,
     },
+    /// A shared volume has a newcomer on another lane, which waits for
+    /// [`Gateway::make_way`](crate::Gateway::make_way).
+    Arrived {
+        /// The volume's name.
+        volume: String,
+        /// Who waits.
+        arrival: Arrival,
+    },
     /// Answers [`Gateway::list`](crate::Gateway::list).
     Listed {
         /// What that call returned.
@@ -190,7 +211,7 @@ impl Segment {
 }
 
 impl Event {
-    /// The client that it is for, unless it answers a question about the catalogue.
+    /// The client that it is for, if it is for one.
     pub fn client(&self) -> Option<ClientId> {
         match *self {
             Self::Opened { client, .. }
@@ -198,7 +219,10 @@ impl Event {
             | Self::Resized { client, .. }
             | Self::HostsChanged { client }
             | Self::Dropped { client } => Some(client),
-            Self::Listed { .. } | Self::Described { .. } | Self::Diffed { .. } => None,
+            Self::Arrived { .. }
+            | Self::Listed { .. }
+            | Self::Described { .. }
+            | Self::Diffed { .. } => None,
         }
     }
 }

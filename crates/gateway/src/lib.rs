@@ -11,6 +11,7 @@
 
 mod absent;
 mod appetite;
+mod arrivals;
 mod attach;
 mod backlog;
 mod catalogue;
@@ -47,7 +48,8 @@ use catalogue::{Catalogue, Topic};
 use commands::Commands;
 use flatten::Flattening;
 pub use guest::{
-    Answer, ClientId, Command, CommandError, Event, Extent, MAX_BYTES, Opened, Segment, Ticket,
+    Answer, ClientId, Command, CommandError, Event, Extent, MAX_BYTES, Opened, Opener, Segment,
+    Ticket,
 };
 use in_flight::{Answered, InFlight};
 use lane::Lane;
@@ -86,7 +88,8 @@ impl Gateway {
     pub fn new(config: Config) -> Self {
         let lane =
             Lane::new(MapFeed::new(config.monitors), Session::new(config.name, config.nonce));
-        let (commands, layering, in_flight, catalogue, flattenings) = Default::default();
+        let (commands, layering, in_flight, flattenings) = Default::default();
+        let catalogue = Catalogue::new(config.nonce);
         Self { lane, commands, layering, in_flight, catalogue, flattenings }
     }
 
@@ -254,6 +257,7 @@ impl Gateway {
             | ToGateway::Attached { incarnation, .. }
             | ToGateway::Done { incarnation, .. }
             | ToGateway::Changed { incarnation, .. }
+            | ToGateway::Arrived { incarnation, .. }
                 if !self.lane.session.is(incarnation) => {}
             ToGateway::Renewed { sent, lease, .. } => {
                 self.lane.session.handle_renewed(now, Time(sent), lease);
@@ -262,6 +266,7 @@ impl Gateway {
             ToGateway::Attached { token, result, .. } => self.handle_attached(now, token, result),
             ToGateway::Done { token, .. } => self.handle_detached(now, token),
             ToGateway::Changed { grant, .. } => self.handle_changed(now, grant),
+            ToGateway::Arrived { volume, arrival, .. } => self.handle_arrived(volume, arrival),
         }
     }
 

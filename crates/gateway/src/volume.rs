@@ -9,9 +9,10 @@ use ballast_wire::control::{AttachError, Grant};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use crate::arrivals::Arrivals;
 use crate::backlog::Backlog;
 use crate::drain::Drain;
-use crate::guest::{ClientId, Event};
+use crate::guest::{ClientId, Event, Opener};
 use crate::limit::Debts;
 use crate::slot::VolumeSlot;
 use crate::stats::VolumeMeter;
@@ -64,8 +65,8 @@ impl Client {
 pub struct Volume {
     pub name: String,
     pub state: State,
-    /// Clients that have yet to be told that it is open, and since when they have waited.
-    pub opening: Vec<(ClientId, Time)>,
+    pub opening: Vec<Opening>,
+    pub arrivals: Arrivals,
     pub clients: Vec<ClientId>,
     /// Commands that are not finished, whether or not their client is still there.
     pub jobs: usize,
@@ -80,6 +81,13 @@ pub struct Volume {
     pub offered: Option<Grant>,
     /// When to speak to the monitor again.
     pub due: Time,
+}
+
+/// A client that has yet to be told that its volume is open.
+pub struct Opening {
+    pub client: ClientId,
+    pub opener: Opener,
+    pub since: Time,
 }
 
 #[derive(Default)]
@@ -129,7 +137,7 @@ impl Volume {
         patience: Duration,
         error: &AttachError,
     ) -> impl Iterator<Item = Event> {
-        let expired = self.opening.extract_if(.., move |(_, since)| now - *since >= patience);
-        expired.map(|(client, _)| Event::Opened { client, result: Err(error.clone()) })
+        let expired = self.opening.extract_if(.., move |it| now - it.since >= patience);
+        expired.map(|it| Event::Opened { client: it.client, result: Err(error.clone()) })
     }
 }

@@ -49,6 +49,8 @@ impl Kind {
             | Message::Map(MapMessage::Subscribe { lost: true, .. }) => Self::Start,
             Message::FromGateway(
                 FromGateway::Attach { .. }
+                | FromGateway::Arrive { .. }
+                | FromGateway::MadeWay { .. }
                 | FromGateway::Detach { .. }
                 | FromGateway::Heeded { .. }
                 | FromGateway::List { .. }

@@ -158,6 +158,7 @@ pub struct Handshake {
     block_status: bool,
     is_read_only: bool,
     description: Option<String>,
+    has_one_writer: bool,
     output: Vec<u8>,
 }
 
@@ -177,6 +178,7 @@ impl Handshake {
             block_status: false,
             is_read_only: false,
             description: None,
+            has_one_writer: false,
             output: [&SERVER_MAGIC[..], OPTION_MAGIC, &flags.to_be_bytes()].concat(),
         };
         (handshake, Step::Read(4))
@@ -218,6 +220,11 @@ impl Handshake {
     /// What the client is told of the volume that is about to be answered for.
     pub fn set_description(&mut self, description: String) {
         self.description = Some(description);
+    }
+
+    /// Has the client told not to spread its writes over several connections.
+    pub fn allow_one_writer(&mut self) {
+        self.has_one_writer = true;
     }
 
     /// While a snapshot is being opened: the older one that the client wants it compared with.
@@ -379,7 +386,8 @@ impl Handshake {
     fn export_flags(&self) -> u16 {
         use export::*;
         let access = if self.is_read_only { READ_ONLY } else { TRIM | WRITE_ZEROES | FAST_ZERO };
-        let always = HAS_FLAGS | FLUSH | FUA | MULTI_CONN | access;
+        let connections = if self.has_one_writer && !self.is_read_only { 0 } else { MULTI_CONN };
+        let always = HAS_FLAGS | FLUSH | FUA | connections | access;
         if self.structured { always | DONT_FRAGMENT } else { always }
     }
 

@@ -102,6 +102,13 @@ pub(crate) enum Direction {
     ToHost,
 }
 
+impl Ticket {
+    /// Whether the command, if it succeeds, sends data to the host.
+    pub fn returns_data(self) -> bool {
+        self.reply_len > 0
+    }
+}
+
 impl Entry {
     pub fn opcode(&self) -> u8 {
         self.0[0]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::ENTRY_LEN;
 use crate::fields::{Fields, FieldsMut};
 
-const COMMON_LEN: usize = 8;
+pub(crate) const COMMON_LEN: usize = 8;
 const DIGEST_LEN: usize = 4;
 /// Of the two PDUs that open a connection.
 pub(crate) const GREETING_LEN: usize = 128;

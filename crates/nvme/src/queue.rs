@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Connect;
 use crate::command::{Capsule, Direction, ENTRY_LEN, Entry, Reply, Status, Ticket};
 use crate::fields::{Fields, FieldsMut};
-use crate::pdu::{Framing, Header, SHORT_LEN, StreamError, flag, kind};
+use crate::pdu::{COMMON_LEN, Framing, Header, SHORT_LEN, StreamError, flag, kind};
 
 /// The most data in one command.
 pub const MAX_BYTES: u32 = 1 << 20;
@@ -217,6 +217,14 @@ impl Queue {
         header.set(20, ticket.id.to_le_bytes());
         header.set(22, (status << 1).to_le_bytes());
         self.framing().send(output, header, [], 0);
+    }
+
+    /// The bytes with which the answer to every command begins that returns no data.
+    pub fn completion_opening(&self) -> [u8; COMMON_LEN] {
+        let (mut header, mut output) = ([0; SHORT_LEN], SendQueue::default());
+        header.set(0, [kind::RESPONSE]);
+        self.framing().send(&mut output, header, [], 0);
+        output.get_u64().to_be_bytes()
     }
 
     fn framing(&self) -> Framing {

@@ -329,6 +329,25 @@ pub enum FromGateway {
         token: u64,
         /// The volume or snapshot to attach.
         name: String,
+        /// Set for guests that have come through a reload. Refused if that tenure is over.
+        resumes: Option<Tenure>,
+    },
+    /// A client has connected to a shared volume that is attached. Repeated until
+    /// [`ToGateway::Attached`], which comes once every other holder has made way or been ended.
+    Arrive {
+        /// The lane's life.
+        incarnation: Incarnation,
+        /// Echoed in the answer.
+        token: u64,
+        /// The volume.
+        volume: VolumeId,
+    },
+    /// Answers [`ToGateway::Arrived`]: no write can land any more whose client had gone by then.
+    MadeWay {
+        /// The lane's life.
+        incarnation: Incarnation,
+        /// Echoes the request's.
+        arrival: Arrival,
     },
     /// Every write to the volume has been answered. Repeated until [`ToGateway::Done`].
     Detach {
@@ -429,7 +448,7 @@ pub enum ToGateway {
         /// The life that has ended.
         incarnation: Incarnation,
     },
-    /// Answers [`FromGateway::Attach`].
+    /// Answers [`FromGateway::Attach`] and [`FromGateway::Arrive`].
     Attached {
         /// The life that asked.
         incarnation: Incarnation,
@@ -451,6 +470,16 @@ pub enum ToGateway {
         incarnation: Incarnation,
         /// Replaces the grant that it has.
         grant: Grant,
+    },
+    /// A client has connected to a shared volume through another lane, and may be the successor of
+    /// one of this lane's. Repeated until [`FromGateway::MadeWay`].
+    Arrived {
+        /// The life that has the volume attached.
+        incarnation: Incarnation,
+        /// The volume.
+        volume: VolumeId,
+        /// Who waits.
+        arrival: Arrival,
     },
     /// Answers [`FromGateway::List`].
     Listed {
@@ -485,6 +514,25 @@ pub enum ToGateway {
     },
     /// Answers a boot: the gateway's program is too old for the cluster, or too new.
     Rejected(UnknownFormat),
+}
+
+/// One incarnation's hold on one volume. While it lasts, the volume keeps its name, is not rolled
+/// back, and has no other writer unless it is shared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    /// The volume or snapshot.
+    pub volume: VolumeId,
+    /// The life that attached it.
+    pub incarnation: Incarnation,
+}
+
+/// Names one [`FromGateway::Arrive`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The life that sent it.
+    pub incarnation: Incarnation,
+    /// Its token.
+    pub token: u64,
 }
 
 /// A step of a VM's live migration.
@@ -588,6 +636,12 @@ pub enum AttachError {
     /// A migration cannot end yet.
     #[error("the volume is still open on both sides of its migration")]
     Migrating,
+    /// A guest has come through a reload, but its [`Tenure`] has not.
+    #[error("the volume was taken from this gateway while it reloaded")]
+    Lapsed,
+    /// The gateway with this name has not made way for a newcomer to a shared volume.
+    #[error("{0} has writes to the volume that do not finish; see `ballast status`")]
+    Undrained(String),
     /// The monitors could not be reached in time.
     #[error("no monitor with a quorum answered")]
     NoQuorum,

@@ -253,6 +253,7 @@ impl Member<'_> {
             nvme: Some(self.nvme()),
             nvme_secrets: None,
             nvme_insecure: false,
+            behind_proxy: false,
             vhost: self.socket("vhost"),
             lanes: self.plan.lanes,
             never_poll: self.plan.never_poll,

@@ -7,8 +7,10 @@ use std::thread;
 
 use ballast_verify::cluster::{Injector, Options};
 
+use crate::initiator::{Entry, Host, READ, WRITE};
 use crate::raw::{self, Raw, header};
-use crate::{MIB, eventually, noise, options, sh, start};
+use crate::reload::{configure, reload};
+use crate::{MIB, eventually, noise, nvme, options, sh, start};
 
 const NO_HOLE: u16 = 1 << 1;
 
@@ -123,4 +125,95 @@ fn an_older_connection_that_is_stalled_holds_no_newcomer_for_ever() {
     half_sent.send(b"lf");
     assert_eq!(half_sent.reply(), 0);
     half_sent.assert_holds(0, b"half");
+}
+
+#[test]
+fn a_dead_nvme_hosts_write_never_lands_on_that_of_a_successor_of_another_name() {
+    let cluster = start();
+    let dead = nvme::export(&cluster, 64 * MIB);
+    let other = Host { nqn: "nqn.2027-01.test:other".into(), ..dead.clone() };
+    cluster.run(&format!("nvme allow disk {}", other.nqn)).unwrap();
+    for is_nbd in [true, false] {
+        // The end of its admin queue is lost on the way.
+        let (_admin, mut old) = dead.open().unwrap();
+        nvme::write(&mut old, 0, &noise(1, MIB)).unwrap();
+        slow_down(&old.socket);
+        // The second write keeps the hang-up from the first.
+        old.submit(Entry::io(WRITE, 0, 256 << 10), &noise(2, 256 << 10));
+        old.submit(Entry::io(WRITE, MIB, 256 << 10), &noise(2, 256 << 10));
+        old.flush().unwrap();
+        let wait_until_closed = kill(old.socket);
+        match is_nbd {
+            true => assert_eq!(Raw::open(&cluster.uri(0, "disk")).unwrap().write(0, &[3; 512]), 0),
+            false => nvme::write(&mut other.open().unwrap().1, 0, &[3; 512]).unwrap(),
+        }
+        wait_until_closed();
+        Raw::open(&cluster.uri(0, "disk")).unwrap().assert_holds(0, &[3; 512]);
+    }
+}
+
+#[test]
+fn a_live_nvme_host_goes_on_writing_while_others_come_and_go_on_any_gateway() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    let host = Host { has_digests: true, ..nvme::export(&cluster, 64 * MIB) };
+    cluster.run("volume share disk").unwrap();
+    let (_admin, mut queue) = host.open().unwrap();
+    let mut nbd = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    thread::scope(|scope| {
+        let busy = scope.spawn(move || {
+            for seed in 0..300 {
+                // A read's answer does not begin as a write's does.
+                queue.submit(Entry::io(READ, MIB, 4096).numbered(1), &[]);
+                queue.submit(Entry::io(WRITE, 0, 4096).numbered(2), &noise(seed, 4096));
+                queue.submit(Entry::io(READ, MIB, 4096).numbered(3), &[]);
+                (0..3).for_each(|_| assert!(queue.completion().unwrap().1.is_ok()));
+                nvme::assert_holds(&mut queue, 0, &noise(seed, 4096));
+                nvme::write(&mut queue, 0, &[0; 512]).unwrap();
+                assert_eq!(nbd.write(4096, b"live"), 0);
+            }
+        });
+        for gateway in (0..2).cycle().take_while(|_| !busy.is_finished()) {
+            assert_eq!(Raw::open(&cluster.uri(gateway, "disk")).unwrap().write(8192, b"brief"), 0);
+        }
+    });
+}
+
+#[test]
+fn on_a_shared_volume_a_dead_clients_write_never_lands_on_its_successors_elsewhere() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.run("volume create disk --size 64M --shared").unwrap();
+    let mut old = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    assert_eq!(old.write(0, &noise(1, 8 * MIB)), 0);
+    slow_down(&old.0);
+    old.send(&[header(raw::WRITE, 0, 0, 512 << 10), noise(2, 512 << 10)].concat());
+    let wait_until_closed = kill(old.0);
+
+    let mut new = Raw::open(&cluster.uri(1, "disk")).unwrap();
+    assert_eq!(new.write(0, b"new"), 0);
+    wait_until_closed();
+    new.assert_holds(0, b"new");
+}
+
+#[test]
+fn behind_a_proxy_only_the_newest_client_writes() {
+    let cluster = start();
+    let (host, uri) = (nvme::export(&cluster, 64 * MIB), cluster.uri(0, "disk"));
+    configure(&cluster, "behind-proxy = true");
+    reload(&cluster);
+    sh(&cluster, &format!("nbdinfo {uri} | grep 'can_multi_conn: false'"));
+    // The old connections stay open and acknowledge everything, as a proxy's would.
+    let mut oldest = Raw::open(&uri).unwrap();
+    let (_admin, mut old) = host.open().unwrap();
+    let mut second_queue = host.connect(2).unwrap();
+    nvme::write(&mut second_queue, 0, &[1; 512]).unwrap();
+    nvme::write(&mut old, 0, &[1; 512]).unwrap();
+    let mut new = Raw::open(&uri).unwrap();
+    reload(&cluster);
+    assert_eq!(new.write(0, b"new"), 0);
+
+    oldest.assert_holds(0, b"new");
+    oldest.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
+    old.submit(Entry::io(WRITE, 0, 512), &[2; 512]);
+    assert!(old.completion().is_err() && oldest.receive(16).is_err());
+    new.assert_holds(0, b"new");
 }

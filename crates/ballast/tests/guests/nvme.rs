@@ -37,18 +37,18 @@ pub fn require_secrets(cluster: &Cluster, lines: &str) {
     eventually("the gateway", || TcpStream::connect(path_of(cluster, "gateway-0", "nvme")).ok());
 }
 
-fn write(queue: &mut Queue, offset: u64, data: &[u8]) -> Result<(), u16> {
+pub fn write(queue: &mut Queue, offset: u64, data: &[u8]) -> Result<(), u16> {
     queue.ask(Entry::io(WRITE, offset, data.len()), data).map(drop)
 }
 
 #[track_caller]
-fn assert_holds(queue: &mut Queue, offset: u64, expected: &[u8]) {
+pub fn assert_holds(queue: &mut Queue, offset: u64, expected: &[u8]) {
     let found = queue.ask(Entry::io(READ, offset, expected.len()), &[]).unwrap();
     assert!(found == expected, "wrong data at {offset}");
 }
 
 #[track_caller]
-fn assert_closed(mut queue: Queue) {
+pub fn assert_closed(mut queue: Queue) {
     match queue.socket.read_to_end(&mut Vec::new()) {
         Err(error) => assert_eq!(error.kind(), ErrorKind::ConnectionReset),
         Ok(len) => assert_eq!(len, 0),

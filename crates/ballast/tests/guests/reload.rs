@@ -1,5 +1,7 @@
 //! A gateway that reloads keeps its guests, even clients that cannot reconnect.
 
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -8,7 +10,10 @@ use ballast_verify::cluster::{Cluster, Injector, Options};
 use crate::blkio::Disk;
 use crate::raw::{self, Raw, header};
 use crate::vhost::export;
-use crate::{MIB, assert_replicas_agree, config_of, eventually, noise, options, start};
+use crate::{
+    MIB, PROGRAM, assert_replicas_agree, config_of, eventually, noise, nvme, options, path_of,
+    start,
+};
 
 /// Returns once the new program has begun.
 pub fn reload(cluster: &Cluster) {
@@ -18,6 +23,117 @@ pub fn reload(cluster: &Cluster) {
     eventually("the reload", || (starts() > before).then_some(()));
     // It answers this only once it has taken its guests back.
     cluster.run("vhost list").unwrap();
+}
+
+/// Changes these settings in the gateway's file.
+pub fn configure(cluster: &Cluster, changes: &str) {
+    let path = config_of(cluster, "gateway-0");
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    config.extend(changes.parse::<toml::Table>().unwrap());
+    fs::write(path, config.to_string()).unwrap();
+}
+
+/// Restarts the gateway so that [`between_programs`] can hold up its reloads.
+fn install_slow_program(cluster: &Cluster) {
+    let program = cluster.scratch("ballast");
+    let (hold, held) = (cluster.scratch("hold"), cluster.scratch("held"));
+    let script = format!(
+        "#!/bin/bash\n\
+         while [ $# = 3 -a -e {hold:?} ]; do touch {held:?}; sleep 0.02; done\n\
+         exec -a \"$0\" {PROGRAM:?} \"$@\"\n"
+    );
+    fs::write(&program, script).unwrap();
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+    cluster.set_program("gateway-0", &program).unwrap();
+    cluster.restart("gateway-0").unwrap();
+    eventually("the gateway", || cluster.run("vhost list").ok());
+}
+
+/// Reloads, and acts once the old program has gone and before the new one begins.
+fn between_programs(cluster: &Cluster, act: impl FnOnce()) {
+    fs::write(cluster.scratch("hold"), "").unwrap();
+    cluster.reload("gateway-0").unwrap();
+    eventually("the old program to go", || cluster.scratch("held").exists().then_some(()));
+    act();
+    fs::remove_file(cluster.scratch("hold")).unwrap();
+    cluster.run("vhost list").unwrap();
+}
+
+#[test]
+fn a_guest_is_not_given_another_volume_or_an_older_one_by_a_slow_reload() {
+    let cluster = start();
+    install_slow_program(&cluster);
+    let (_admin, renamed_queue) = nvme::export(&cluster, MIB).open().unwrap();
+    let mut renamed = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    let mut rolled_back = Raw::open(&cluster.create_volume("db", MIB).unwrap()).unwrap();
+    cluster.create_volume("other", MIB).unwrap();
+    cluster.run(&format!("nvme allow other {}", nvme::HOST)).unwrap();
+    cluster.run("snapshot create db@old").unwrap();
+    between_programs(&cluster, || {
+        for order in [
+            "volume rename disk retired",
+            "volume rename other disk",
+            "snapshot rollback db@old --yes",
+        ] {
+            cluster.run(order).unwrap();
+        }
+    });
+    for guest in [&mut renamed, &mut rolled_back] {
+        guest.send(&header(raw::READ, 0, 0, 512));
+        assert!(guest.receive(16).is_err());
+    }
+    nvme::assert_closed(renamed_queue);
+}
+
+#[test]
+fn a_reload_is_refused_for_whatever_the_next_program_could_not_start_on() {
+    let cluster = start();
+    let mut client = Raw::open(&cluster.create_volume("disk", MIB).unwrap()).unwrap();
+    let path = config_of(&cluster, "gateway-0");
+    let original = fs::read_to_string(&path).unwrap();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mistakes = [
+        "nvme = '0.0.0.0:4421'".to_owned(),
+        "nvme-secrets = 'missing'".to_owned(),
+        "nbd-tls = { certificate = 'no.pem', key = 'no.pem', client-authority = 'no.pem' }"
+            .to_owned(),
+        "lanes = 0".to_owned(),
+        "address = '192.0.2.1'".to_owned(),
+        "log = { file = '/missing/log' }".to_owned(),
+        "nbd-socket = '/missing/nbd.sock'".to_owned(),
+        "monitors = { 1 = '127.0.0.1:1' }".to_owned(),
+        format!("metrics = '{}'", taken.local_addr().unwrap()),
+        format!("nbd = '{}'", path_of(&cluster, "gateway-0", "nvme")),
+    ];
+    for (count, mistake) in (1..).zip(mistakes) {
+        fs::write(&path, &original).unwrap();
+        configure(&cluster, &mistake);
+        cluster.reload("gateway-0").unwrap();
+        eventually(&mistake, || {
+            assert_eq!(client.write(0, b"kept"), 0);
+            (cluster.log("gateway-0").matches("not reloading").count() == count).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_reload_widens_an_address_and_outlives_a_wrong_secret_and_a_port_that_is_taken_meanwhile() {
+    let cluster = start();
+    install_slow_program(&cluster);
+    let host = nvme::export(&cluster, MIB);
+    let mut client = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    let (secrets, port) = (cluster.scratch("secrets"), host.address.rsplit(':').next().unwrap());
+    let secret = "DHHC-1:00:AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACtVQoZ:";
+    fs::write(&secrets, format!("{} {secret}\nnqn.2027-01.test:other oops\n", host.nqn)).unwrap();
+    let metrics = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    configure(
+        &cluster,
+        &format!("nvme = '0.0.0.0:{port}'\nnvme-secrets = {secrets:?}\nmetrics = '{metrics}'"),
+    );
+    let mut taken = None;
+    between_programs(&cluster, || taken = Some(TcpListener::bind(metrics).unwrap()));
+    assert_eq!(client.write(0, b"kept"), 0);
+    assert!(host.connect(0).is_ok());
 }
 
 #[test]

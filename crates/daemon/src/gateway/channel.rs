@@ -7,13 +7,14 @@ use std::io::{self, ErrorKind, IoSlice};
 use std::mem;
 use std::os::fd::AsFd;
 
+use ballast_gateway::Command;
 use ballast_runtime::{Interest, Reactor, Ready};
 use ballast_wire::send_queue::SendQueue;
 use bytes::{Buf, BytesMut};
 
 use super::budget;
-use super::guest::{Pulled, TURN_BYTES, TURN_REQUESTS};
-use super::probe::Probe;
+use super::guest::{Intake, Pulled, TURN_BYTES, TURN_REQUESTS};
+use super::probe::{Probe, Route};
 use super::stream::{FarEnd, Stream, far_end};
 use super::writer::{self, Writer};
 
@@ -42,6 +43,9 @@ pub struct Channel {
     pub unfinished: usize,
     /// It doubts the client only after [`Self::handle_arrival`].
     pub probe: Probe,
+    /// The commands of a write, with its tag, that wait for proof that the client is alive.
+    pub withheld: Vec<(u64, Command)>,
+    route: Route,
     /// The client will send no more.
     pub finished: bool,
     /// The socket would take no more, and the reactor is watching for room in it.
@@ -62,6 +66,8 @@ impl Channel {
             arriving: None,
             unfinished: 0,
             probe: Probe::default(),
+            withheld: Vec::new(),
+            route: Route::Direct,
             finished: false,
             congested: false,
             hand_off: HandOff::None,
@@ -123,11 +129,78 @@ impl Channel {
     }
 
     /// Another connection to the volume has arrived.
-    pub fn handle_arrival(&mut self) {
+    pub fn handle_arrival(&mut self, route: Route) {
+        self.route = route;
         if self.hand_off == HandOff::UnderWay {
             self.hand_off = HandOff::Outdated;
         }
         self.probe.handle_arrival();
+    }
+
+    /// Hands a command to the gateway, unless it is a write and its client may be dead.
+    pub fn submit(&mut self, intake: &mut Intake, tag: u64, command: Command) {
+        let is_read = matches!(command, Command::Read { .. } | Command::Status { .. });
+        if !is_read && self.probe.is_in_doubt() {
+            self.withheld.push((tag, command));
+        } else {
+            intake.submit(tag, command);
+        }
+    }
+
+    pub fn is_withholding(&self) -> bool {
+        !self.withheld.is_empty()
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.is_withholding() && self.probe.is_under_way()
+    }
+
+    /// Returns what is withheld if the client has shown that it is alive, or else asks it to. The next
+    /// reply is sure to begin with `opening`, and `expects_replies` says whether any comes unprompted.
+    pub fn probe(
+        &mut self,
+        output: &SendQueue,
+        opening: &[u8],
+        expects_replies: bool,
+    ) -> io::Result<Vec<(u64, Command)>> {
+        if self.route == Route::Proxied {
+            return Err(io::Error::other(
+                "behind a proxy, only a volume's newest client may write",
+            ));
+        }
+        if self.congested {
+            return Ok(Vec::new());
+        }
+        let unacknowledged = self.stream.unacknowledged()?;
+        if far_end(&self.stream) == FarEnd::Gone {
+            return Err(ErrorKind::ConnectionReset.into());
+        }
+        self.probe.handle_unacknowledged(unacknowledged);
+        if !self.probe.is_in_doubt() {
+            return Ok(mem::take(&mut self.withheld));
+        }
+        if !self.probe.is_under_way() && !output.has_remaining() && unacknowledged == 0 {
+            // The socket is empty, so it takes the probe without blocking.
+            self.send_early(opening, expects_replies)?;
+        }
+        Ok(Vec::new())
+    }
+
+    /// Sends the start of the next reply, for the client's kernel to acknowledge or refuse.
+    fn send_early(&mut self, opening: &[u8], expects_replies: bool) -> io::Result<()> {
+        let early = opening.get(self.probe.next_early(opening.len())).unwrap_or_default();
+        // With none left, only the reply to an earlier request can bring the proof.
+        if early.is_empty() && !expects_replies {
+            return Err(io::Error::other("it does not show that it is alive"));
+        }
+        for byte in early.chunks(1) {
+            let sent = self.stream.send(&[IoSlice::new(byte)])?;
+            if sent == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            self.probe.handle_sent(sent);
+        }
+        Ok(())
     }
 
     /// Gives `output` to the writer, if it is large. Says whether the writer has any of it.

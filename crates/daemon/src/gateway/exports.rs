@@ -56,13 +56,17 @@ pub struct Export {
 
 /// Gives an order to the gateway that serves `directory`.
 pub fn order(directory: &Path, order: &Order) -> anyhow::Result<Vec<Export>> {
-    let mut socket = std::os::unix::net::UnixStream::connect(directory.join(CONTROL))
+    let mut socket = std::os::unix::net::UnixStream::connect(control_socket(directory))
         .with_context(|| format!("no gateway serves vhost-user-blk in {}", directory.display()))?;
     socket.set_read_timeout(Some(ORDER_LIMIT))?;
     writeln!(socket, "{}", serde_json::to_string(order)?)?;
     let mut answer = String::new();
     BufReader::new(socket).read_line(&mut answer).context("the gateway did not answer")?;
     serde_json::from_str::<Result<_, String>>(&answer)?.map_err(|error| anyhow!(error))
+}
+
+pub(super) fn control_socket(directory: &Path) -> PathBuf {
+    directory.join(CONTROL)
 }
 
 pub(super) struct Exports {
@@ -75,7 +79,7 @@ impl Exports {
     pub fn bind(directory: &Path) -> anyhow::Result<Self> {
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot make {}", directory.display()))?;
-        let control = listen_unix(&directory.join(CONTROL))?;
+        let control = listen_unix(&control_socket(directory))?;
         Ok(Self { directory: directory.to_owned(), control, listening: BTreeMap::new() })
     }
 

@@ -8,6 +8,7 @@ use ballast_runtime::{Reactor, Ready};
 
 use super::accounts::{Accounts, Holding};
 use super::budget::{Pressure, Verdict};
+use super::probe::Route;
 use super::reload::SavedGuest;
 use super::writer::Writer;
 
@@ -63,7 +64,17 @@ pub trait Guest: Send {
     fn has_hung_up(&self) -> bool;
 
     /// Another connection to its volume has arrived, which may be its client's successor.
-    fn handle_arrival(&mut self) {}
+    fn handle_arrival(&mut self, _route: Route) {}
+
+    /// The name that its client gives on each of its connections, if it gives one.
+    fn host(&self) -> Option<&str> {
+        None
+    }
+
+    /// Whether its client has yet to show that it has outlived the last arrival.
+    fn is_in_doubt(&self) -> bool {
+        false
+    }
 
     /// Whether it has a write that waits for proof that its client is alive.
     fn is_withholding(&self) -> bool {
@@ -75,9 +86,9 @@ pub trait Guest: Send {
         false
     }
 
-    /// Asks for that proof, or returns the write and its tag if it has come.
-    fn probe(&mut self) -> io::Result<Option<(u64, Command)>> {
-        Ok(None)
+    /// Asks for that proof, or returns the write's commands and their tag if it has come.
+    fn probe(&mut self) -> io::Result<Vec<(u64, Command)>> {
+        Ok(Vec::new())
     }
 
     /// Whether it has kept memory waiting on its socket since the last call.

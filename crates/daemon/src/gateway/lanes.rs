@@ -7,10 +7,9 @@ use std::ops::Range;
 use std::time::Duration;
 use std::{process, thread};
 
-use anyhow::ensure;
-use ballast_gateway::{ClientId, Gateway};
-use ballast_map::{ClusterId, Time, VolumeId};
-use ballast_runtime::trust::Keyring;
+use ballast_gateway::{ClientId, Gateway, Opened, Opener};
+use ballast_map::{Time, VolumeId};
+use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{Reactor, ReactorConfig, Sender};
 use ballast_wire::control::{AttachError, Grant, Listing, Migration};
 use tokio::sync::{Mutex, oneshot, watch};
@@ -19,6 +18,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::accounts::Pool;
 use super::guest::Guest;
 use super::lane::{Lane, Order};
+use super::probe::Route;
+use super::reload::Standing;
 use super::writer::Writer;
 use crate::config::GatewayConfig;
 
@@ -41,7 +42,8 @@ pub enum OpenError {
 }
 
 pub struct Lanes {
-    pub cluster: ClusterId,
+    pub identity: Identity,
+    pub route: Route,
     lane_handles: Vec<LaneHandle>,
     /// Held from asking where a volume is until its lane has been told to open it.
     choosing: Mutex<()>,
@@ -53,19 +55,26 @@ struct LaneHandle(Sender<Order>);
 /// An open volume that waits for its guest. Dropping it closes the volume.
 pub struct Claim {
     pub size: u64,
+    pub standing: Standing,
     /// Follows the volume's size and hosts, and closes if the lane loses the volume.
     pub grant: watch::Receiver<Option<Grant>>,
+    place: Place,
+}
+
+/// A reservation on a lane, which is given up when this is dropped.
+struct Place {
     lane_handle: LaneHandle,
     client: Option<ClientId>,
 }
 
 impl Lanes {
     pub fn start(config: &GatewayConfig, keyring: &Keyring, count: u8) -> anyhow::Result<Self> {
-        ensure!(count > 0, "a gateway needs at least one lane");
+        let route = if config.behind_proxy { Route::Proxied } else { Route::Direct };
         let pool = Pool::default();
-        let lane_handles = (0..count).map(|lane| spawn(config, keyring, lane, pool.clone()));
+        let lane_handles = (0..count).map(|lane| spawn(config, keyring, lane, pool.clone(), route));
         Ok(Self {
-            cluster: keyring.identity().cluster,
+            identity: keyring.identity().clone(),
+            route,
             lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
             choosing: Mutex::new(()),
         })
@@ -108,21 +117,36 @@ impl Lanes {
         answered(diffed).await
     }
 
+    /// Opens a volume for a newcomer.
     pub async fn open(&self, volume: String) -> Result<Claim, OpenError> {
+        self.open_for(volume, Opener::Newcomer).await
+    }
+
+    /// Opens the volume of a guest that has come through a reload.
+    pub async fn resume(&self, volume: String, standing: Standing) -> Result<Claim, OpenError> {
+        let mut claim = self.open_for(volume, Opener::Resumed(standing.tenure)).await?;
+        if claim.standing.tenure.volume != standing.tenure.volume {
+            return Err(AttachError::Lapsed.into());
+        }
+        claim.standing.is_in_doubt = standing.is_in_doubt;
+        Ok(claim)
+    }
+
+    pub async fn open_for(&self, volume: String, opener: Opener) -> Result<Claim, OpenError> {
         timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)?;
         let choosing = self.choosing.lock().await;
         let lane_handle = self.choose(&volume).await?.clone();
         let (reply, opened) = oneshot::channel();
-        let (give, claim) = oneshot::channel();
+        let (give, place) = oneshot::channel();
         lane_handle.clone().tell(move |lane, now| {
             let (show, grant) = watch::channel(None);
-            let client = Some(lane.open(now, volume, reply, show));
-            let _ = give.send(Claim { size: 0, grant, lane_handle, client });
+            let client = Some(lane.open(now, volume, opener, reply, show));
+            let _ = give.send((Place { lane_handle, client }, grant));
         });
         drop(choosing);
-        let mut claim = claim.await.map_err(|_| AttachError::NoQuorum)?;
-        claim.size = answered(opened).await?.size;
-        Ok(claim)
+        let (place, grant) = place.await.map_err(|_| AttachError::NoQuorum)?;
+        let Opened { size, tenure } = answered(opened).await?;
+        Ok(Claim { size, standing: Standing { tenure, is_in_doubt: false }, grant, place })
     }
 
     /// Runs `question` on every lane's thread, and gathers the answers in lane order.
@@ -188,6 +212,7 @@ fn spawn(
     keyring: &Keyring,
     lane: u8,
     pool: Pool,
+    route: Route,
 ) -> anyhow::Result<LaneHandle> {
     let gateway = Gateway::new(ballast_gateway::Config {
         name: keyring.identity().name.clone(),
@@ -203,7 +228,8 @@ fn spawn(
     let writer = Writer::spawn(format!("writer-{lane}"), &reactor)?;
     let (lane_handle, orders) = reactor.mailbox();
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
-        if let Err(error) = Lane::new(gateway, reactor, writer, pool).run(&orders, &keyring) {
+        if let Err(error) = Lane::new(gateway, reactor, writer, pool, route).run(&orders, &keyring)
+        {
             tracing::error!(lane, "cannot go on: {error}");
             process::exit(1);
         }
@@ -234,14 +260,17 @@ impl Claim {
     }
 
     /// Moves the guest to the volume's lane.
-    pub fn seat(mut self, guest: impl Guest + 'static) {
-        if let Some(client) = self.client.take() {
-            self.lane_handle.tell(move |lane, now| lane.seat(now, client, Box::new(guest)));
+    pub fn seat(self, guest: impl Guest + 'static) {
+        let Self { mut place, standing, .. } = self;
+        if let Some(client) = place.client.take() {
+            place
+                .lane_handle
+                .tell(move |lane, now| lane.seat(now, client, standing, Box::new(guest)));
         }
     }
 }
 
-impl Drop for Claim {
+impl Drop for Place {
     fn drop(&mut self) {
         if let Some(client) = self.client {
             self.lane_handle.tell(move |lane, now| lane.close(now, client));

@@ -24,12 +24,13 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::export_description;
 use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::Connection;
 use super::nvme::Target;
+use super::probe::Route;
 use super::reload::inherited_listener;
 use super::stream::Stream;
+use super::{Start, export_description};
 use crate::config::{GatewayConfig, NbdTls};
 
 /// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.
@@ -51,35 +52,28 @@ pub struct Lobby {
     tcp: Option<TcpListener>,
     unix: Option<UnixListener>,
     tls: Option<TlsAcceptor>,
-    nvme: Option<(TcpListener, Arc<Target>)>,
+    nvme: Option<TcpListener>,
+    target: Option<Arc<Target>>,
 }
 
 impl Lobby {
-    pub fn bind(config: &GatewayConfig, keyring: &Keyring) -> anyhow::Result<Self> {
-        let tls = config.nbd_tls.as_ref().map(acceptor).transpose()?;
-        let guarded = tls.is_some() || config.nbd_insecure;
-        let tcp = config.nbd.map(|address| {
-            ensure!(
-                guarded || address.ip().is_loopback(),
-                "anyone who reaches {address} could read and write every volume: \
-                 set up [nbd-tls], or set nbd-insecure = true"
-            );
-            listen_tcp(address).with_context(|| format!("cannot serve NBD on {address}"))
-        });
-        let tcp = tcp.transpose()?;
-        let unix = config.nbd_socket.as_deref().map(listen_unix).transpose()?;
-        let nvme = config.nvme.map(|address| {
-            let target = Target::new(address, config, keyring.identity().cluster)?;
-            let listener =
-                listen_tcp(address).with_context(|| format!("cannot serve NVMe on {address}"))?;
-            anyhow::Ok((listener, Arc::new(target)))
-        });
-        Ok(Self { tcp, unix, tls, nvme: nvme.transpose()? })
+    pub fn bind(config: &GatewayConfig, keyring: &Keyring, start: Start) -> anyhow::Result<Self> {
+        let listen = |what, address| {
+            listen_tcp(address).with_context(|| format!("cannot serve {what} on {address}"))
+        };
+        let nbd = nbd_guard(config)
+            .and_then(|tls| Ok((config.nbd.map(|it| listen("NBD", it)).transpose()?, tls)));
+        let (tcp, tls) = start.tolerate(Some(nbd))?.unwrap_or_default();
+        let unix = start.tolerate(config.nbd_socket.as_deref().map(listen_unix))?;
+        let target = config.nvme.map(|it| Target::new(it, config, keyring.identity().cluster));
+        let target = start.tolerate(target)?.map(Arc::new);
+        let nvme = config.nvme.filter(|_| target.is_some()).map(|it| listen("NVMe", it));
+        Ok(Self { tcp, unix, tls, nvme: start.tolerate(nvme)?, target })
     }
 
     /// What serves NVMe, if anything does.
     pub fn nvme(&self) -> Option<Arc<Target>> {
-        self.nvme.as_ref().map(|(_, target)| target.clone())
+        self.target.clone()
     }
 
     pub async fn serve(self, lanes: &Arc<Lanes>) {
@@ -111,7 +105,9 @@ impl Lobby {
     }
 
     async fn accept_nvme(&self, lanes: &Arc<Lanes>) -> io::Result<AbortHandle> {
-        let Some((listener, target)) = &self.nvme else { return future::pending().await };
+        let (Some(listener), Some(target)) = (&self.nvme, &self.target) else {
+            return future::pending().await;
+        };
         let admission = Arc::clone(target).admit(accept_tcp(listener).await?, Arc::clone(lanes));
         Ok(spawn_logged("NVMe handshake", admission))
     }
@@ -130,7 +126,7 @@ async fn accept_tcp(listener: &TcpListener) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
-fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+pub fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
     if let Some(socket) = inherited_listener(|it| it.as_socket() == Some(address)) {
         return TcpListener::from_std(socket.into());
     }
@@ -152,6 +148,20 @@ pub fn listen_unix(path: &Path) -> anyhow::Result<UnixListener> {
         fs::remove_file(path)?;
     }
     UnixListener::bind(path).with_context(|| format!("cannot listen on {}", path.display()))
+}
+
+/// The TLS that NBD over TCP requires, if any. Fails if strangers could use it, and the configuration
+/// does not say that they may.
+pub fn nbd_guard(config: &GatewayConfig) -> anyhow::Result<Option<TlsAcceptor>> {
+    let tls = config.nbd_tls.as_ref().map(acceptor).transpose()?;
+    if let Some(address) = config.nbd {
+        ensure!(
+            tls.is_some() || config.nbd_insecure || address.ip().is_loopback(),
+            "anyone who reaches {address} could read and write every volume: \
+             set up [nbd-tls], or set nbd-insecure = true"
+        );
+    }
+    Ok(tls)
 }
 
 fn acceptor(files: &NbdTls) -> anyhow::Result<TlsAcceptor> {
@@ -210,6 +220,9 @@ async fn admit(
     let detach = |socket: &dyn AsFd| socket.as_fd().try_clone_to_owned().map(OwnedFd::into);
     let tls = if acceptor.is_some() { Tls::Required } else { Tls::Unavailable };
     let (mut handshake, first) = Handshake::start(tls);
+    if lanes.route == Route::Proxied {
+        handshake.allow_one_writer();
+    }
     match (negotiate(&mut socket, &mut handshake, first, lanes).await?, acceptor) {
         (Outcome::Opened(claim, session), _) => {
             claim.seat(Connection::new(Stream::Plain(Arc::new(detach(&socket)?)), session));
@@ -278,7 +291,7 @@ async fn negotiate(
                 let size = lanes.open(name.clone()).await.map(|it| claim.insert(it).size);
                 let mut size = size.map_err(|error| refusal(&name, error));
                 if let Some(volume) = claim.as_ref().and_then(Claim::volume) {
-                    handshake.set_description(export_description(lanes.cluster, volume));
+                    handshake.set_description(export_description(lanes.identity.cluster, volume));
                 }
                 if let Some(old) = handshake.changes_wanted().filter(|_| size.is_ok()) {
                     match lanes.diff(name.clone(), old.clone()).await {

@@ -18,13 +18,16 @@ mod nvme;
 mod probe;
 mod reload;
 mod stream;
+mod trial;
 mod vhost;
 mod writer;
 
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
+use anyhow::ensure;
 use ballast_cast::Cast;
 use ballast_map::{ClusterId, VolumeId};
 use ballast_runtime::trust::Role;
@@ -38,7 +41,8 @@ use crate::metrics::gateway::{LaneSnapshot, describe};
 use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
-pub(crate) use reload::{Invocation, SavedGuest, inherited_listener, take_over};
+pub(crate) use reload::{Invocation, Kept, inherited_listener, take_over};
+pub(crate) use trial::try_start;
 
 /// What an NBD client is told of the volume or snapshot that it has opened. Unlike a name, it is true
 /// of no other, in this cluster or elsewhere.
@@ -46,11 +50,31 @@ pub fn export_description(cluster: ClusterId, volume: VolumeId) -> String {
     format!("volume {volume} of Ballast cluster {:016x}", cluster.0)
 }
 
-/// Serves volumes until the process is told to stop.
+/// How the program came to be running.
+#[derive(Clone, Copy)]
+enum Start {
+    Fresh,
+    Reload,
+}
+
+impl Start {
+    /// What could not be set up ends a fresh start. After a reload the guests matter more.
+    fn tolerate<T>(self, part: Option<anyhow::Result<T>>) -> anyhow::Result<Option<T>> {
+        match (part.transpose(), self) {
+            (Err(error), Self::Reload) => {
+                tracing::error!("going on without this until the next reload: {error:#}");
+                Ok(None)
+            }
+            (part, _) => part,
+        }
+    }
+}
+
+/// Serves volumes until the process is told to stop. There are `guests` after a reload.
 pub(crate) fn run(
     config: &GatewayConfig,
     invocation: &Invocation,
-    guests: Vec<SavedGuest>,
+    guests: Option<Vec<Kept>>,
 ) -> anyhow::Result<()> {
     ballast_runtime::tune_heap()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -60,7 +84,7 @@ pub(crate) fn run(
 async fn serve(
     config: &GatewayConfig,
     invocation: &Invocation,
-    guests: Vec<SavedGuest>,
+    guests: Option<Vec<Kept>>,
 ) -> anyhow::Result<()> {
     let keyring = load_keyring(&config.credential, Role::Gateway)?;
     let mut reload = signal(SignalKind::user_defined2())?;
@@ -68,23 +92,26 @@ async fn serve(
     let mut interrupt = signal(SignalKind::interrupt())?;
     // Listen first. Lanes that boot end their predecessors, which must not happen to a gateway that
     // is still running when a second is started by mistake.
-    let lobby = Lobby::bind(config, &keyring)?;
-    let exports = config.vhost.as_deref().map(Exports::bind).transpose()?;
-    let count = config.lanes.unwrap_or_else(|| default_lanes(cores()));
-    let lanes = Arc::new(Lanes::start(config, &keyring, count)?);
+    let start = if guests.is_some() { Start::Reload } else { Start::Fresh };
+    reload::keep_tcp_listeners(&tcp_addresses(config));
+    let lobby = Lobby::bind(config, &keyring, start)?;
+    let exports = start.tolerate(config.vhost.as_deref().map(Exports::bind))?;
+    let lanes = Arc::new(Lanes::start(config, &keyring, lane_count(config)?)?);
     let scraped = lanes.clone();
-    metrics::serve(&Server::start(&keyring, &config.credential)?, config.metrics, move || {
-        let lanes = scraped.clone();
-        async move {
-            describe(
-                lanes
-                    .ask_all(|lane, _| LaneSnapshot::of(&lane.gateway, lane.reactor.counters()))
-                    .await,
-            )
-        }
-    })?;
+    let metrics =
+        metrics::serve(&Server::start(&keyring, &config.credential)?, config.metrics, move || {
+            let lanes = scraped.clone();
+            async move {
+                describe(
+                    lanes
+                        .ask_all(|lane, _| LaneSnapshot::of(&lane.gateway, lane.reactor.counters()))
+                        .await,
+                )
+            }
+        });
+    start.tolerate(Some(metrics))?;
     let nvme = lobby.nvme();
-    reload::restore(guests, &lanes, nvme.as_ref()).await;
+    reload::restore(guests.unwrap_or_default(), &lanes, nvme.as_ref()).await;
     let listeners = tokio::select! {
         () = lobby.serve(&lanes) => None,
         () = Exports::serve_if_any(exports, &lanes) => None,
@@ -98,6 +125,15 @@ async fn serve(
     tracing::info!("stopping");
     lanes.stop().await;
     Ok(())
+}
+
+fn tcp_addresses(config: &GatewayConfig) -> Vec<SocketAddr> {
+    [config.nbd, config.nvme, config.metrics].into_iter().flatten().collect()
+}
+
+fn lane_count(config: &GatewayConfig) -> anyhow::Result<u8> {
+    ensure!(config.lanes != Some(0), "a gateway needs at least one lane");
+    Ok(config.lanes.unwrap_or_else(|| default_lanes(cores())))
 }
 
 fn cores() -> usize {

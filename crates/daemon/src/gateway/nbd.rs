@@ -1,19 +1,20 @@
 //! An NBD connection on its lane: socket to gateway, and gateway to socket.
 
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, Segment};
 use ballast_nbd::{self as nbd, Extent, Failure, Piece, Replies, Request, Session, Ticket};
 use ballast_runtime::{Reactor, Ready};
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use slab::Slab;
 
 use super::channel::Channel;
 use super::guest::{Guest, Intake, Pulled};
+use super::probe::Route;
 use super::reload::{SavedGuest, contents_of, file_of};
-use super::stream::{FarEnd, Stream, far_end};
+use super::stream::Stream;
 use super::writer::Writer;
 
 /// Its name in a [`SavedGuest`].
@@ -23,7 +24,6 @@ pub const TRANSPORT: &str = "nbd";
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Saved {
     session: Session,
-    is_in_doubt: bool,
 }
 
 struct Pending {
@@ -38,8 +38,6 @@ pub struct Connection {
     replies: Replies,
     pending: Slab<Pending>,
     pending_bytes: usize,
-    /// A write, with its tag, that waits for proof that the client is alive.
-    withheld: Option<(u64, Command)>,
 }
 
 impl Connection {
@@ -51,21 +49,16 @@ impl Connection {
             replies: Replies::default(),
             pending: Slab::new(),
             pending_bytes: 0,
-            withheld: None,
         }
     }
 
     pub fn restore(guest: SavedGuest) -> anyhow::Result<Self> {
-        let Saved { session, is_in_doubt } = serde_json::from_value(guest.state)?;
+        let Saved { session } = serde_json::from_value(guest.state)?;
         let Ok([socket, input]) = <[_; 2]>::try_from(guest.files) else {
             anyhow::bail!("files are missing")
         };
         let mut connection = Self::new(Stream::Plain(Arc::new(socket.into())), session);
         connection.channel.input.extend_from_slice(&contents_of(input)?);
-        // Guests are restored in any order, so a dead one could otherwise pass for the newest.
-        if is_in_doubt {
-            connection.handle_arrival();
-        }
         Ok(connection)
     }
 
@@ -109,29 +102,7 @@ impl Connection {
         };
         self.pending_bytes += cost;
         let tag = self.pending.insert(Pending { ticket, cost }) as u64;
-        let is_read = matches!(command, Command::Read { .. } | Command::Status { .. });
-        if !is_read && self.channel.probe.is_in_doubt() {
-            self.withheld = Some((tag, command));
-        } else {
-            intake.submit(tag, command);
-        }
-    }
-
-    /// Sends the start of the next reply, for the client's kernel to acknowledge or refuse.
-    fn send_probe(&mut self) -> io::Result<()> {
-        let early = self.channel.probe.next_early();
-        // With none left, only the reply to an earlier request can bring the proof.
-        if early.is_empty() && self.pending.len() == 1 {
-            return Err(io::Error::other("it does not show that it is alive"));
-        }
-        for byte in self.session.reply_magic()[early].chunks(1) {
-            let sent = self.channel.stream.send(&[IoSlice::new(byte)])?;
-            if sent == 0 {
-                return Err(ErrorKind::WriteZero.into());
-            }
-            self.channel.probe.handle_sent(sent);
-        }
-        Ok(())
+        self.channel.submit(intake, tag, command);
     }
 }
 
@@ -191,10 +162,10 @@ impl Guest for Connection {
     }
 
     fn save(&mut self, volume: String) -> anyhow::Result<Option<SavedGuest>> {
-        let Channel { stream, input, probe, finished, .. } = &self.channel;
+        let Channel { stream, input, finished, .. } = &self.channel;
         // The keys of a TLS session stay in this program.
         let Some(socket) = stream.share().filter(|_| !finished) else { return Ok(None) };
-        let saved = Saved { session: self.session.clone(), is_in_doubt: probe.is_in_doubt() };
+        let saved = Saved { session: self.session.clone() };
         let files = vec![socket.try_clone()?.into(), file_of(input)?];
         Ok(Some(SavedGuest {
             volume,
@@ -208,40 +179,26 @@ impl Guest for Connection {
         self.channel.has_hung_up()
     }
 
-    fn handle_arrival(&mut self) {
-        if self.is_tcp {
-            self.channel.handle_arrival();
+    fn handle_arrival(&mut self, route: Route) {
+        if self.is_tcp || route == Route::Proxied {
+            self.channel.handle_arrival(route);
         }
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.channel.probe.is_in_doubt()
     }
 
     fn is_withholding(&self) -> bool {
-        self.withheld.is_some()
+        self.channel.is_withholding()
     }
 
     fn is_probing(&self) -> bool {
-        self.is_withholding() && self.channel.probe.is_under_way()
+        self.channel.is_probing()
     }
 
-    fn probe(&mut self) -> io::Result<Option<(u64, Command)>> {
-        if self.channel.congested {
-            return Ok(None);
-        }
-        let unacknowledged = self.channel.stream.unacknowledged()?;
-        if far_end(&self.channel.stream) == FarEnd::Gone {
-            return Err(ErrorKind::ConnectionReset.into());
-        }
-        self.channel.probe.handle_unacknowledged(unacknowledged);
-        if !self.channel.probe.is_in_doubt() {
-            return Ok(self.withheld.take());
-        }
-        if !self.channel.probe.is_under_way()
-            && !self.replies.has_remaining()
-            && unacknowledged == 0
-        {
-            // The socket is empty, so it takes the probe without blocking.
-            self.send_probe()?;
-        }
-        Ok(None)
+    fn probe(&mut self) -> io::Result<Vec<(u64, Command)>> {
+        self.channel.probe(&self.replies, &self.session.reply_magic(), self.pending.len() > 1)
     }
 
     fn is_hoarding(&mut self) -> bool {

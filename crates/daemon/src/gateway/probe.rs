@@ -6,8 +6,11 @@
 //! Nothing that is received proves life, since a kernel goes on sending for a process that has died,
 //! and the hang-up comes last. But a kernel acknowledges data only for a socket that is still open,
 //! and answers with a reset otherwise. So the proof is an acknowledgement of any byte that was sent
-//! after the arrival. NBD has no ping, but every reply opens with the same four bytes, and a write
-//! that waits is owed a reply: when there is nothing else to send, those bytes are sent early.
+//! after the arrival. Neither NBD nor NVMe has a ping, but a write that waits is owed a reply, whose
+//! first bytes are known: when there is nothing else to send, those bytes are sent early.
+//!
+//! A proxy acknowledges for its client, dead or alive. Behind one there is no proof, and a client
+//! that wants to write must connect again.
 
 use std::mem;
 use std::ops::Range;
@@ -18,9 +21,18 @@ pub const POLL: Duration = Duration::from_millis(1);
 /// How long a newcomer waits for a probe that is under way, which its arrival would make useless.
 pub const MAX_WAIT: Duration = Duration::from_secs(1);
 
-const MAGIC_LEN: usize = 4;
 /// Each byte goes in a segment of its own, because TCP delays its acknowledgement of a single one.
 const PROBE_LEN: usize = 2;
+
+/// How clients reach the gateway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Route {
+    /// The far end of a connection is its client.
+    #[default]
+    Direct,
+    /// It may be a proxy or a tunnel.
+    Proxied,
+}
 
 /// What is known of whether one connection's client is alive.
 #[derive(Default)]
@@ -58,10 +70,15 @@ impl Probe {
         self.sent.is_some_and(|sent| sent > 0)
     }
 
-    /// Which bytes of the next reply to send now. The range is empty once they are used up.
-    pub fn next_early(&mut self) -> Range<usize> {
+    /// Whether the next reply has been begun.
+    pub fn has_sent_early(&self) -> bool {
+        self.early > 0
+    }
+
+    /// Which of the next reply's `known` bytes to send now. The range is empty once they are used up.
+    pub fn next_early(&mut self, known: usize) -> Range<usize> {
         let start = self.early;
-        self.early = (start + PROBE_LEN).min(MAGIC_LEN);
+        self.early = (start + PROBE_LEN).min(known);
         start..self.early
     }
 
@@ -93,8 +110,8 @@ mod tests {
     #[test]
     fn no_more_than_the_magic_number_is_sent_early() {
         let mut probe = Probe::default();
-        assert_eq!([(); 3].map(|()| probe.next_early()), [0..2, 2..4, 4..4]);
+        assert_eq!([(); 3].map(|()| probe.next_early(4)), [0..2, 2..4, 4..4]);
         assert_eq!(probe.take_early(), 4);
-        assert_eq!(probe.next_early(), 0..2);
+        assert_eq!(probe.next_early(4), 0..2);
     }
 }

@@ -3,6 +3,7 @@
 //! It stops taking requests, and answers those that it has. A connection with nothing in flight is only
 //! its descriptors and a few facts, which pass through `exec` with the listening sockets. To the cluster
 //! this is a crash and a restart: the volumes are never let go, and the new incarnation fences the old.
+//! A guest goes on only if the old incarnation still holds its volume, whatever has that name by then.
 //!
 //! If some guest is not answered soon, all are served again, and it tries later. Only one that is stuck
 //! for many seconds, or that cannot be saved, is disconnected. It finds the listening socket still open, so its first
@@ -11,6 +12,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
@@ -20,7 +22,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, bail, ensure};
-use ballast_wire::control::AttachError;
+use ballast_wire::control::{AttachError, Tenure};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
@@ -31,6 +33,7 @@ use tokio::time::timeout;
 
 use super::lanes::Lanes;
 use super::nvme::{self, Target};
+use super::trial::{self, Running};
 use super::{nbd, vhost};
 
 /// Names the descriptor from which the new program reads its [`Manifest`].
@@ -56,16 +59,32 @@ pub struct SavedGuest<F = OwnedFd> {
     pub files: Vec<F>,
 }
 
+/// How a guest stands with its volume, whichever transport it speaks.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Standing {
+    pub tenure: Tenure,
+    /// See [`Guest::is_in_doubt`](super::guest::Guest::is_in_doubt).
+    pub is_in_doubt: bool,
+}
+
+/// All that passes to the next program of one guest.
+#[derive(Serialize, Deserialize)]
+pub struct Kept<F = OwnedFd> {
+    pub standing: Standing,
+    pub guest: SavedGuest<F>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     listeners: Vec<RawFd>,
-    guests: Vec<SavedGuest<RawFd>>,
+    guests: Vec<Kept<RawFd>>,
 }
 
-impl<F> SavedGuest<F> {
-    fn map_files<G>(self, each: impl FnMut(F) -> io::Result<G>) -> io::Result<SavedGuest<G>> {
-        let files = self.files.into_iter().map(each).collect::<io::Result<_>>()?;
-        Ok(SavedGuest { volume: self.volume, transport: self.transport, state: self.state, files })
+impl<F> Kept<F> {
+    fn map_files<G>(self, each: impl FnMut(F) -> io::Result<G>) -> io::Result<Kept<G>> {
+        let SavedGuest { volume, transport, state, files } = self.guest;
+        let files = files.into_iter().map(each).collect::<io::Result<_>>()?;
+        Ok(Kept { standing: self.standing, guest: SavedGuest { volume, transport, state, files } })
     }
 }
 
@@ -97,20 +116,40 @@ impl Invocation {
     pub async fn wait_for_reload(&self, signal: &mut Signal, lanes: &Lanes) -> Vec<OwnedFd> {
         loop {
             signal.recv().await;
-            match self.check(lanes).await.and_then(|()| Ok(listening_sockets()?)) {
-                Ok(listeners) => {
-                    pause(lanes).await;
-                    return listeners;
-                }
+            match self.prepare(lanes).await {
+                Ok(listeners) => return listeners,
                 Err(error) => tracing::error!("not reloading: {error:#}"),
             }
         }
     }
 
-    async fn check(&self, lanes: &Lanes) -> anyhow::Result<()> {
-        let formats = lanes.ask_all(|lane, _| lane.gateway.map().settings.format).await;
+    /// Succeeds with every guest paused and answered, unless that has failed too often.
+    async fn prepare(&self, lanes: &Lanes) -> anyhow::Result<Vec<OwnedFd>> {
+        let mut limits = PAUSES_MS.map(Duration::from_millis).into_iter().peekable();
+        loop {
+            // The files may have changed since the last attempt.
+            let listeners = listening_sockets()?;
+            self.check(lanes, &listeners).await?;
+            let limit = limits.next().expect("the last attempt goes ahead");
+            if timeout(limit, pause(lanes)).await.is_ok() || limits.peek().is_none() {
+                return Ok(listeners);
+            }
+            lanes.ask_all(|lane, _| lane.resume()).await;
+            tracing::info!(?limit, "a guest's requests are slow, so the reload is put off");
+            tokio::time::sleep(REST * limit).await;
+        }
+    }
+
+    async fn check(&self, lanes: &Lanes, listeners: &[OwnedFd]) -> anyhow::Result<()> {
+        let maps = lanes.ask_all(|lane, _| {
+            let map = lane.gateway.map();
+            (map.epoch, map.settings.format, map.monitors.values().copied().collect())
+        });
+        let (_, format, monitors) = maps.await.into_iter().max().unwrap_or_default();
+        let running = Running::new(&lanes.identity, monitors, listeners);
         let mut trial = self.command();
-        trial.arg("--check").arg(formats.into_iter().max().unwrap_or_default().to_string());
+        trial.arg("--check").arg(format.to_string());
+        trial.env(trial::RUNNING, "1").stdin(file_of(&serde_json::to_vec(&running)?)?);
         let outcome = spawn_blocking(move || trial.output()).await?;
         let outcome = outcome.with_context(|| format!("cannot run {}", self.program.display()))?;
         ensure!(outcome.status.success(), "{}", String::from_utf8_lossy(&outcome.stderr).trim());
@@ -151,25 +190,15 @@ impl Invocation {
     }
 }
 
-/// Returns with every guest paused and answered, unless that has failed too often.
+/// Returns once every guest is paused and answered.
 async fn pause(lanes: &Lanes) {
-    for (attempt, limit) in (1..).zip(PAUSES_MS.map(Duration::from_millis)) {
-        let pausing = lanes.ask_all(|lane, _| {
-            let (drained, wait) = tokio::sync::oneshot::channel();
-            lane.pause(drained);
-            wait
-        });
-        let all_drained = async {
-            for drained in pausing.await {
-                _ = drained.await;
-            }
-        };
-        if timeout(limit, all_drained).await.is_ok() || attempt == PAUSES_MS.len() {
-            return;
-        }
-        lanes.ask_all(|lane, _| lane.resume()).await;
-        tracing::info!(?limit, "a guest's requests are slow, so the reload is put off");
-        tokio::time::sleep(REST * limit).await;
+    let pausing = lanes.ask_all(|lane, _| {
+        let (drained, wait) = tokio::sync::oneshot::channel();
+        lane.pause(drained);
+        wait
+    });
+    for drained in pausing.await {
+        _ = drained.await;
     }
 }
 
@@ -194,13 +223,13 @@ fn number(text: OsString) -> Option<RawFd> {
 pub fn file_of(bytes: &[u8]) -> io::Result<OwnedFd> {
     let mut file = File::from(memfd_create("ballast-reload", MemfdFlags::CLOEXEC)?);
     file.write_all(bytes)?;
+    file.rewind()?;
     Ok(file.into())
 }
 
 /// The bytes that [`file_of`] was given.
 pub fn contents_of(file: OwnedFd) -> io::Result<Vec<u8>> {
     let (mut file, mut bytes) = (File::from(file), Vec::new());
-    file.rewind()?;
     file.read_to_end(&mut bytes)?;
     Ok(bytes)
 }
@@ -223,7 +252,7 @@ fn inherit(number: RawFd) -> io::Result<OwnedFd> {
 }
 
 /// What the last program has left, if this one was started by a reload. To be called once.
-pub fn take_over() -> anyhow::Result<Option<Vec<SavedGuest>>> {
+pub fn take_over() -> anyhow::Result<Option<Vec<Kept>>> {
     let Some(manifest) = env::var_os(MANIFEST).and_then(number) else { return Ok(None) };
     let Manifest { listeners, guests } = serde_json::from_slice(&contents_of(inherit(manifest)?)?)?;
     let listeners = listeners.into_iter().map(|number| inherit(number).map(Socket::from));
@@ -242,21 +271,28 @@ pub fn inherited_listener(is_it: impl Fn(&SockAddr) -> bool) -> Option<Socket> {
     Some(all.swap_remove(at))
 }
 
+/// Closes the TCP listeners at any other address, since they may have the port of one of these.
+pub fn keep_tcp_listeners(addresses: &[SocketAddr]) {
+    let address = |socket: &Socket| socket.local_addr().ok()?.as_socket();
+    unclaimed().retain(|socket| address(socket).is_none_or(|it| addresses.contains(&it)));
+}
+
 /// Closes those that the configuration no longer names.
 pub fn close_unclaimed_listeners() {
     unclaimed().clear();
 }
 
 /// Returns once each has its place on a lane, so that a later connection counts as its successor.
-pub async fn restore(guests: Vec<SavedGuest>, lanes: &Arc<Lanes>, nvme: Option<&Arc<Target>>) {
+pub async fn restore(guests: Vec<Kept>, lanes: &Arc<Lanes>, nvme: Option<&Arc<Target>>) {
     // An NVMe I/O queue needs its controller.
-    let (last, first): (Vec<_>, _) = guests.into_iter().partition(|it| it.transport == nvme::IO);
+    let (last, first): (Vec<_>, _) =
+        guests.into_iter().partition(|it| it.guest.transport == nvme::IO);
     for guests in [first, last] {
         let mut tasks = JoinSet::new();
-        for guest in guests {
-            let (lanes, nvme, volume) = (lanes.clone(), nvme.cloned(), guest.volume.clone());
+        for kept in guests {
+            let (lanes, nvme, volume) = (lanes.clone(), nvme.cloned(), kept.guest.volume.clone());
             tasks.spawn(async move {
-                if let Err(error) = restore_one(guest, &lanes, nvme.as_deref()).await {
+                if let Err(error) = restore_one(kept, &lanes, nvme.as_deref()).await {
                     tracing::warn!(volume, "a guest was lost in the reload: {error:#}");
                 }
             });
@@ -265,15 +301,12 @@ pub async fn restore(guests: Vec<SavedGuest>, lanes: &Arc<Lanes>, nvme: Option<&
     }
 }
 
-async fn restore_one(
-    guest: SavedGuest,
-    lanes: &Lanes,
-    nvme: Option<&Target>,
-) -> anyhow::Result<()> {
-    if let nvme::ADMIN | nvme::IO = guest.transport.as_str() {
-        return nvme.context("NVMe is no longer served")?.restore(guest, lanes).await;
+async fn restore_one(kept: Kept, lanes: &Lanes, nvme: Option<&Target>) -> anyhow::Result<()> {
+    if let nvme::ADMIN | nvme::IO = kept.guest.transport.as_str() {
+        return nvme.context("NVMe is no longer served")?.restore(kept, lanes).await;
     }
-    let claim = lanes.open(guest.volume.clone()).await?;
+    let Kept { standing, guest } = kept;
+    let claim = lanes.resume(guest.volume.clone(), standing).await?;
     match guest.transport.as_str() {
         nbd::TRANSPORT => claim.seat(nbd::Connection::restore(guest)?),
         vhost::TRANSPORT => {

@@ -193,7 +193,7 @@ impl Commands {
         self.outstanding -= job.weight;
         let volume = &mut lane.volumes.all[job.volume.0];
         volume.jobs -= 1;
-        if volume.is_unused() {
+        if volume.is_unused() || volume.arrivals.is_in_the_way() {
             lane.volumes.due = now;
         }
         let Some(client) = lane.volumes.clients.get_mut(&job.client) else {

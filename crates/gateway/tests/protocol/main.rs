@@ -201,3 +201,20 @@ fn a_broken_link_is_complained_of_at_once() {
     rig.wait(0);
     assert!(rig.told(|it| matches!(it, FromGateway::Complaints(_))));
 }
+
+#[test]
+fn the_answer_to_an_earlier_process_is_not_taken_for_its_own() {
+    let [mut old, mut new] = [1, 1 << 40].map(|nonce| Rig::with_nonce(grant(), nonce));
+    for (rig, name) in [(&mut old, "a@new"), (&mut new, "b@new")] {
+        rig.gateway.diff(rig.now, name.into(), "old".into());
+        rig.wait(0);
+        rig.events();
+    }
+    let asked = std::cell::Cell::new(0);
+    assert!(old.told(|it| match it {
+        FromGateway::Diff { token, .. } => asked.replace(*token) == 0,
+        _ => false,
+    }));
+    new.monitor_says(ToGateway::Diffed { token: asked.get(), result: Ok((Vec::new(), None)) });
+    assert_eq!(new.events(), []);
+}

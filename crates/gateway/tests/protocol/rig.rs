@@ -57,9 +57,13 @@ fn group(acting: impl IntoIterator<Item = u32>, interval: Epoch) -> Group {
 
 impl Rig {
     pub fn open(grant: Grant) -> Self {
+        Self::with_nonce(grant, 1)
+    }
+
+    pub fn with_nonce(grant: Grant, nonce: u64) -> Self {
         let address = ([127, 0, 0, 1], 1).into();
         let monitors = BTreeMap::from([(MONITOR, address)]);
-        let mut gateway = Gateway::new(Config { name: "gateway".into(), monitors, nonce: 1 });
+        let mut gateway = Gateway::new(Config { name: "gateway".into(), monitors, nonce });
         let now = Time(1_000_000_000);
         let client = gateway.open(now, "volume");
         let mut rig = Self { gateway, now, client, requests: Vec::new(), told: Vec::new() };
@@ -73,7 +77,7 @@ impl Rig {
             Message::Map(MapMessage::Whole(Arc::new(map), Arc::default())),
         );
         rig.monitor_says(ToGateway::Welcome {
-            nonce: 1,
+            nonce,
             incarnation: INCARNATION,
             checksum_key: checksum_key(),
         });

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{GatewayId, Incarnation, Peer, Time, UnknownFormat, Version, VolumeId};
-use ballast_wire::control::{AttachError, FromGateway, Listing, Migration, ToGateway};
+use ballast_wire::control::{
+    Arrival, AttachError, FromGateway, Grant, Listing, Migration, Tenure, ToGateway,
+};
 
 use super::World;
 use crate::admin::MAX_NAME;
@@ -21,6 +23,8 @@ const LEASE_WITH_MARGIN: Duration = Duration::from_secs(5);
 /// How long a holder has to say that it has just closed the volume, before that counts as in use.
 const CLOSING: Duration = Duration::from_millis(700);
 const REMIND_EVERY: Duration = Duration::from_millis(200);
+/// How long a newcomer to a shared volume waits for a live holder's writes: less than its gateway does.
+const MAX_DRAIN: Duration = Duration::from_secs(20);
 /// How many volumes one answer lists.
 pub const LIST_PAGE: usize = 1000;
 /// How many attaches and detaches may wait for one gateway, over all its lanes. It repeats the rest.
@@ -35,10 +39,12 @@ pub struct Gateways {
     /// Each with its nonce, its name, the incarnation that it would end, and its version.
     boots: BTreeMap<GatewayId, (u64, String, Option<Incarnation>, Version)>,
     /// By token.
-    waiting: BTreeMap<(Life, u64), (Time, AttachOrDetach)>,
+    waiting: BTreeMap<(Life, u64), (Time, Waiting)>,
     /// How many of those each gateway has, by its number.
     waiting_counts: BTreeMap<u32, usize>,
     heeded: BTreeMap<(Life, VolumeId), u64>,
+    /// The holders that have made way since the last decision, and for whom.
+    made_way: BTreeSet<(Arrival, Life)>,
     /// Steps that have been asked for, and not yet taken.
     migrations: BTreeMap<VolumeId, Migration>,
     /// Volumes whose holders may not have heeded a change. At first, any.
@@ -48,9 +54,24 @@ pub struct Gateways {
     announced: BTreeSet<(VolumeId, u64)>,
 }
 
-enum AttachOrDetach {
-    Attach(String),
+enum Waiting {
+    Attach(Wanted),
+    Arrive(Newcomer),
     Detach(VolumeId),
+}
+
+struct Wanted {
+    name: String,
+    resumes: Option<Tenure>,
+}
+
+/// A client of a shared volume, which the other holders must make way for. Only the leader knows of
+/// it, and a new leader asks them all again.
+struct Newcomer {
+    volume: VolumeId,
+    /// The holders that have made way.
+    clear: BTreeSet<Life>,
+    next_reminder: Time,
 }
 
 fn listing(volume: &Volume) -> Listing {
@@ -141,11 +162,19 @@ impl Gateways {
 
     fn queue(&mut self, now: Time, gateway: GatewayId, request: FromGateway) {
         let (incarnation, token, request) = match request {
-            FromGateway::Attach { incarnation, token, name } => {
-                (incarnation, token, AttachOrDetach::Attach(name))
+            FromGateway::Attach { incarnation, token, name, resumes } => {
+                (incarnation, token, Waiting::Attach(Wanted { name, resumes }))
+            }
+            FromGateway::Arrive { incarnation, token, volume } => {
+                let newcomer = Newcomer { volume, clear: BTreeSet::new(), next_reminder: now };
+                (incarnation, token, Waiting::Arrive(newcomer))
+            }
+            FromGateway::MadeWay { incarnation, arrival } => {
+                self.made_way.insert((arrival, (gateway, incarnation)));
+                return;
             }
             FromGateway::Detach { incarnation, token, volume } => {
-                (incarnation, token, AttachOrDetach::Detach(volume))
+                (incarnation, token, Waiting::Detach(volume))
             }
             FromGateway::Boot { nonce, name, replaces, version } if name.len() <= MAX_NAME => {
                 self.boots.insert(gateway, (nonce, name, replaces, version));
@@ -219,15 +248,19 @@ impl Gateways {
             let (gateway, incarnation) = life;
             let reply = match request {
                 _ if self.is_over(state, life) => Some(ToGateway::Ended { incarnation }),
-                AttachOrDetach::Attach(name) => {
-                    self.attach(world, life, token, name, *since, commands)
+                Waiting::Attach(wanted) => {
+                    self.attach(world, life, token, wanted, *since, commands)
                 }
-                AttachOrDetach::Detach(volume)
+                Waiting::Arrive(newcomer) => {
+                    let result = self.arrive(world, life, token, newcomer, *since, commands);
+                    result.map(|result| ToGateway::Attached { incarnation, token, result })
+                }
+                Waiting::Detach(volume)
                     if state.is_detached(gateway, incarnation, *volume, token) =>
                 {
                     Some(ToGateway::Done { incarnation, token })
                 }
-                AttachOrDetach::Detach(volume) => {
+                Waiting::Detach(volume) => {
                     let detach = GatewayCommand::Detach { volume: *volume, token };
                     commands.push(Command::Gateway(gateway, incarnation, detach));
                     None
@@ -235,6 +268,7 @@ impl Gateways {
             };
             reply.map(|reply| world.tell_gateway(gateway, reply)).is_none()
         });
+        self.made_way.clear();
         self.waiting_counts.clear();
         for ((gateway, _), _) in waiting.keys() {
             *self.waiting_counts.entry(gateway.number).or_default() += 1;
@@ -247,7 +281,7 @@ impl Gateways {
         world: &World,
         (gateway, incarnation): Life,
         token: u64,
-        name: &str,
+        Wanted { name, resumes }: &Wanted,
         since: Time,
         commands: &mut Vec<Command>,
     ) -> Option<ToGateway> {
@@ -257,6 +291,9 @@ impl Gateways {
             Ok(found) => found,
             Err(error) => return answer(Err(error)),
         };
+        if resumes.is_some_and(|tenure| tenure.volume != id) {
+            return answer(Err(AttachError::Lapsed));
+        }
         if state.gateways[&gateway].has_detached(id, token) {
             return Some(ToGateway::Done { incarnation, token });
         }
@@ -264,15 +301,59 @@ impl Gateways {
             self.changed.iter_mut().for_each(|changed| _ = changed.insert(id));
             return answer(Ok(state.grant(gateway, incarnation, id, volume)));
         }
+        let resumes = resumes.map(|tenure| tenure.incarnation);
+        if let Some(old) = resumes.filter(|_| state.holder(gateway, incarnation, id).is_none()) {
+            match volume.lane_of(gateway, old) {
+                None => return answer(Err(AttachError::Lapsed)),
+                // No boot has ended it, since the new program has fewer lanes.
+                Some(lane) if state.is_current(lane, old) => {
+                    commands.push(Command::Gateway(lane, old, GatewayCommand::Retire));
+                    return None;
+                }
+                Some(_) => {}
+            }
+        }
         let rivals = state.rivals(volume, gateway);
         if rivals.is_empty() {
-            let attach = GatewayCommand::Attach { volume: id, token };
+            let attach = GatewayCommand::Attach { volume: id, token, resumes };
             commands.push(Command::Gateway(gateway, incarnation, attach));
         }
         // The holder of a volume that has become shared only has to hear of it.
         let since = if volume.is_shared() { since + LEASE } else { since };
         let user = self.contend(world.now, &rivals, since, commands)?;
         answer(Err(AttachError::InUse(state.name_of(Peer::Gateway(user)))))
+    }
+
+    /// Answers once every other holder has made way or has ended. The grant then names the map that
+    /// ended it, so that the newcomer is fenced from its writes.
+    fn arrive(
+        &mut self,
+        world: &mut World,
+        (gateway, incarnation): Life,
+        token: u64,
+        newcomer: &mut Newcomer,
+        since: Time,
+        commands: &mut Vec<Command>,
+    ) -> Option<Result<Grant, AttachError>> {
+        let (now, state, id) = (world.now, world.state, newcomer.volume);
+        let held = state.holder(gateway, incarnation, id).and(state.catalogue.get(id));
+        let Some(volume) = held else { return Some(Err(AttachError::Unknown)) };
+        let arrival = Arrival { incarnation, token };
+        let others = state.users_of(volume).filter(|other| *other != gateway);
+        let mut others: Vec<_> = others.map(|it| (it, volume.holders[&it].incarnation)).collect();
+        newcomer.clear.extend(others.iter().filter(|it| self.made_way.contains(&(arrival, **it))));
+        others.retain(|other| !newcomer.clear.contains(other));
+        if others.is_empty() {
+            return Some(Ok(state.grant(gateway, incarnation, id, volume)));
+        }
+        if now >= newcomer.next_reminder {
+            newcomer.next_reminder = now + REMIND_EVERY;
+            for &(other, incarnation) in &others {
+                world.tell_gateway(other, ToGateway::Arrived { incarnation, volume: id, arrival });
+            }
+        }
+        let stuck = self.contend(now, &others, since + MAX_DRAIN, commands)?;
+        Some(Err(AttachError::Undrained(state.name_of(Peer::Gateway(stuck)))))
     }
 
     /// Ends those `holders` whose leases have run out. Returns one that is alive and has had time to

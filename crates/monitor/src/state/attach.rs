@@ -64,6 +64,14 @@ impl Holder {
     }
 }
 
+impl Volume {
+    /// The lane of `gateway`'s machine on which `life` holds the volume, if it still does.
+    pub fn lane_of(&self, gateway: GatewayId, life: Incarnation) -> Option<GatewayId> {
+        let mut lanes = self.holders.iter().filter(|(id, _)| id.number == gateway.number);
+        lanes.find(|(_, holder)| holder.incarnation == life).map(|(id, _)| *id)
+    }
+}
+
 impl State {
     pub fn is_current(&self, gateway: GatewayId, incarnation: Incarnation) -> bool {
         self.map.gateways.get(&gateway) == Some(&incarnation)
@@ -156,7 +164,15 @@ impl State {
         match command {
             GatewayCommand::End => self.end_gateway(id, life),
             _ if !self.is_current(id, life) => {}
-            GatewayCommand::Attach { volume, token } => self.attach(id, life, volume, token),
+            GatewayCommand::Retire => self.retire(id, life),
+            GatewayCommand::Attach { volume, token, resumes } => {
+                let is_held = |old| self.catalogue.get(volume)?.lane_of(id, old);
+                if resumes.is_none_or(|old| is_held(old).is_some())
+                    || self.holder(id, life, volume).is_some()
+                {
+                    self.attach(id, life, volume, token);
+                }
+            }
             GatewayCommand::Detach { volume, token } => {
                 self.gateway_mut(id).note_detach(volume, token);
                 if self.holder_mut(id, life, volume).is_some_and(|holder| holder.token <= token) {
@@ -201,12 +217,16 @@ impl State {
 
     fn end_gateway(&mut self, id: GatewayId, incarnation: Incarnation) {
         if self.is_current(id, incarnation) {
-            self.fence(id, incarnation);
-            self.change(Change::Gateway(id, None));
+            self.retire(id, incarnation);
             let detail = "it stopped answering, and its volumes were taken from it";
             self.record(EventKind::Takeover, self.name_of(Peer::Gateway(id)), detail);
         }
         self.held_by(id, incarnation).into_iter().for_each(|volume| self.release(id, volume));
+    }
+
+    fn retire(&mut self, id: GatewayId, incarnation: Incarnation) {
+        self.fence(id, incarnation);
+        self.change(Change::Gateway(id, None));
     }
 
     fn fence(&mut self, id: GatewayId, incarnation: Incarnation) {

@@ -128,6 +128,8 @@ pub enum GatewayCommand {
     Attach {
         volume: VolumeId,
         token: u64,
+        /// Nothing is attached unless this incarnation of the same gateway still holds the volume.
+        resumes: Option<Incarnation>,
     },
     Detach {
         volume: VolumeId,
@@ -142,6 +144,8 @@ pub enum GatewayCommand {
         volume: VolumeId,
         done: u64,
     },
+    /// Its program has been replaced by one that lacks its lane. Its holdings stay, as after a boot.
+    Retire,
     /// Its leases have run out, with a wide margin.
     End,
 }

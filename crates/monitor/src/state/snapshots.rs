@@ -57,7 +57,6 @@ impl State {
             let all = self.catalogue.get(id).into_iter().flat_map(|volume| &volume.holders);
             all.map(move |(&gateway, holder)| (id, (gateway, holder.incarnation)))
         };
-        let is_current = |(_, life): &(VolumeId, Life)| self.is_current(life.0, life.1);
         match order {
             Order::Volume { name, order } => {
                 let Ok((id, volume)) = self.catalogue.find(name) else { return Vec::new() };
@@ -73,9 +72,7 @@ impl State {
             }
             Order::Snapshot { volume, name, order } => {
                 match (self.find_snapshot(volume, name), order) {
-                    (Ok((_, id, _)), SnapshotOrder::Delete) => {
-                        holders(id).filter(is_current).collect()
-                    }
+                    (Ok((_, id, _)), SnapshotOrder::Delete) => holders(id).collect(),
                     // One that has ended may still have a lease.
                     (Ok((owner, ..)), SnapshotOrder::Rollback) => holders(owner).collect(),
                     _ => Vec::new(),

@@ -84,7 +84,7 @@ fn a_gateway_that_never_heeds_its_grants_is_reminded_ever_less() {
     for token in 1..=VOLUMES as u64 {
         let name = format!("v{token}");
         quorum.ask(1, create(&name)).unwrap();
-        say(&mut quorum, 1, 0, FromGateway::Attach { incarnation, token, name });
+        say(&mut quorum, 1, 0, FromGateway::Attach { incarnation, token, name, resumes: None });
     }
     for sent in 0..60 {
         quorum.sent.clear();

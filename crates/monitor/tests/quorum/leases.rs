@@ -2,9 +2,9 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
-use ballast_monitor::admin::{Answer, Error, Order, Query, Reply, Request, VolumeOrder};
+use ballast_monitor::admin::{Answer, Error, Key, Order, Query, Reply, Request, VolumeOrder};
 use ballast_wire::Message;
-use ballast_wire::control::{AttachError, FromGateway, Grant, ToGateway};
+use ballast_wire::control::{AttachError, FromGateway, Grant, Tenure, ToGateway};
 
 use crate::harness::Quorum;
 use crate::{create, seconds};
@@ -27,12 +27,16 @@ fn order(quorum: &mut Quorum, order: VolumeOrder) -> Answer {
 
 impl Gateway {
     fn boot(quorum: &mut Quorum, number: u32) -> Self {
+        Self::boot_lane(quorum, GatewayId { number, lane: 0 })
+    }
+
+    fn boot_lane(quorum: &mut Quorum, id: GatewayId) -> Self {
         quorum.sent.clear();
-        let gateway = Self(GatewayId { number, lane: 0 }, Incarnation(0));
+        let gateway = Self(id, Incarnation(0));
         let nonce = quorum.random();
         let boot = |replaces| FromGateway::Boot {
             nonce,
-            name: format!("g{number}"),
+            name: format!("g{}", id.number),
             replaces,
             version: Default::default(),
         };
@@ -69,8 +73,24 @@ impl Gateway {
     }
 
     fn attach(self, quorum: &mut Quorum, token: u64) -> Option<Result<Grant, AttachError>> {
-        self.say(quorum, FromGateway::Attach { incarnation: self.1, token, name: "v".into() });
+        self.resume(quorum, token, None)
+    }
+
+    fn resume(
+        self,
+        quorum: &mut Quorum,
+        token: u64,
+        resumes: Option<Tenure>,
+    ) -> Option<Result<Grant, AttachError>> {
+        self.say(
+            quorum,
+            FromGateway::Attach { incarnation: self.1, token, name: "v".into(), resumes },
+        );
         self.outcome(quorum, token)
+    }
+
+    fn tenure(self, quorum: &mut Quorum) -> Option<Tenure> {
+        Some(Tenure { volume: self.attach(quorum, 1)?.ok()?.volume, incarnation: self.1 })
     }
 
     fn outcome(self, quorum: &Quorum, asked: u64) -> Option<Result<Grant, AttachError>> {
@@ -196,4 +216,40 @@ fn a_detach_that_a_thousand_others_overtook_still_releases_the_volume() {
     assert!(gateway.heard(&quorum).any(|it| matches!(it, ToGateway::Done { token: 2, .. })));
     let Ok(Reply::Status(status)) = quorum.ask(1, Request::Query(Query::Status)) else { panic!() };
     assert_eq!(status.gateways[0].open_volumes, 0);
+}
+
+#[test]
+fn an_order_that_needs_a_volume_closed_is_refused_though_its_gateway_reloads_meanwhile() {
+    for order in [VolumeOrder::Delete, VolumeOrder::Rename("w".into())] {
+        let quorum = &mut cluster();
+        let tenure = Gateway::boot(quorum, 1).tenure(quorum);
+        let key = Key(quorum.random());
+        quorum.submit(1, key, Request::Order(Order::Volume { name: "v".into(), order }));
+        let next = Gateway::boot(quorum, 1);
+        assert!(next.resume(quorum, 1, tenure).unwrap().is_ok());
+        next.renew_for(quorum, seconds(1));
+        assert_eq!(quorum.answer(key), Some(Err(Error::Refused("v is open on g1".into()))));
+    }
+}
+
+#[test]
+fn a_tenure_is_not_resumed_once_another_gateway_has_had_the_volume() {
+    let quorum = &mut cluster();
+    let tenure = Gateway::boot(quorum, 1).tenure(quorum);
+    let (next, other) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
+    other.attach(quorum, 1);
+    quorum.run(seconds(5));
+    let volume = other.outcome(quorum, 1).unwrap().unwrap().volume;
+    other.say(quorum, FromGateway::Detach { incarnation: other.1, token: 2, volume });
+    assert_eq!(next.resume(quorum, 1, tenure), Some(Err(AttachError::Lapsed)));
+    assert!(next.attach(quorum, 2).unwrap().is_ok());
+}
+
+#[test]
+fn a_tenure_is_resumed_at_once_from_a_lane_that_the_next_program_lacks() {
+    let quorum = &mut cluster();
+    let lost = Gateway::boot_lane(quorum, GatewayId { number: 1, lane: 1 });
+    let tenure = lost.tenure(quorum);
+    let grant = Gateway::boot(quorum, 1).resume(quorum, 1, tenure).unwrap().unwrap();
+    assert!(grant.fence.0 > 0);
 }

@@ -47,7 +47,7 @@ pub(crate) fn message(
                 ledger.removed.insert(node);
             }
         }
-        Message::FromGateway(FromGateway::Attach { incarnation, token, name }) => {
+        Message::FromGateway(FromGateway::Attach { incarnation, token, name, .. }) => {
             ledger.attaching.insert((from, *incarnation, *token), name.clone());
         }
         Message::ToGateway(ToGateway::Attached { incarnation, token, result: Ok(grant) }) => {

@@ -59,6 +59,20 @@ struct Session {
     fenced: Time,
     /// The same, among the connections on its own gateway.
     fenced_locally: Time,
+    /// When it began to open. Zero if it fences nobody.
+    asked: Time,
+    closed: Time,
+}
+
+/// Which connections fence which.
+#[derive(Clone, Copy)]
+enum Scope {
+    /// On a volume that was never shared, each fences all its forerunners.
+    Everyone,
+    /// Only the fences among this gateway's connections count.
+    Gateway(GatewayId),
+    /// Each fences those that had closed, on any gateway, when it began to open.
+    Closed,
 }
 
 /// Every connection and request of a run.
@@ -66,7 +80,7 @@ struct Session {
 pub struct History {
     sessions: Vec<Session>,
     requests: Vec<Request>,
-    /// On these volumes a connection fences only its forerunners on the same gateway.
+    /// On these volumes a connection fences only those that have closed.
     pub(crate) ever_shared: BTreeSet<String>,
     /// What the model is told of snapshots, clones and rollbacks.
     pub genealogy: Genealogy,
@@ -134,23 +148,17 @@ impl History {
             if self.ever_shared.contains(volume_of(volume)) {
                 let gateways = requests.iter().map(|it| self.sessions[it.connection.0].gateway);
                 for gateway in gateways.collect::<BTreeSet<_>>() {
-                    self.check_block(volume, block, &requests, Some(gateway));
+                    self.check_block(volume, block, &requests, Scope::Gateway(gateway));
                 }
+                self.check_block(volume, block, &requests, Scope::Closed);
             } else {
-                self.check_block(volume, block, &requests, None);
+                self.check_block(volume, block, &requests, Scope::Everyone);
                 self.check_successors(&requests);
             }
         }
     }
 
-    /// With a `scope`, only the fences among that gateway's connections count.
-    fn check_block(
-        &self,
-        volume: &str,
-        block: u64,
-        requests: &[&Request],
-        scope: Option<GatewayId>,
-    ) {
+    fn check_block(&self, volume: &str, block: u64, requests: &[&Request], scope: Scope) {
         let ops: Vec<Op> = requests.iter().map(|request| self.op(request, block, scope)).collect();
         if let Err(violation) = check_block(&ops) {
             let (Violation::NotLinearizable(at) | Violation::Undecided(at)) = violation;
@@ -167,12 +175,26 @@ impl History {
 
     pub(super) fn add_session(&mut self, volume: Arc<str>, gateway: GatewayId) -> Connection {
         let (opened, fenced, fenced_locally) = (Time(0), Time::NEVER, Time::NEVER);
-        self.sessions.push(Session { volume, gateway, opened, fenced, fenced_locally });
+        let (asked, closed) = (Time(0), Time::NEVER);
+        self.sessions.push(Session {
+            volume,
+            gateway,
+            opened,
+            fenced,
+            fenced_locally,
+            asked,
+            closed,
+        });
         Connection(self.sessions.len() - 1)
     }
 
-    pub(crate) fn opened(&mut self, now: Time, connection: Connection) {
-        self.sessions[connection.0].opened = now;
+    pub(crate) fn opened(&mut self, now: Time, connection: Connection, asked: Time) {
+        let session = &mut self.sessions[connection.0];
+        (session.opened, session.asked) = (now, asked);
+    }
+
+    pub(crate) fn closed(&mut self, now: Time, connection: Connection) {
+        self.sessions[connection.0].closed = now;
     }
 
     /// No write of `connection` may land behind a request of one that opens from now on.
@@ -246,12 +268,15 @@ impl History {
         blocks
     }
 
-    fn op(&self, request: &Request, block: u64, scope: Option<GatewayId>) -> Op {
+    fn op(&self, request: &Request, block: u64, scope: Scope) -> Op {
         let session = &self.sessions[request.connection.0];
         let (connected, fenced) = match scope {
-            None => (session.opened, session.fenced),
-            Some(gateway) if gateway == session.gateway => (session.opened, session.fenced_locally),
-            Some(_) => (Time(0), Time::NEVER),
+            Scope::Everyone => (session.opened, session.fenced),
+            Scope::Gateway(gateway) if gateway == session.gateway => {
+                (session.opened, session.fenced_locally)
+            }
+            Scope::Gateway(_) => (Time(0), Time::NEVER),
+            Scope::Closed => (session.asked, session.closed),
         };
         let base = block * BLOCK_SECTORS;
         let within = |sector: u64| sector.saturating_sub(base).min(BLOCK_SECTORS) as usize;

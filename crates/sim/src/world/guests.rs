@@ -201,6 +201,9 @@ impl Cluster {
                 self.trace.note(self.now, format_args!("{}", self.history.request(number)));
                 self.notices.push_back(Notice::Answered(number));
             }
+            Event::Arrived { volume, arrival } => {
+                self.call(id, |machine, now| machine.make_way(now, &volume, arrival));
+            }
             Event::Resized { .. }
             | Event::HostsChanged { .. }
             | Event::Listed { .. }
@@ -215,7 +218,7 @@ impl Cluster {
         // A gateway that has been ended, and is yet to find out, supersedes nobody.
         let own = self.gateway(new.gateway).and_then(|it| it.map().gateways.get(&new.gateway));
         if own.is_some() && own == self.map().gateways.get(&new.gateway) {
-            self.history.opened(self.now, connection);
+            self.history.opened(self.now, connection, new.asked);
             let others = self.guests.by_volume[&new.volume].iter();
             for old in others.filter(|old| new.supersedes(&self.guests.all[old.0])) {
                 self.history.fence(self.now, *old, new.gateway);
@@ -228,6 +231,7 @@ impl Cluster {
     fn end_connection(&mut self, connection: Connection, state: ConnectionState) {
         let guest = &mut self.guests.all[connection.0];
         guest.closed = self.now;
+        self.history.closed(self.now, connection);
         self.guests.live.remove(&(guest.gateway, guest.client));
         self.guests.waiting.retain(|number| self.history.request(*number).connection != connection);
         self.set_state(connection, state);

@@ -99,3 +99,37 @@ fn a_write_that_was_admitted_commits_though_its_gateway_has_ended() {
     s.read(block(0, 0));
     the_end!(s);
 }
+
+#[test]
+fn a_newcomer_to_a_shared_volume_waits_for_the_writes_on_other_gateways() {
+    let mut s = Script::shared();
+    let writes = s.hold(Route::out_of(gateway(0)).only("Blocks"));
+    s.begin_write(block(0, 0));
+    let first = s.guest;
+    s.hang_up(first);
+    s.guest = s.connect(gateway(1), VOLUME);
+    s.run_for(millis(100));
+    s.try_to(Intent::Write, block(0, 0));
+    s.mend(writes);
+    s.run_for(millis(50));
+    s.until_open();
+    s.read(block(0, 0));
+    the_end!(s);
+}
+
+#[test]
+fn a_silent_holder_of_a_shared_volume_is_ended_before_a_newcomer_is_served() {
+    let mut s = Script::shared();
+    // This one has the volume attached all along.
+    s.open(gateway(1), VOLUME);
+    let everything = s.hold(Route::out_of(gateway(0)));
+    s.begin_write(block(0, 0));
+    let first = s.guest;
+    s.hang_up(first);
+    s.guest = s.open(gateway(1), VOLUME);
+    s.write(block(0, 0));
+    s.mend(everything);
+    s.run_for(seconds(2));
+    s.read(block(0, 0));
+    the_end!(s);
+}

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::super::lanes::{Claim, Lanes};
 use super::super::lobby::LISTS;
+use super::super::reload::Kept;
 use super::allows;
 use super::controllers::Registration;
 use super::link::Link;
@@ -36,7 +37,9 @@ pub async fn serve(
             saved = &mut registration.reload => {
                 // A newer controller has replaced it.
                 let Ok(saved) = saved else { return Ok(()) };
-                link.save(connect, controller).await?.into_iter().for_each(|it| _ = saved.send(it));
+                if let Some(guest) = link.save(connect, controller).await? {
+                    _ = saved.send(Kept { standing: claim.standing, guest });
+                }
                 return Ok(());
             }
             changed = claim.grant.changed() => {

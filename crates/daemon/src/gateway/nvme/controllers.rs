@@ -13,13 +13,13 @@ use rustc_hash::FxHashMap;
 use socket2::Socket;
 use tokio::sync::{mpsc, oneshot};
 
-use super::super::reload::SavedGuest;
+use super::super::reload::Kept;
 
 /// A host's NQN, and a subsystem's.
 type Names = (String, String);
 
 /// Where a reload gathers the queues.
-type Saving = mpsc::UnboundedSender<SavedGuest>;
+type Saving = mpsc::UnboundedSender<Kept>;
 
 /// The gateway's controllers. Only the lobby's thread uses it.
 #[derive(Default)]

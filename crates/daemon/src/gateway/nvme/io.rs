@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::mem;
 
-use ballast_gateway::{Answer, CommandError};
+use ballast_gateway::{Answer, Command, CommandError};
 use ballast_nvme::{
     self as nvme, Capsule, Connect, Queue, Reply, Status, StreamError, Taken, Ticket,
 };
@@ -13,6 +13,7 @@ use slab::Slab;
 
 use super::super::channel::Channel;
 use super::super::guest::{Guest, Intake, Pulled};
+use super::super::probe::Route;
 use super::super::reload::SavedGuest;
 use super::super::writer::Writer;
 use super::saved::Saved;
@@ -48,6 +49,10 @@ impl Connection {
 
     /// Takes the next PDU, if it is all in the buffer and there is room for it.
     fn take_pdu(&mut self, intake: &mut Intake) -> Result<Pulled, StreamError> {
+        // Once a probe has begun a completion, no request for data and no read's data may come first.
+        if self.channel.is_withholding() || self.channel.probe.has_sent_early() {
+            return Ok(Pulled::Blocked);
+        }
         let Some(cost) = self.queue.peek(&self.channel.input)? else { return Ok(Pulled::All) };
         if self.channel.arriving.is_none() && !intake.admits(self.held(), cost) {
             return Ok(Pulled::Blocked);
@@ -74,7 +79,7 @@ impl Connection {
                 self.pending_bytes += cost;
                 let pending = Pending { ticket, cost, parts: commands.len(), failure: None };
                 let tag = self.pending.insert(pending) as u64;
-                commands.into_iter().for_each(|command| intake.submit(tag, command));
+                commands.into_iter().for_each(|command| self.channel.submit(intake, tag, command));
             }
             Err(status) => {
                 intake.refuse(cost);
@@ -152,6 +157,34 @@ impl Guest for Connection {
 
     fn has_hung_up(&self) -> bool {
         self.channel.has_hung_up()
+    }
+
+    fn handle_arrival(&mut self, route: Route) {
+        self.channel.handle_arrival(route);
+    }
+
+    fn host(&self) -> Option<&str> {
+        Some(&self.connect.host)
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.channel.probe.is_in_doubt()
+    }
+
+    fn is_withholding(&self) -> bool {
+        self.channel.is_withholding()
+    }
+
+    fn is_probing(&self) -> bool {
+        self.channel.is_probing()
+    }
+
+    fn probe(&mut self) -> io::Result<Vec<(u64, Command)>> {
+        // A read's answer begins otherwise, and will itself bring the proof.
+        let is_reading = self.pending.iter().any(|(_, it)| it.ticket.returns_data());
+        let opening = self.queue.completion_opening();
+        let opening = if is_reading { &[][..] } else { &opening };
+        self.channel.probe(&self.output, opening, self.pending.len() > 1)
     }
 
     fn is_hoarding(&mut self) -> bool {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use ballast_gateway::Opener;
 use ballast_map::ClusterId;
 use ballast_nvme::{
     Authentication, Connect, Controller, Namespace, Progress, Reply, Status, Ticket,
@@ -25,7 +26,7 @@ use tokio::time::timeout;
 
 use super::lanes::{Claim, Lanes, OpenError};
 use super::lobby::spawn_logged;
-use super::reload::SavedGuest;
+use super::reload::{Kept, Standing};
 use crate::config::GatewayConfig;
 use controllers::{Controllers, Registration};
 use link::Link;
@@ -87,23 +88,29 @@ impl Target {
             return admin::discover(link, &connect, lanes).await;
         }
         let socket = link.share()?;
-        let place = link.check(ticket, self.enter(&connect, &socket, lanes).await).await?;
+        let place = link.check(ticket, self.enter(&connect, &socket, None, lanes).await).await?;
         link.answer(ticket, Ok(reply));
         place.start(link, connect, socket, None);
         Ok(())
     }
 
     /// Has every controller send itself to `saved`. From now on no queue is admitted.
-    pub fn save(&self, saved: &mpsc::UnboundedSender<SavedGuest>) {
+    pub fn save(&self, saved: &mpsc::UnboundedSender<Kept>) {
         self.controllers.save(saved);
     }
 
     /// Takes over a queue that the last program had authenticated.
-    pub async fn restore(&self, guest: SavedGuest, lanes: &Lanes) -> anyhow::Result<()> {
+    pub async fn restore(
+        &self,
+        Kept { standing, guest }: Kept,
+        lanes: &Lanes,
+    ) -> anyhow::Result<()> {
         let (Saved { connect, queue, controller }, socket, input) = Saved::unpack(guest)?;
         let link = Link::restore(socket, queue, input)?;
         let socket = link.share()?;
-        self.enter(&connect, &socket, lanes).await?.start(link, connect, socket, controller);
+        self.enter(&connect, &socket, Some(standing), lanes)
+            .await?
+            .start(link, connect, socket, controller);
         Ok(())
     }
 
@@ -113,15 +120,17 @@ impl Target {
         &self,
         connect: &Connect,
         socket: &Arc<Socket>,
+        resumed: Option<Standing>,
         lanes: &Lanes,
     ) -> anyhow::Result<Place> {
         let volume = connect.volume().context("discovery has no volume")?;
         if connect.queue == 0 {
-            let (claim, namespace) = self.open_namespace(&connect.host, volume, lanes).await?;
+            let (claim, namespace) =
+                self.open_namespace(&connect.host, volume, resumed, lanes).await?;
             return Ok(Place::Admin(claim, namespace, self.controllers.register(connect.clone())?));
         }
         self.controllers.check(connect)?;
-        let claim = lanes.open(volume.to_owned()).await.map_err(refusal)?;
+        let claim = open(volume, resumed, Opener::Companion, lanes).await?;
         self.controllers.adopt(connect, socket)?;
         Ok(Place::Io(claim))
     }
@@ -160,12 +169,13 @@ impl Target {
         &self,
         host: &str,
         volume: &str,
+        resumed: Option<Standing>,
         lanes: &Lanes,
     ) -> anyhow::Result<(Claim, Namespace)> {
         let name = volume.to_owned();
         let described = lanes.describe(name.clone(), Some(host.to_owned())).await;
         described.map_err(|error| refusal(error.into()))?;
-        let mut claim = lanes.open(name.clone()).await.map_err(refusal)?;
+        let mut claim = open(volume, resumed, Opener::Newcomer, lanes).await?;
         let named = timeout(NEWS_LIMIT, claim.grant.wait_for(|grant| allows(grant, host))).await;
         let grant = named.ok().and_then(|grant| grant.ok()?.clone()).ok_or(Status::Busy)?;
         // Only a snapshot's name has one.
@@ -201,16 +211,33 @@ impl Place {
     }
 }
 
+/// Opens the volume for `opener`, unless the queue has come through a reload.
+async fn open(
+    volume: &str,
+    resumed: Option<Standing>,
+    opener: Opener,
+    lanes: &Lanes,
+) -> anyhow::Result<Claim> {
+    let opened = match resumed {
+        Some(standing) => lanes.resume(volume.to_owned(), standing).await,
+        None => lanes.open_for(volume.to_owned(), opener).await,
+    };
+    opened.map_err(refusal)
+}
+
 fn allows(grant: &Option<Grant>, host: &str) -> bool {
     grant.as_ref().is_some_and(|grant| grant.hosts.iter().any(|named| named == host))
 }
 
 /// A host that is reconnecting gives up, and fails its requests, unless it is told to try again.
 fn refusal(error: OpenError) -> anyhow::Error {
-    use AttachError::{Forbidden, HostNotAllowed, InUse, Migrating, NoQuorum, Unknown};
+    use AttachError::{
+        Forbidden, HostNotAllowed, InUse, Lapsed, Migrating, NoQuorum, Undrained, Unknown,
+    };
     let status = match error {
         OpenError::Attach(Unknown | Forbidden | HostNotAllowed) => Status::InvalidHost,
-        OpenError::Attach(InUse(_) | Migrating | NoQuorum) | OpenError::Crowded => Status::Busy,
+        OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | Migrating | NoQuorum)
+        | OpenError::Crowded => Status::Busy,
     };
     anyhow::Error::new(error).context(status)
 }

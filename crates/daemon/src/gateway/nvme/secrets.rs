@@ -12,11 +12,17 @@ use crate::files;
 pub struct SecretsFile(PathBuf);
 
 impl SecretsFile {
-    /// Fails if any line is wrong.
+    /// A wrong line shuts out only its own host, as it does when it is added later. Fails if there
+    /// are no others.
     pub fn new(path: &Path) -> anyhow::Result<Self> {
         let file = Self(path.to_owned());
-        lines(&files::read(path)?)
-            .try_for_each(|(number, line)| file.parse(number, line).map(drop))?;
+        let text = files::read(path)?;
+        let wrong = lines(&text).filter_map(|(number, line)| file.parse(number, line).err());
+        let mut wrong: Vec<_> = wrong.collect();
+        if !wrong.is_empty() && wrong.len() == lines(&text).count() {
+            return Err(wrong.swap_remove(0));
+        }
+        wrong.iter().for_each(|error| tracing::warn!("a host cannot connect: {error:#}"));
         Ok(file)
     }
 

@@ -3,25 +3,28 @@
 //! Each turn takes a bounded share of requests from every guest that has some, advances the gateway
 //! once, and sends to each node and each guest once. The busier the lane, the larger its batches.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod arrivals;
+
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::ops::Range;
 
-use ballast_gateway::{ClientId, Event, Gateway, Opened, Ticket};
+use ballast_gateway::{ClientId, Event, Gateway, Opened, Opener, Ticket};
 use ballast_map::Time;
 use ballast_runtime::{Keyring, Mailbox, Reactor};
 use ballast_wire::Machine;
-use ballast_wire::control::{AttachError, Grant, Listing, Migration};
+use ballast_wire::control::{AttachError, Grant, Listing, Migration, Tenure};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::accounts::{Accounts, Holding, Pool};
 use super::budget::{self, Verdict};
 use super::guest::{Guest, Intake, Pulled, TOKENS};
-use super::probe;
-use super::reload::SavedGuest;
+use super::probe::{self, Route};
+use super::reload::{Kept, Standing};
 use super::writer::{Writer, Written};
+use arrivals::Newcomer;
 
 /// Work that another thread wants done on the lane.
 pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
@@ -30,6 +33,10 @@ pub type Reply<T> = oneshot::Sender<Result<T, AttachError>>;
 /// A volume that is open for a guest who is still in the lobby, or for an NVMe controller.
 struct Reservation {
     volume: String,
+    /// Whether it has come through a reload, and so succeeds nobody.
+    is_resumed: bool,
+    /// Whether a possible successor may have arrived already.
+    is_in_doubt: bool,
     reply: Option<Reply<Opened>>,
     /// The lobby watches it. Nothing until the volume is open.
     grant: watch::Sender<Option<Grant>>,
@@ -38,6 +45,7 @@ struct Reservation {
 struct Seat {
     guest: Box<dyn Guest>,
     volume: String,
+    tenure: Tenure,
     holding: Holding,
     /// Whether its last request was refused.
     was_refused: bool,
@@ -60,8 +68,9 @@ pub struct Lane {
     to_flush: Vec<ClientId>,
     /// Blocked while the lane was behind, so that no completion of their own may come to wake them.
     starved: BTreeSet<ClientId>,
-    /// Guests whose requests are not yet taken, and until when each waits for others' probes.
-    newcomers: BTreeMap<ClientId, Time>,
+    route: Route,
+    /// Those who are not yet served, and until when each waits for others' probes.
+    newcomers: Vec<(Newcomer, Time)>,
     /// Guests with a write that waits for proof that their client is alive.
     withholding: BTreeSet<ClientId>,
     next_probe: Time,
@@ -82,11 +91,17 @@ enum Stage {
         _stopped: oneshot::Sender<()>,
     },
     /// It takes no more requests, and sends each guest here once that is drained. Volumes stay attached.
-    Saving(mpsc::UnboundedSender<SavedGuest>),
+    Saving(mpsc::UnboundedSender<Kept>),
 }
 
 impl Lane {
-    pub fn new(gateway: Gateway, reactor: Reactor, writer: Writer, pool: Pool) -> Self {
+    pub fn new(
+        gateway: Gateway,
+        reactor: Reactor,
+        writer: Writer,
+        pool: Pool,
+        route: Route,
+    ) -> Self {
         Self {
             gateway,
             reactor,
@@ -99,7 +114,8 @@ impl Lane {
             to_pull: Vec::new(),
             to_flush: Vec::new(),
             starved: BTreeSet::new(),
-            newcomers: BTreeMap::new(),
+            route,
+            newcomers: Vec::new(),
             withholding: BTreeSet::new(),
             next_probe: Time::NEVER,
             accounts: Accounts::new(pool),
@@ -135,7 +151,7 @@ impl Lane {
             self.stirred = false;
             self.reactor.transmit(&mut self.gateway);
             while let Some(event) = self.gateway.poll_event() {
-                self.handle_event(event);
+                self.handle_event(now, event);
             }
             self.each(now, |lane| &mut lane.to_flush, Self::flush);
             self.review_pool(now);
@@ -191,86 +207,62 @@ impl Lane {
         &mut self,
         now: Time,
         volume: String,
+        opener: Opener,
         reply: Reply<Opened>,
         grant: watch::Sender<Option<Grant>>,
     ) -> ClientId {
-        // The newcomer may be an old guest that has reconnected. Closing its old connection first
-        // makes the gateway drain that one's writes, and drops those that were not yet taken.
-        let is_past = |seat: &Seat| seat.volume == volume && seat.guest.has_hung_up();
-        for client in self.clients(|seat| is_past(seat)) {
-            self.close(now, client);
-        }
-        let client = self.gateway.open(now, &volume);
-        self.reservations.insert(client, Reservation { volume, reply: Some(reply), grant });
+        self.close_hung_up(now, &volume);
+        let client = self.gateway.open_for(now, &volume, opener);
+        let (is_resumed, reply) = (matches!(opener, Opener::Resumed(_)), Some(reply));
+        let reservation = Reservation { volume, is_resumed, is_in_doubt: false, reply, grant };
+        self.reservations.insert(client, reservation);
         client
     }
 
     /// Drops the guest if its reservation has lapsed.
-    pub fn seat(&mut self, now: Time, client: ClientId, mut guest: Box<dyn Guest>) {
-        let Some(Reservation { volume, .. }) = self.reservations.remove(&client) else {
+    pub fn seat(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        standing: Standing,
+        mut guest: Box<dyn Guest>,
+    ) {
+        let Some(Reservation { volume, is_resumed, is_in_doubt, .. }) =
+            self.reservations.remove(&client)
+        else {
             return;
         };
-        if let Some(grant) = self.gateway.grant_of(client) {
-            guest.resize(grant.size);
+        let Some(grant) = self.gateway.grant_of(client) else {
+            return self.gateway.close(now, client);
+        };
+        guest.resize(grant.size);
+        // Nobody tells a gateway that is reloading of a shared volume's newcomers.
+        if is_in_doubt || standing.is_in_doubt || is_resumed && !grant.exclusive {
+            if guest.has_hung_up() {
+                self.stirred = true;
+                return self.gateway.close(now, client);
+            }
+            guest.handle_arrival(self.route);
         }
         let registered = guest.register(&self.reactor, client.0 * TOKENS);
         tracing::debug!(volume, client = client.0, "guest connected");
         let holding = self.accounts.join(&volume, client);
-        let seat =
-            Seat { guest, volume, holding, was_refused: false, pulled: Pulled::All, dirty: false };
+        let tenure = standing.tenure;
+        let seat = Seat {
+            guest,
+            volume,
+            tenure,
+            holding,
+            was_refused: false,
+            pulled: Pulled::All,
+            dirty: false,
+        };
         self.seats.insert(client, seat);
         match registered {
-            Ok(()) => self.admit(now, client, now + probe::MAX_WAIT),
+            Ok(()) if is_resumed => self.wake(client),
+            Ok(()) => self.admit(now, Newcomer::Here(client), now + probe::MAX_WAIT),
             Err(error) => self.fail(now, client, &error),
         }
-    }
-
-    /// Starts to take a newcomer's requests. From then on the volume's other connections write only
-    /// once they have shown that they are alive, and the newcomer stays behind their earlier writes.
-    ///
-    /// It first waits for probes that are under way, or a stream of newcomers would starve them.
-    fn admit(&mut self, now: Time, client: ClientId, deadline: Time) {
-        let Some(volume) = self.seats.get(&client).map(|seat| seat.volume.clone()) else { return };
-        let is_probing = |seat: &Seat| seat.volume == volume && seat.guest.is_probing();
-        let mut withholding = self.withholding.iter().filter_map(|other| self.seats.get(other));
-        if now < deadline && withholding.any(is_probing) {
-            self.newcomers.insert(client, deadline);
-            self.next_probe = self.next_probe.min(now + probe::POLL);
-            return;
-        }
-        for (&other, seat) in &mut self.seats {
-            if other != client && seat.volume == volume {
-                seat.guest.handle_arrival();
-            }
-        }
-        self.gateway.guard_writes_before(client);
-        self.wake(client);
-    }
-
-    fn probe_guests(&mut self, now: Time) {
-        self.next_probe = Time::NEVER;
-        for client in self.withholding.clone() {
-            if let Err(error) = self.probe(now, client) {
-                self.fail(now, client, &error);
-            }
-        }
-        for (client, deadline) in mem::take(&mut self.newcomers) {
-            self.admit(now, client, deadline);
-        }
-    }
-
-    fn probe(&mut self, now: Time, client: ClientId) -> io::Result<()> {
-        let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
-        if let Some((tag, command)) = seat.guest.probe()? {
-            self.gateway.submit(now, client, tag, command);
-        }
-        if seat.guest.is_withholding() {
-            self.next_probe = now + probe::POLL;
-        } else {
-            self.withholding.remove(&client);
-            self.wake(client);
-        }
-        Ok(())
     }
 
     pub fn close(&mut self, now: Time, client: ClientId) {
@@ -309,7 +301,7 @@ impl Lane {
     }
 
     /// Begins a [reload](super::reload). `saved` is dropped after the last guest.
-    pub fn save_guests(&mut self, saved: mpsc::UnboundedSender<SavedGuest>) {
+    pub fn save_guests(&mut self, saved: mpsc::UnboundedSender<Kept>) {
         self.stage = Stage::Saving(saved);
         self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
     }
@@ -319,11 +311,12 @@ impl Lane {
         let (Stage::Saving(saved), Some(seat)) = (&self.stage, self.seats.get_mut(&client)) else {
             return self.close(now, client);
         };
+        let standing = Standing { tenure: seat.tenure, is_in_doubt: seat.guest.is_in_doubt() };
         match seat.guest.save(seat.volume.clone()) {
             Ok(guest) => guest
                 .filter(|_| !seat.guest.has_hung_up())
                 .into_iter()
-                .for_each(|it| _ = saved.send(it)),
+                .for_each(|guest| _ = saved.send(Kept { standing, guest })),
             Err(error) => tracing::warn!(volume = seat.volume, "a guest must reconnect: {error:#}"),
         }
         self.forget(client);
@@ -369,6 +362,7 @@ impl Lane {
     }
 
     fn pull(&mut self, now: Time, client: ClientId) -> io::Result<()> {
+        let is_new = self.newcomers.iter().any(|(it, _)| *it == Newcomer::Here(client));
         let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
         let is_behind = self.reactor.is_behind();
         let mut intake = Intake {
@@ -384,7 +378,7 @@ impl Lane {
         let stopping = matches!(self.stage, Stage::Stopping { .. } | Stage::Saving(_));
         seat.pulled = if stopping {
             Pulled::Last
-        } else if matches!(self.stage, Stage::Paused(_)) || self.newcomers.contains_key(&client) {
+        } else if matches!(self.stage, Stage::Paused(_)) || is_new {
             Pulled::All
         } else {
             seat.guest.pull(&mut intake)?
@@ -424,7 +418,7 @@ impl Lane {
         Ok(())
     }
 
-    fn handle_event(&mut self, event: Event) {
+    fn handle_event(&mut self, now: Time, event: Event) {
         match event {
             Event::Completed { client, tag, result } => {
                 let Some(seat) = self.seats.get_mut(&client) else { return };
@@ -445,6 +439,9 @@ impl Lane {
             Event::Resized { client, size } => self.resize(client, size),
             Event::HostsChanged { client } => self.show_grant(client),
             Event::Dropped { client } => _ = self.forget(client),
+            Event::Arrived { volume, arrival } => {
+                self.admit(now, Newcomer::Elsewhere(volume, arrival), now + probe::MAX_WAIT);
+            }
             Event::Listed { ticket, result } => answer(self.lists.remove(&ticket), result),
             Event::Diffed { ticket, result } => answer(self.diffs.remove(&ticket), result),
             Event::Described { ticket, result } => {

@@ -1,0 +1,141 @@
+//! Keeps a client of a shared volume behind the writes that its former self left on another gateway.
+//!
+//! A newcomer is announced to the leader, which asks every other holder to make way: to treat the
+//! newcomer as one of its own, and to finish the writes that it has under way. A holder that stays
+//! silent is ended. Only then is the newcomer served, under a grant that fences whoever has ended.
+
+use std::collections::BTreeMap;
+
+use ballast_map::{Incarnation, Time, VolumeId};
+use ballast_wire::control::{Arrival, AttachError, FromGateway, Grant};
+
+use crate::Gateway;
+use crate::guest::{Event, Opener};
+use crate::session::ASK_AGAIN;
+use crate::slot::VolumeSlot;
+use crate::volume::{Opening, Volume};
+
+/// One volume's newcomers, here and elsewhere. Tokens, clients and commands are numbered in one
+/// sequence, so their numbers say which came first.
+#[derive(Default)]
+pub struct Arrivals {
+    /// The token under which this lane's newcomers are being announced.
+    announcing: Option<u64>,
+    /// The other holders have made way for clients with lower numbers.
+    clear_below: u64,
+    /// The latest of each other lane, until it is answered.
+    others: BTreeMap<Incarnation, Other>,
+}
+
+struct Other {
+    token: u64,
+    /// It waits for the writes with lower numbers. Nothing until the transports have made way.
+    behind: Option<u64>,
+}
+
+impl Arrivals {
+    pub fn awaits(&self, token: u64) -> bool {
+        self.announcing == Some(token)
+    }
+
+    /// Whether a newcomer on another lane waits for this one.
+    pub fn is_in_the_way(&self) -> bool {
+        !self.others.is_empty()
+    }
+}
+
+impl Volume {
+    /// Whether a client of this attached volume must wait for its other holders.
+    pub fn holds_back(&self, opening: &Opening) -> bool {
+        let has_other_writers =
+            self.grant().is_some_and(|grant| !grant.exclusive) && !self.layers.is_read_only();
+        let is_clear = opening.client.0 < self.arrivals.clear_below && self.offered.is_none();
+        opening.opener == Opener::Newcomer && has_other_writers && !is_clear
+    }
+}
+
+impl Gateway {
+    /// Answers [`Event::Arrived`]. From now on, the volume's clients must submit a write only if they
+    /// were alive after that event.
+    pub fn make_way(&mut self, now: Time, volume: &str, arrival: Arrival) {
+        let Some(&slot) = self.lane.volumes.names.get(volume) else { return };
+        let number = self.lane.next_number();
+        let other = self.lane.volumes[slot].arrivals.others.get_mut(&arrival.incarnation);
+        if let Some(other) = other.filter(|other| other.token == arrival.token) {
+            other.behind = Some(number);
+            self.commands.guard_writes(&mut self.lane, slot);
+            self.lane.volumes.due = now;
+        }
+    }
+
+    pub(crate) fn handle_arrived(&mut self, id: VolumeId, arrival: Arrival) {
+        let holds = |it: &&mut Volume| it.grant().is_some_and(|grant| grant.volume == id);
+        let Some(volume) = self.lane.volumes.all.iter_mut().map(|(_, it)| it).find(holds) else {
+            // It is on its way in or out, and the leader will ask again if need be.
+            return;
+        };
+        let Arrival { incarnation, token } = arrival;
+        if volume.arrivals.others.get(&incarnation).is_none_or(|known| known.token < token) {
+            volume.arrivals.others.insert(incarnation, Other { token, behind: None });
+            self.lane.events.push_back(Event::Arrived { volume: volume.name.clone(), arrival });
+        }
+    }
+
+    /// The leader has answered the announcement with this `token`.
+    pub(crate) fn handle_announced(
+        &mut self,
+        now: Time,
+        slot: VolumeSlot,
+        token: u64,
+        result: Result<Grant, AttachError>,
+    ) {
+        self.lane.volumes.due = now;
+        let volume = &mut self.lane.volumes.all[slot.0];
+        volume.arrivals.announcing = None;
+        match result {
+            Ok(grant) => {
+                volume.arrivals.clear_below = token;
+                // An end raises no revision.
+                let age = |grant: &Grant| (grant.revision, grant.epoch);
+                if volume.newest_grant().is_some_and(|own| age(own) < age(&grant)) {
+                    volume.offered = Some(grant);
+                }
+            }
+            Err(error) => {
+                let refused = volume.opening.extract_if(.., |it| it.client.0 < token);
+                let refuse =
+                    |it: Opening| Event::Opened { client: it.client, result: Err(error.clone()) };
+                self.lane.events.extend(refused.map(refuse));
+            }
+        }
+    }
+
+    /// Announces the volume's newcomers. Those who come meanwhile wait for the next announcement.
+    pub(crate) fn announce(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
+        let volume = &self.lane.volumes[slot];
+        let is_new = |it: &Opening| it.client.0 > volume.arrivals.clear_below;
+        let wanted = volume.grant().filter(|_| volume.opening.iter().any(is_new));
+        let Some(id) = wanted.map(|grant| grant.volume) else {
+            return self.lane.volumes[slot].arrivals.announcing = None;
+        };
+        let token = match volume.arrivals.announcing {
+            Some(_) if now < volume.due => return,
+            Some(token) => token,
+            None => self.lane.next_number(),
+        };
+        let volume = &mut self.lane.volumes[slot];
+        (volume.arrivals.announcing, volume.due) = (Some(token), now + ASK_AGAIN);
+        self.lane.tell_monitor(FromGateway::Arrive { incarnation, token, volume: id });
+    }
+
+    /// Tells the leader of the newcomers elsewhere that no write here is ahead of any more.
+    pub(crate) fn report_made_way(&mut self, incarnation: Incarnation, slot: VolumeSlot) {
+        let Volume { arrivals, drain, .. } = &mut self.lane.volumes[slot];
+        let is_clear = |_: &_, it: &mut Other| it.behind.is_some_and(|it| drain.is_done_below(it));
+        let clear: Vec<_> = arrivals.others.extract_if(.., is_clear).collect();
+        for (newcomer, Other { token, .. }) in clear {
+            let arrival = Arrival { incarnation: newcomer, token };
+            self.lane.tell_monitor(FromGateway::MadeWay { incarnation, arrival });
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# guests-3: a reload killed the gateway if it could not start on its configuration
+
+**How it showed.** Widening `nvme` from loopback, a mistyped secret or a missing certificate passed the check. The next program then
+exited, and took every guest with it.
+
+**Cause.** The check only parsed the file and loaded the credential. And the next program bound its new addresses before it closed the old.
+
+**Fix.** The check (`trial.rs`) runs the start's own steps, and tries each new address and socket. It also refuses another gateway's
+credential, and a file that names no current monitor. It is repeated before each attempt to pause. The next program closes unwanted
+listeners first, and if one still fails it logs that and keeps its guests. A wrong line of secrets shuts out only its own host, unless there is no good line.
+
+**Tests.** `reload::a_reload_is_refused_for_whatever_the_next_program_could_not_start_on`, and
+`reload::a_reload_widens_an_address_and_outlives_a_wrong_secret_and_a_port_that_is_taken_meanwhile`.
+
+**Afterwards.** The reproducer's guest was served through all four changes.
+
+**Cost.** None. The files can still be spoilt in the second between the last check and the start.
