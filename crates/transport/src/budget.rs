@@ -24,9 +24,15 @@ pub fn max_queued(me: Peer) -> usize {
 /// wait for all peers.
 ///
 /// No queue may be longer than the room that is left (Choudhury and Hahne's dynamic threshold). One
-/// stuck peer thus takes half of the limit, nine take nine tenths, and a prompt one always finds room.
+/// stuck peer thus takes half of the limit.
 pub fn admits(me: Peer, queued: usize, total: usize) -> bool {
     queued < max_queued(me).saturating_sub(total)
+}
+
+/// Whether the [`heaviest`] credential must lose its queues. Peers that stick one after another each
+/// take half of what is left, and would soon leave a prompt one nothing.
+pub fn is_short(me: Peer, total: usize) -> bool {
+    total > max_queued(me) / 8 * 7
 }
 
 /// The peers of the one credential that holds the most. A gateway's lanes count together.

@@ -16,7 +16,7 @@ use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac;
 use zerocopy::IntoBytes;
 
-use crate::packet::{HEADER_LEN, Header, KeyId, Kind, Name, TAG_LEN};
+use crate::packet::{Correction, HEADER_LEN, Header, KeyId, Kind, Name, TAG_LEN};
 
 /// A cipher seals 2^22 datagrams at most, which is fewer bytes than TLS 1.3 allows AES-GCM.
 const ERA_BITS: u32 = 22;
@@ -30,6 +30,20 @@ fn derive(key: &Key, context: &[&[u8]]) -> Key {
 /// The key of the ticket that `secret` gives to `holder`.
 pub(crate) fn ticket_key(secret: &Secret, holder: Name, holder_serial: u64) -> Key {
     derive(&secret.key, &[b"ticket", holder.as_bytes(), &holder_serial.to_le_bytes()])
+}
+
+impl Correction {
+    /// `header` is the one that is returned.
+    pub fn new(key: &Key, header: &Header, known: u64) -> Self {
+        let tag = derive(key, &[b"correction", header.as_bytes(), &known.to_le_bytes()]);
+        Self { known: known.into(), tag: tag.0 }
+    }
+
+    /// Takes as long wherever the tags differ.
+    pub fn is_genuine(&self, key: &Key, header: &Header) -> bool {
+        let due = Self::new(key, header, self.known.get());
+        u128::from_le_bytes(self.tag) ^ u128::from_le_bytes(due.tag) == 0
+    }
 }
 
 /// Unpredictable numbers from a seed, so that a simulated run can be repeated.

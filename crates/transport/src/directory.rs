@@ -6,8 +6,9 @@
 //! arrives before the map that brings the node back, and no request waits for a monitor.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use ballast_map::{NodeId, Peer};
+use ballast_map::{NodeId, Peer, Time};
 use ballast_wire::keys::{KeyMessage, Secret, Ticket};
 use rustc_hash::FxHashMap;
 
@@ -17,6 +18,10 @@ use crate::packet::Name;
 /// The most nodes that one question may name.
 pub(crate) const MAX_WANTED: usize = 16;
 
+/// A question costs more to answer than to ask. So a credential pays this for each, from its savings.
+const PRICE: Duration = Duration::from_millis(1);
+const MAX_SAVINGS: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct Directory {
     deposits: BTreeMap<NodeId, Deposit>,
@@ -25,6 +30,8 @@ pub(crate) struct Directory {
     /// The nodes whose secrets were new when they were deposited, by version.
     news: BTreeMap<u64, NodeId>,
     holders: FxHashMap<Peer, Holder>,
+    /// When each credential will have paid for its questions.
+    paid_at: FxHashMap<Peer, Time>,
 }
 
 struct Deposit {
@@ -68,7 +75,7 @@ impl Directory {
     }
 
     /// Returns any answer.
-    pub fn handle(&mut self, from: Peer, message: KeyMessage) -> Option<KeyMessage> {
+    pub fn handle(&mut self, now: Time, from: Peer, message: KeyMessage) -> Option<KeyMessage> {
         let holder = self.holders.get_mut(&from)?;
         match (from, message) {
             (Peer::Node(node), KeyMessage::Deposit { secret, is_new }) => {
@@ -81,6 +88,11 @@ impl Directory {
                 None
             }
             (_, KeyMessage::Want(nodes)) if nodes.len() <= MAX_WANTED => {
+                let paid_at = self.paid_at.entry(from.credential()).or_default();
+                if *paid_at - now >= MAX_SAVINGS {
+                    return None;
+                }
+                *paid_at = now.max(*paid_at) + PRICE;
                 let known = holder.answered;
                 (holder.answered, holder.told) = (self.version, self.version);
                 let is_due = |(node, deposit): &(&NodeId, &Deposit)| {
@@ -105,7 +117,10 @@ impl Directory {
         self.holders.remove(&peer);
     }
 
+    /// A node that is out of touch cannot replace a secret that a revoked monitor knew.
     pub fn revoke(&mut self, serials: &BTreeSet<u64>) {
-        self.deposits.retain(|_, deposit| !serials.contains(&deposit.node_serial));
+        self.deposits.retain(|node, deposit| {
+            !serials.contains(&deposit.node_serial) && self.holders.contains_key(&(*node).into())
+        });
     }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Keys {
     deposited: BTreeSet<MonitorId>,
     /// The certificates of all that ever were.
     confidants: BTreeSet<u64>,
+    /// The certificates of all the monitors that have spoken, any of which may know any ticket.
+    monitors: BTreeSet<u64>,
     /// The last that spoke, which is nearly always the leader.
     monitor: Option<MonitorId>,
     tickets: FxHashMap<NodeId, PairKey>,
@@ -41,6 +43,8 @@ pub(crate) struct Keys {
     /// When [`Keys::advance`] next has something to do.
     due: Time,
     pub handshakes: u64,
+    /// The nodes whose earlier tickets are to be used no longer.
+    pub withdrawn: Vec<NodeId>,
     /// To be sent over links.
     pub out: Outbox,
 }
@@ -71,12 +75,14 @@ impl Keys {
             first_deposit: None,
             deposited: BTreeSet::new(),
             confidants: BTreeSet::new(),
+            monitors: BTreeSet::new(),
             monitor: None,
             tickets: FxHashMap::default(),
             revoked: BTreeSet::new(),
             wanted: BTreeMap::new(),
             due: Time::NEVER,
             handshakes: 0,
+            withdrawn: Vec::new(),
             out: Outbox::new(),
         }
     }
@@ -137,6 +143,7 @@ impl Keys {
     /// A message has come from the monitor, which showed the certificate `serial`.
     pub fn handle_monitor(&mut self, now: Time, monitor: MonitorId, serial: u64) {
         self.monitor = Some(monitor);
+        self.monitors.insert(serial);
         if let Some(secret) = self.secret
             && self.deposited.insert(monitor)
         {
@@ -209,7 +216,11 @@ impl Keys {
         if !self.is_valid(&key) {
             return None;
         }
-        self.tickets.insert(ticket.node, key);
+        // The node may have drawn another secret because a monitor was revoked.
+        let old = self.tickets.insert(ticket.node, key);
+        if old.is_some_and(|old| old.id.secret != id.secret) && !self.revoked.is_empty() {
+            self.withdrawn.push(ticket.node);
+        }
         self.wanted.remove(&ticket.node)?;
         // Its place in the step is free for the next.
         self.due = Time(0);
@@ -224,10 +235,15 @@ impl Keys {
         }
     }
 
-    /// Drops the tickets for these certificates. A secret that one of them has seen is replaced.
+    /// Drops the tickets for these certificates, and all tickets if one is a monitor's. A secret that
+    /// one of them has seen is replaced.
     pub fn revoke(&mut self, serials: &BTreeSet<u64>, random: &mut Random) {
         self.revoked.extend(serials);
         self.tickets.retain(|_, ticket| !serials.contains(&ticket.peer_serial));
+        if self.monitors.extract_if(.., |serial| serials.contains(serial)).count() > 0 {
+            self.withdrawn.extend(self.tickets.drain().map(|(node, _)| node));
+            self.withdrawn.sort_unstable();
+        }
         if !self.confidants.is_disjoint(serials) {
             (self.secret, self.first_deposit) = (Some(new_secret(random)), None);
             self.confidants.clear();

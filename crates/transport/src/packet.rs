@@ -25,6 +25,8 @@ pub(crate) enum Kind {
     FromIssuer = 2,
     /// Not sealed. It returns the header of a packet for which its sender has no key.
     UnknownKey = 3,
+    /// Not sealed. It returns the header of a packet of an earlier stream, and then a [`Correction`].
+    OldStream = 4,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -90,6 +92,16 @@ impl Header {
     pub fn parse(datagram: &[u8]) -> Option<Self> {
         Self::try_read_from_prefix(datagram).ok().map(|(header, _)| header)
     }
+}
+
+/// Tells a sender whose clock has gone back which stream it must overtake. The packet that it answers
+/// may as well be a replay, so it is good for nothing else, and shows no packet's present header.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct Correction {
+    pub known: U64,
+    /// Of that number and the returned header, under the packet's key.
+    pub tag: [u8; TAG_LEN],
 }
 
 /// How soon the sender of a packet wants it acknowledged.

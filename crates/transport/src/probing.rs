@@ -50,6 +50,8 @@ impl RoundTrip {
 pub(crate) struct ProbeBudget {
     /// When all probes so far will have been paid for.
     paid_at: Time,
+    /// The end of the line of silent peers, which have a trickle of their own.
+    last_turn: Time,
 }
 
 impl ProbeBudget {
@@ -65,6 +67,12 @@ impl ProbeBudget {
     /// A packet was really lost, so asking was worth it. The question or its answer may be lost too.
     pub fn refund(&mut self) {
         self.paid_at = self.paid_at - 2 * Self::PRICE;
+    }
+
+    /// When a silent peer that joins the line now may be probed.
+    pub fn next_turn(&mut self, now: Time) -> Time {
+        self.last_turn = (self.last_turn + Self::PRICE).max(now - Self::PRICE * Self::BURST);
+        self.last_turn
     }
 
     pub fn spend(&mut self, now: Time) -> bool {

@@ -41,6 +41,8 @@ use crate::{Counters, Sink};
 const GIVE_UP: (Duration, u8) = (Duration::from_secs(20), 20);
 /// A new message may mean that a cut has healed, so a silent peer is then probed this soon.
 const FRESH_INTEREST: Duration = Duration::from_millis(50);
+/// After so long, a peer is more likely to be gone than to have lost a packet.
+const LONG_SILENCE: Duration = Duration::from_millis(500);
 /// New messages wait while earlier bytes have gone unacknowledged for this long.
 const HOLD_AFTER: Duration = Duration::from_millis(50);
 /// After so many losses in a row, with probes getting through, the path may be dropping long packets.
@@ -79,6 +81,8 @@ pub(crate) struct Session {
     peer_is_watching: bool,
     ack_at: Time,
     probe_at: Time,
+    /// When it may next be probed, if it has a place in the line.
+    turn: Option<Time>,
     /// Probes since the peer was last heard.
     unanswered: u8,
     /// When it last showed that it hears us, and how many probes there have been since.
@@ -109,6 +113,7 @@ impl Session {
             peer_is_watching: false,
             ack_at: Time::NEVER,
             probe_at: Time::NEVER,
+            turn: None,
             unanswered: 0,
             unheeded: (Time(0), 0),
             round_trip: shared.round_trip,
@@ -168,6 +173,14 @@ impl Session {
         (self.has_statement, self.timed) = (self.outgoing.has_backlog(), None);
     }
 
+    /// Stops using our ticket for the peer. What is held is sent again under the next.
+    pub fn drop_ticket(&mut self) {
+        self.opener.take_if(|(_, key)| key.seals == Kind::FromHolder);
+        if self.key.take_if(|key| key.seals == Kind::FromHolder).is_some() {
+            self.rewind();
+        }
+    }
+
     /// Takes a packet of the peer's present stream, which was sealed under `key`.
     pub fn receive(
         &mut self,
@@ -206,18 +219,18 @@ impl Session {
     }
 
     /// Begins a later stream, if the peer knows one of an earlier life whose clock was ahead of ours.
-    pub fn overtake(&mut self, ack: &Ack, shared: &mut Shared) {
-        if ack.stream > self.outgoing.stream && ack.stream < u64::MAX / 2 {
+    pub fn overtake(&mut self, known: u64, shared: &mut Shared) {
+        if known > self.outgoing.stream && known < u64::MAX / 2 {
             // A life in between may have had this very acknowledgement, and the peer would take our
             // stream for its if we chose alike.
             let leap = 1 + (shared.random.number() >> u32::BITS);
-            self.outgoing.renumber(ack.stream + leap, &mut shared.random);
+            self.outgoing.renumber(known + leap, &mut shared.random);
             self.rewind();
         }
     }
 
     fn handle_ack(&mut self, now: Time, ack: &Ack, shared: &mut Shared) {
-        self.overtake(ack, shared);
+        self.overtake(ack.stream, shared);
         let verdict = self.outgoing.handle_ack(ack, self.packet_len);
         if verdict.is_news {
             self.unheeded = (now, 0);
@@ -256,7 +269,7 @@ impl Session {
         }
         if let Some(route) = self.address.zip(self.key) {
             self.send_backlog(now, route, shared, sink);
-            let is_probing = is_overdue && shared.probes.spend(now);
+            let is_probing = is_overdue && self.may_probe(now, shared);
             shared.counters.probes += u64::from(is_probing);
             if is_probing || now >= self.ack_at {
                 let wanted = if is_probing { AckWanted::Now } else { AckWanted::No };
@@ -271,6 +284,18 @@ impl Session {
         } else if self.probe_at == Time::NEVER {
             (self.probe_at, self.unheeded) = (now + self.round_trip.timeout(0), (now, 0));
         }
+    }
+
+    /// Peers that have long been silent take turns, and leave the budget to those that were heard lately.
+    fn may_probe(&mut self, now: Time, shared: &mut Shared) -> bool {
+        if now - self.unheeded.0 < LONG_SILENCE {
+            return shared.probes.spend(now);
+        }
+        let turn = self.turn.take().unwrap_or_else(|| shared.probes.next_turn(now));
+        if turn > now {
+            (self.turn, self.probe_at) = (Some(turn), turn);
+        }
+        turn <= now
     }
 
     fn send_backlog(
@@ -337,7 +362,7 @@ impl Session {
     }
 
     /// Sends a packet with no bytes of the stream.
-    pub fn send_ack(
+    fn send_ack(
         &mut self,
         (address, key): (SocketAddr, PairKey),
         ack_wanted: AckWanted,

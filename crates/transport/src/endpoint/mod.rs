@@ -94,7 +94,7 @@ impl Endpoint {
         }
         match message {
             Message::Keys(message) if matches!(self.me, Peer::Monitor(_)) => {
-                let answer = self.directory.handle(from, message);
+                let answer = self.directory.handle(now, from, message);
                 self.keys.out.extend(answer.map(|answer| (from, Message::Keys(answer))));
             }
             Message::Keys(message) => {
@@ -103,6 +103,7 @@ impl Endpoint {
                         self.sessions.touch(now, index, |_| {});
                     }
                 }
+                self.drop_old_tickets(now);
             }
             _ if Self::uses_datagrams(self.me, from) => {}
             message => {
@@ -155,6 +156,16 @@ impl Endpoint {
                 self.sessions.touch(now, index, |session| session.follow(0, 0));
             }
         }
+        self.drop_old_tickets(now);
+    }
+
+    /// Whoever knows an old ticket could keep its session busy, and so keep that ticket in use.
+    fn drop_old_tickets(&mut self, now: Time) {
+        for node in std::mem::take(&mut self.keys.withdrawn) {
+            if let Some(index) = self.sessions.find(node.into()) {
+                self.sessions.touch(now, index, Session::drop_ticket);
+            }
+        }
     }
 
     /// Runs the timers that are due. Call it after the inputs, which may have made them needless.
@@ -188,6 +199,7 @@ impl Endpoint {
         {
             if Self::uses_datagrams(self.me, to) {
                 self.queue(now, to, message, machine);
+                self.shed_queued(now, machine);
             } else {
                 self.keys
                     .out
@@ -240,6 +252,17 @@ impl Endpoint {
             Err(error) => tracing::error!(peer = %to, %error, "a message was not sent"),
         }
         self.head.shrink_to(4096);
+    }
+
+    fn shed_queued(&mut self, now: Time, machine: &mut (impl Machine + ?Sized)) {
+        while budget::is_short(self.me, self.sessions.queued) {
+            let queues = self.sessions.iter().map(|(_, it)| (it.peer, it.outgoing.held()));
+            for peer in budget::heaviest(queues) {
+                self.warn(now, peer, &"it has left too many unacknowledged");
+                let index = self.sessions.find(peer).expect("it holds something");
+                self.disconnect(now, index, machine);
+            }
+        }
     }
 
     fn session(&self, index: Index) -> &Session {

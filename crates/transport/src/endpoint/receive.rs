@@ -1,17 +1,16 @@
 //! What an endpoint does with a datagram. Anybody may have sent it, so it changes nothing until it
 //! has been opened, and is never answered with anything longer than itself.
 
-use std::cmp::Ordering;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_map::{Peer, Time};
 use ballast_wire::{Machine, Message};
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use super::Endpoint;
 use crate::cipher::{Cipher, PairKey};
-use crate::packet::{AckWanted, Body, HEADER_LEN, Header, Kind, Name};
+use crate::packet::{Body, Correction, HEADER_LEN, Header, Kind, Name};
 use crate::sessions::Index;
 use crate::{Sink, budget};
 
@@ -40,8 +39,12 @@ impl Endpoint {
         sink: &mut impl Sink,
     ) {
         let (Some(header), Some(me)) = (Header::parse(datagram), Name::of(self.me)) else { return };
-        if header.kind == Kind::UnknownKey {
-            return self.handle_refusal(now, &header, machine);
+        match header.kind {
+            Kind::UnknownKey => return self.handle_refusal(now, &header, machine),
+            Kind::OldStream => {
+                return self.handle_correction(now, &header, &datagram[HEADER_LEN..]);
+            }
+            Kind::FromHolder | Kind::FromIssuer => {}
         }
         let index = self.sessions.find(header.sender.peer());
         match self.open(index, &header, datagram) {
@@ -61,8 +64,10 @@ impl Endpoint {
         quoted: &[u8],
         machine: &mut (impl Machine + ?Sized),
     ) {
-        let ours =
-            |header: &Header| header.kind != Kind::UnknownKey && header.sender.peer() == self.me;
+        let ours = |header: &Header| {
+            matches!(header.kind, Kind::FromHolder | Kind::FromIssuer)
+                && header.sender.peer() == self.me
+        };
         if let Some(index) = Header::parse(quoted).filter(ours).and_then(|it| self.origin(&it)) {
             self.disconnect(now, index, machine);
         }
@@ -94,6 +99,18 @@ impl Endpoint {
             session.key = None;
             session.rewind();
         });
+    }
+
+    /// The peer knows a later stream of ours, from a life whose clock was ahead.
+    fn handle_correction(&mut self, now: Time, header: &Header, rest: &[u8]) {
+        let (Some(index), Ok(correction)) = (self.origin(header), Correction::ref_from_bytes(rest))
+        else {
+            return;
+        };
+        if self.session(index).key.is_some_and(|key| correction.is_genuine(&key.key, header)) {
+            let known = correction.known.get();
+            self.sessions.touch(now, index, |session| session.overtake(known, &mut self.shared));
+        }
     }
 
     fn open<'a>(
@@ -134,25 +151,23 @@ impl Endpoint {
         let peer = header.sender.peer();
         let index = self.open_session(index, peer);
         let known = self.session(index).incoming.stream;
+        if header.stream.get() < known {
+            // It is a replay, or the peer's clock has gone back.
+            let header = Header { kind: Kind::OldStream, ..*header };
+            let answer =
+                [header.as_bytes(), Correction::new(&key.key, &header, known).as_bytes()].concat();
+            return sink.reserve(from, answer.len()).copy_from_slice(&answer);
+        }
         let shared = &mut self.shared;
         let mut delivered = 0;
         let outcome = self.sessions.touch(now, index, |session| {
-            match header.stream.get().cmp(&known) {
-                // It is a replay, or the peer's clock has gone back. The answer tells it so. Ours may
-                // have too, and then neither would ever read the other's answer.
-                Ordering::Less => {
-                    session.overtake(&body.ack, shared);
-                    session.send_ack((from, key), AckWanted::No, shared, sink);
-                    return Ok(());
+            if header.stream.get() > known {
+                if session.has_been_heard {
+                    machine.handle_disconnect(now, peer);
                 }
-                Ordering::Equal if session.incoming.is_broken => return Ok(()),
-                Ordering::Equal => {}
-                Ordering::Greater => {
-                    if session.has_been_heard {
-                        machine.handle_disconnect(now, peer);
-                    }
-                    session.follow(header.stream.get(), key.peer_serial);
-                }
+                session.follow(header.stream.get(), key.peer_serial);
+            } else if session.incoming.is_broken {
+                return Ok(());
             }
             session.opener = cipher.map(|cipher| (cipher, key)).or(session.opener.take());
             session.receive(now, (from, header, key), &body, shared, |message| {
@@ -184,10 +199,10 @@ impl Endpoint {
         }
     }
 
-    fn warn(&mut self, now: Time, peer: Peer, reason: &dyn std::fmt::Display) {
+    pub(super) fn warn(&mut self, now: Time, peer: Peer, reason: &dyn std::fmt::Display) {
         if now >= self.next_warning {
             self.next_warning = now + WARN_AT_MOST_EVERY;
-            tracing::warn!(%peer, "messages from a peer were dropped: {reason}");
+            tracing::warn!(%peer, "a peer's messages were dropped: {reason}");
         }
     }
 }

@@ -97,7 +97,8 @@ struct Route {
 
 pub struct Links {
     me: Peer,
-    /// The sum of the routes' `counted`.
+    /// The sum of the routes' `counted`. What waits for a monitor is left out, so that no crowd of
+    /// others can keep the monitors from each other.
     queued: usize,
     /// The sum of the links' unfinished frames.
     unfinished: usize,
@@ -249,7 +250,9 @@ impl Links {
         let links = [route.sending, route.other].into_iter().flatten();
         let waiting =
             route.unsent.len() + links.map(|key| self.open[key].link.backlog()).sum::<usize>();
-        self.queued = self.queued - mem::replace(&mut route.counted, waiting) + waiting;
+        if !matches!(peer, Peer::Monitor(_)) {
+            self.queued = self.queued - mem::replace(&mut route.counted, waiting) + waiting;
+        }
         waiting
     }
 
@@ -265,7 +268,8 @@ impl Links {
         if route.is_dialling && now() - mem::replace(&mut route.wanted, now()) >= FRESH_INTEREST {
             self.connector.hurry(peer);
         }
-        if !budget::admits(self.me, waiting, self.queued) {
+        let total = if matches!(peer, Peer::Monitor(_)) { waiting } else { self.queued };
+        if !budget::admits(self.me, waiting, total) {
             return;
         }
         if route.unsent.is_empty() {
@@ -276,6 +280,20 @@ impl Links {
             Err(error) => tracing::error!(%peer, %error, "a message was not sent"),
         }
         self.recount(peer);
+        self.shed_queued();
+    }
+
+    fn shed_queued(&mut self) {
+        while budget::is_short(self.me, self.queued) {
+            let peers = budget::heaviest(self.routes.iter().map(|(peer, it)| (*peer, it.counted)));
+            tracing::warn!(peer = %peers[0], "links closed: too much waits to be sent over them");
+            for peer in peers {
+                let route = self.routes.get_mut(&peer).expect("something waits for it");
+                route.unsent = Vec::new();
+                [route.other, route.sending].into_iter().flatten().for_each(|key| self.close(key));
+                self.recount(peer);
+            }
+        }
     }
 
     /// Sends what waits for `peer`, if there is a link to it.
