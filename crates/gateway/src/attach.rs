@@ -211,7 +211,11 @@ impl Gateway {
         self.lane.feed.want(now, offered.epoch, self.lane.feed.monitor());
         let map = self.lane.feed.map();
         let is_usable = |grant: &mut Grant| grant.epoch <= map.epoch && !map.groups.is_empty();
-        let Some(grant) = volume.offered.take_if(is_usable) else { return };
+        let Some(mut grant) = volume.offered.take_if(is_usable) else { return };
+        // Pieces that were sent before the volume had a view may have to be sent again.
+        if let Some(old) = volume.grant().filter(|_| grant.view.is_some()) {
+            grant.pass = old.pass;
+        }
         let Grant { volume: id, size, limits, .. } = grant;
         if volume.grant().is_some_and(|old| old.size != size) {
             let resized = volume.clients.iter().map(|&client| Event::Resized { client, size });
