@@ -94,6 +94,9 @@ pub struct Group {
     pub acting: Members,
     /// Changing these does not begin an interval.
     pub learners: ArrayVec<Learner, COPIES>,
+    /// Nodes that have left the home and the log, and may have the only good copy of some block. They
+    /// are asked for it, and keep it until three members have no damage to mend.
+    pub former_holders: Vec<NodeId>,
     /// The epoch at which `acting` last changed, a member restarted, or a promotion was answered.
     pub interval: Epoch,
     /// It is down to one good copy, which can be copied now. That goes before other repair.
@@ -102,19 +105,21 @@ pub struct Group {
 
 /// Nearly every group is at home, and saying so in a byte almost halves the map.
 #[derive(Serialize, Deserialize)]
-struct PackedGroup(Members, Option<Members>, ArrayVec<Learner, COPIES>, Epoch, bool);
+struct PackedGroup(Members, Option<Members>, ArrayVec<Learner, COPIES>, Vec<NodeId>, Epoch, bool);
 
 impl From<Group> for PackedGroup {
-    fn from(Group { home, acting, learners, interval, emergency }: Group) -> Self {
+    fn from(Group { home, acting, learners, former_holders, interval, emergency }: Group) -> Self {
         let acting = (acting != home).then_some(acting);
-        Self(home, acting, learners, interval, emergency)
+        Self(home, acting, learners, former_holders, interval, emergency)
     }
 }
 
 impl From<PackedGroup> for Group {
-    fn from(PackedGroup(home, acting, learners, interval, emergency): PackedGroup) -> Self {
+    fn from(
+        PackedGroup(home, acting, learners, former_holders, interval, emergency): PackedGroup,
+    ) -> Self {
         let acting = acting.unwrap_or_else(|| home.clone());
-        Self { home, acting, learners, interval, emergency }
+        Self { home, acting, learners, former_holders, interval, emergency }
     }
 }
 
@@ -233,15 +238,6 @@ impl Map {
         group.informed().find(|node| !self.is_passed_over(*node)).unwrap_or(group.primary())
     }
 
-    /// The nodes outside a group that has an empty place, which may hold the only good copy of a
-    /// block: its learners and the rest of its home, unless they are lost.
-    pub fn outsiders<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = NodeId> + 'a {
-        let learners = group.learners.iter().map(|learner| learner.node);
-        let absent = group.home.iter().copied().filter(|node| !group.involves(*node));
-        let may_hold = |node: &NodeId| self.state_of(*node) != NodeState::Lost;
-        learners.chain(absent).filter(move |node| !group.acting.is_full() && may_hold(node))
-    }
-
     /// Three acting members, all at home and alive.
     pub fn is_clean(&self, group: &Group) -> bool {
         group.acting.is_full()
@@ -279,20 +275,21 @@ impl Group {
         self.acting.iter().copied().chain(self.learners.iter().map(|learner| learner.node))
     }
 
-    /// The nodes that are told of every change to the group: its members, its learners and its
-    /// home. One may come up twice.
+    /// The nodes that are told of every change to the group: its members, its learners, its
+    /// home and its former holders. One may come up twice.
     pub fn informed(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes().chain(self.home.iter().copied())
+        self.nodes().chain(self.home.iter().chain(&self.former_holders).copied())
     }
 
     /// Whether `node` is one of [`Group::informed`].
     pub fn informs(&self, node: NodeId) -> bool {
-        self.involves(node) || self.home.contains(&node)
+        self.involves(node) || self.home.contains(&node) || self.former_holders.contains(&node)
     }
 
     /// Whether the two differ at most in the roles of the same informed nodes.
     pub fn has_same_nodes(&self, other: &Self) -> bool {
         self.home == other.home
+            && self.former_holders == other.former_holders
             && self.nodes().all(|node| other.informs(node))
             && other.nodes().all(|node| self.informs(node))
     }

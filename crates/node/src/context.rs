@@ -205,9 +205,6 @@ impl Context {
         self.space.expire(self.now);
         self.repairs.scrub.tick(self.now, &mut self.store);
         let (map, is_repairing) = (self.feed.map(), self.scheduler.is_repairing(self.now));
-        if self.upkeep.is_purging() {
-            self.repairs.lost.remove_volumes(&map.deleted);
-        }
         let is_busy = self.upkeep.tick(self.now, map, &mut self.store, is_repairing);
         self.notices.tick(self.now, &mut self.out) || is_busy || self.peers.is_waiting()
     }

@@ -270,10 +270,12 @@ impl Node {
         if matches!(envelope.body, Body::Follow(Follow::Stray)) {
             cx.tell_roles(Peer::Node(from), envelope.group);
         }
-        if let Some(group) = self.groups.stir(envelope.group)
-            && group.replica.interval == envelope.interval
-        {
-            group.handle(cx, from, envelope.body);
+        match self.groups.stir(envelope.group) {
+            Some(group) if group.replica.interval == envelope.interval => {
+                group.handle(cx, from, envelope.body)
+            }
+            Some(_) => {}
+            None => repair::answer_without_copy(cx, from, envelope),
         }
     }
 

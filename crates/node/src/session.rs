@@ -262,7 +262,12 @@ impl Session {
                 .bytes_to_copy(groups.iter().map(|it| it.replica.work.chunks_to_catch_up()).sum()),
             vitals: cx.health.poll_vitals(cx.now),
             scrub: cx.repairs.scrub.status(groups.iter().any(|it| it.replica.work.owes_scrub())),
-            lost_blocks: cx.repairs.lost.iter().take(LOST_BLOCKS_REPORTED).collect(),
+            lost_blocks: groups
+                .iter()
+                .filter(|it| it.replica.is_member(cx))
+                .flat_map(|it| it.replica.work.damage.lost())
+                .take(LOST_BLOCKS_REPORTED)
+                .collect(),
             users: cx.scheduler.users(cx.now),
             roomless_groups: groups
                 .iter()
@@ -271,7 +276,7 @@ impl Session {
                 .clamped(),
             stuck: groups
                 .iter()
-                .filter(|it| it.replica.work.is_stuck())
+                .filter(|it| it.replica.work.is_stuck() || it.replica.awaits_holder(cx))
                 .map(|it| it.replica.id)
                 .collect(),
         }

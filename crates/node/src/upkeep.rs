@@ -30,10 +30,6 @@ impl Upkeep {
         self.must_purge = true;
     }
 
-    pub fn is_purging(&self) -> bool {
-        self.must_purge
-    }
-
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, now: Time, map: &Map, store: &mut Store, is_repairing: bool) -> bool {
         if now >= self.next_forgetting {

@@ -155,12 +155,21 @@ pub struct Log {
     /// The store was damaged, so a checksum may stand over the wrong bytes. Such a copy is not
     /// complete, and whoever completes it must verify its bytes. Only that clears this.
     pub is_suspect: bool,
+    /// The node knows of blocks in this copy that it has yet to mend.
+    pub has_damage: bool,
 }
 
 impl Log {
     fn empty() -> Self {
         let (commit, tail, requests) = Default::default();
-        Self { state: CopyState::Blank, commit, tail, requests, is_suspect: false }
+        Self {
+            state: CopyState::Blank,
+            commit,
+            tail,
+            requests,
+            is_suspect: false,
+            has_damage: false,
+        }
     }
 
     /// The position of its last entry, committed or not.

@@ -39,6 +39,7 @@ pub enum Record {
         commit: Position,
         requests: Requests,
         is_suspect: bool,
+        has_damage: bool,
     },
     SetState {
         group: GroupId,
@@ -64,6 +65,16 @@ pub enum Record {
         key: ChunkKey,
         blocks: Blocks,
         grants: Grants,
+    },
+    /// A patch of checksums alone.
+    Expect {
+        key: ChunkKey,
+        blocks: Blocks,
+        grants: Grants,
+    },
+    SetHasDamage {
+        group: GroupId,
+        has_damage: bool,
     },
     SetIncarnation(Incarnation),
     SetChecksumKey(ChecksumKey),

@@ -129,7 +129,7 @@ pub struct Heartbeat {
     pub vitals: Option<Box<Vitals>>,
     /// Some of the blocks of which this node found no good copy anywhere.
     pub lost_blocks: Vec<(ChunkKey, u16)>,
-    /// Groups whose catch-up here needs a block that only a member that is down might have.
+    /// Groups whose copy here needs a block that only a node that is down might have.
     pub stuck: Vec<GroupId>,
     /// How many groups it cannot catch up in, for want of room.
     pub roomless_groups: u32,
@@ -170,6 +170,10 @@ pub struct GroupStatus {
     pub sound: Members,
     /// The learners that need a catch-up, and have not finished it. The rest only follow the log.
     pub copying: Members,
+    /// Some member has damage that another disk might mend, so the group is short of a copy.
+    pub needs_mending: bool,
+    /// The former holders that the group can do without.
+    pub spare: Vec<NodeId>,
 }
 
 /// A primary's request to add a copy that has caught up to the acting set.

@@ -187,6 +187,8 @@ pub struct Ack {
     pub durable: u64,
     /// So is the fact that the copy is complete.
     pub complete: bool,
+    /// The copy has damage that some other disk might mend.
+    pub needs_mending: bool,
     /// Entries have gone missing: send those after this one again.
     pub resend_after: Option<u64>,
     /// As in [`Message::Pong`](crate::Message::Pong).

@@ -27,6 +27,8 @@ pub struct Groups {
     /// The latest that is not yet in the state, for each group.
     news: BTreeMap<GroupId, (Epoch, GroupCommand)>,
     promotions: BTreeMap<GroupId, Promotion>,
+    /// The former holders that each group could do without, in this interval.
+    spare: BTreeMap<GroupId, (Epoch, Vec<NodeId>)>,
     next_promotions: Time,
     last_asked: Time,
     /// The epochs at which reports were last asked for, the earlier first.
@@ -40,6 +42,7 @@ struct Heard {
     interval: Epoch,
     active: bool,
     copying: Members,
+    needs_mending: bool,
 }
 
 /// The group, if `node` is its primary and `interval` stands.
@@ -57,7 +60,9 @@ impl Groups {
     pub fn hear(&mut self, world: &mut World, from: NodeId, statuses: Vec<GroupStatus>) {
         let state = world.state;
         self.heard.resize(state.map.groups.len(), Heard::default());
-        for GroupStatus { group, interval, active, held_up, stale, sound, copying } in statuses {
+        for status in statuses {
+            let GroupStatus { group, interval, active, held_up, stale, sound, .. } = status;
+            let GroupStatus { copying, needs_mending, spare, .. } = status;
             let Some(layout) = led_by(state, from, group, interval) else { continue };
             let doubts = &state.doubts[group.0 as usize];
             let active = active && stale.is_empty();
@@ -74,7 +79,12 @@ impl Groups {
             } else if held_up && may_shed(state, layout, doubts) {
                 self.news.insert(group, (interval, GroupCommand::HeldUp));
             }
-            self.heard[group.0 as usize] = Heard { interval, active, copying };
+            if spare.iter().any(|node| layout.former_holders.contains(node)) {
+                self.spare.insert(group, (interval, spare));
+            } else {
+                self.spare.remove(&group);
+            }
+            self.heard[group.0 as usize] = Heard { interval, active, copying, needs_mending };
         }
     }
 
@@ -104,11 +114,14 @@ impl Groups {
     /// Every epoch goes to every one of the `subscribers` in the end. So the more there are, the
     /// longer promotions are gathered. A group takes writes meanwhile, and they wait for the learner.
     pub fn promote(&mut self, now: Time, subscribers: usize, commands: &mut Vec<Command>) {
-        if self.promotions.is_empty() || now < self.next_promotions {
+        if self.promotions.is_empty() && self.spare.is_empty() || now < self.next_promotions {
             return;
         }
         let subscribers = u32::try_from(subscribers).unwrap_or(u32::MAX);
         self.next_promotions = now + (GATHER_FOR_EACH * subscribers).saturating_sub(TICK);
+        for (id, (interval, nodes)) in std::mem::take(&mut self.spare) {
+            commands.push(Command::Group(id, interval, GroupCommand::Spare(nodes)));
+        }
         let promotions = std::mem::take(&mut self.promotions).into_values();
         commands.extend(
             promotions.map(|it| Command::Group(it.group, it.interval, GroupCommand::Promote(it))),
@@ -203,8 +216,9 @@ impl Groups {
             let takes_writes = live == group.acting.len() && self.is_active(id, group);
             let at_home =
                 group.acting.is_full() && group.acting.iter().all(|it| group.home.contains(it));
-            counts.clean += u32::from(takes_writes && at_home);
-            counts.degraded += u32::from(live < ballast_map::COPIES);
+            let needs_mending = self.heard_of(id, group).is_some_and(|heard| heard.needs_mending);
+            counts.clean += u32::from(takes_writes && at_home && !needs_mending);
+            counts.degraded += u32::from(live < ballast_map::COPIES || needs_mending);
             counts.one_copy += u32::from(live == 1);
             // A drop or a return takes milliseconds, but the news that it is over may be batched.
             // A group whose members have restarted may be waiting for a witness instead.

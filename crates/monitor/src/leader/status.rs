@@ -20,7 +20,7 @@ struct Holdings {
     homes: u32,
     acting: u32,
     primaries: u32,
-    /// As a learner, or as a member that was dropped and may be needed.
+    /// As a learner or a former holder, or as a member that was dropped and may be needed.
     others: u32,
 }
 
@@ -194,8 +194,13 @@ impl Leader {
         let live = state.nodes.keys().filter(|node| state.map.is_alive(**node));
         let stuck =
             live.filter_map(|node| self.progress.heartbeat(state, *node)).flat_map(|it| &it.stuck);
-        let members = stuck.filter_map(|id| state.map.group(*id)).flat_map(|group| &group.acting);
-        members.copied().filter(|node| state.map.state_of(*node) == NodeState::Down).collect()
+        let is_down = |node: &NodeId| state.map.state_of(*node) == NodeState::Down;
+        let awaited = stuck.filter_map(|id| state.map.group(*id)).flat_map(|group| {
+            // No other node is asked until the members are back.
+            let lacks_member = group.acting.iter().any(is_down);
+            group.informed().filter(move |node| !lacks_member || group.acting.contains(node))
+        });
+        awaited.filter(is_down).collect()
     }
 
     fn lost_blocks(&self, state: &State) -> Vec<LostBlock> {
@@ -252,7 +257,8 @@ fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {
         group.home.iter().for_each(|node| holdings.entry(*node).or_default().homes += 1);
         group.acting.iter().for_each(|node| holdings.entry(*node).or_default().acting += 1);
         holdings.entry(group.primary()).or_default().primaries += 1;
-        group.learners.iter().for_each(|it| holdings.entry(it.node).or_default().others += 1);
+        let others = group.learners.iter().map(|it| &it.node).chain(&group.former_holders);
+        others.for_each(|node| holdings.entry(*node).or_default().others += 1);
     }
     for former in state.doubts.iter().filter_map(|doubts| doubts.former) {
         holdings.entry(former.node).or_default().others += 1;

@@ -121,6 +121,8 @@ pub enum GroupCommand {
     Promote(Promotion),
     /// The member has no room for an entry.
     Full(NodeId),
+    /// Three members have no need of these former holders.
+    Spare(Vec<NodeId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

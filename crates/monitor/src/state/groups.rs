@@ -65,7 +65,8 @@ impl State {
             let at_home = |node| group.home.contains(node) && quiet.contains(node);
             let at_rest = group.acting.is_full() && group.acting.iter().all(at_home);
             let moved = homes.is_some_and(|homes| homes[index] != group.home);
-            !at_rest || moved || !group.learners.is_empty() || !self.doubts[index].stale.is_empty()
+            let has_outsiders = !group.learners.is_empty() || !group.former_holders.is_empty();
+            !at_rest || moved || has_outsiders || !self.doubts[index].stale.is_empty()
         });
         unsettled.map(|(id, _)| id).collect()
     }
@@ -93,6 +94,7 @@ impl State {
         group = plan::plan(id, &group, &doubts, is_witnessed, fleet);
         assert_plan_is_safe(&members, &group, &doubts);
         doubts.note_members(&members, &group.acting, self.step.epoch);
+        self.note_former_holders(id, &mut group, fleet);
         if new_interval || group.acting != old_acting {
             group.interval = self.step.epoch;
         }
@@ -104,6 +106,17 @@ impl State {
             }
             assert_interval_follows(&self.map.groups[id.0 as usize], &group, self.step.epoch);
             self.change(Change::Group(id, group));
+        }
+    }
+
+    /// Whoever the planned `group` has no more place for may still hold a copy.
+    fn note_former_holders(&self, id: GroupId, group: &mut Group, fleet: &Fleet) {
+        let old = &self.map.groups[id.0 as usize];
+        let kept = std::mem::take(&mut group.former_holders);
+        for node in kept.into_iter().chain(old.nodes()).chain(old.home.clone()) {
+            if !group.informs(node) && !fleet.is_lost(node) {
+                group.former_holders.push(node);
+            }
         }
     }
 
@@ -134,6 +147,7 @@ impl State {
             }
             GroupCommand::Full(node) if group.acting.contains(&node) => doubts.note_full(node),
             GroupCommand::Full(_) => {}
+            GroupCommand::Spare(nodes) => group.former_holders.retain(|it| !nodes.contains(it)),
             GroupCommand::Sound(nodes) => {
                 if self.is_sound(group.primary(), doubts) {
                     doubts.stale.retain(|node| !nodes.contains(node));

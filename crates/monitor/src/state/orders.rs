@@ -251,7 +251,7 @@ impl State {
     fn remove_node(&mut self, id: NodeId) -> Result<(), String> {
         let is_lost = self.nodes[&id].presence == Presence::Lost;
         let relies = |(group, doubts): &(&Group, &Doubts)| {
-            let has_copy = group.involves(id) || doubts.former.is_some_and(|it| it.node == id);
+            let has_copy = group.informs(id) || doubts.former.is_some_and(|it| it.node == id);
             group.home.contains(&id) || has_copy && !is_lost
         };
         let held = self.map.groups.iter().zip(&self.doubts).filter(relies).count();

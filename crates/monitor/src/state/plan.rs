@@ -91,6 +91,10 @@ impl Fleet {
         self.fitness(node) < Fitness::Missing
     }
 
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.fitness(node) == Fitness::Lost
+    }
+
     fn reaches(&self, from: NodeId, to: NodeId) -> bool {
         self.is_alive(to) && !self.cuts.contains(&(from, to))
     }

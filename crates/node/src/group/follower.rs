@@ -32,8 +32,9 @@ pub(super) struct Follower {
     /// A stale member counts as soon as it is complete, with no promotion. So it first needs the
     /// primary's tail this far, where there may be writes that an earlier primary acknowledged.
     must_hold: u64,
-    /// What the last acknowledgement said: how far the log is durable, and whether it is complete.
-    told: (u64, bool),
+    /// What the last acknowledgement said: how far the log is durable, whether the copy is complete,
+    /// and whether it needs mending.
+    told: (u64, bool, bool),
     owes_ack: bool,
     gap: Gap,
     /// When the tail last moved, or we last asked the primary something.
@@ -76,7 +77,7 @@ impl Follower {
             stage,
             feed,
             must_hold: 0,
-            told: (0, false),
+            told: (0, false, false),
             owes_ack: false,
             gap: Gap::None,
             quiet_since: now,
@@ -258,7 +259,8 @@ impl Follower {
         };
         assert!(replica.durable <= replica.last(cx).sequence, "only what is held is acknowledged");
         assert_ne!(replica.primary(), cx.id, "a primary follows nobody");
-        let news = (replica.durable, complete);
+        let needs_mending = replica.work.needs_mending();
+        let news = (replica.durable, complete, needs_mending);
         let is_news = news != self.told && (replica.durable > 0 || self.stage != Stage::Backup);
         let wants_more = self.gap == Gap::Found && !self.is_swamped(cx);
         if self.owes_ack || wants_more || is_news {
@@ -268,6 +270,7 @@ impl Follower {
                 feed: self.feed,
                 durable: replica.durable,
                 complete,
+                needs_mending,
                 resend_after,
                 allowance,
                 pressure: cx.scheduler.pressure(cx.now),
@@ -291,10 +294,12 @@ impl Follower {
         let layout = cx.layout(replica.id);
         // A summary would not tell us that the group has become clean.
         let may_be_clean = cx.map().is_clean(layout) || cx.map().settings.summaries;
-        if !layout.involves(cx.id) && may_be_clean {
+        if !layout.informs(cx.id) && may_be_clean {
             replica.tell_primary(cx, Follow::Stray);
         } else if self.is_following()
-            && (!replica.log(cx).tail.is_empty() || !replica.is_complete(cx))
+            && (!replica.log(cx).tail.is_empty()
+                || !replica.is_complete(cx)
+                || self.stage == Stage::Backup && replica.work.needs_mending())
         {
             self.owes_ack = true;
             cx.peers.expect(cx.now, replica.primary());

@@ -61,6 +61,7 @@ impl Group {
         if !replica::retains(cx, self.replica.id) {
             cx.retained.release(self.replica.id);
         }
+        self.replica.work.damage.hurry_all(cx.now);
         if cx.layout(self.replica.id).interval != self.replica.interval {
             self.end_interval(cx);
             self.replica.enter_interval(cx);
@@ -133,9 +134,7 @@ impl Group {
                 primary.merge_read(cx, replica, token, blocks)
             }
             (Reader::Layer { token, place, key, .. }, _) => {
-                if replica.is_complete(cx) && replica.is_member(cx) {
-                    replica.mend(cx, key, &blocks);
-                }
+                replica.mend(cx, key, &blocks);
                 if let Some((reader, blocks)) = layers::handle_read(cx, token, place, blocks) {
                     self.handle_read(cx, reader, blocks);
                 }
@@ -155,6 +154,7 @@ impl Group {
     /// Acts on all that has been heard since the last call.
     fn advance(&mut self, cx: &mut Context) {
         self.replica.note_durable(cx);
+        self.replica.begin_mends(cx);
         match &mut self.role {
             Role::Primary(primary) => primary.advance(cx, &mut self.replica),
             Role::Follower(follower) => follower.advance(cx, &mut self.replica),

@@ -210,7 +210,7 @@ pub(super) fn finish(
         replica.mend(cx, key, &blocks);
     }
     let outcome = match absent {
-        _ if cx.repairs.lost.covers_any(key, &blocks) => Outcome::Lost(blocks),
+        _ if replica.work.damage.is_any_lost(key, &blocks) => Outcome::Lost(blocks),
         Some(absent) => Outcome::Layered { blocks, absent },
         None => Outcome::Read(blocks),
     };

@@ -58,7 +58,7 @@ impl Replica {
                 .is_some_and(|log| is_witness(log.state, log.last(), cx.unbroken_since)),
             has_been_active: false,
             resumed: None,
-            work: Work::new(cx.now, id),
+            work: Work::new(cx, id),
             durable: 0,
             journalling: VecDeque::new(),
         }
@@ -283,7 +283,7 @@ impl Replica {
                 cx.retained.push(self.id, previous, entry);
             }
             previous = entry.position;
-            self.work.note_applied(&mut cx.repairs, entry);
+            self.work.note_applied(cx.now, entry);
             if cx.feed.map().deleted.contains(entry.key.volume) {
                 cx.upkeep.note_deleted();
             }

@@ -64,7 +64,7 @@ impl Groups {
     /// Whether `node` is alive decides whom a primary waits for and feeds.
     pub fn review_node(&mut self, cx: &mut Context, node: NodeId) {
         for (id, slot) in &mut self.all {
-            if cx.layout(*id).involves(node) {
+            if cx.layout(*id).informs(node) {
                 slot.stir(&mut self.stirred).follow_map(cx);
             }
         }

@@ -1,6 +1,5 @@
 //! What the repairs of all of a node's groups share. The repairs themselves are in `group/repair`.
 
-mod lost;
 mod patience;
 mod scrub;
 mod unwritten;
@@ -12,7 +11,6 @@ use ballast_store::Want;
 use ballast_wire::Position;
 use ballast_wire::replica::Urgency;
 
-use self::lost::LostBlocks;
 pub(crate) use self::patience::Patience;
 use self::scrub::Scrub;
 pub(crate) use self::scrub::Tally;
@@ -31,7 +29,6 @@ pub(crate) struct Repairs {
     pub queue: Option<Queue>,
     pub source_reads: SourceReads,
     pub scrub: Scrub,
-    pub lost: LostBlocks,
     pub bytes_copied: u64,
     pub chunks_caught_up: u64,
     pub patience: Patience,
@@ -91,7 +88,6 @@ pub(crate) struct SourceRead {
     pub key: ChunkKey,
     pub span: Span,
     pub want: Want,
-    pub urgency: Urgency,
     /// The chunk's, when the read began.
     pub version: Position,
 }

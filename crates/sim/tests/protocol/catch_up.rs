@@ -10,7 +10,7 @@ use crate::script::{Script, block, the_end};
 
 impl Script {
     /// Only `node` can answer reads.
-    fn read_from(&mut self, node: NodeId, sectors: std::ops::Range<u64>) {
+    pub fn read_from(&mut self, node: NodeId, sectors: std::ops::Range<u64>) {
         let others = self.group().acting.clone().into_iter().filter(|other| *other != node);
         let routes: Vec<_> =
             others.map(|other| self.lose(Route::towards(other).only("Read"))).collect();
@@ -19,7 +19,7 @@ impl Script {
     }
 
     /// Flips a bit in every block on the disk that the write numbered `stamp` left.
-    fn rot(&mut self, node: NodeId, stamp: u64) {
+    pub fn rot(&mut self, node: NodeId, stamp: u64) {
         use ballast_store::device::Device;
         self.note(format_args!("write #{stamp} rots on node {node}"));
         let disk = self.tamper(node);

@@ -3,6 +3,7 @@
 
 mod advice;
 mod catch_up;
+mod damage;
 mod domains;
 mod former;
 mod gateways;

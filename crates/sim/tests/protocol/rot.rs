@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use ballast_map::NodeId;
+use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::{Intent, RequestNumber, fill};
 use ballast_sim::world::{Route, gateway, millis, seconds};
 
@@ -93,6 +94,31 @@ fn if_it_rots_on_both_that_have_it_the_group_goes_on() {
     let write = leave_in_the_tail(&mut s, &[c]);
     rot_and_restart(&mut s, write, &[a, b]);
     s.await_answer(write);
+    s.read(block(0, 1).start..segment().end);
+    s.history.check();
+}
+
+#[test]
+fn a_learner_that_lacks_a_write_does_not_show_that_it_was_never_acknowledged() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(segment());
+    s.order_node(c, NodeOrder::Sideline);
+    s.until_active(&[a, b]);
+    s.run_for(seconds(2));
+    s.lose(Route::towards(c).only("Append"));
+    let guest = s.guest;
+    let stamp = s.perform(guest, Intent::Write, segment()).stamp().expect("it is a write");
+    s.kill(gateway(0));
+    [a, b].into_iter().for_each(|node| s.kill(node));
+    let disk = s.tamper(a);
+    disk.flip_bit(disk.find(&fill(stamp, block(0, 0)))[0], 0);
+    s.replace_disk(b, None);
+    s.mend_all();
+    [a, b].into_iter().for_each(|node| s.start(node));
+    s.start(gateway(0));
+    s.run_for(seconds(10));
+    s.guest = s.open(gateway(0), VOLUME);
     s.read(block(0, 1).start..segment().end);
     s.history.check();
 }

@@ -91,8 +91,15 @@ impl LogWriter {
         let &(group, ref log) = self.logs.last()?;
         let record = match self.records.checked_sub(1).map(|at| log.tail[at].clone()) {
             None => {
-                let Log { state, commit, ref requests, is_suspect, .. } = **log;
-                Record::Reset { group, state, commit, requests: requests.clone(), is_suspect }
+                let Log { state, commit, ref requests, is_suspect, has_damage, .. } = **log;
+                Record::Reset {
+                    group,
+                    state,
+                    commit,
+                    requests: requests.clone(),
+                    is_suspect,
+                    has_damage,
+                }
             }
             Some(entry) => match self.claims.holding(&entry) {
                 Some(holding) => Record::Place { group, entry, extent: holding.extent },

@@ -62,7 +62,14 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
         for group in state.logs.keys().copied().collect::<Vec<_>>() {
             let (commit, requests) = Default::default();
             let (stale, is_suspect) = (CopyState::Incomplete, true);
-            state.apply(Record::Reset { group, state: stale, commit, requests, is_suspect });
+            state.apply(Record::Reset {
+                group,
+                state: stale,
+                commit,
+                requests,
+                is_suspect,
+                has_damage: false,
+            });
         }
     }
     Ok(Loaded { state, sums: loader.sums, frames, is_intact })

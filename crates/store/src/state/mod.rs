@@ -89,7 +89,9 @@ impl State {
                     && fills_a_segment(&entry.op)
                     && self.extents.is_unused(*extent)
             }
-            Record::Patch { key, blocks, grants } | Record::Direct { key, blocks, grants } => {
+            Record::Patch { key, blocks, grants }
+            | Record::Direct { key, blocks, grants }
+            | Record::Expect { key, blocks, grants } => {
                 blocks.span().is_valid()
                     && self.are_granted(self.lacking_for_patch(*key, blocks), grants)
             }
@@ -131,9 +133,10 @@ impl State {
             }
             Record::Commit { group, sequence } => self.commit(group, sequence),
             Record::Truncate { group, sequence } => self.truncate(group, Some(sequence)),
-            Record::Reset { group, state, commit, requests, is_suspect } => {
+            Record::Reset { group, state, commit, requests, is_suspect, has_damage } => {
                 self.truncate(group, None);
-                let log = Log { state, commit, tail: VecDeque::new(), requests, is_suspect };
+                let log =
+                    Log { state, commit, tail: VecDeque::new(), requests, is_suspect, has_damage };
                 self.logs.insert(group, Arc::new(log));
             }
             Record::SetState { group, state } => {
@@ -142,10 +145,15 @@ impl State {
                     log.is_suspect &= state != CopyState::Complete;
                 }
             }
+            Record::SetHasDamage { group, has_damage } => {
+                self.log_mut(group).into_iter().for_each(|log| log.has_damage = has_damage);
+            }
             Record::Remove { group } => self.remove(group),
             Record::Split { group_bits } => self.split(group_bits),
             Record::SetVersion { key, version } => self.change(key, |_| version, |_, _| {}),
-            Record::Patch { key, blocks, grants } | Record::Direct { key, blocks, grants } => {
+            Record::Patch { key, blocks, grants }
+            | Record::Direct { key, blocks, grants }
+            | Record::Expect { key, blocks, grants } => {
                 self.change(key, |same| same, |state, chunk| state.write(chunk, blocks, &grants));
             }
             Record::SetIncarnation(incarnation) => {

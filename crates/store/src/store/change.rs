@@ -84,7 +84,15 @@ impl Store {
         self.await_patches(group, state);
         let is_suspect =
             state != CopyState::Complete && self.log(group).is_some_and(|log| log.is_suspect);
-        self.record(Record::Reset { group, state, commit, requests, is_suspect })
+        let has_damage = self.log(group).is_some_and(|log| log.has_damage);
+        self.record(Record::Reset { group, state, commit, requests, is_suspect, has_damage })
+    }
+
+    /// Records [`Log::has_damage`](crate::Log::has_damage), if that changes it.
+    pub fn set_has_damage(&mut self, group: GroupId, has_damage: bool) {
+        if self.log(group).is_some_and(|log| log.has_damage != has_damage) {
+            self.record(Record::SetHasDamage { group, has_damage });
+        }
     }
 
     /// Records whether the group's copy is complete.
@@ -163,7 +171,8 @@ impl Store {
     }
 
     /// Overwrites blocks of an allocated chunk outside the log, leaving its version. A hole makes
-    /// a hole, and a block marked damaged reads as damaged from then on.
+    /// a hole, and a block marked damaged reads as damaged from then on. Blocks that come without
+    /// their bytes take the checksums alone, and so read as damaged unless they were right already.
     ///
     /// While the chunk is unsynced and its group's copy is not complete, the bytes bypass the
     /// journal. A crash may then leave them damaged and the chunk unsynced, whatever version it was
@@ -183,7 +192,9 @@ impl Store {
             && log.is_none_or(|log| log.state != CopyState::Complete);
         for blocks in pieces {
             let grants = self.grant(self.segments_needed_to_patch(key, &blocks).collect());
-            if is_direct {
+            if blocks.data.is_empty() && blocks.sums.iter().any(|sum| sum.has_bytes()) {
+                self.record(Record::Expect { key, blocks, grants });
+            } else if is_direct {
                 self.patch_directly(key, blocks, grants);
             } else {
                 self.record(Record::Patch { key, blocks, grants });

@@ -202,6 +202,7 @@ impl Workload {
             tail: VecDeque::new(),
             requests: requests.clone(),
             is_suspect: false,
+            has_damage: false,
         };
         self.model.logs.insert(group, log);
         self.model.set_state(group, state);

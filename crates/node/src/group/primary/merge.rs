@@ -49,7 +49,7 @@ impl Merges {
     ) -> Result<Blocks, Obstacle> {
         let base = self.base(cx, replica, key, block).ok_or(Obstacle::Wait)?;
         if base.is_damaged() {
-            let is_lost = cx.repairs.lost.contains(key, block);
+            let is_lost = replica.work.damage.is_lost(key, block);
             return Err(if is_lost { Obstacle::Unreadable } else { Obstacle::Wait });
         }
         Ok(base)

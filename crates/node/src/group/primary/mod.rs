@@ -143,6 +143,11 @@ impl Primary {
         self.stale.is_empty() && replica.is_active(cx)
     }
 
+    /// Once the group is active, every backup has said whether it does.
+    fn needs_mending(&self, replica: &Replica) -> bool {
+        replica.work.needs_mending() || self.backups.iter().any(|it| it.needs_mending.is_some())
+    }
+
     fn mark_stale(&mut self, node: NodeId) {
         if !self.stale.contains(&node) {
             self.stale.push(node);
@@ -159,6 +164,8 @@ impl Primary {
             && self.stale.is_empty();
         let down = replica.acting.iter().filter(|it| is_ready && !cx.map().is_alive(**it)).count();
         let held_up = down > 0 || is_ready && self.peering.is_overdue(cx.now);
+        let needs_mending = active && self.needs_mending(replica);
+        let is_sound = active && replica.acting.is_full() && !needs_mending;
         let status = GroupStatus {
             group: replica.id,
             interval: replica.interval,
@@ -167,6 +174,8 @@ impl Primary {
             sound: if held_up { self.peering.reporters() } else { Members::new() },
             stale: self.stale.clone(),
             copying: self.learners.copying(replica),
+            needs_mending,
+            spare: if is_sound { cx.layout(replica.id).former_holders.clone() } else { Vec::new() },
         };
         let is_news = match &self.status {
             Some(told) => *told != status || self.told_down != down,

@@ -10,8 +10,9 @@
 //! the log, and so know of writes that every member's disk has forgotten. A learner is never a witness.
 //!
 //! A large entry's bytes may have rotted while its node was down. If that has befallen only one copy,
-//! the others decide: the entry is fetched from one that has it, and if none does, it was never
-//! acknowledged. Only where there is no better copy is it passed on, as a write of damaged blocks.
+//! the other members decide, if all have been heard or one is a witness: the entry is fetched from one
+//! that has it, and if none does, it was never acknowledged. Otherwise it is passed on, as a write of
+//! damaged blocks.
 
 use std::time::Duration;
 
@@ -200,7 +201,7 @@ impl Primary {
         if self.stale.contains(&cx.id) {
             return replica.distrust(cx);
         }
-        let (from, winner) = choose(sound.into_iter().cloned().collect(), commit);
+        let (from, winner) = choose(sound.into_iter().cloned().collect(), &replica.acting, commit);
         replica.learn_commit(cx, commit);
         let keep = agreed(&replica.report(cx), &winner);
         if keep < replica.last(cx).sequence {
@@ -270,11 +271,18 @@ impl Primary {
 }
 
 /// The log that the interval starts from, of some `sound` ones that all hold `commit`.
-fn choose(mut sound: Vec<(NodeId, Report)>, commit: Position) -> (NodeId, Report) {
+fn choose(
+    mut sound: Vec<(NodeId, Report)>,
+    acting: &Members,
+    commit: Position,
+) -> (NodeId, Report) {
     sound.iter_mut().for_each(|(_, report)| report.rotten.retain(|it| *it > commit.sequence));
-    let has_others = sound.len() > 1;
+    // No commit waited for a learner, so that it lacks an entry shows nothing.
+    let members = || sound.iter().filter(|(node, _)| acting.contains(node));
+    let others_would_know = members().count() == acting.len()
+        || members().any(|(_, report)| report.witness && report.rotten.is_empty());
     let mut rotten = sound.iter_mut().filter(|(_, report)| !report.rotten.is_empty());
-    if let (Some((_, only)), None, true) = (rotten.next(), rotten.next(), has_others) {
+    if let (Some((_, only)), None, true) = (rotten.next(), rotten.next(), others_would_know) {
         let first = std::mem::take(&mut only.rotten)[0];
         only.tail.retain(|position| position.sequence < first);
     }

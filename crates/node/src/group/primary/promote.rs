@@ -209,13 +209,14 @@ impl Primary {
         self.learners.nominee()
     }
 
-    /// An old home deletes its copy only once the group is active and clean without it.
+    /// An old home deletes its copy only once the group is active, clean and mended without it.
     pub(super) fn handle_stray(&mut self, cx: &mut Context, replica: &Replica, from: NodeId) {
         let layout = cx.layout(replica.id);
         let is_fed = self.learners.feeds.iter().any(|feed| feed.node() == from);
         if self.is_active(cx, replica)
             && cx.map().is_clean(layout)
-            && !layout.involves(from)
+            && !self.needs_mending(replica)
+            && !layout.informs(from)
             && !is_fed
         {
             let feed = self.learners.next_id();

@@ -22,6 +22,8 @@ use crate::receipt::Receipt;
 /// doubles a few times, since the usual cause is overload, to which asking adds.
 const PROBE_AFTER: Duration = Duration::from_millis(50);
 const MAX_DOUBLINGS: u8 = 3;
+/// A backup repeats that it needs mending. If it stops, the word that it is mended may have been lost.
+const MENDED_YET: Duration = Duration::from_secs(1);
 /// Backups are told at once when this much of their tails could be let go.
 const EAGER_COMMIT_BYTES: usize = 64 << 10;
 /// They may be left holding this much for a while: two blocks.
@@ -51,6 +53,8 @@ pub(super) struct Backup {
     pub stream: Stream,
     /// Where its log and ours parted. Nothing once it has answered, and so has adopted ours.
     keep: Option<u64>,
+    /// When it last said that its copy needs mending, or was last asked whether it still does.
+    pub needs_mending: Option<Time>,
 }
 
 pub(super) struct InFlight {
@@ -180,7 +184,8 @@ impl Stream {
 
 impl Backup {
     pub fn new(cx: &mut Context, replica: &Replica, node: NodeId, keep: u64) -> Self {
-        let mut backup = Self { stream: Stream::new(node, keep), keep: Some(keep) };
+        let mut backup =
+            Self { stream: Stream::new(node, keep), keep: Some(keep), needs_mending: None };
         backup.open(cx, replica);
         backup
     }
@@ -190,6 +195,15 @@ impl Backup {
             replica.lead(cx, self.stream.node, Lead::Adopt { keep });
             self.stream.send_after(cx, replica, keep);
         }
+    }
+
+    /// Returns whether it owes an acknowledgement.
+    fn tick(&mut self, cx: &mut Context, replica: &Replica) -> bool {
+        if let Some(at) = self.needs_mending.as_mut().filter(|at| cx.now - **at >= MENDED_YET) {
+            *at = cx.now;
+            replica.lead(cx, self.stream.node, Lead::Probe { last: 0 });
+        }
+        self.stream.tick(cx, replica)
     }
 }
 
@@ -240,7 +254,7 @@ impl Primary {
         if !ack.complete {
             return self.mark_stale(from);
         }
-        backup.keep = None;
+        (backup.keep, backup.needs_mending) = (None, ack.needs_mending.then_some(cx.now));
         if ack.durable <= replica.last(cx).sequence {
             backup.stream.acknowledge(cx, replica, ack.durable);
         }
@@ -302,10 +316,7 @@ impl Primary {
 
     /// Returns whether anything is unfinished.
     pub(super) fn tick_backups(&mut self, cx: &mut Context, replica: &Replica) -> bool {
-        let owing = self
-            .backups
-            .iter_mut()
-            .fold(false, |any, backup| any | backup.stream.tick(cx, replica));
+        let owing = self.backups.iter_mut().fold(false, |any, it| any | it.tick(cx, replica));
         owing || !self.in_flight.is_empty()
     }
 

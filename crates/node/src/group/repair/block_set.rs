@@ -15,6 +15,10 @@ impl BlockSet {
         numbered.filter(|(_, sum)| test(**sum)).map(|(block, _)| block).collect()
     }
 
+    pub fn damaged_in(blocks: &Blocks) -> Self {
+        Self::where_sum(blocks, |sum| sum == Checksum::DAMAGED)
+    }
+
     pub fn contains(&self, block: u16) -> bool {
         self.0[usize::from(block / 64)] >> (block % 64) & 1 == 1
     }

@@ -5,9 +5,14 @@
 //! and a source answers from that position or a later one. So what we fetch is right now, or will be
 //! once we have applied as much as the source had. A busy chunk is therefore never started again.
 //!
-//! A member that mends a block also asks the learners, since one that lags or is sidelined may hold
-//! the only good copy. A learner may be behind, or incomplete. But a version names a chunk's
-//! contents, so its answer counts if its version is the one that we had when we began, or a later one.
+//! A member that mends a block also asks the *outsiders*: the learners, the rest of the home and the
+//! former holders, since any of them may have the only good copy. An outsider may be behind, or
+//! incomplete. Its block counts if it has the checksum that ours should have. So does all of its
+//! answer, since a version names a chunk's contents, if its version is the one that we had when we
+//! began, or a later one.
+//!
+//! A catch-up that can get a block from nobody takes the block's checksum without its bytes. That
+//! reads as damaged unless the bytes are here already, and says later which bytes are the right ones.
 
 use std::time::Duration;
 
@@ -16,28 +21,32 @@ use ballast_map::{CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Sp
 use ballast_store::{Segment, Want};
 use ballast_wire::replica::{Question, Urgency};
 use ballast_wire::{Blocks, Checksum, Entry, MAX_BLOCKS, Position};
+use smallvec::SmallVec;
 
 use super::block_set::BlockSet;
-use super::opinion::{self, Opinion, Verdict};
+use super::damage::{Damage, Left};
+use super::opinion::{self, Opinion};
 use crate::context::Context;
 use crate::repairs::Patience;
 use crate::repairs::Tally;
 
 /// A member that could not read a block may be able to later.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
-/// A learner whose chunk is out of date is being sent the rest.
-const ASK_LEARNER_AGAIN: Duration = Duration::from_millis(100);
+/// How often it is asked again for checksums without which we must give up bytes that we hold.
+const SECOND_THOUGHTS: u8 = 3;
 
 /// Live nodes that can be asked, best first.
-pub(super) type Sources = ArrayVec<NodeId, { 2 * COPIES }>;
+pub(super) type Sources = SmallVec<[NodeId; 2 * COPIES]>;
 
 /// The other nodes that may hold the group's blocks.
 pub(super) struct Holders {
     pub members: Members,
-    /// The live ones, if this node is a member of a group with an empty place.
-    pub learners: Members,
-    /// One more is out of the group, and cannot be asked.
+    /// The live ones, if this node is a member and complete.
+    pub outsiders: Sources,
+    /// One of either kind is down, and may return.
     pub is_any_away: bool,
+    /// No member is stale, so one that has nothing has not merely declined to answer.
+    pub is_active: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +55,7 @@ pub(super) enum Purpose {
     CatchUp,
     /// Verify every block on the disk, and yield to the other two members where they agree.
     Scrub,
-    /// Replace blocks that a read found damaged.
+    /// Replace blocks that are known to be damaged, unless they now read right.
     Mend,
 }
 
@@ -60,18 +69,24 @@ pub(super) struct ChunkRepair {
     fresh: BlockSet,
     /// The chunk's true version, by the last entry applied since we began.
     latest: Option<Position>,
+    /// That entry, or a member's version, has shown that we had missed nothing of the chunk.
+    was_current: bool,
+    /// What a mend was begun for.
+    suspects: BlockSet,
     /// Our checksums, and then the other members'.
     ours: Option<Blocks>,
     opinions: ArrayVec<Opinion, COPIES>,
-    compared: bool,
+    /// Once those have been compared: the checksums that the blocks should have, where anyone knows.
+    expected: Option<Blocks>,
+    second_thoughts: u8,
     unverified: BlockSet,
     needed: BlockSet,
     /// What each source has said that it cannot supply.
     lacks: Vec<(NodeId, BlockSet)>,
-    /// While we wait for a member that is down: when the others are asked again.
+    /// One of them was silent, or may be able to later.
+    is_unsure: bool,
+    /// While we wait for a member that is down, stale or failing: when the others are asked again.
     stuck: Option<Time>,
-    /// When a learner whose chunk was out of date is asked again.
-    next_try: Option<Time>,
     pending: Vec<Pending>,
     tally: Tally,
 }
@@ -108,26 +123,38 @@ impl ChunkRepair {
             version: cx.store.version(key),
             fresh: BlockSet::default(),
             latest: None,
+            was_current: false,
+            suspects: BlockSet::default(),
             ours: None,
             opinions: ArrayVec::new(),
-            compared: purpose == Purpose::Mend,
+            expected: None,
+            second_thoughts: 0,
             unverified: BlockSet::default(),
             needed: BlockSet::default(),
             lacks: Vec::new(),
+            is_unsure: false,
             stuck: None,
-            next_try: None,
             pending: Vec::new(),
             tally: Tally::default(),
         }
     }
 
-    pub fn need_damaged(&mut self, blocks: &Blocks) {
-        self.needed = self.needed.with(BlockSet::where_sum(blocks, |sum| sum == Checksum::DAMAGED));
+    pub fn mend(cx: &Context, key: ChunkKey, since: Position, suspects: BlockSet) -> Self {
+        Self { suspects, ..Self::new(cx, key, Purpose::Mend, since) }
     }
 
     pub fn note_applied(&mut self, entry: &Entry, span: Span) {
+        self.was_current |= self.latest.is_none() && self.has_version(entry.previous);
         self.fresh = self.fresh.with(span.into());
         self.latest = Some(entry.version_after(entry.previous));
+    }
+
+    fn has_version(&self, version: Position) -> bool {
+        version == self.version && version != Position::UNSYNCED
+    }
+
+    fn is_compared(&self) -> bool {
+        self.expected.is_some()
     }
 
     /// What we are waiting for, and since when.
@@ -142,8 +169,8 @@ impl ChunkRepair {
     /// No question of the last interval will be answered, and only `members` count in this one.
     pub fn enter_interval(&mut self, members: &Members) {
         self.pending.retain(|pending| matches!(pending.step, Step::Read(..)));
-        self.lacks.retain(|(node, _)| members.contains(node));
-        if !self.compared {
+        self.lacks.clear();
+        if !self.is_compared() {
             self.opinions.retain(|opinion| members.contains(&opinion.from));
         }
     }
@@ -162,18 +189,23 @@ impl ChunkRepair {
         let late = |pending: &mut Pending| {
             matches!(pending.step, Step::Ask(..)) && now - pending.sent >= patience.limit()
         };
-        let expired = self.pending.extract_if(.., late);
-        expired
-            .filter_map(
-                |pending| if let Step::Ask(node, _) = pending.step { Some(node) } else { None },
-            )
-            .collect()
+        let mut silent = Vec::new();
+        for Pending { step, .. } in self.pending.extract_if(.., late).collect::<Vec<_>>() {
+            let Step::Ask(node, _) = step else { continue };
+            silent.push(node);
+            // A mend is tried again anyway, and meanwhile others may have what it needs.
+            if self.purpose == Purpose::Mend {
+                self.note_lack(node, Span::WHOLE.into());
+                self.is_unsure = true;
+            }
+        }
+        silent
     }
 
     /// What to do next. Only `members` have an opinion, but all the `sources` are asked for blocks.
     pub fn next_step(&self, members: &Members, sources: &Sources, piece: u16) -> Option<Step> {
         let key = self.key;
-        if self.compared {
+        if self.is_compared() {
             let open = self.needed.without(self.fresh).without(self.in_flight());
             return sources.iter().find_map(|&node| {
                 let span = open.without(self.lacked_by(node)).first_run(piece)?;
@@ -201,7 +233,7 @@ impl ChunkRepair {
     /// In a copy that `is_suspect`, a checksum that agrees with the source's proves nothing.
     pub fn handle_read(&mut self, token: u64, blocks: Blocks, is_suspect: bool) {
         let Some(Pending { step: Step::Read(span, want), .. }) = self.take(token) else { return };
-        self.need_damaged(&blocks);
+        self.needed = self.needed.with(BlockSet::damaged_in(&blocks));
         if want == Want::Verified {
             self.unverified = self.unverified.without(span.into());
             return;
@@ -209,6 +241,8 @@ impl ChunkRepair {
         if self.purpose == Purpose::Scrub || is_suspect {
             self.unverified = BlockSet::where_sum(&blocks, Checksum::has_bytes);
             self.tally.checked = self.unverified.with(self.needed).len();
+        } else {
+            self.unverified = self.suspects.without(self.needed);
         }
         self.ours = Some(blocks);
     }
@@ -217,7 +251,6 @@ impl ChunkRepair {
         &mut self,
         cx: &mut Context,
         token: u64,
-        members: &Members,
         spent: Duration,
         (commit, version, blocks): (Position, Position, Blocks),
     ) {
@@ -229,6 +262,7 @@ impl ChunkRepair {
                 if version == Position::UNSYNCED && self.purpose == Purpose::CatchUp {
                     self.note_lack(from, Span::WHOLE.into());
                 } else {
+                    self.was_current |= self.has_version(version);
                     self.opinions.push(Opinion {
                         from,
                         version,
@@ -237,24 +271,35 @@ impl ChunkRepair {
                 }
             }
             Step::Ask(from, Question::Data { span, .. })
-                if !members.contains(&from) && !self.is_up_to_date(version) =>
-            {
-                self.note_lack(from, span.into());
-                // Otherwise it could get the blocks from nowhere but us.
-                if commit < self.since || blocks.sums.iter().any(|sum| sum.has_bytes()) {
-                    self.next_try.get_or_insert(cx.now + ASK_LEARNER_AGAIN);
-                }
-            }
-            Step::Ask(from, Question::Data { span, .. })
                 if blocks.span() == span && blocks.verify(cx.store.checksum_key(), self.key) =>
             {
-                let damaged = BlockSet::where_sum(&blocks, |sum| sum == Checksum::DAMAGED);
-                cx.repairs.bytes_copied += blocks.data.len() as u64;
-                self.install(cx, BlockSet::from(span).without(damaged), |run| blocks.slice(run));
-                self.note_lack(from, damaged);
+                self.take_blocks(cx, from, commit, version, &blocks);
             }
             _ => {}
         }
+    }
+
+    fn take_blocks(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        commit: Position,
+        version: Position,
+        blocks: &Blocks,
+    ) {
+        let (layout, asked) =
+            (cx.layout(cx.map().group_of(self.key)), BlockSet::from(blocks.span()));
+        let good = if layout.acting.contains(&from) || self.is_up_to_date(version) {
+            asked.without(BlockSet::damaged_in(blocks))
+        } else {
+            // A learner is being sent the rest, unless it could get the blocks from nowhere but us.
+            let may_get_them = commit < self.since || blocks.sums.iter().any(|it| it.has_bytes());
+            self.is_unsure |= may_get_them && layout.involves(from);
+            self.expected.as_ref().map(|it| opinion::matches(blocks, it)).unwrap_or_default()
+        };
+        cx.repairs.bytes_copied += blocks.data.len() as u64;
+        self.install(cx, good, |run| blocks.slice(run));
+        self.note_lack(from, asked.without(good));
     }
 
     /// Whether a chunk with this version has every entry that we had applied when we began.
@@ -267,6 +312,7 @@ impl ChunkRepair {
         &mut self,
         cx: &mut Context,
         holders: &Holders,
+        damage: &mut Damage,
         caught_up: bool,
     ) -> Option<Ending> {
         let members = &holders.members;
@@ -275,60 +321,86 @@ impl ChunkRepair {
         if !self.pending.is_empty() || (sources.is_empty() && self.purpose == Purpose::CatchUp) {
             return None;
         }
-        if !self.compared {
+        if !self.is_compared() {
             let consulted = self.unconsulted(&sources).is_none();
             if self.ours.is_none() || !self.unverified.is_empty() || !consulted {
+                return None;
+            }
+            if self.must_consult_again(cx.now) {
                 return None;
             }
             self.compare(cx)?;
         }
         let missing = self.needed.without(self.fresh);
-        let asked = sources.iter().chain(&holders.learners);
+        let asked = sources.iter().chain(&holders.outsiders);
         let nowhere = asked.fold(missing, |blocks, node| blocks.and(self.lacked_by(*node)));
         if missing != nowhere || !caught_up {
             return None;
         }
-        if !nowhere.is_empty()
-            && (self.awaits_absent(cx, members) || self.awaits_learner(cx, members))
-        {
+        if !nowhere.is_empty() && self.awaits_absent(cx, members) {
             return None;
         }
-        if sources.len() == members.len() && !holders.is_any_away {
-            nowhere.runs(1).for_each(|run| cx.repairs.lost.insert(self.key, run.first));
-        }
-        self.finish(cx, nowhere)
+        let is_nowhere = holders.is_active && !holders.is_any_away && !self.is_unsure;
+        self.finish(cx, damage, Left { blocks: nowhere, is_nowhere })
     }
 
     pub fn is_stuck(&self) -> bool {
-        self.stuck.is_some() && !self.needed.without(self.fresh).is_empty()
+        self.stuck.is_some() && !(self.is_compared() && self.needed.without(self.fresh).is_empty())
     }
 
     /// When no live member can supply some block, a catch-up waits for any that is down. The group
     /// may be stalled meanwhile, but to go on would be to exchange the one good copy for a bad one.
     fn awaits_absent(&mut self, cx: &Context, members: &Members) -> bool {
         let is_down = |node: &NodeId| cx.map().state_of(*node) == NodeState::Down;
-        if self.purpose != Purpose::CatchUp || !members.iter().any(is_down) {
+        let must_wait = self.purpose == Purpose::CatchUp && members.iter().any(is_down);
+        if must_wait {
+            self.ask_again_soon(cx.now);
+        }
+        must_wait
+    }
+
+    /// A member that was stale may be complete by now, and one that could not read its checksums may
+    /// be able to. Without them we could not tell that the bytes which we hold are right.
+    fn must_consult_again(&mut self, now: Time) -> bool {
+        let Some(ours) = self.ours.as_ref().filter(|_| self.purpose == Purpose::CatchUp) else {
+            return false;
+        };
+        let at_stake = BlockSet::where_sum(ours, Checksum::has_bytes).and(self.unknown());
+        let has_doubts = !at_stake.is_empty() && self.second_thoughts < SECOND_THOUGHTS;
+        if !self.opinions.is_empty() && !has_doubts {
+            self.stuck = None;
             return false;
         }
-        let retry = self.stuck.get_or_insert(cx.now + ASK_AGAIN);
-        // A read error may pass.
-        if cx.now >= *retry {
-            *retry = cx.now + ASK_AGAIN;
-            self.lacks.clear();
+        if self.ask_again_soon(now) {
+            self.second_thoughts += u8::from(!self.opinions.is_empty());
+            self.opinions.clear();
         }
         true
     }
 
-    fn awaits_learner(&mut self, cx: &Context, members: &Members) -> bool {
-        let is_awaited = self.next_try.is_some();
-        if self.next_try.take_if(|time| cx.now >= *time).is_some() {
-            self.lacks.retain(|(node, _)| members.contains(node));
+    /// Returns true, each time that the pause is over.
+    fn ask_again_soon(&mut self, now: Time) -> bool {
+        let retry = self.stuck.get_or_insert(now + ASK_AGAIN);
+        let is_time = now >= *retry;
+        if is_time {
+            *retry = now + ASK_AGAIN;
+            self.lacks.clear();
         }
-        is_awaited
+        is_time
+    }
+
+    /// The blocks whose checksum no member has been able to tell us.
+    fn unknown(&self) -> BlockSet {
+        let all = BlockSet::from(Span::WHOLE).without(self.fresh);
+        self.opinions.iter().fold(all, |unknown, it| unknown.and(BlockSet::damaged_in(&it.sums)))
     }
 
     fn unconsulted(&self, sources: &Members) -> Option<NodeId> {
-        let enough = self.purpose == Purpose::CatchUp && !self.opinions.is_empty();
+        let enough = match self.purpose {
+            Purpose::CatchUp => !self.opinions.is_empty() && self.unknown().is_empty(),
+            Purpose::Scrub => false,
+            Purpose::Mend => true,
+        };
         let is_new = |node: &NodeId| {
             self.lacked_by(*node).is_empty()
                 && self.opinions.iter().all(|opinion| opinion.from != *node)
@@ -338,15 +410,16 @@ impl ChunkRepair {
 
     fn compare(&mut self, cx: &mut Context) -> Option<()> {
         let ours = self.ours.as_ref()?;
-        let Verdict { wrong, holes } = match self.purpose {
-            Purpose::CatchUp => opinion::follow(ours, self.opinions.first()?),
+        let expected = match self.purpose {
+            Purpose::CatchUp => opinion::follow(&self.opinions, self.was_current.then_some(ours))?,
             Purpose::Scrub | Purpose::Mend => opinion::vote(ours, &self.opinions),
         };
-        let source = self.opinions.first().filter(|_| self.purpose == Purpose::CatchUp);
-        let masked: Vec<_> = source.into_iter().flat_map(Opinion::masked_segments).collect();
-        self.needed = self.needed.with(wrong).without(self.fresh);
+        let holes = BlockSet::where_sum(&expected, |sum| sum == Checksum::HOLE);
+        let is_catch_up = self.purpose == Purpose::CatchUp;
+        let masked: Vec<_> = opinion::masked_segments(&expected).filter(|_| is_catch_up).collect();
+        self.needed = self.needed.with(opinion::differences(ours, &expected)).without(self.fresh);
         self.tally.corrupt = self.needed.len();
-        self.compared = true;
+        self.expected = Some(expected);
         self.install(cx, holes, |run| Blocks::filled(run, Checksum::HOLE));
         // A masked segment takes no space if it comes whole. Fetched in pieces, it would take an extent.
         for segment in masked {
@@ -370,7 +443,6 @@ impl ChunkRepair {
             let (bytes, has_room) = (patch.data.len(), self.has_room_for(cx, &patch));
             if has_room && let Ok(ticket) = cx.store.patch(self.key, patch) {
                 cx.repairs.unwritten.add(ticket, bytes);
-                cx.repairs.lost.remove(self.key, run);
                 self.needed = self.needed.without(run.into());
             }
         }
@@ -383,23 +455,36 @@ impl ChunkRepair {
             || cx.store.segments_needed_to_patch(self.key, patch).next().is_none()
     }
 
-    fn finish(&mut self, cx: &mut Context, nowhere: BlockSet) -> Option<Ending> {
+    fn finish(&mut self, cx: &mut Context, damage: &mut Damage, left: Left) -> Option<Ending> {
+        damage.note(cx.now, self.key, left.blocks);
         match self.purpose {
             Purpose::CatchUp => {
-                // What we hold there is old. It must read as damaged, not as the answer.
-                self.install(cx, nowhere, |run| Blocks::filled(run, Checksum::DAMAGED));
+                self.mark(cx, left.blocks);
                 let version = self.latest.unwrap_or(self.opinions[0].version);
                 let done = self.needed.without(self.fresh).is_empty() && self.relabel(cx, version);
                 cx.repairs.chunks_caught_up += u64::from(done);
                 done.then_some(Ending::Done)
             }
             Purpose::Scrub => {
-                self.tally.repaired = self.tally.corrupt - nowhere.len();
+                self.tally.repaired = self.tally.corrupt - left.blocks.len();
                 cx.repairs.scrub.add(self.tally);
+                // It may have mended blocks that had been given up.
+                damage.hurry(cx.now, self.key);
                 Some(if self.is_outvoted(cx) { Ending::Stale } else { Ending::Done })
             }
-            Purpose::Mend => Some(Ending::Done),
+            Purpose::Mend => {
+                // What was written meanwhile has been struck off, or noted anew.
+                damage.end_mend(cx.now, self.key, self.suspects.without(self.fresh), left);
+                Some(Ending::Done)
+            }
         }
+    }
+
+    /// What we hold of these blocks may be old. It must read as damaged, not as the answer.
+    fn mark(&mut self, cx: &mut Context, blocks: BlockSet) {
+        let Some(expected) = self.expected.clone().filter(|_| !blocks.is_empty()) else { return };
+        cx.store.set_has_damage(cx.map().group_of(self.key), true);
+        self.install(cx, blocks, |run| expected.slice(run));
     }
 
     fn is_outvoted(&self, cx: &Context) -> bool {
@@ -418,7 +503,7 @@ impl ChunkRepair {
 
     /// Whether a catch-up has compared the chunk, and so has freed the blocks that its source lacks.
     pub fn has_been_compared(&self) -> bool {
-        self.purpose == Purpose::CatchUp && self.compared
+        self.purpose == Purpose::CatchUp && self.is_compared()
     }
 
     /// Frees a chunk that the source did not have. That may be out of date, so it must be looked at again.

@@ -7,6 +7,7 @@ use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
 use ballast_wire::{Blocks, Position};
 
+use super::block_set::BlockSet;
 use super::chunk::{ChunkRepair, Ending, Holders, Purpose, Sources, Step};
 use super::schedule::Load;
 use super::survey::{Page, Survey};
@@ -19,18 +20,34 @@ const MAX_TODO: usize = 4096;
 const MAX_MENDS: usize = 16;
 
 impl Replica {
-    /// Replaces any of `blocks` that are damaged with another member's.
+    /// Has any of `blocks` that are damaged replaced with another copy's.
     pub fn mend(&mut self, cx: &mut Context, key: ChunkKey, blocks: &Blocks) {
-        if !blocks.is_damaged() {
+        // A read may have begun before a split.
+        if blocks.is_damaged() && cx.map().group_of(key) == self.id {
+            self.work.damage.note(cx.now, key, BlockSet::damaged_in(blocks));
+            self.work.record_damage(cx, self.id);
+        }
+    }
+
+    /// Begins the mends that are due, as far as there is room for them.
+    pub fn begin_mends(&mut self, cx: &mut Context) {
+        if !self.work.damage.is_due(cx.now) || !self.is_member(cx) || !self.is_complete(cx) {
             return;
         }
-        let mends = || self.work.chunks.iter().filter(|chunk| chunk.purpose == Purpose::Mend);
-        if mends().count() < MAX_MENDS && !mends().any(|chunk| chunk.key == key) {
-            let mut chunk = ChunkRepair::new(cx, key, Purpose::Mend, self.log(cx).commit);
-            chunk.need_damaged(blocks);
-            self.work.chunks.push(chunk);
+        let mends = self.work.chunks.iter().filter(|chunk| chunk.purpose == Purpose::Mend);
+        let mut busy: Vec<_> = mends.map(|chunk| chunk.key).collect();
+        while busy.len() < MAX_MENDS
+            && let Some((key, blocks)) = self.work.damage.begin_mend(cx.now, &busy)
+        {
+            self.work.chunks.push(ChunkRepair::mend(cx, key, self.log(cx).commit, blocks));
+            busy.push(key);
             cx.repairs.reorder();
         }
+    }
+
+    /// Whether a node that is down may hold what this copy needs.
+    pub fn awaits_holder(&self, cx: &Context) -> bool {
+        self.work.damage.is_held_up() && self.is_member(cx) && self.holders(cx).is_any_away
     }
 
     pub(super) fn urgency(&self, cx: &Context) -> Urgency {
@@ -64,22 +81,21 @@ impl Replica {
 
     fn holders(&self, cx: &Context) -> Holders {
         let (map, layout) = (cx.map(), cx.layout(self.id));
-        let outsiders = || map.outsiders(layout).filter(|node| *node != cx.id);
-        let may_ask = |node: &NodeId| {
-            self.is_member(cx)
-                && self.is_complete(cx)
-                && layout.involves(*node)
-                && map.is_alive(*node)
-        };
+        let may_ask = self.is_member(cx) && self.is_complete(cx);
+        let outsiders = layout.informed().filter(|node| may_ask && !self.acting.contains(node));
+        let mut outsiders: Sources = outsiders.filter(|node| map.is_alive(*node)).collect();
+        outsiders.sort_unstable();
+        outsiders.dedup();
         Holders {
             members: self.other_members(cx),
-            learners: outsiders().filter(may_ask).collect(),
-            is_any_away: outsiders().any(|node| !may_ask(&node)),
+            outsiders,
+            is_any_away: layout.informed().any(|node| map.state_of(node) == NodeState::Down),
+            is_active: self.is_active(cx),
         }
     }
 
     /// Finishes what needs no more I/O, and starts the mends, which are small and do not wait.
-    /// Returns whether a chunk was finished.
+    /// Returns whether a chunk or a scrub was finished.
     pub(super) fn settle_repairs(
         &mut self,
         cx: &mut Context,
@@ -90,11 +106,13 @@ impl Replica {
         let holders = self.holders(cx);
         let caught_up = self.log(cx).commit >= self.work.horizon;
         let mut is_stale = false;
+        let damage = &mut self.work.damage;
         self.work.chunks.retain_mut(|chunk| {
             chunk.withdraw_questions(cx, urgency);
-            let deleted = cx.map().deleted.contains(chunk.key.volume);
-            let ending =
-                if deleted { Some(Ending::Done) } else { chunk.advance(cx, &holders, caught_up) };
+            if cx.map().deleted.contains(chunk.key.volume) {
+                return false;
+            }
+            let ending = chunk.advance(cx, &holders, damage, caught_up);
             is_stale |= ending == Some(Ending::Stale);
             ending.is_none()
         });
@@ -105,13 +123,10 @@ impl Replica {
         if self.work.is_scrubbing() && !self.is_complete(cx) {
             self.work.put_off_scrub();
         }
-        if self.work.chunks.is_empty() {
-            self.work
-                .survey
-                .take_if(|survey| survey.purpose == Purpose::Scrub && survey.is_finished());
-        }
+        let has_scrubbed = self.work.finish_scrub();
+        self.work.record_damage(cx, self.id);
         while self.step_chunk(cx, load, Urgency::Now) {}
-        self.work.chunks.len() < before
+        self.work.chunks.len() < before || has_scrubbed
     }
 
     /// Starts one piece of the survey's work, and returns whether there was one to start.
@@ -165,7 +180,7 @@ impl Replica {
             return false;
         }
         let members = self.sources(cx, load);
-        let sources: Sources = members.iter().copied().chain(self.holders(cx).learners).collect();
+        let sources: Sources = members.iter().copied().chain(self.holders(cx).outsiders).collect();
         let next = self.work.chunks.iter().enumerate().find_map(|(index, chunk)| {
             let in_turn = (chunk.purpose == Purpose::Mend) == (urgency == Urgency::Now)
                 && !chunk.lacks_room(cx);
@@ -249,7 +264,7 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Ans
                 return;
             };
             let spent = Duration::from_micros(spent_us.into());
-            chunk.handle_answer(cx, token, &replica.acting, spent, (commit, version, blocks));
+            chunk.handle_answer(cx, token, spent, (commit, version, blocks));
         }
     }
     work.horizon = work.horizon.max(commit);

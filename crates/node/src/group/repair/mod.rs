@@ -2,10 +2,12 @@
 //!
 //! A `survey` walks a group's chunks beside another member's and picks those that need a look. A
 //! `chunk` repair compares checksums and fetches the blocks that differ, from a `source`. All of it
-//! runs when `schedule` and the scheduler allow, most urgent first.
+//! runs when `schedule` and the scheduler allow, most urgent first. What it cannot put right is
+//! remembered as `damage`, and tried again.
 
 mod block_set;
 mod chunk;
+mod damage;
 mod drive;
 mod opinion;
 mod schedule;
@@ -15,5 +17,5 @@ mod work;
 
 pub(crate) use self::drive::{handle_answer, handle_read};
 pub(crate) use self::schedule::schedule;
-pub(crate) use self::source::handle_ask;
+pub(crate) use self::source::{answer_without_copy, handle_ask};
 pub(crate) use self::work::{Work, is_due_for_scrubs};

@@ -1,4 +1,4 @@
-//! Which of our blocks are wrong, given what other members say that a chunk holds.
+//! Which checksums a chunk's blocks should have, given what other members say that it holds.
 
 use ballast_map::{NodeId, Span};
 use ballast_wire::{Blocks, Checksum, Position};
@@ -12,34 +12,37 @@ pub(super) struct Opinion {
     pub sums: Blocks,
 }
 
-impl Opinion {
-    /// The segments in which every block is zeroed.
-    pub fn masked_segments(&self) -> impl Iterator<Item = Span> {
-        let segments = self.sums.span().segments().map(|(_, span)| span);
-        segments.filter(|span| self.sums.sums_of(*span).iter().all(|sum| *sum == Checksum::ZEROED))
-    }
+/// The segments of a chunk in which every block is zeroed.
+pub(super) fn masked_segments(sums: &Blocks) -> impl Iterator<Item = Span> {
+    let segments = sums.span().segments().map(|(_, span)| span);
+    segments.filter(|span| sums.sums_of(*span).iter().all(|sum| *sum == Checksum::ZEROED))
 }
 
-#[derive(Debug, Default, PartialEq)]
-pub(super) struct Verdict {
-    pub wrong: BlockSet,
-    /// These need no fetching.
-    pub holes: BlockSet,
-}
-
-/// A copy that is catching up takes any member's word.
-pub(super) fn follow(ours: &Blocks, theirs: &Opinion) -> Verdict {
-    let holes = BlockSet::where_sum(&theirs.sums, |sum| sum == Checksum::HOLE);
-    Verdict { wrong: differences(ours, &theirs.sums), holes }
+/// A copy that is catching up takes any member's word. A mark of damage says nothing of what a block
+/// should be, so there it takes another's, or else its `own` if it has missed nothing.
+pub(super) fn follow(opinions: &[Opinion], own: Option<&Blocks>) -> Option<Blocks> {
+    let (first, rest) = opinions.split_first()?;
+    let others = rest.iter().map(|opinion| &opinion.sums).chain(own);
+    Some(others.fold(first.sums.clone(), |sums, other| sums.filled_from(other, Checksum::DAMAGED)))
 }
 
 /// A member yields only where both others agree against it.
-pub(super) fn vote(ours: &Blocks, opinions: &[Opinion]) -> Verdict {
-    let [a, b] = opinions else { return Verdict::default() };
-    let damaged = BlockSet::where_sum(&a.sums, |sum| sum == Checksum::DAMAGED);
-    let undecided = differences(&a.sums, &b.sums).with(damaged);
-    let Verdict { wrong, holes } = follow(ours, a);
-    Verdict { wrong: wrong.without(undecided), holes: holes.without(undecided) }
+pub(super) fn vote(ours: &Blocks, opinions: &[Opinion]) -> Blocks {
+    let mut expected = ours.clone();
+    if let [a, b] = opinions {
+        for (own, (a, b)) in expected.sums.iter_mut().zip(a.sums.sums.iter().zip(&b.sums.sums)) {
+            if a == b && *a != Checksum::DAMAGED {
+                *own = *a;
+            }
+        }
+    }
+    expected
+}
+
+/// Those of some `blocks` that are known to be right, by what is `expected` of the whole chunk.
+pub(super) fn matches(blocks: &Blocks, expected: &Blocks) -> BlockSet {
+    let unfit = differences(blocks, &expected.slice(blocks.span()));
+    BlockSet::from(blocks.span()).without(unfit).without(BlockSet::damaged_in(blocks))
 }
 
 pub(super) fn agreed_version(opinions: &[Opinion]) -> Option<Position> {
@@ -47,8 +50,8 @@ pub(super) fn agreed_version(opinions: &[Opinion]) -> Option<Position> {
     Some(a.version).filter(|version| *version == b.version && *version != Position::UNSYNCED)
 }
 
-fn differences(a: &Blocks, b: &Blocks) -> BlockSet {
-    let pairs = (0..).zip(a.sums.iter().zip(&b.sums));
+pub(super) fn differences(a: &Blocks, b: &Blocks) -> BlockSet {
+    let pairs = (a.first..).zip(a.sums.iter().zip(&b.sums));
     pairs.filter(|(_, (a, b))| a != b).map(|(block, _)| block).collect()
 }
 
@@ -69,9 +72,7 @@ mod tests {
             sums: sums(theirs),
         });
         let ours = sums([9; 4]);
-        let expected =
-            Verdict { wrong: [0, 3].into_iter().collect(), holes: [3].into_iter().collect() };
-        assert_eq!(vote(&ours, &opinions), expected);
-        assert_eq!(vote(&ours, &opinions[..1]), Verdict::default());
+        assert_eq!(vote(&ours, &opinions), sums([7, 9, 9, 0]));
+        assert_eq!(vote(&ours, &opinions[..1]), ours);
     }
 }

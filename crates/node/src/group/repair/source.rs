@@ -1,10 +1,10 @@
 //! Answering another node's repair, as slowly as our own tenants require.
 
 use ballast_cast::Cast;
-use ballast_map::{NodeId, Span, Time};
+use ballast_map::{NodeId, Peer, Span, Time};
 use ballast_store::Want;
-use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
-use ballast_wire::{Blocks, Checksum, MAX_BLOCKS, Position};
+use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
+use ballast_wire::{Blocks, Checksum, MAX_BLOCKS, Message, Position};
 
 use crate::context::Context;
 use crate::group::{Groups, Replica};
@@ -22,7 +22,7 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         return decline(cx, replica, asker, ask);
     }
     if !replica.is_member(cx) {
-        // A learner shows its version, by which the member that asks judges the answer.
+        // An outsider shows its version, by which the member that asks judges the answer.
         let Question::Data { key, .. } = ask.question else { return };
         if !replica.acting.contains(&from) {
             return;
@@ -52,8 +52,8 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
     if cx.map().group_of(key) == replica.id && cx.repairs.source_reads.queued.len() < MAX_QUEUED {
         let (group, interval) = (replica.id, replica.interval);
         let place = (ask.urgency, cx.token());
-        let (urgency, version) = (ask.urgency, Position::UNSYNCED);
-        let source_read = SourceRead { group, interval, asker, key, span, want, urgency, version };
+        let version = Position::UNSYNCED;
+        let source_read = SourceRead { group, interval, asker, key, span, want, version };
         cx.repairs.source_reads.queued.insert(place, source_read);
         cx.repairs.wake();
     }
@@ -62,13 +62,28 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
 /// A stale member says that it has nothing. Were it silent, two of them would wait for each other
 /// for ever over a block that the third cannot supply.
 fn decline(cx: &mut Context, replica: &Replica, asker: Asker, ask: Ask) {
-    let span = match ask.question {
+    if let Some(finding) = nothing(ask.question) {
+        asker.answer(cx, replica, ask.since, finding);
+    }
+}
+
+/// A node that the map takes for a holder may have no copy. A mend must hear that, or it would wait.
+pub(crate) fn answer_without_copy(cx: &mut Context, from: NodeId, envelope: Envelope) {
+    let Body::Ask(Ask { token, since, question, .. }) = envelope.body else { return };
+    let Some(finding) = nothing(question) else { return };
+    let answer = Answer { token, commit: since, finding, usual_tail_us: None, spent_us: 0 };
+    let envelope = Envelope { body: Body::Answer(answer), ..envelope };
+    cx.out.push_back((Peer::Node(from), Message::Replica(envelope)));
+}
+
+fn nothing(question: Question) -> Option<Finding> {
+    let span = match question {
         Question::Sums { .. } => Span::WHOLE,
         Question::Data { span, .. } if span.is_valid() => span,
-        _ => return,
+        _ => return None,
     };
     let (version, blocks) = (Position::UNSYNCED, Blocks::filled(span, Checksum::DAMAGED));
-    asker.answer(cx, replica, ask.since, Finding::Blocks { version, blocks });
+    Some(Finding::Blocks { version, blocks })
 }
 
 /// Starts the next read if it is time to. If not, says when it may be.
@@ -122,10 +137,7 @@ impl SourceRead {
         }
         if version == Position::UNSYNCED {
             blocks = Blocks::filled(self.span, Checksum::DAMAGED);
-        } else if self.urgency != Urgency::Now
-            && !cx.repairs.lost.contains(self.key, self.span.first)
-        {
-            // Not if the asker is mending: it lacks the block too, and we would ask each other for ever.
+        } else {
             replica.mend(cx, self.key, &blocks);
         }
         // A complete copy is right as of its commit point, whether or not the group is active.

@@ -6,9 +6,11 @@
 use std::time::Duration;
 
 use ballast_map::{ChunkKey, GroupId, NodeId, NodeState, Time, VolumeId};
-use ballast_wire::{CopyState, Entry, Position};
+use ballast_wire::{CopyState, Entry, Op, Position};
 
+use super::block_set::BlockSet;
 use super::chunk::{ChunkRepair, Purpose};
+use super::damage::Damage;
 use super::schedule::{CHUNKS_OF_A_GROUP, Load};
 use super::survey::{Page, Survey};
 use crate::context::Context;
@@ -24,6 +26,9 @@ const MAX_STUCK: usize = 16;
 pub(crate) struct Work {
     pub(super) survey: Option<Survey>,
     pub(super) chunks: Vec<ChunkRepair>,
+    pub damage: Damage,
+    /// The disk says that the copy had damage before this process began. A scrub will say where.
+    seeks_damage: bool,
     /// The furthest commit point of any source. We are not done until ours is there too.
     pub(super) horizon: Position,
     /// A source that let a question go unanswered, and is asked last.
@@ -43,12 +48,15 @@ pub(crate) fn is_due_for_scrubs(cx: &Context, group: GroupId) -> bool {
 }
 
 impl Work {
-    pub fn new(now: Time, group: GroupId) -> Self {
+    pub fn new(cx: &Context, group: GroupId) -> Self {
         let stagger = ChunkKey::new(VolumeId(group.0), 1).hash() % SCRUB_EVERY.as_secs();
-        let next_scrub = now + Duration::from_secs(stagger);
+        let next_scrub = cx.now + Duration::from_secs(stagger);
+        let seeks_damage = cx.store.log(group).is_some_and(|log| log.has_damage);
         Self {
             survey: None,
             chunks: Vec::new(),
+            damage: Damage::default(),
+            seeks_damage,
             horizon: Position::ZERO,
             slow_source: None,
             next_scrub,
@@ -75,6 +83,7 @@ impl Work {
 
     pub fn abandon(&mut self) {
         self.chunks.clear();
+        self.damage.abandon_mends();
         (self.survey, self.horizon, self.slow_source) = (None, Position::ZERO, None);
         (self.is_scrub_put_off, self.log_lacks_room) = (false, false);
     }
@@ -168,7 +177,7 @@ impl Work {
             as u64
     }
 
-    pub fn note_applied(&mut self, repairs: &mut Repairs, entry: &Entry) {
+    pub fn note_applied(&mut self, now: Time, entry: &Entry) {
         let Some(span) = entry.span() else { return };
         for chunk in self.chunks.iter_mut().filter(|chunk| chunk.key == entry.key) {
             chunk.note_applied(entry, span);
@@ -177,7 +186,29 @@ impl Work {
         if let Some(survey) = &mut self.survey {
             survey.todo.extend(survey.roomless.take(&entry.key));
         }
-        repairs.lost.remove(entry.key, span);
+        self.damage.note_written(entry.key, span);
+        if matches!(&entry.op, Op::Write(blocks) if blocks.data.is_empty()) {
+            self.damage.note(now, entry.key, BlockSet::from(span));
+        }
+    }
+
+    /// Whether the copy has damage that some other disk might mend. Its group is not clean until then.
+    pub fn needs_mending(&self) -> bool {
+        self.seeks_damage || self.damage.may_be_mended()
+    }
+
+    /// Keeps the disk's word on whether there is damage, so that a restart does not forget it.
+    pub(super) fn record_damage(&self, cx: &mut Context, group: GroupId) {
+        cx.store.set_has_damage(group, self.seeks_damage || !self.damage.is_empty());
+    }
+
+    /// Ends a scrub that has been through every chunk, and returns whether there was one.
+    pub(super) fn finish_scrub(&mut self) -> bool {
+        let is_over = |it: &mut Survey| it.purpose == Purpose::Scrub && it.is_finished();
+        let has_ended = self.chunks.iter().all(|chunk| chunk.purpose != Purpose::Scrub)
+            && self.survey.take_if(is_over).is_some();
+        self.seeks_damage &= !has_ended;
+        has_ended
     }
 
     /// Returns whether anything is unfinished.
@@ -188,6 +219,7 @@ impl Work {
                 self.scrub_now();
             }
         }
+        self.is_scrub_put_off |= self.seeks_damage && self.survey.is_none();
         if !is_due_for_scrubs(cx, group) {
             self.is_scrub_put_off = false;
             if self.is_scrubbing() {
@@ -196,11 +228,16 @@ impl Work {
         }
         let is_complete = || cx.store.log(group).is_some_and(|it| it.state == CopyState::Complete);
         if self.is_scrub_put_off && self.survey.is_none() && is_complete() {
-            tracing::info!(%group, "a scrub begins again, after a catch-up");
+            tracing::info!(%group, "a scrub begins, after a catch-up or a restart");
             self.scrub_now();
         }
+        let needed_mending = self.needs_mending();
+        self.damage.forget_volumes(&cx.map().deleted);
+        self.record_damage(cx, group);
         if self.is_idle() {
-            return false;
+            let is_member = cx.layout(group).acting.contains(&cx.id);
+            return is_member && self.damage.is_due(cx.now)
+                || needed_mending != self.needs_mending();
         }
         for chunk in &mut self.chunks {
             for source in chunk.expire(cx.now, cx.repairs.patience) {

@@ -1,0 +1,200 @@
+//! The blocks of one copy that are known to be damaged, and when to try again to mend them.
+//!
+//! A block stays here until it has been mended or written, or reads right after all. Even one that has
+//! been given up is tried again, since a disk that fails to read it today may read it tomorrow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{BLOCK_SIZE, ChunkKey, Span, Time, VolumeSet};
+use ballast_wire::Blocks;
+
+use super::block_set::BlockSet;
+
+/// A read error may pass, so every disk is tried this often in a row before a guest gets EIO.
+const TRIES: u8 = 5;
+/// And for this long afterwards, before the group lets go of any copy.
+const PROBATION: Duration = Duration::from_secs(30);
+/// The pause between tries doubles from the first of these to the second.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Damage {
+    chunks: BTreeMap<ChunkKey, Damaged>,
+    /// No mend is due before this.
+    next_due: Time,
+}
+
+#[derive(Default)]
+struct Damaged {
+    blocks: BlockSet,
+    /// Those of them that have been given up.
+    lost: BlockSet,
+    /// How many mends in a row have heard from every holder in vain, and when the first of them ended.
+    misses: Option<(u8, Time)>,
+    /// The blocks have been sought for the whole probation.
+    is_hopeless: bool,
+    /// A mend has failed.
+    has_missed: bool,
+    pause: Duration,
+    /// Nothing while a mend is under way.
+    due: Option<Time>,
+}
+
+/// What a repair has left of a chunk's damage.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Left {
+    pub blocks: BlockSet,
+    /// Every node that may hold them has said that it does not.
+    pub is_nowhere: bool,
+}
+
+impl Damage {
+    pub(super) fn note(&mut self, now: Time, key: ChunkKey, blocks: BlockSet) {
+        if blocks.without(self.blocks_of(key)).is_empty() {
+            return;
+        }
+        let new = || Damaged { due: Some(now), ..Damaged::default() };
+        let chunk = self.chunks.entry(key).or_insert_with(new);
+        (chunk.blocks, chunk.misses, chunk.is_hopeless) = (chunk.blocks.with(blocks), None, false);
+        self.hurry(now, key);
+    }
+
+    /// Something has changed that may let the chunk be mended.
+    pub(super) fn hurry(&mut self, now: Time, key: ChunkKey) {
+        if let Some(chunk) = self.chunks.get_mut(&key) {
+            chunk.hurry(now);
+            self.next_due = now;
+        }
+    }
+
+    /// The same for all, when the holders have changed.
+    pub fn hurry_all(&mut self, now: Time) {
+        self.chunks.values_mut().for_each(|chunk| chunk.hurry(now));
+        self.next_due = now;
+    }
+
+    /// The mends that were under way have been dropped.
+    pub(super) fn abandon_mends(&mut self) {
+        self.chunks.values_mut().for_each(|chunk| _ = chunk.due.get_or_insert(Time(0)));
+        self.next_due = Time(0);
+    }
+
+    pub(super) fn note_written(&mut self, key: ChunkKey, span: Span) {
+        if self.chunks.contains_key(&key) {
+            self.forget(key, span.into());
+        }
+    }
+
+    pub fn forget_volumes(&mut self, deleted: &VolumeSet) {
+        self.chunks.retain(|key, _| !deleted.contains(key.volume));
+    }
+
+    pub(super) fn is_due(&self, now: Time) -> bool {
+        !self.chunks.is_empty() && self.next_due <= now
+    }
+
+    /// Takes the next chunk to mend, other than those that are `busy`, with its blocks.
+    pub(super) fn begin_mend(
+        &mut self,
+        now: Time,
+        busy: &[ChunkKey],
+    ) -> Option<(ChunkKey, BlockSet)> {
+        if !self.is_due(now) {
+            return None;
+        }
+        let idle = self.chunks.iter_mut().filter(|(key, _)| !busy.contains(key));
+        let waiting = idle.filter_map(|(key, chunk)| Some((chunk.due?, *key, chunk)));
+        let next = waiting.min_by_key(|(due, ..)| *due);
+        self.next_due = next.as_ref().map_or(Time::NEVER, |(due, ..)| *due);
+        let (_, key, chunk) = next.filter(|(due, ..)| *due <= now)?;
+        chunk.due = None;
+        Some((key, chunk.blocks))
+    }
+
+    /// A mend has `tried` some blocks. Others may have been noted meanwhile.
+    pub(super) fn end_mend(&mut self, now: Time, key: ChunkKey, tried: BlockSet, left: Left) {
+        self.forget(key, tried.without(left.blocks));
+        let Some(chunk) = self.chunks.get_mut(&key) else { return };
+        let is_all_tried = chunk.blocks == left.blocks;
+        let pause =
+            if is_all_tried { chunk.miss(now, key, left.is_nowhere) } else { Duration::ZERO };
+        chunk.due = Some(now + pause);
+        self.next_due = self.next_due.min(now + pause);
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
+    /// Whether some other disk might yet supply a block.
+    pub(super) fn may_be_mended(&self) -> bool {
+        self.chunks.values().any(|chunk| !chunk.is_hopeless)
+    }
+
+    /// The same, where a mend has been tried and has not found it.
+    pub(super) fn is_held_up(&self) -> bool {
+        self.chunks.values().any(|chunk| chunk.has_missed && !chunk.is_hopeless)
+    }
+
+    pub fn is_lost(&self, key: ChunkKey, block: u16) -> bool {
+        self.chunks.get(&key).is_some_and(|chunk| chunk.lost.contains(block))
+    }
+
+    /// Whether one of the damaged `blocks` has been given up, in whichever layer of the chunk.
+    pub fn is_any_lost(&self, key: ChunkKey, blocks: &Blocks) -> bool {
+        let mut layers = self.chunks.range(key.in_layer(0)..=key.in_layer(u32::MAX));
+        layers.any(|(_, chunk)| !chunk.lost.and(BlockSet::damaged_in(blocks)).is_empty())
+    }
+
+    pub fn lost(&self) -> impl Iterator<Item = (ChunkKey, u16)> {
+        let chunks = self.chunks.iter();
+        chunks.flat_map(|(key, chunk)| chunk.lost.runs(1).map(|run| (*key, run.first)))
+    }
+
+    fn blocks_of(&self, key: ChunkKey) -> BlockSet {
+        self.chunks.get(&key).map(|chunk| chunk.blocks).unwrap_or_default()
+    }
+
+    fn forget(&mut self, key: ChunkKey, sound: BlockSet) {
+        let Some(chunk) = self.chunks.get_mut(&key) else { return };
+        (chunk.blocks, chunk.lost) = (chunk.blocks.without(sound), chunk.lost.without(sound));
+        if chunk.blocks.is_empty() {
+            self.chunks.remove(&key);
+        }
+    }
+}
+
+impl Damaged {
+    fn hurry(&mut self, now: Time) {
+        (self.due, self.pause) = (self.due.map(|due| due.min(now)), Duration::ZERO);
+    }
+
+    /// A mend has failed. Returns how long to wait before the next.
+    fn miss(&mut self, now: Time, key: ChunkKey, is_nowhere: bool) -> Duration {
+        let (misses, since) = self.misses.unwrap_or((0, now));
+        self.has_missed = true;
+        self.misses = is_nowhere.then_some((misses.saturating_add(1), since));
+        match self.misses {
+            Some((..TRIES, _)) => return Duration::ZERO,
+            Some(_) => {
+                self.give_up(key);
+                self.is_hopeless |= now - since >= PROBATION;
+            }
+            None => {}
+        }
+        self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.pause
+    }
+
+    fn give_up(&mut self, key: ChunkKey) {
+        let newly_lost = self.blocks.without(self.lost);
+        if let Some(first) = newly_lost.first_run(1) {
+            let (volume, offset) = (key.volume, key.offset_of(first.first));
+            let bytes = newly_lost.len() * BLOCK_SIZE as u64;
+            tracing::error!(%volume, offset, bytes, "no good copy is left");
+        }
+        self.lost = self.blocks;
+    }
+}

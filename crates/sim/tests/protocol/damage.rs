@@ -1,0 +1,267 @@
+//! Repair never destroys the last good copy of a block, and never forgets damage.
+
+use std::ops::Range;
+
+use ballast_map::NodeId;
+use ballast_monitor::admin::{NodeOrder, Order, Request, Status};
+use ballast_sim::check::Intent;
+use ballast_sim::world::{Cluster, DiskFault, Route, millis, name_of, seconds};
+
+use crate::script::{Script, block};
+
+/// Eight blocks of one chunk, far apart.
+fn eight() -> impl Iterator<Item = Range<u64>> {
+    (0..8).map(|at| block(0, 100 * at))
+}
+
+impl Script {
+    /// The eight blocks are written, and rot on so many members.
+    fn with_rot_on(mut self, members: usize) -> Self {
+        eight().for_each(|sectors| self.write(sectors));
+        self.run_for(seconds(2));
+        for node in self.cast.into_iter().take(members) {
+            (1..=8).for_each(|stamp| self.rot(node, stamp));
+        }
+        self
+    }
+
+    fn seen(&mut self) -> Status {
+        self.status().expect("a quorum")
+    }
+
+    /// As in a cluster of three, no other node can come to the rescue.
+    fn without_spares(mut self) -> Self {
+        let [.., d, e] = self.cast;
+        [d, e].into_iter().for_each(|node| self.kill(node));
+        self
+    }
+
+    fn refill(&mut self, node: NodeId) {
+        self.kill(node);
+        self.replace_disk(node, None);
+        self.start(node);
+        self.run_for(seconds(5));
+    }
+
+    /// With no read or scrub to prompt it, the group has got three good copies of everything.
+    fn assert_mended(&mut self) {
+        self.settle();
+        self.run_for(seconds(2));
+        assert_eq!(self.seen().lost_blocks, []);
+        self.order(Order::Scrub);
+        self.run_for(seconds(2));
+        let scrub = self.seen().scrub;
+        assert_eq!((scrub.nodes_left, scrub.corrupt), (0, 0));
+        eight().for_each(|sectors| self.read(sectors));
+        self.history.check();
+    }
+
+    /// The same for the copy that is left once `node` has gone.
+    fn assert_read_without(&mut self, node: NodeId) {
+        self.until("it has deleted its copy", |it| {
+            it.node(node).is_some_and(|it| it.store().used_segments() == 0)
+        });
+        self.assert_mended();
+    }
+}
+
+#[test]
+fn a_drain_keeps_the_one_good_copy_of_a_sidelined_node() {
+    let mut s = Script::retaining(1 << 20).with_rot_on(2);
+    let [a, b, c, ..] = s.cast;
+    s.order_node(c, NodeOrder::Sideline);
+    s.until_active(&[a, b]);
+    s.order_node(c, NodeOrder::Drain);
+    s.assert_read_without(c);
+}
+
+#[test]
+fn so_does_a_rebuild() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    s.order_node(c, NodeOrder::Sideline);
+    s.run_for(seconds(400));
+    s.assert_read_without(c);
+}
+
+#[test]
+fn a_drain_keeps_the_one_good_copy_of_a_node_that_lags_and_answers_late() {
+    let mut s = Script::retaining(1 << 20).with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    s.hold(Route::towards(c).only("AskData"));
+    let copying = s.hold(Route::default().only("AskChunks"));
+    s.order_node(c, NodeOrder::Drain);
+    s.order_lag(c, true);
+    s.run_for(millis(10));
+    s.mend(copying);
+    s.run_for(millis(100));
+    s.mend_all();
+    s.order_lag(c, false);
+    s.assert_read_without(c);
+}
+
+#[test]
+fn a_node_that_is_down_while_it_is_drained_is_waited_for_though_its_chunk_is_written() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    s.kill(c);
+    s.order_node(c, NodeOrder::Drain);
+    s.write(block(0, 1));
+    s.run_for(seconds(100));
+    let status = s.seen();
+    assert_eq!((status.groups.clean, status.groups.degraded), (0, 1));
+    assert_eq!((status.lost_blocks, status.last_copies), (vec![], vec![name_of(c)]));
+    let remove = Order::Node { name: name_of(c), order: NodeOrder::Remove };
+    assert!(s.ask(Request::Order(remove)).is_err());
+    s.start(c);
+    s.assert_read_without(c);
+}
+
+#[test]
+fn blocks_are_given_up_once_that_node_is_declared_lost() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    s.kill(c);
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(10));
+    s.order_node(c, NodeOrder::DeclareLost);
+    s.run_for(seconds(2));
+    assert_eq!(s.seen().lost_blocks.len(), 8);
+    s.order_node(c, NodeOrder::Remove);
+}
+
+#[test]
+fn a_block_that_is_good_nowhere_does_not_hold_up_a_drain_for_ever() {
+    let mut s = Script::exclusive().with_rot_on(3);
+    let [_, _, c, ..] = s.cast;
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(70));
+    let status = s.seen();
+    assert_eq!((status.groups.clean, status.lost_blocks.len()), (1, 8));
+    s.order_node(c, NodeOrder::Remove);
+}
+
+/// The third node is away, and misses a write, while the second is refilled from the rotten first.
+fn refilled_from_rot() -> Script {
+    let mut s = Script::exclusive().with_rot_on(1).without_spares();
+    let [a, b, c, ..] = s.cast;
+    s.kill(c);
+    s.until_active(&[a, b]);
+    s.write(block(0, 1));
+    s.refill(b);
+    s
+}
+
+#[test]
+fn a_node_that_returns_keeps_the_one_good_copy_whichever_member_it_asks() {
+    for silent in 0..2 {
+        let mut s = refilled_from_rot();
+        let [a, b, c, ..] = s.cast;
+        s.lose(Route::between(c, s.cast[silent]).only("AskSums"));
+        s.start(c);
+        s.until_active(&[a, b, c]);
+        s.mend_all();
+        s.assert_mended();
+    }
+}
+
+#[test]
+fn damage_is_mended_when_its_holder_returns_though_every_member_has_restarted() {
+    let mut s = refilled_from_rot();
+    let [a, b, c, ..] = s.cast;
+    [a, b].into_iter().for_each(|node| s.restart(node));
+    s.run_for(seconds(5));
+    s.start(c);
+    s.until_active(&[a, b, c]);
+    s.assert_mended();
+}
+
+#[test]
+fn every_damaged_block_that_a_read_meets_is_mended() {
+    let mut s = Script::exclusive().with_rot_on(1);
+    let [a, b, c, ..] = s.cast;
+    let routes = [b, c].map(|node| s.lose(Route::towards(node).only("Read")));
+    let questions = s.hold(Route::out_of(a).only("AskData"));
+    let guest = s.guest;
+    s.traffic = Default::default();
+    eight().for_each(|sectors| _ = s.submit(guest, Intent::Read, sectors));
+    let has_met_all = |it: &Cluster| {
+        it.traffic.by_kind.get("DamagedData").is_some_and(|tally| tally.messages >= 8)
+    };
+    s.until("each read has met its damage", has_met_all);
+    routes.into_iter().for_each(|route| s.mend(route));
+    s.until("each is answered by another member", |it| it.waiting().next().is_none());
+    s.mend(questions);
+    s.assert_mended();
+}
+
+#[test]
+fn read_errors_that_pass_cost_no_copy() {
+    let mut s = Script::exclusive().with_rot_on(0).without_spares();
+    let [a, b, c, ..] = s.cast;
+    s.kill(c);
+    s.until_active(&[a, b]);
+    s.write(block(0, 1));
+    s.tamper(a);
+    s.afflict(a, Some(DiskFault::Errors { reads: 0.5, writes: 0.0 }));
+    s.refill(b);
+    s.afflict(a, None);
+    s.start(c);
+    s.until_active(&[a, b, c]);
+    s.assert_mended();
+}
+
+#[test]
+fn a_block_that_was_given_up_is_mended_when_a_disk_can_read_it_again() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    s.tamper(c);
+    s.afflict(c, Some(DiskFault::Errors { reads: 1.0, writes: 0.0 }));
+    s.order(Order::Scrub);
+    s.run_for(seconds(2));
+    assert_ne!(s.seen().lost_blocks, []);
+    s.afflict(c, None);
+    s.run_for(seconds(10));
+    assert_eq!(s.seen().lost_blocks, []);
+    s.order_node(c, NodeOrder::Readmit);
+    s.assert_mended();
+}
+
+#[test]
+fn partial_writes_that_wait_for_the_one_good_copy_do_not_fail_as_it_returns() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [a, b, c, ..] = s.cast;
+    s.kill(c);
+    s.until_active(&[a, b]);
+    s.write(block(0, 1));
+    let writes: Vec<_> = eight().map(|it| s.begin_write(it.start..it.start + 1)).collect();
+    s.run_for(seconds(1));
+    s.start(c);
+    for write in writes {
+        s.await_answer(write);
+        assert!(s.history.request(write).done().is_some());
+    }
+    s.assert_mended();
+}
+
+#[test]
+fn a_member_that_was_stale_when_it_was_asked_is_asked_again() {
+    let mut s = Script::exclusive().with_rot_on(0).without_spares();
+    let [a, b, c, ..] = s.cast;
+    [b, c].into_iter().for_each(|node| s.kill(node));
+    [b, c].into_iter().for_each(|node| s.replace_disk(node, None));
+    // The survivor is slow to answer one of them, which asks the other.
+    s.lose(Route::between(c, a).only("AskSums"));
+    let listing = s.hold(Route::out_of(b).only("AskChunks"));
+    [b, c].into_iter().for_each(|node| s.start(node));
+    s.until_sent(Route::between(c, b).only("AskSums"));
+    s.run_for(millis(10));
+    s.mend(listing);
+    s.until_active(&[a, b]);
+    s.kill(a);
+    s.mend_all();
+    s.run_for(seconds(5));
+    s.order_node(a, NodeOrder::DeclareLost);
+    let write = s.begin_write(block(0, 1));
+    s.await_answer(write);
+}
