@@ -33,7 +33,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{GatewayId, GroupId, Lineage, Map, NodeId, Peer, Time};
+use ballast_map::{ChunkKey, GatewayId, GroupId, Lineage, Map, NodeId, Peer, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
@@ -173,6 +173,11 @@ impl Node {
     /// Whether its catch-up needs a block that only a member that is down might have.
     pub fn is_stuck(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(|group| group.replica.work.is_stuck())
+    }
+
+    /// The blocks that it has given up, in the groups of which it is a member.
+    pub fn lost_blocks(&self) -> impl Iterator<Item = (ChunkKey, u16)> {
+        self.groups.lost_blocks(&self.cx)
     }
 
     fn route(&mut self, from: Peer, mut message: Message) {

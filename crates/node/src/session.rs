@@ -262,12 +262,7 @@ impl Session {
                 .bytes_to_copy(groups.iter().map(|it| it.replica.work.chunks_to_catch_up()).sum()),
             vitals: cx.health.poll_vitals(cx.now),
             scrub: cx.repairs.scrub.status(groups.iter().any(|it| it.replica.work.owes_scrub())),
-            lost_blocks: groups
-                .iter()
-                .filter(|it| it.replica.is_member(cx))
-                .flat_map(|it| it.replica.work.damage.lost())
-                .take(LOST_BLOCKS_REPORTED)
-                .collect(),
+            lost_blocks: groups.lost_blocks(cx).take(LOST_BLOCKS_REPORTED).collect(),
             users: cx.scheduler.users(cx.now),
             roomless_groups: groups
                 .iter()

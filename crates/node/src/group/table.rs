@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{GroupId, NodeId, Peer};
+use ballast_map::{ChunkKey, GroupId, NodeId, Peer};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
@@ -41,6 +41,12 @@ impl Groups {
 
     pub fn iter(&self) -> impl Iterator<Item = &Group> {
         self.all.values().map(|slot| &*slot.group)
+    }
+
+    /// The blocks that have been given up, where this node is a member.
+    pub fn lost_blocks(&self, cx: &Context) -> impl Iterator<Item = (ChunkKey, u16)> {
+        let members = self.iter().map(|group| &group.replica).filter(|it| it.is_member(cx));
+        members.flat_map(|replica| replica.work.damage.lost())
     }
 
     /// The group, which will be advanced at the end of this turn.

@@ -32,7 +32,7 @@ impl RecoveredStore {
             .unwrap_or_else(|error| panic!("node {node} cannot recover: {error}"))
     }
 
-    fn try_of(cluster: &mut Cluster, node: NodeId) -> Result<Self, OpenError> {
+    pub fn try_of(cluster: &mut Cluster, node: NodeId) -> Result<Self, OpenError> {
         let Image::Node(mut disk) = cluster.image(node) else { unreachable!("it is a node") };
         disk.forget_mishap();
         Ok(Self { store: Store::open(&mut disk, &cluster.spec.store)?, disk, met_harm: false })

@@ -12,7 +12,7 @@ use super::workload::Workload;
 use super::{dismantle, padding};
 use crate::check::Intent;
 use crate::world::{
-    Cluster, Connection, ConnectionState, Notice, gateway, millis, name_of, seconds,
+    Cluster, Connection, ConnectionState, Notice, gateway, millis, name_of, seconds, terse,
 };
 
 /// How long each step of healing may take, on disks that need 5 ms and links that need 2.
@@ -41,6 +41,7 @@ pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut
     judge_answers(cluster, workload);
     cluster.live_connections().collect::<Vec<_>>().into_iter().for_each(|it| cluster.hang_up(it));
     workload.forget_guests();
+    find_what_is_not_lost(cluster);
     if workload.has_snapshots() {
         dismantle::finish_with_snapshots(cluster, workload);
     }
@@ -87,6 +88,17 @@ pub(super) fn heal_as_far_as_it_fits(
     cluster.nodes().collect::<Vec<_>>().into_iter().for_each(|node| cluster.audit(node));
 }
 
+/// A block may have been given up while the disk that has it was failing, but not for good.
+fn find_what_is_not_lost(cluster: &mut Cluster) {
+    let limit = cluster.now() + PATIENCE;
+    while let Some((key, block, node)) = cluster.wrongly_lost() {
+        let place = format_args!("block {block} of {}", terse(&key));
+        assert!(cluster.now() < limit, "{place} is called lost, and node {node} has it");
+        cluster.run_for(seconds(1));
+        revive(cluster);
+    }
+}
+
 /// A group whose two members are stale goes on from the one that it dropped, which must lose nothing.
 fn salvage(cluster: &mut Cluster) {
     let limit = cluster.now() + PATIENCE;
@@ -113,7 +125,7 @@ pub(super) fn rests_unless_outgrown(cluster: &mut Cluster, workload: &Workload) 
     false
 }
 
-fn come_to_rest(cluster: &mut Cluster) {
+pub(super) fn come_to_rest(cluster: &mut Cluster) {
     try_to_rest(cluster).unwrap_or_else(|complaint| panic!("{complaint}"));
 }
 
@@ -251,7 +263,7 @@ fn readmit(cluster: &mut Cluster) {
 
 /// A node that is sidelined for its read errors meanwhile does not finish its part. It gets ten
 /// tries once the links are clear: until then, one that is held up rightly makes a node lag.
-fn scrub_undisturbed(cluster: &mut Cluster) {
+pub(super) fn scrub_undisturbed(cluster: &mut Cluster) {
     let mut tries = 0;
     loop {
         tries += u32::from(cluster.now() >= cluster.ledger.links_clear_at);

@@ -8,6 +8,7 @@ mod dismantle;
 mod floods;
 mod heal;
 mod lags;
+mod last_copy;
 mod losses;
 mod mix;
 mod nemesis;
@@ -31,6 +32,8 @@ use workload::Workload;
 
 /// The share of seeds in which a neighbour floods.
 const FLOODED: f64 = 0.2;
+/// The share of the seeds with ample room, and no nodes lost for good, that end with a last copy.
+const WITH_LAST_COPY: f64 = 0.5;
 
 /// What a run that passed did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,6 +88,8 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     cluster.history.check();
     if mix.room != Room::Tiny && dice.chance(0.2) {
         losses::lose_two_nodes(&mut cluster, &mut dice);
+    } else if mix.room == Room::Ample && dice.chance(WITH_LAST_COPY) {
+        last_copy::outlive_rot(&mut cluster, dice.fork());
     }
 
     let faults = nemesis.struck.iter().map(|(fault, count)| (format!("fault {fault:?}"), *count));
