@@ -26,3 +26,6 @@ Those that are still open are in the [known issues](../../README.md).
 - [guests-3](guests-3-a-reload-killed-the-gateway.md): a reload killed the gateway if it could not start on its configuration
 - [guests-7, guests-8a, guests-8b](guests-7-8-late-writes.md): a dead client's write landed on its successor's
 - [layers-11a](layers-11a-a-predecessors-answer.md): a restarted gateway took its predecessor's diff for its own
+- [promises-1, promises-2, copies-2, copies-3, copies-4, promises-5, node-5](promises-1-repair-destroyed-the-last-good-copy.md): repair destroyed the last good copy, and forgot damage
+- [copies-5](copies-5-a-refusal-was-remembered.md): a stale member's refusal was remembered for ever
+- [node-4](node-4-a-learner-testified.md): an acknowledged write was discarded because a learner lacked it
