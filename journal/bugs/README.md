@@ -29,3 +29,6 @@ Those that are still open are in the [known issues](../../README.md).
 - [promises-1, promises-2, copies-2, copies-3, copies-4, promises-5, node-5](promises-1-repair-destroyed-the-last-good-copy.md): repair destroyed the last good copy, and forgot damage
 - [copies-5](copies-5-a-refusal-was-remembered.md): a stale member's refusal was remembered for ever
 - [node-4](node-4-a-learner-testified.md): an acknowledged write was discarded because a learner lacked it
+- [monitor-1, promises-3](monitor-1-a-leader-cut-off.md): a leader that was cut off from the nodes kept the lead
+- [monitor-7, own-4, monitor-8](monitor-7-one-failure-domain.md): the planner mistook who shares a failure domain
+- [operator-4, operator-13, operator-14](operator-4-the-last-holders.md): a group's last holders were miscounted, and could be removed

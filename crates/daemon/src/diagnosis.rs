@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_monitor::admin::{Bottleneck, NodeCondition, NodeStatus, Status};
+use ballast_monitor::admin::{Bottleneck, GroupCounts, NodeCondition, NodeStatus, Status};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -34,6 +34,7 @@ fn urgent(what: String, effect: impl Into<String>, advice: impl Into<String>) ->
 pub fn diagnose(status: &Status) -> Vec<Finding> {
     let checks = [
         lost_blocks,
+        no_copy,
         salvageable,
         last_copies,
         awaited,
@@ -65,6 +66,18 @@ fn lost_blocks(status: &Status) -> Option<Finding> {
         format!("No good copy is left of these blocks: {}.", list(places)?),
         "Reading them gives an I/O error. Every other block is served.",
         "Tell the volumes' owners. Writing a block anew, or trimming it, clears the error.",
+    ))
+}
+
+fn no_copy(status: &Status) -> Option<Finding> {
+    Some(urgent(
+        format!(
+            "{} left with no copy on any live node. Their data is on {}.",
+            groups_are(status.groups.no_copy)?,
+            list(status.disks_to_keep.iter().cloned())?
+        ),
+        format!("Requests to {} wait.", share(status, status.groups.no_copy)),
+        "Start these nodes on the disks that they have. Do not blank, replace or remove any of them.",
     ))
 }
 
@@ -123,7 +136,7 @@ fn stalled(status: &Status) -> Option<Finding> {
 
 fn one_copy(status: &Status) -> Option<Finding> {
     Some(urgent(
-        format!("{} down to one copy or none.", groups_are(status.groups.one_copy)?),
+        format!("{} down to one copy.", groups_are(status.groups.one_copy)?),
         format!("One more failure could lose {}.", share(status, status.groups.one_copy)),
         "Stop no node. These groups are repaired before all others.",
     ))
@@ -157,7 +170,8 @@ fn degraded(status: &Status) -> Option<Finding> {
     if has_only_hiccups(status) {
         return None;
     }
-    let groups = status.groups.degraded.saturating_sub(status.groups.one_copy);
+    let groups =
+        status.groups.degraded.saturating_sub(status.groups.one_copy + status.groups.no_copy);
     Some(finding(
         format!("{} on two copies.", groups_are(groups)?),
         format!("A second failure could stall {}.", share(status, groups)),
@@ -177,14 +191,27 @@ fn gateways(status: &Status) -> Option<Finding> {
 }
 
 fn down(status: &Status) -> Option<Finding> {
+    let GroupCounts { one_copy, no_copy, .. } = status.groups;
+    let are_disks_spare =
+        one_copy + no_copy == 0 && status.last_copies.is_empty() && status.awaited.is_empty();
+    let (effect, otherwise) = if are_disks_spare {
+        (
+            "Other nodes serve the data, which is rebuilt elsewhere after `rebuild-after`.",
+            "A blank disk will do. If it is gone for good, drain it and then remove it.",
+        )
+    } else {
+        ("Some data has no other copy, or only one.", "Keep its disk as it is.")
+    };
     Some(finding(
         format!(
             "Down: {}.",
             nodes_that(status, |it| it.state == NodeCondition::Down && !it.in_maintenance)?
         ),
-        "Other nodes serve the data, which is rebuilt elsewhere after `rebuild-after`.",
-        "Restart it, on a blank disk if need be: `systemctl restart ballast-node@NAME`, or under \
-         `ballast up`, `ballast start NAME`. If it is gone for good, drain it and then remove it.",
+        effect,
+        format!(
+            "Restart it: `systemctl restart ballast-node@NAME`, or under `ballast up`, \
+             `ballast start NAME`. {otherwise}"
+        ),
     ))
 }
 
@@ -324,7 +351,7 @@ fn list(mut items: impl Iterator<Item = String>) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use ballast_monitor::admin::{GroupCounts, LostBlock};
+    use ballast_monitor::admin::LostBlock;
 
     use super::*;
 
@@ -336,6 +363,15 @@ mod tests {
     fn a_healthy_cluster_has_no_findings() {
         let status = with_groups(GroupCounts { clean: 200, ..GroupCounts::default() });
         assert!(diagnose(&status).is_empty());
+    }
+
+    #[test]
+    fn groups_with_no_copy_are_not_said_to_have_two() {
+        let groups = GroupCounts { degraded: 3, no_copy: 3, stalled: 3, ..Default::default() };
+        let status = Status { disks_to_keep: vec!["n1".into()], ..with_groups(groups) };
+        let findings = diagnose(&status);
+        assert!(findings[0].what.starts_with("3 groups are left with no copy"));
+        assert!(!findings.iter().any(|it| it.what.contains("two copies")));
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod health;
 mod history;
 mod leader;
 mod monitor;
+mod seekers;
 mod share;
 mod state;
 

@@ -13,6 +13,7 @@ use crate::durable::{decode_record, encode_record};
 use crate::forward::{AdminMessage, Forwarder};
 use crate::history::History;
 use crate::leader::{Leader, World};
+use crate::seekers::Seekers;
 use crate::share::Shares;
 use crate::state::{Proposal, State};
 use crate::{Config, Save, Stored, StoredError};
@@ -27,6 +28,7 @@ pub struct Monitor {
     history: History,
     leader: Option<Leader>,
     forwarder: Forwarder,
+    seekers: Seekers,
     shares: Shares,
     next_tick: Time,
     /// An input has come since the last [`Machine::advance`].
@@ -65,6 +67,7 @@ impl Monitor {
             history: History::new(&State::default()),
             leader: None,
             forwarder: Forwarder::default(),
+            seekers: Seekers::default(),
             shares: Shares::default(),
             next_tick: now,
             has_news: false,
@@ -244,8 +247,9 @@ impl Monitor {
         if self.leader.is_some() && self.consensus.is_idle() {
             self.consensus.reconcile(now, &self.state.monitors.keys().copied().collect::<Vec<_>>());
         }
-        if self.leader.as_mut().is_some_and(Leader::should_step_down) {
-            self.consensus.hand_over(now);
+        self.consensus.tell_seekers(self.seekers.reach(now, self.consensus.leader(), &self.state));
+        if let Some(leader) = self.leader.as_ref().filter(|it| !it.is_stopped()) {
+            self.consensus.yield_to_wider_reach(now, || leader.reach(&self.state));
         }
     }
 
@@ -285,7 +289,12 @@ impl Machine for Monitor {
             (_, message) if leader == Some(self.id) => {
                 self.lead(now, |leader, world| leader.handle_message(world, from, message));
             }
-            _ => self.outbox.push_back((from, self.redirect())),
+            _ => {
+                if let Peer::Node(node) = from {
+                    self.seekers.hear(now, node);
+                }
+                self.outbox.push_back((from, self.redirect()));
+            }
         }
     }
 

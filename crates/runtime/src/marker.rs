@@ -53,19 +53,30 @@ impl MarkerFile {
         Self(mapping.inspect_err(complain).ok())
     }
 
-    /// To be called before the disk is opened, as that moves even an old copy on. Should the process
-    /// die before it has judged the disk, the next then has no marker to be fooled by.
+    /// To be called before a node's disk is opened, as that moves even an old copy on. Should the
+    /// process die before it has judged the disk, the next then has no marker to be fooled by.
     pub fn take(&self) -> Option<Marker> {
+        let marker = self.read();
+        self.0.as_ref()?.words().lineage.store(0, Ordering::SeqCst);
+        marker
+    }
+
+    /// The marker, which is left in place.
+    pub fn read(&self) -> Option<Marker> {
         let words = self.0.as_ref()?.words();
         let incarnation = Incarnation(words.incarnation.load(Ordering::Relaxed));
         let mark = Mark { incarnation, records: words.records.load(Ordering::Relaxed) };
-        let lineage = Lineage(words.lineage.swap(0, Ordering::SeqCst));
+        let lineage = Lineage(words.lineage.load(Ordering::SeqCst));
         (lineage != Lineage(0)).then_some(Marker { lineage, mark })
     }
 
-    /// Death between these stores leaves a mark that covers all that has been acknowledged.
+    /// Death between these stores leaves a mark that covers all that has been acknowledged, and
+    /// never an old lineage beside a new one's mark.
     pub fn keep(&self, Marker { lineage, mark }: Marker) {
         let Some(words) = self.0.as_ref().map(Mapping::words) else { return };
+        if words.lineage.load(Ordering::Relaxed) != lineage.0 {
+            words.lineage.store(0, Ordering::SeqCst);
+        }
         words.records.store(mark.records, Ordering::Release);
         words.incarnation.store(mark.incarnation.0, Ordering::Release);
         words.lineage.store(lineage.0, Ordering::Release);

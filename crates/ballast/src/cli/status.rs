@@ -80,6 +80,7 @@ fn summary(status: &Status) -> String {
                     (groups.clean as usize, "clean"),
                     (groups.degraded as usize, "degraded"),
                     (groups.one_copy as usize, "with one copy"),
+                    (groups.no_copy as usize, "with no live copy"),
                     (groups.stalled as usize, "stalled"),
                     (groups.moving as usize, "moving"),
                 ]),

@@ -56,6 +56,7 @@ fn describe_data(page: &mut Page, status: &Status) {
         .sample(&[("state", "clean")], groups.clean)
         .sample(&[("state", "degraded")], groups.degraded)
         .sample(&[("state", "one_copy")], groups.one_copy)
+        .sample(&[("state", "no_copy")], groups.no_copy)
         .sample(&[("state", "stalled")], groups.stalled)
         .sample(&[("state", "moving")], groups.moving);
     page.single("volumes", "Volumes in the catalogue.", status.volumes);

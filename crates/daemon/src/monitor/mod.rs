@@ -50,7 +50,8 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     })?;
     reactor.ration(MEMBER_BYTES_PER_SECOND);
     let marker_file = MarkerFile::open(&keyring.identity(), &config.state);
-    let machine = Config { marker: marker_file.take(), ..machine_config(config, &keyring)? };
+    // Opening does not move a monitor's state on, so the marker stays in case this start is cut short.
+    let machine = Config { marker: marker_file.read(), ..machine_config(config, &keyring)? };
     let (monitor, file) = recover(config, machine)
         .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
     marker_file.keep(monitor.marker());

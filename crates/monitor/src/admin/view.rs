@@ -53,6 +53,8 @@ pub struct Status {
     /// Nodes that are down, and that a catch-up waits for because they may have the only good copy
     /// of some block.
     pub last_copies: Vec<String>,
+    /// Nodes that are down, and on whose disks are all the copies of some groups.
+    pub disks_to_keep: Vec<String>,
     /// The live nodes from which groups with only old or blank copies could go on, the likeliest first.
     pub salvageable: Vec<String>,
     /// Some of the blocks of which no good copy is left.
@@ -72,6 +74,8 @@ pub struct GroupCounts {
     pub degraded: u32,
     /// Only one live member.
     pub one_copy: u32,
+    /// No live member, or none with a current copy.
+    pub no_copy: u32,
     /// Not taking writes.
     pub stalled: u32,
     /// Data is being copied for it.

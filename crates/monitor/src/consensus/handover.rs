@@ -1,8 +1,9 @@
-//! Keeps the lead away from a monitor that is [slow](super::delay).
+//! Keeps the lead away from a monitor that is [slow](super::delay), or [cut off](crate::seekers).
 //!
 //! Every message says how its sender is doing. A slow leader hands over to a quick follower, and a
 //! slow follower stands for election only once the others have had their chance.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use ballast_map::{MonitorId, Time};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Consensus;
 use super::delay::{self, Delays};
 use crate::admin::{Bottleneck, MonitorState};
+use crate::seekers::Reach;
 
 /// Leading is harder than following, so a monitor that gave up the lead is judged for this long by
 /// how it did then. Otherwise the lead would go round and round among monitors that are all starved.
@@ -30,6 +32,8 @@ pub struct Fitness {
     as_leader: Duration,
     /// That of a majority. Only the leader knows it.
     usual: Option<Duration>,
+    /// The nodes that reach it, and not the leader.
+    seekers: Reach,
 }
 
 /// What a monitor remembers of leading and being led.
@@ -61,6 +65,23 @@ impl Consensus {
         self.resign(now, Duration::MAX, |_| true);
     }
 
+    /// What the leader is to be told of the nodes that cannot find it.
+    pub fn tell_seekers(&mut self, seekers: Reach) {
+        self.handover.fitness.seekers = seekers;
+    }
+
+    /// Hands over if a follower hears more nodes that miss this leader than the leader hears in all.
+    pub fn yield_to_wider_reach(&mut self, now: Time, own: impl FnOnce() -> Reach) {
+        if self.handover.resigned.is_some_and(|(at, _)| now - at < RETRY) {
+            return;
+        }
+        let own = LazyCell::new(own);
+        let is_wider = |other: Fitness| other.seekers > Reach::default() && other.seekers > *own;
+        if let Some(to) = self.resign(now, Duration::ZERO, is_wider) {
+            tracing::warn!(%to, "most nodes cannot reach this monitor, so it hands over");
+        }
+    }
+
     /// To be called at each tick.
     pub(super) fn review_fitness(&mut self, now: Time) {
         let (delays, is_leader) = (self.meter.delays(), self.leader() == Some(self.id));
@@ -70,7 +91,8 @@ impl Consensus {
         let resigned = self.handover.resigned.filter(|(at, _)| now - *at < MEMORY);
         let latest = self.meter.latest();
         let as_leader = resigned.map_or(Duration::ZERO, |(_, delay)| delay).max(latest);
-        self.handover.fitness = Fitness { delays, latest, as_leader, usual: None };
+        self.handover.fitness =
+            Fitness { delays, latest, as_leader, usual: None, ..self.handover.fitness };
         if self.leader().is_some() {
             self.handover.last_led = now;
         }

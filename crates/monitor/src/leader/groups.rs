@@ -219,6 +219,7 @@ impl Groups {
             let needs_mending = self.heard_of(id, group).is_some_and(|heard| heard.needs_mending);
             counts.clean += u32::from(takes_writes && at_home && !needs_mending);
             counts.degraded += u32::from(live < ballast_map::COPIES || needs_mending);
+            counts.no_copy += u32::from(live == 0);
             counts.one_copy += u32::from(live == 1);
             // A drop or a return takes milliseconds, but the news that it is over may be batched.
             // A group whose members have restarted may be waiting for a witness instead.

@@ -83,8 +83,6 @@ pub struct Liveness {
     strain: Strain,
     /// Since when a verdict has been waiting.
     roll_call: Option<Time>,
-    is_deaf: bool,
-    deaf_checked: Time,
 }
 
 impl Liveness {
@@ -106,10 +104,10 @@ impl Liveness {
         &self.strain
     }
 
-    /// Whether the node has been out of touch for so long that it is no use calling it up.
+    /// Whether this leader has no grounds to call the node up, whatever the map says.
     pub fn is_unheard(&self, now: Time, node: NodeId) -> bool {
-        now - self.watches.get(&node).and_then(|watch| watch.heard).unwrap_or_default()
-            > UNACCUSED.2
+        let heard = self.watches.get(&node).and_then(|watch| watch.heard);
+        heard.is_none_or(|at| now - at > UNACCUSED.2)
     }
 
     pub fn hear_boot(&mut self, now: Time, node: NodeId) {
@@ -191,9 +189,9 @@ impl Liveness {
         self.watches.iter_mut().for_each(|(node, watch)| watch.inquire(world, *node));
     }
 
-    /// Whether this monitor has heard from hardly any node for a while, so that another should try.
-    pub fn take_is_deaf(&mut self) -> bool {
-        std::mem::take(&mut self.is_deaf)
+    pub fn heard_lately(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let is_recent = move |watch: &Watch| watch.heard.is_some_and(|at| now - at <= UNACCUSED.0);
+        self.watches.iter().filter(move |(_, watch)| is_recent(watch)).map(|(node, _)| *node)
     }
 
     /// Whether a verdict was waiting for an answer that may have come. A roll call that drags on is
@@ -225,11 +223,6 @@ impl Liveness {
             });
         }
         let climate = self.climate(world, storm, lag);
-        if now - self.deaf_checked > UNACCUSED.2 {
-            self.deaf_checked = now;
-            let is_quiet = now - self.last_arrival > UNACCUSED.2;
-            self.is_deaf = climate.hears_nobody && climate.has_doubts && is_quiet;
-        }
         let mut doomed = BTreeMap::new();
         let acting = LazyCell::new(|| acting_nodes(world.state));
         for (&node, watch) in &mut self.watches {

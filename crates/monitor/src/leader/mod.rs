@@ -45,6 +45,7 @@ use crate::consensus::{Consensus, TICK};
 use crate::forward::AdminMessage;
 use crate::health::Health;
 use crate::history::History;
+use crate::seekers::Reach;
 use crate::state::{Command, NodeCommand, State};
 pub use gateways::LIST_PAGE;
 pub use strain::Place;
@@ -384,8 +385,13 @@ impl Leader {
         self.publisher.has_work() || self.barrier.can_begin() || is_idle && self.has_news
     }
 
-    pub fn should_step_down(&mut self) -> bool {
-        self.liveness.take_is_deaf()
+    /// Whether it has found its state outdated, and so answers no node.
+    pub fn is_stopped(&self) -> bool {
+        self.evidence.outdated_by().is_some()
+    }
+
+    pub fn reach(&self, state: &State) -> Reach {
+        Reach::of(state, self.liveness.heard_lately(self.clock.1))
     }
 
     /// What to propose, now that all earlier proposals have been applied.

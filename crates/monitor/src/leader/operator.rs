@@ -137,7 +137,12 @@ impl Leader {
     }
 
     fn awaits_reports(&self, world: &World, at_most: Duration) -> bool {
-        world.now - Time(0) < at_most && self.groups.has_unreported(world.state)
+        let map = &world.state.map;
+        let is_missing =
+            |node: &_| map.is_alive(*node) && self.liveness.is_unheard(world.now, *node);
+        let age = world.now - Time(0);
+        age < at_most && self.groups.has_unreported(world.state)
+            || age < REPORTS_WAIT && map.nodes.keys().any(is_missing)
     }
 
     fn pursue(

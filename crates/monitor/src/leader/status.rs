@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE, Version};
 use ballast_wire::control::DiskAge;
 use ballast_wire::share::DiskUser;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Leader, World};
 use crate::admin::{
@@ -65,6 +65,7 @@ impl Leader {
             scrub: self.progress.scrub(state),
             awaited: names(state, state.awaited()),
             last_copies: names(state, self.last_copies(state)),
+            disks_to_keep: names(state, disks_to_keep(state, &alive)),
             salvageable: names(state, salvageable(state)),
             lost_blocks: self.lost_blocks(state),
             warnings: warnings(state)
@@ -216,6 +217,12 @@ impl Leader {
 
 fn names(state: &State, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> {
     nodes.into_iter().map(|node| state.name_of(Peer::Node(node))).collect()
+}
+
+fn disks_to_keep(state: &State, alive: &FxHashSet<NodeId>) -> BTreeSet<NodeId> {
+    let groups = state.without_live_copy(|node| alive.contains(&node));
+    let holders = groups.flat_map(|(id, group)| state.salvageable(id, group));
+    holders.filter(|node| state.nodes.contains_key(node) && !alive.contains(node)).collect()
 }
 
 fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {

@@ -240,6 +240,17 @@ impl State {
         })
     }
 
+    /// The groups in which no member that `is_up` is known to have every write.
+    pub fn without_live_copy(
+        &self,
+        is_up: impl Fn(NodeId) -> bool,
+    ) -> impl Iterator<Item = (GroupId, &Group)> {
+        self.map.all_groups().filter(move |(id, group)| {
+            let doubts = &self.doubts[id.0 as usize];
+            !group.acting.iter().any(|node| is_up(*node) && !doubts.stale.contains(node))
+        })
+    }
+
     /// Those from whose copy a stranded group could go on.
     pub fn salvageable(&self, id: GroupId, group: &Group) -> impl Iterator<Item = NodeId> {
         let former = self.doubts[id.0 as usize].former.map(|former| former.node);

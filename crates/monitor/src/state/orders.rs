@@ -191,7 +191,10 @@ impl State {
                 self.touch(id, EventKind::Ordered, format!("weight {percent}%"));
             }
             NodeOrder::DeclareLost if self.map.is_alive(id) => {
-                return Err(refusal("give up on", "it is alive".into()));
+                return Err(refusal(
+                    "give up on",
+                    "it is alive, or no node at all is running".into(),
+                ));
             }
             NodeOrder::DeclareLost => {
                 self.node_mut(id).presence = Presence::Lost;
@@ -250,6 +253,15 @@ impl State {
 
     fn remove_node(&mut self, id: NodeId) -> Result<(), String> {
         let is_lost = self.nodes[&id].presence == Presence::Lost;
+        let last = self.without_live_copy(|node| self.map.is_alive(node));
+        let last = last.filter(|(group, it)| self.salvageable(*group, it).any(|node| node == id));
+        if let groups @ 1.. = last.count() {
+            return Err(format!(
+                "its disk may hold the last copy of {groups} groups. Keep that disk, and start it or \
+                 another of their members. If all their disks are gone, start those nodes on blank \
+                 ones, and give the data up with `ballast node salvage`"
+            ));
+        }
         let relies = |(group, doubts): &(&Group, &Doubts)| {
             let has_copy = group.informs(id) || doubts.former.is_some_and(|it| it.node == id);
             group.home.contains(&id) || has_copy && !is_lost

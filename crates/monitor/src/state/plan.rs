@@ -7,7 +7,8 @@
 //! unless one of those is a witness, only on an operator's word.
 //!
 //! No two members share a failure domain, since a learner takes the place of the member in its own.
-//! So any member can be dropped, and whichever two remain, one fault cannot take both.
+//! So whichever two remain, one fault cannot take both. Only new labels can crowd a set, and its
+//! last member of another domain then stays until a learner has taken some member's place.
 //!
 //! Within that, a group leaves out its worst member. Lagging makes a node worse for the moment, and
 //! decides who acts and who leads. It moves no data, unless it has gone on for seconds and leaves a
@@ -112,8 +113,13 @@ impl Fleet {
     /// Whether the two may not both act, as they share a failure domain. A home has two such nodes
     /// only if new labels have left the cluster with too few domains.
     pub fn clash(&self, group: &Group, one: NodeId, other: NodeId) -> bool {
-        self.standing(one).domain == self.standing(other).domain
-            && !(group.home.contains(&one) && group.home.contains(&other))
+        self.share_domain(one, other) && !(group.home.contains(&one) && group.home.contains(&other))
+    }
+
+    /// A member that has been removed is in none.
+    fn share_domain(&self, one: NodeId, other: NodeId) -> bool {
+        let [one, other] = [one, other].map(|node| Some(self.standings.get(&node)?.domain));
+        one.is_some() && one == other
     }
 }
 
@@ -210,7 +216,8 @@ impl Draft<'_> {
 
     fn member_to_drop(&self, is_witnessed: bool) -> Option<NodeId> {
         let badness = |&node: &NodeId| (!self.is_usable(node), self.fleet.grade(node));
-        let worst = self.members().skip(1).max_by_key(badness)?;
+        let spare = self.members().skip(1).filter(|&node| !self.is_last_apart(node));
+        let worst = spare.max_by_key(badness)?;
         let rest = || self.members().filter(|&node| node != worst && self.is_usable(node));
         let witnessed = is_witnessed || rest().all(|node| !self.doubts.unproved.contains(&node));
         let no_use_waiting = match self.fleet.fitness(worst) {
@@ -220,6 +227,13 @@ impl Draft<'_> {
         };
         let unwanted = badness(&worst) != (false, BEST);
         (unwanted && rest().count() >= 2 && (witnessed || no_use_waiting)).then_some(worst)
+    }
+
+    /// Whether it alone keeps the group from lying within one failure domain.
+    fn is_last_apart(&self, member: NodeId) -> bool {
+        let rest: Members = self.members().filter(|&node| node != member).collect();
+        matches!(rest[..], [one, other] if self.fleet.share_domain(one, other))
+            && !self.fleet.share_domain(member, rest[0])
     }
 
     fn choose_learners(&self, id: GroupId, dropped: Option<NodeId>) -> ArrayVec<Learner, COPIES> {
@@ -252,7 +266,7 @@ impl Draft<'_> {
             .filter(|&node| fleet.reaches(group.primary(), node) && counts(node))
             .filter(|&node| fleet.fitness(node) != Fitness::Sick)
             .collect();
-        healthy.dedup_by(|one, other| fleet.clash(group, *one, *other));
+        healthy.dedup_by(|one, other| fleet.share_domain(*one, *other));
         while healthy.len() < 2 && self.is_sound(group.primary()) {
             let Some(node) = self.substitute(id, &healthy, &counts) else { break };
             if learners.is_full() {
@@ -327,7 +341,7 @@ impl Draft<'_> {
         let begun = begun.filter(|node| pool.binary_search(node).is_ok());
         begun.chain(after).chain(before).copied().filter(|node| counts(*node)).find(|&node| {
             self.may_learn(node)
-                && beside.iter().all(|&other| !self.fleet.clash(&self.group, node, other))
+                && beside.iter().all(|&other| !self.fleet.share_domain(node, other))
         })
     }
 }
@@ -377,6 +391,19 @@ mod tests {
         let learners: Vec<_> = planned.learners.iter().map(|it| (it.node.0, it.wanted)).collect();
         assert_eq!(learners, [(3, false), (4, true)]);
         assert_eq!(promoted(&planned, &fleet), None);
+    }
+
+    #[test]
+    fn a_set_that_new_labels_have_crowded_keeps_its_last_member_of_another_domain() {
+        for fitness in [Fitness::Good, Fitness::Missing] {
+            let (group, mut fleet) = moving(&[0, 3, 1], 1);
+            fleet.standings.get_mut(&NodeId(1)).unwrap().fitness = fitness;
+            let mut planned = plan(GroupId(0), &group, &Doubts::default(), true, &fleet);
+            assert!(planned.acting.contains(&NodeId(1)), "{:?}", planned.acting);
+            assert_eq!(planned.learners[..], [Learner { node: NodeId(2), wanted: true }]);
+            planned.acting = promote(&planned, NodeId(2), &Doubts::default(), &fleet).unwrap();
+            assert!(planned.acting.contains(&NodeId(2)));
+        }
     }
 
     #[test]

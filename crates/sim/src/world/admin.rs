@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use ballast_map::{MonitorId, NodeId};
+use ballast_map::{FailureDomain, MonitorId, NodeId};
 use ballast_monitor::admin::{
-    Answer, Error, Key, NewVolume, NodeOrder, Order, Query, Reply, Request, Status, VolumeOrder,
+    Answer, Error, Key, NewVolume, NodeOrder, Order, Query, Reply, Request, Setting, Status,
+    VolumeOrder,
 };
 
 use super::process::Input;
@@ -48,6 +49,12 @@ impl Cluster {
     /// An order that must succeed.
     pub fn order(&mut self, order: Order) -> Reply {
         self.ask(Request::Order(order)).expect("the order is obeyed")
+    }
+
+    /// Has only hosts count as failure domains, in the check of maps too. The nodes keep their racks.
+    pub fn ignore_racks(&mut self) {
+        self.spec.racks = 0;
+        self.order(Order::Set(Setting::FailureDomain(FailureDomain::Host)));
     }
 
     /// Gives an order about a node, and runs until it is done.

@@ -1,8 +1,9 @@
 //! No write is acknowledged within one failure domain, even while a copy moves within it.
 
-use ballast_map::NodeId;
-use ballast_monitor::admin::NodeOrder;
-use ballast_sim::world::seconds;
+use ballast_map::{CHUNK_SIZE, FailureDomain, NodeId};
+use ballast_monitor::admin::{NodeOrder, Order, Setting};
+use ballast_sim::check::{CHUNK_SECTORS, Intent};
+use ballast_sim::world::{Cluster, Cut, Route, Spec, gateway, seconds};
 
 use crate::script::{Script, block};
 
@@ -53,4 +54,36 @@ fn a_group_that_has_only_one_rack_left_waits() {
     script.start(other);
     script.await_answer(write);
     script.end();
+}
+
+#[test]
+fn new_labels_leave_no_write_within_one_rack() {
+    let mut cluster = Cluster::serving(Spec { nodes: 6, racks: 3, ..Spec::default() });
+    cluster.ignore_racks();
+    // In rack 0, and so in some groups beside another node of that rack.
+    assert_eq!(cluster.add_node(), NodeId(6));
+    cluster.run_for(seconds(10));
+    cluster.create_volume("disk", 64 * CHUNK_SIZE, false);
+    let guest = cluster.open(gateway(0), "disk");
+    let write_all = |cluster: &mut Cluster| {
+        for first in (0..64).map(|chunk| chunk * CHUNK_SECTORS) {
+            cluster.perform(guest, Intent::Write, first..first + 64);
+        }
+    };
+    write_all(&mut cluster);
+    assert!(cluster.becomes_clean(seconds(60)));
+    let is_in_one_rack = |it: &Cluster| {
+        let mut sets = it.map().groups.iter().map(|group| &group.acting);
+        sets.any(|acting| acting.iter().all(|node| node.0 % 3 == acting[0].0 % 3))
+    };
+    // As if the copies took long to move.
+    let promotions = Route::default().only("Promote");
+    cluster.cut(promotions, Cut::Drops);
+    cluster.order(Order::Set(Setting::FailureDomain(FailureDomain::Rack)));
+    cluster.kill(NodeId(1));
+    assert!(!cluster.run_until(seconds(5), is_in_one_rack));
+    cluster.mend(promotions);
+    assert!(!cluster.run_until(seconds(20), is_in_one_rack));
+    write_all(&mut cluster);
+    cluster.history.check();
 }

@@ -3,11 +3,13 @@
 
 mod advice;
 mod catch_up;
+mod cut_leader;
 mod damage;
 mod domains;
 mod former;
 mod gateways;
 mod hindered;
+mod last_holders;
 mod layers;
 mod liars;
 mod markers;
