@@ -32,3 +32,8 @@ Those that are still open are in the [known issues](../../README.md).
 - [monitor-1, promises-3](monitor-1-a-leader-cut-off.md): a leader that was cut off from the nodes kept the lead
 - [monitor-7, own-4, monitor-8](monitor-7-one-failure-domain.md): the planner mistook who shares a failure domain
 - [operator-4, operator-13, operator-14](operator-4-the-last-holders.md): a group's last holders were miscounted, and could be removed
+- [quorum-1](quorum-1-old-disks-and-changes-of-members.md): old monitors did not wait for one that was added since
+- [operator-5, monitor-2, operator-6](operator-5-histories-have-an-origin.md): one history of the monitors overwrote another
+- [monitor-3](monitor-3-orders-take-effect-once.md): a retried order took effect twice
+- [operator-3, own-3](operator-3-empty-monitors-and-backups.md): empty monitors founded a second cluster, and its backup replaced the good one
+- [operator-12, layers-8, operator-22](operator-12-what-a-restore-undid.md): a restore undid renames, resizes and a finished upgrade

@@ -17,6 +17,9 @@ pub struct ClusterDir(PathBuf);
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ClientConfig {
+    /// The cluster has never answered. Once it has, no command can found it a second time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    founding: bool,
     monitors: Monitors,
 }
 
@@ -66,14 +69,26 @@ impl ClusterDir {
         Ok(())
     }
 
+    fn config(&self) -> anyhow::Result<ClientConfig> {
+        config::load(&self.client_path())
+            .with_context(|| format!("{} is not a cluster's directory", self.0.display()))
+    }
+
+    fn save(&self, config: &ClientConfig) -> anyhow::Result<()> {
+        files::replace(&self.client_path(), &toml::to_string(config)?)
+    }
+
     pub fn monitors(&self) -> anyhow::Result<Monitors> {
-        let config: ClientConfig = config::load(&self.client_path())
-            .with_context(|| format!("{} is not a cluster's directory", self.0.display()))?;
-        Ok(config.monitors)
+        Ok(self.config()?.monitors)
     }
 
     pub fn set_monitors(&self, monitors: Monitors) -> anyhow::Result<()> {
-        files::replace(&self.client_path(), &toml::to_string(&ClientConfig { monitors })?)
+        self.save(&ClientConfig { founding: false, monitors })
+    }
+
+    /// The first command that reaches these monitors has them found the cluster.
+    pub fn set_founders(&self, monitors: Monitors) -> anyhow::Result<()> {
+        self.save(&ClientConfig { founding: true, monitors })
     }
 
     pub fn admin(&self) -> anyhow::Result<Credential> {
@@ -82,6 +97,12 @@ impl ClusterDir {
     }
 
     pub fn client(&self, credential: Credential) -> anyhow::Result<Client> {
-        Client::new(Keyring::new(credential)?.client_config(), self.monitors()?.into_values())
+        let ClientConfig { founding, monitors } = self.config()?;
+        let client =
+            Client::new(Keyring::new(credential)?.client_config(), monitors.into_values())?;
+        let dir = Self::new(&self.0);
+        // If the file cannot be written, the next command tries again.
+        let record = move || _ = dir.monitors().and_then(|monitors| dir.set_monitors(monitors));
+        Ok(if founding { client.founding(record) } else { client })
     }
 }

@@ -116,7 +116,7 @@ impl Rig {
     }
 
     fn ask(&mut self, request: Request) {
-        self.monitor.handle_admin(self.now, Key(self.now.0), request);
+        self.monitor.handle_admin(self.now, Key(self.now.0.into()), request);
         self.run(8);
     }
 

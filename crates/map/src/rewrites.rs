@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, VolumeId};
 
-/// How many are remembered. Every checkpoint writes them, at about eight bytes each.
+/// How many are remembered. Every checkpoint writes them, at about ten bytes each.
 pub const MAX_REWRITES: usize = 4096;
 
 /// One such change.
@@ -29,6 +29,17 @@ pub enum Rewrite {
     Flattened(VolumeId),
     /// The volume or the snapshot is gone.
     Deleted(VolumeId),
+    /// The volume has another size, by an order or by a rollback.
+    Resized {
+        /// Which volume.
+        volume: VolumeId,
+        /// Puts in order the sizes that it has had within one epoch.
+        revision: u64,
+        /// In bytes.
+        size: u64,
+    },
+    /// The volume has another name.
+    Renamed(VolumeId),
     /// The monitors have started again from a backup of this epoch, and have forgotten what followed.
     Restored(Epoch),
 }
@@ -73,7 +84,7 @@ impl Rewrites {
         Self { horizon: self.horizon, recent: later.copied().collect() }
     }
 
-    /// Oldest first. Within an epoch, a volume's rollbacks are in order too.
+    /// Oldest first. Within an epoch, a volume's rollbacks are in order too, as are its sizes.
     pub fn iter(&self) -> impl Iterator<Item = Rewrite> {
         self.recent.iter().map(|(_, rewrite)| *rewrite)
     }

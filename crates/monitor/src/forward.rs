@@ -43,6 +43,9 @@ impl Forwarder {
         if let Err(error) = request.check_bounds() {
             return self.answers.push_back((key, Err(error)));
         }
+        if self.waiting.get(&key).is_some_and(|waiting| waiting.request != request) {
+            return self.answers.push_back((key, Err(Error::key_reused())));
+        }
         self.waiting.insert(key, Waiting { request, deadline: now + PATIENCE, sent: None });
     }
 

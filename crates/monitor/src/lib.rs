@@ -7,6 +7,7 @@
 #![deny(clippy::disallowed_methods)]
 
 pub mod admin;
+mod backup;
 mod consensus;
 mod durable;
 mod forward;
@@ -23,8 +24,9 @@ use std::collections::BTreeMap;
 use ballast_map::{FailureDomain, MonitorId};
 use ballast_wire::Marker;
 
+pub use backup::{BetterBackup, check_replacement};
 pub use durable::{Save, Stored, StoredError};
-pub use monitor::Monitor;
+pub use monitor::{Monitor, Restored};
 pub use state::{Inventory, RestoreError, RestoreOptions};
 
 /// What a monitor needs to know at its start.
@@ -48,6 +50,9 @@ pub struct Config {
 /// How a new cluster is to be made.
 #[derive(Clone, Copy, Debug)]
 pub struct Founding {
+    /// Empty monitors wait for [`admin::Request::Found`], as they cannot tell whether they are new
+    /// or have all lost their state.
+    pub awaits_order: bool,
     /// The groups are made once this many nodes have joined, or if zero, once nodes stop joining.
     pub expected_nodes: u32,
     /// What no two copies of a group may share.
@@ -61,6 +66,7 @@ pub struct Founding {
 impl Default for Founding {
     fn default() -> Self {
         Self {
+            awaits_order: false,
             expected_nodes: 0,
             failure_domain: FailureDomain::Host,
             max_copies_per_node: 180,

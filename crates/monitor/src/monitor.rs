@@ -38,16 +38,26 @@ pub struct Monitor {
     outbox: Outbox,
 }
 
+/// What a restore has made of a backup.
+pub struct Restored {
+    /// For one monitor. The others start empty.
+    pub disk: Stored,
+    /// The names that stand in for those that volumes were given after the backup.
+    pub renamed: Vec<String>,
+}
+
 impl Stored {
-    /// The disk of one monitor of a cluster that starts again from a backup. The others start empty.
+    /// Starts a cluster again from a backup.
     pub fn restore(
         backup: &[u8],
         config: &Config,
         inventories: &[crate::Inventory],
         options: crate::RestoreOptions,
-    ) -> Result<Self, crate::RestoreError> {
-        let state = decode_record::<State>(backup)?.restored(config, inventories, options)?;
-        Ok(consensus::first_disk(config, encode_record(&state)))
+    ) -> Result<Restored, crate::RestoreError> {
+        let (state, renamed) =
+            decode_record::<State>(backup)?.restored(config, inventories, options)?;
+        let disk = consensus::restored_disk(config, state.map.epoch, encode_record(&state));
+        Ok(Restored { disk, renamed })
     }
 }
 
@@ -108,10 +118,16 @@ impl Monitor {
     pub fn handle_admin(&mut self, now: Time, key: Key, request: Request) {
         let lost = match &request {
             Request::DeclareMonitorLost(name) if self.consensus.leader().is_none() => {
-                Some(self.state.find_monitor(name))
+                // An old state has no name for a monitor that was added since.
+                let number = name.parse().ok().map(MonitorId);
+                let number = number.filter(|id| self.consensus.knows_of(*id));
+                Some(self.state.find_monitor(name).or_else(|error| number.ok_or(error)))
             }
             _ => None,
         };
+        if request == Request::Found {
+            self.consensus.allow_founding();
+        }
         self.forwarder.accept(now, key, request);
         // One with an empty disk knows no names, and leaves the answer to another.
         if let Some(lost) = lost.filter(|_| !self.state.monitors.is_empty()) {
@@ -178,6 +194,7 @@ impl Monitor {
             self.consensus.learn_removed(self.state.retired_monitors());
         }
         self.consensus.review_soundness(self.state.policy.trust_disks);
+        self.consensus.note_outdated(self.state.outdated_by.is_some());
         self.consensus.compact(|| encode_record(&self.state));
         self.follow_role(now);
     }

@@ -52,7 +52,8 @@ class Client:
 
     def _request(self, method, path, body):
         url = "/".join(["/v1", *(urllib.parse.quote(part, safe="") for part in path)])
-        headers = {"Content-Type": "application/json", "Idempotency-Key": str(secrets.randbits(64))}
+        key = f"{secrets.randbits(64)}@{time.time_ns() // 1_000_000}"
+        headers = {"Content-Type": "application/json", "Idempotency-Key": key}
         monitors, tls = self._load()
         deadline = time.monotonic() + GIVE_UP_AFTER
         while True:

@@ -40,7 +40,12 @@ pub enum Monitor {
     /// Succeed only if stopping this monitor leaves a quorum
     OkToStop { name: String },
     /// Save the monitors' state, which holds secrets, to a file
-    Backup { file: PathBuf },
+    Backup {
+        file: PathBuf,
+        /// Save it even if the nodes have shown it to be outdated, to a file that does not exist yet
+        #[arg(long)]
+        outdated: bool,
+    },
     /// Fill a stopped monitor's empty state directory from a backup
     Restore(Restore),
 }
@@ -68,7 +73,8 @@ pub struct Restore {
 }
 
 impl Restore {
-    fn run(&self) -> anyhow::Result<()> {
+    /// Returns the names that it has given to volumes that had been renamed.
+    fn run(&self) -> anyhow::Result<Vec<String>> {
         let read = |path: &PathBuf| {
             serde_json::from_str(&files::read(path)?)
                 .with_context(|| format!("{} is not an inventory", path.display()))
@@ -90,8 +96,17 @@ impl Monitor {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         match self {
             Self::Restore(restore) => {
-                restore.run()?;
-                options.done("Restored. Start every monitor, the others with empty state.".into())
+                let renamed = restore.run()?;
+                let mut advice =
+                    "Restored. Start every monitor, the others with empty state.".to_owned();
+                if !renamed.is_empty() {
+                    advice += &format!(
+                        "\nThese volumes were renamed after the backup, and their last names are \
+                         unknown. Rename each again: {}",
+                        renamed.join(", ")
+                    );
+                }
+                options.done(advice)
             }
             Self::List => options.show(&options.client()?.status()?.monitors, |all| list(all)),
             Self::Add(new) => {
@@ -113,7 +128,7 @@ impl Monitor {
                 options.done(format!("No longer awaited: {}.", names.join(", ")))
             }
             Self::OkToStop { name } => ok_to_stop(options, &name),
-            Self::Backup { file } => back_up(options, &file),
+            Self::Backup { file, outdated } => back_up(options, &file, outdated),
         }
     }
 }
@@ -126,8 +141,15 @@ fn ok_to_stop(options: &Options, name: &str) -> anyhow::Result<()> {
     options.done("Yes.".into())
 }
 
-fn back_up(options: &Options, file: &Path) -> anyhow::Result<()> {
-    let backup = options.client()?.send(Method::GET, &["backup"], Vec::new())?;
+fn back_up(options: &Options, file: &Path, outdated: bool) -> anyhow::Result<()> {
+    let path: &[_] = if outdated { &["backup", "outdated"] } else { &["backup"] };
+    let backup = options.client()?.send(Method::GET, path, Vec::new())?;
+    if file.is_file() {
+        let refusal = || format!("{} is left as it is; name another file", file.display());
+        ensure!(!outdated, "an outdated state replaces nothing, so {}", refusal());
+        let old = fs::read(file).with_context(refusal)?;
+        ballast_monitor::check_replacement(&old, &backup).with_context(refusal)?;
+    }
     files::replace_secret(file, &backup)?;
     options.done(format!("Saved {} to {}.", show_size(backup.len() as u64), file.display()))
 }

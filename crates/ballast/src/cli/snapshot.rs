@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{parse_size, show_size};
-use ballast_monitor::admin::{Diff, Extent, SnapshotOrder, SnapshotSummary};
+use ballast_monitor::admin::{Diff, Extent, SnapshotOrder, SnapshotSummary, with_number};
 use ballast_verify::cluster::Cluster;
 
 use super::output::{confirm, table};
@@ -124,7 +124,19 @@ impl fmt::Display for SnapshotName {
 
 impl SnapshotName {
     pub fn order(&self, client: &Client, order: &SnapshotOrder) -> Result<(), ClientError> {
-        client.order(&["snapshots", &self.volume, &self.name], order)
+        let name = match order {
+            SnapshotOrder::Delete | SnapshotOrder::Rollback => self.numbered(client)?,
+            SnapshotOrder::Create | SnapshotOrder::Clone(_) => self.name.clone(),
+        };
+        client.order(&["snapshots", &self.volume, &name], order)
+    }
+
+    /// A name that cannot come to mean a later snapshot, however late the order arrives.
+    fn numbered(&self, client: &Client) -> Result<String, ClientError> {
+        let all: Vec<SnapshotSummary> = client.get(&["snapshots", &self.volume])?;
+        let found = all.iter().find(|it| it.name == self.name);
+        let missing = || ClientError::Refused(format!("no such snapshot: {self}"));
+        Ok(with_number(&self.name, found.ok_or_else(missing)?.id))
     }
 
     /// Every page of the places in which it may differ from `old`.

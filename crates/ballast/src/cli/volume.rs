@@ -10,7 +10,7 @@ use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{SizeError, count, parse_size, show_size};
 use ballast_monitor::admin::{
     Location, NewVolume, SnapshotOrder, Usage, VolumeDetail, VolumeOrder, VolumeSummary,
-    VolumeUsage,
+    VolumeUsage, with_number,
 };
 use ballast_wire::control::Limits;
 use ballast_wire::share::{MAX_WEIGHT, Weight};
@@ -238,11 +238,12 @@ fn delete(options: &Options, client: &Client, names: &[String], yes: bool) -> an
     let all = names.join(", ");
     let risk = format!("Deleting {all} destroys its data and its snapshots for good.");
     confirm(yes, &risk, if let [name] = names { name } else { "delete" })?;
-    for name in names.iter().skip(1) {
-        client.get::<VolumeDetail>(&["volumes", name])?;
-    }
-    for (done, name) in names.iter().enumerate() {
-        match patiently(|| client.order(&["volumes", name], &VolumeOrder::Delete)) {
+    let number = |name: &String| {
+        client.get::<VolumeDetail>(&["volumes", name]).map(|it| with_number(name, it.id))
+    };
+    let numbered: Vec<_> = names.iter().map(number).collect::<Result<_, _>>()?;
+    for (done, (name, numbered)) in names.iter().zip(&numbered).enumerate() {
+        match patiently(|| client.order(&["volumes", numbered], &VolumeOrder::Delete)) {
             outcome if done == 0 => outcome?,
             outcome => outcome.with_context(|| format!("only those before {name} were deleted"))?,
         }

@@ -61,9 +61,10 @@ pub fn init(args: &InitArgs) -> anyhow::Result<String> {
     ensure!(distinct, "each monitor needs an address of its own, and the two ports after it");
     let authority = cluster.authority()?;
     let monitors: Monitors = (1..).map(MonitorId).zip(args.monitors.iter().copied()).collect();
-    cluster.set_monitors(monitors.clone())?;
+    cluster.set_founders(monitors.clone())?;
 
-    let mut advice = "Made a cluster. It starts once every monitor runs:\n".to_owned();
+    let mut advice =
+        "Made a cluster. It starts at your first command, once every monitor runs:\n".to_owned();
     for (id, address) in &monitors {
         let name = config::founder_name(*id);
         cluster.provide_credential(&authority, Role::Monitor, id.0, &name)?;

@@ -112,7 +112,7 @@ fn prepare(plan: &Plan, members: &[Member], new: &[Member], force: bool) -> anyh
     members.iter().filter(is_node).try_for_each(Member::create_disk)?;
     plan.save()?;
     if !plan.founded {
-        plan.cluster_dir().set_monitors(plan.monitor_addresses())?;
+        plan.cluster_dir().set_founders(plan.monitor_addresses())?;
     }
     members.iter().try_for_each(|member| member.write_files(&authority))
 }

@@ -129,3 +129,24 @@ fn a_restore_repeats_the_rollbacks_flattenings_and_deletions_that_its_backup_mis
     }
     refused(&mut restore("later"), "has run from an earlier backup");
 }
+
+#[test]
+fn monitors_that_have_all_lost_their_state_found_nothing_and_spoil_no_backup() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let file = cluster.scratch("backup");
+    let back_up = format!("monitor backup {}", file.display());
+    cluster.run(&back_up).unwrap();
+    let (good, monitors) = (std::fs::read(&file).unwrap(), cluster.names("monitor"));
+    cluster.everyone().iter().for_each(|name| cluster.kill(name).unwrap());
+    monitors.iter().for_each(|name| cluster.wipe(name).unwrap());
+    monitors.iter().for_each(|name| cluster.restart(name).unwrap());
+    let refusal = |line: &str| cluster.run(line).unwrap_err().to_string();
+    assert!(refusal("volume list").contains("no quorum"));
+
+    // An operator can still insist on a new cluster.
+    sh(&cluster, "sed -i '1i founding = true' cluster/client.toml");
+    eventually("the founding", || cluster.run("volume list").ok());
+    sh(&cluster, "! grep founding cluster/client.toml");
+    assert!(refusal(&back_up).contains("another founding"));
+    assert_eq!(std::fs::read(&file).unwrap(), good);
+}

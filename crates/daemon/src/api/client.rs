@@ -4,6 +4,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -69,6 +70,13 @@ pub struct Client {
     runtime: Runtime,
     tls: TlsConnector,
     monitors: Vec<SocketAddr>,
+    founding: Option<Founding>,
+}
+
+/// The order that goes before the first request to a new cluster.
+struct Founding {
+    is_done: AtomicBool,
+    record: Box<dyn Fn() + Send + Sync>,
 }
 
 impl Client {
@@ -81,7 +89,27 @@ impl Client {
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
             tls: tls.into(),
             monitors: monitors.into_iter().map(|address| Ports(address).admin()).collect(),
+            founding: None,
         })
+    }
+
+    /// Has the monitors found the cluster before it asks them anything else, and then calls `record`.
+    pub fn founding(self, record: impl Fn() + Send + Sync + 'static) -> Self {
+        let founding = Founding { is_done: AtomicBool::new(false), record: Box::new(record) };
+        Self { founding: Some(founding), ..self }
+    }
+
+    fn found(&self) -> Result<(), ClientError> {
+        let due = self.founding.as_ref().filter(|it| !it.is_done.load(Ordering::Relaxed));
+        let Some(Founding { is_done, record }) = due else { return Ok(()) };
+        match self.request(Method::POST, &["founding"], Vec::new()) {
+            Err(error @ ClientError::NoQuorum(_)) => return Err(error),
+            // Only an admin may.
+            Err(_) => {}
+            Ok(_) => record(),
+        }
+        is_done.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Reads the resource at `path`.
@@ -121,12 +149,17 @@ impl Client {
 
     /// Sends one request, and returns the body of the first answer that settles it.
     pub fn send(&self, method: Method, path: &[&str], body: Vec<u8>) -> Result<Bytes, ClientError> {
+        self.found()?;
+        self.request(method, path, body)
+    }
+
+    fn request(&self, method: Method, path: &[&str], body: Vec<u8>) -> Result<Bytes, ClientError> {
         let request = Request::builder()
             .method(method)
             .uri(uri(path))
             .header(HOST, ANY_MONITOR)
             .header(CONTENT_TYPE, "application/json")
-            .header(KEY_HEADER, rand::random::<u64>())
+            .header(KEY_HEADER, format!("{}@{}", rand::random::<u64>(), super::unix_ms()))
             .body(Full::from(body));
         self.runtime.block_on(self.race(request.map_err(|e| ClientError::Refused(e.to_string()))?))
     }
@@ -180,7 +213,11 @@ fn advise(troubles: &[Trouble]) -> &'static str {
                 `ballast up --dir DIR`";
     }
     let up = troubles.iter().filter(|it| matches!(it, Trouble::Alone)).count();
-    if up * 2 <= troubles.len() || up == troubles.len() {
+    if up == troubles.len() {
+        return "\nTheir logs say what they wait for. If they have all lost their state, see \
+                \"Lost quorum\" in the runbook";
+    }
+    if up * 2 <= troubles.len() {
         return "";
     }
     "\nMonitors that have restarted wait for the others. Start those, or if you cannot: \

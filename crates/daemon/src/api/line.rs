@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_monitor::admin::{Answer, Key, Query, Request};
+use ballast_monitor::admin::{Answer, Query, Request};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, sleep};
 
@@ -24,7 +24,7 @@ impl Line {
     pub async fn ask(&self, ask: &Ask, query: Query) -> Answer {
         let turn = self.0.clone().lock_owned().await;
         let (began, (reply, answer)) = (Instant::now(), oneshot::channel());
-        let asked = ask(Key(rand::random()), Request::Query(query));
+        let asked = ask(super::new_key(), Request::Query(query));
         // In a task of its own, so that a reader who hangs up does not get another turn any sooner.
         tokio::spawn(async move {
             _ = reply.send(asked.await);

@@ -9,7 +9,7 @@ use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::response::IntoResponse;
 use ballast_map::MonitorId;
 use ballast_monitor::admin::{
-    self, Certificate, Enrolled, Enrolment, Join, Key, MonitorInfo, Order, Query, Renewal, Reply,
+    self, Certificate, Enrolled, Enrolment, Join, MonitorInfo, Order, Query, Renewal, Reply,
     Request, TokenSummary,
 };
 use ballast_runtime::trust::{Authority, Identity, Role, random_serial};
@@ -133,7 +133,7 @@ async fn is_removed_for_join(
     let query = Query::IsRemoved { node, token: Some(hash(&secret)) };
     // It takes its turn as a join does.
     let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
-    let asked = (api.ask)(Key(rand::random()), Request::Query(query));
+    let asked = (api.ask)(super::new_key(), Request::Query(query));
     let answer = tokio::spawn(async move { (asked.await, turn).0 });
     Ok(respond(answer.await.expect("a panic ends the process")?))
 }
@@ -169,7 +169,7 @@ async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -
         }
     };
     // Under a key that nobody else knows, or a stranger could collect the answer to another's order.
-    let (number, serial) = match (api.ask)(Key(rand::random()), Request::Order(order)).await? {
+    let (number, serial) = match (api.ask)(super::new_key(), Request::Order(order)).await? {
         Reply::Enrolled(Enrolled { number, serial }) => (number.into(), serial),
         _ => (0, serial),
     };
@@ -197,7 +197,7 @@ async fn renew(session: Session, Json(request): Json<RenewalRequest>) -> Answer 
     let renewal = Renewal { role, name, number, old_serial: old.serial, serial: new.serial };
     // Like a join, it takes its turn, so that a whole fleet's renewals leave room for admins.
     let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
-    let asked = (api.ask)(Key(rand::random()), Request::Order(Order::Renew(renewal)));
+    let asked = (api.ask)(super::new_key(), Request::Order(Order::Renew(renewal)));
     let recorded = tokio::spawn(async move { (asked.await, turn).0 });
     recorded.await.expect("a panic ends the process")?;
     let certificates = authority.certify(&request.public_key, &new, CREDENTIAL_LIFETIME)?;

@@ -18,3 +18,14 @@ pub use session::Session;
 
 /// Names a request, so that it takes effect once however many monitors it reaches.
 const KEY_HEADER: &str = "idempotency-key";
+
+/// Milliseconds since 1970, by which a key is dated.
+fn unix_ms() -> u64 {
+    let since = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    since.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+/// A key for a request that nobody else will repeat.
+fn new_key() -> ballast_monitor::admin::Key {
+    ballast_monitor::admin::Key::dated(unix_ms(), rand::random())
+}

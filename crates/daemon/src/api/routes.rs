@@ -21,7 +21,10 @@ use crate::diagnosis::Finding;
 
 const INTRODUCTION: &str = "Served by every monitor, on the port after its own, over TLS with a \
     client certificate. Any monitor answers any request, and never from stale state. Send \
-    `Idempotency-Key: NUMBER` with a change, and it takes effect once however often it is retried.";
+    `Idempotency-Key: NUMBER@MILLISECONDS` with a change: a random 64-bit number, and the time since \
+    1970 of the first try. It then takes effect once however often it is retried, or is refused as \
+    too old. Up to 262,144 keys may be a bare number, and those are remembered for good. In a change \
+    to a volume or a snapshot, the name `NAME#ID` means only the one that has that id.";
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Ballast admin API", version = "1"), components(schemas(Problem)))]
@@ -48,6 +51,8 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(settings, set))
         .routes(routes!(scrub))
         .routes(routes!(backup))
+        .routes(routes!(outdated_backup))
+        .routes(routes!(found))
         .merge(members::routes())
 }
 
@@ -266,5 +271,21 @@ async fn scrub(session: Session) -> Answer {
     responses((status = OK, body = Vec<u8>, content_type = "application/octet-stream"))
 )]
 async fn backup(session: Session) -> Answer {
-    session.query(Query::Backup).await
+    session.query(Query::Backup { even_if_outdated: false }).await
+}
+
+/// The same, even if the nodes have shown it to be outdated
+#[utoipa::path(
+    get,
+    path = "/v1/backup/outdated",
+    responses((status = OK, body = Vec<u8>, content_type = "application/octet-stream"))
+)]
+async fn outdated_backup(session: Session) -> Answer {
+    session.query(Query::Backup { even_if_outdated: true }).await
+}
+
+/// Make a new cluster if no monitor has any state. Send it to the first monitor, and only once
+#[utoipa::path(post, path = "/v1/founding", responses((status = OK)))]
+async fn found(session: Session) -> Answer {
+    session.request(Request::Found).await
 }

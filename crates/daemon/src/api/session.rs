@@ -64,9 +64,13 @@ fn names_loopback(parts: &Parts) -> bool {
 }
 
 fn key_of(parts: &Parts) -> Result<Key, ApiError> {
-    let Some(header) = parts.headers.get(KEY_HEADER) else { return Ok(Key(rand::random())) };
-    let key = header.to_str().ok().and_then(|text| text.parse().ok());
-    Ok(Key(key.ok_or(admin::Error::Invalid(format!("{KEY_HEADER} must be a 64-bit number")))?))
+    let Some(header) = parts.headers.get(KEY_HEADER) else { return Ok(super::new_key()) };
+    let key = header.to_str().ok().and_then(|text| {
+        let (number, date) = text.split_once('@').unwrap_or((text, "0"));
+        Some(Key::dated(date.parse().ok()?, number.parse().ok()?))
+    });
+    let why = || format!("{KEY_HEADER} must be a 64-bit number, or NUMBER@MILLISECONDS");
+    Ok(key.ok_or_else(|| admin::Error::Invalid(why()))?)
 }
 
 impl Session {
@@ -74,9 +78,7 @@ impl Session {
     pub async fn as_admin(&self) -> Result<&Api, ApiError> {
         let serial = self.identity.as_ref().filter(|it| it.role == Role::Admin).map(|it| it.serial);
         let serial = serial.ok_or(ApiError::Forbidden(self.role.as_str()))?;
-        match (self.api.ask)(Key(rand::random()), Request::Query(Query::IsRevoked { serial }))
-            .await?
-        {
+        match (self.api.ask)(super::new_key(), Request::Query(Query::IsRevoked { serial })).await? {
             Reply::IsRevoked(false) => Ok(&self.api),
             _ => Err(ApiError::Unidentified("this credential has been revoked".into())),
         }
@@ -89,12 +91,12 @@ impl Session {
 
     async fn ask(&self, key: Key, request: Request) -> Result<Reply, ApiError> {
         let api = match (self.role, &request) {
-            (Role::ReadOnly, Request::Query(query)) if *query != Query::Backup => {
+            (Role::ReadOnly, Request::Query(query)) if !is_secret(query) => {
                 return Ok(self.api.readers.ask(&self.api.ask, query.clone()).await?);
             }
-            (Role::Admin, Request::Query(query)) if *query != Query::Backup => &self.api,
-            // It is for when there is no leader to ask.
-            (Role::Admin, Request::DeclareMonitorLost(_)) => &self.api,
+            (Role::Admin, Request::Query(query)) if !is_secret(query) => &self.api,
+            // They are for when there is no leader to ask.
+            (Role::Admin, Request::DeclareMonitorLost(_) | Request::Found) => &self.api,
             _ => self.as_admin().await?,
         };
         Ok((api.ask)(key, request).await?)
@@ -102,12 +104,12 @@ impl Session {
 
     /// Under a key of its own: a caller who could name another's key could share in its answer.
     pub async fn query(&self, query: Query) -> Answer {
-        self.ask(Key(rand::random()), Request::Query(query)).await.map(respond)
+        self.ask(super::new_key(), Request::Query(query)).await.map(respond)
     }
 
     /// Asks the leader for the cluster's status.
     pub async fn status(&self) -> Result<Status, ApiError> {
-        match self.ask(Key(rand::random()), Request::Query(Query::Status)).await? {
+        match self.ask(super::new_key(), Request::Query(Query::Status)).await? {
             Reply::Status(status) => Ok(*status),
             other => unreachable!("the status was answered with {other:?}"),
         }
@@ -122,6 +124,10 @@ impl Session {
     pub async fn request(&self, request: Request) -> Answer {
         self.ask(self.key, request).await.map(respond)
     }
+}
+
+fn is_secret(query: &Query) -> bool {
+    matches!(query, Query::Backup { .. })
 }
 
 pub(super) fn respond(reply: Reply) -> Response {

@@ -13,7 +13,7 @@ use anyhow::{Context, bail};
 use ballast_cast::Cast;
 use ballast_map::{MonitorId, Time};
 use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
-use ballast_monitor::{Config, Founding, Inventory, Monitor, Save, Stored, StoredError};
+use ballast_monitor::{Config, Founding, Inventory, Monitor, Restored, Save, Stored, StoredError};
 use ballast_runtime::trust::Role;
 use ballast_runtime::{
     Keyring, Mailbox, MarkerFile, Reactor, ReactorConfig, Sender, StopSignal, now,
@@ -78,25 +78,28 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     .serve()
 }
 
-/// Fills the empty state directory of a monitor that is not running from a backup.
+/// Fills the empty state directory of a monitor that is not running from a backup. Returns
+/// [`Restored::renamed`].
 pub fn restore(
     config: &MonitorConfig,
     backup: &[u8],
     inventories: &[Inventory],
     options: ballast_monitor::RestoreOptions,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<String>> {
     let keyring = load_keyring(&config.credential, Role::Monitor)?;
     if let Some(stray) = inventories.iter().find(|it| it.cluster != keyring.identity().cluster) {
         bail!("{} belongs to another cluster", stray.boot.name);
     }
     let restored =
         Stored::restore(backup, &machine_config(config, &keyring)?, inventories, options);
-    let Stored { promises, snapshot, .. } = restored.context("cannot restore the backup")?;
+    let Restored { disk: Stored { promises, snapshot, .. }, renamed } =
+        restored.context("cannot restore the backup")?;
     let (file, present) = StateFile::open(&config.state)?;
     if !present.snapshot.is_empty() {
         bail!("{} already holds a monitor's state; move it away first", config.state.display());
     }
-    Ok(file.write(&Save { promises, snapshot: Some(snapshot), entries: Vec::new() })?)
+    file.write(&Save { promises, snapshot: Some(snapshot), entries: Vec::new() })?;
+    Ok(renamed)
 }
 
 fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<Config> {
@@ -111,6 +114,7 @@ fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<C
         marker: None,
         unix_ms_at_zero: unix.saturating_sub(now() - Time(0)).as_millis().clamped::<u64>(),
         founding: Founding {
+            awaits_order: true,
             expected_nodes: config.founding_nodes.try_into()?,
             failure_domain: config.failure_domain.into(),
             ..Founding::default()

@@ -50,5 +50,13 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     };
     let copies = sound.map(|(group, log)| (group, log.last())).collect();
     let (group_bits, rewrites) = (store.group_bits(), store.rewrites().clone());
-    Ok(Inventory { cluster, node, boot, group_bits, copies, rewrites })
+    Ok(Inventory {
+        cluster,
+        node,
+        boot,
+        format: store.format_in_use(),
+        group_bits,
+        copies,
+        rewrites,
+    })
 }

@@ -3,7 +3,7 @@
 //! Orders go in the log, and their answers stay in the state for a while. So a request is measured
 //! before it leaves the monitor that took it, and an error that quotes its input is cut short.
 
-use super::{Error, Order, Query, Request, SnapshotOrder, VolumeOrder};
+use super::{Error, Order, Query, Request, SnapshotOrder, VolumeOrder, split_number};
 
 /// In bytes, for a volume, a member or a person.
 pub const MAX_NAME: usize = 128;
@@ -52,7 +52,9 @@ fn check_nqn(nqn: &str) -> Result<(), Error> {
 
 /// A short name that is not valid is left to the state, which says that it has no such thing.
 fn check_length(name: &str) -> Result<(), Error> {
-    if name.len() > MAX_NAME { check_name(name) } else { Ok(()) }
+    // A number takes up to eleven bytes more.
+    let is_long = split_number(name).0.len() > MAX_NAME || name.len() > MAX_NAME + 11;
+    if is_long { check_name(name) } else { Ok(()) }
 }
 
 fn check_list<'a>(
@@ -81,6 +83,7 @@ impl Request {
             Self::Query(query) => query.check_bounds(),
             Self::Order(order) => order.check_bounds(),
             Self::DeclareMonitorLost(name) => check_length(name),
+            Self::Found => Ok(()),
         }
     }
 }
@@ -103,7 +106,7 @@ impl Query {
             | Self::Tokens
             | Self::IsRevoked { .. }
             | Self::IsRemoved { .. }
-            | Self::Backup => Ok(()),
+            | Self::Backup { .. } => Ok(()),
         }
     }
 }
@@ -151,6 +154,10 @@ impl Order {
 }
 
 impl Error {
+    pub(crate) fn key_reused() -> Self {
+        Self::Invalid("this idempotency key has been used for another order; draw a new one".into())
+    }
+
     /// The same error, short enough to keep in the state.
     pub(crate) fn abridged(mut self) -> Self {
         if let Self::NotFound(text)

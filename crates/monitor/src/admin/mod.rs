@@ -21,10 +21,32 @@ use utoipa::ToSchema;
 pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_name};
 pub use view::*;
 
-/// Drawn at random by the client. An order that is retried under the same key takes effect once,
-/// whichever monitor it reaches.
+/// Drawn at random by the client, which may put a date in the upper half. An order that is retried
+/// under the same key takes effect once, whichever monitor it reaches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key(pub u64);
+pub struct Key(pub u128);
+
+impl Key {
+    /// The key of an order that was first sent at this time, in milliseconds since 1970.
+    pub fn dated(unix_ms: u64, number: u64) -> Self {
+        Self(u128::from(unix_ms) << 64 | u128::from(number))
+    }
+
+    pub(crate) fn unix_ms(self) -> Option<u64> {
+        u64::try_from(self.0 >> 64).ok().filter(|date| *date > 0)
+    }
+}
+
+/// In an order about a volume or a snapshot, this name means only the one that has the number `id`.
+pub fn with_number(name: &str, id: u32) -> String {
+    format!("{name}#{id}")
+}
+
+/// The reverse of [`with_number`].
+pub(crate) fn split_number(name: &str) -> (&str, Option<u32>) {
+    let parts = name.split_once('#').and_then(|(name, id)| Some((name, id.parse().ok()?)));
+    parts.map_or((name, None), |(name, id)| (name, Some(id)))
+}
 
 /// What the monitors say to a [`Request`].
 pub type Answer = Result<Reply, Error>;
@@ -37,8 +59,10 @@ pub enum Request {
     /// A change, which goes through the monitors' log.
     Order(Order),
     /// Monitors that have restarted stop waiting for the one with this name, and forget whatever it
-    /// alone holds. The one request that needs no quorum.
+    /// alone holds. It needs no quorum.
     DeclareMonitorLost(String),
+    /// If no monitor has any state, they make a new cluster. Answered once there is a leader.
+    Found,
 }
 
 /// Changes nothing. Each is answered by the [`Reply`] of the same name.
@@ -117,7 +141,10 @@ pub enum Query {
         token: Option<[u8; 32]>,
     },
     /// Holds secrets, so it is not for read-only credentials.
-    Backup,
+    Backup {
+        /// Without this it is refused if the nodes have shown the state to be outdated.
+        even_if_outdated: bool,
+    },
 }
 
 /// Answered by [`Reply::Done`], unless it says otherwise.

@@ -61,6 +61,7 @@ impl Consensus {
         if self.ticks.is_multiple_of(2) {
             self.ask();
         }
+        self.complain(now);
         self.pieces.tick(now);
         if self.is_caught_up() || self.rejoining.is_none() && self.leader().is_some() {
             self.tick_raft(now);

@@ -10,6 +10,7 @@ use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
+use super::Origin;
 use crate::durable::{decode_record, encode_record};
 use crate::{Save, Stored, StoredError};
 
@@ -23,6 +24,8 @@ const ENTRY_OVERHEAD: usize = 128;
 /// What a monitor must not forget having told others.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Promises {
+    /// Of the log, or while that is empty, of the one that it is to copy.
+    pub origin: Option<Origin>,
     pub term: u64,
     pub vote: u64,
     pub lives: BTreeMap<MonitorId, u64>,
@@ -32,6 +35,8 @@ pub struct Promises {
     pub sound_in: Option<Lineage>,
     /// A copy of the operator's setting, as a monitor that has just started has yet to apply its log.
     pub trust_disks: bool,
+    /// Likewise a copy, of whether the nodes have shown the state to be outdated.
+    pub is_outdated: bool,
 }
 
 impl Promises {
@@ -86,7 +91,9 @@ impl Log {
         if !stored.promises.is_empty() {
             log.promises = decode_record(&stored.promises)?;
         }
-        if !stored.snapshot.is_empty() {
+        if stored.snapshot.is_empty() {
+            log.promises.origin = None;
+        } else {
             log.snapshot = from_record(&stored.snapshot)?;
         }
         for record in stored.log.values() {
@@ -118,11 +125,12 @@ impl Log {
         self.base() + self.entries.len() as u64
     }
 
-    /// How far the log itself shows that it is committed. A change of members is proposed only once
-    /// the one before it is committed.
+    /// The last change of members that the log itself shows to be committed. Nothing is proposed
+    /// until all before it is committed, but for the empty entry that begins a term.
     fn known_commit(&self) -> u64 {
-        let changes = self.entries.iter().filter(|it| it.entry_type == EntryType::EntryConfChange);
-        changes.rev().nth(1).map_or(self.base(), |entry| entry.index)
+        let mut committed = self.entries.iter().rev().filter(|it| !it.data.is_empty()).skip(1);
+        let change = committed.find(|it| it.entry_type == EntryType::EntryConfChange);
+        change.map_or(self.base(), |entry| entry.index)
     }
 
     fn offset_of(&self, index: u64) -> usize {
@@ -167,6 +175,11 @@ impl Log {
     /// The entry at an index after the snapshot's.
     pub fn entry(&self, index: u64) -> &Entry {
         &self.entries[self.offset_of(index)]
+    }
+
+    /// The entries that follow `index`, or the snapshot if that is later.
+    pub fn after(&self, index: u64) -> &[Entry] {
+        self.entries.get(self.offset_of(index.max(self.base()) + 1)..).unwrap_or_default()
     }
 
     /// Calls for a write though nothing has changed.

@@ -10,6 +10,7 @@ mod election;
 mod handover;
 mod log;
 mod membership;
+mod origin;
 mod pieces;
 mod rejoin;
 mod rejoining;
@@ -19,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Lineage, MonitorId, Time, Version, mix};
+use ballast_map::{Epoch, Lineage, MonitorId, Time, Version, mix};
 use ballast_wire::{Mark, Marker};
 use bytes::Bytes;
 use protobuf::Message as _;
@@ -31,6 +32,7 @@ use crate::durable::{decode_record, encode_record};
 use crate::forward::AdminMessage;
 use crate::{Config, Save, Stored, StoredError};
 use log::Log;
+use origin::Origin;
 
 pub const TICK: Duration = Duration::from_millis(25);
 const HEARTBEAT_TICKS: usize = 3;
@@ -40,6 +42,7 @@ const IN_FLIGHT: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Envelope {
+    origin: Option<Origin>,
     lives: BTreeMap<MonitorId, u64>,
     /// Where the sender listens, for a monitor that has forgotten it.
     address: Option<SocketAddr>,
@@ -57,8 +60,9 @@ enum Body {
     Report {
         nonce: u64,
         report: rejoin::Report,
+        addresses: BTreeMap<MonitorId, SocketAddr>,
     },
-    /// Tells a monitor that is behind on lives of the latest.
+    /// Tells a monitor that is behind on lives, or of another origin, of the latest.
     Hello,
     AdminMessage(AdminMessage),
     /// Of another envelope, which is too long to go whole.
@@ -93,6 +97,15 @@ pub struct Consensus {
     lost: BTreeSet<MonitorId>,
     /// The monitors that the configuration names. It outlives the disk.
     configured: BTreeMap<MonitorId, SocketAddr>,
+    /// Those that have been removed, though a configuration may still name them.
+    retired: BTreeSet<MonitorId>,
+    /// Those of another origin, which the log has warned of.
+    strangers: BTreeSet<MonitorId>,
+    /// When a monitor last showed the origin that this one has or follows.
+    origin_heard: Time,
+    /// It has heard of a restore that replaced its history.
+    is_superseded: bool,
+    may_found: bool,
     genesis: Bytes,
     addresses: BTreeMap<MonitorId, SocketAddr>,
     contacts: BTreeMap<MonitorId, membership::Contact>,
@@ -128,12 +141,17 @@ fn start_raft(id: MonitorId, log: Log) -> RawNode<Log> {
     RawNode::new(&config, log, &quiet).expect("a monitor's id is not zero")
 }
 
-/// The disk of the first monitor of a cluster that starts from `state`.
-pub fn first_disk(config: &Config, state: Bytes) -> Stored {
+/// The disk of the first monitor of a cluster that is restored to `state`, in `epoch`.
+pub fn restored_disk(config: &Config, epoch: Epoch, state: Bytes) -> Stored {
     let (mut log, mut stored) = (Log::default(), Stored::default());
+    log.promises.origin = Some(Origin { restored_at: epoch, nonce: seed_of(config) });
     log.install(log::first_snapshot(config.monitors.keys().copied(), state));
     stored.apply(log.take_save());
     stored
+}
+
+fn seed_of(config: &Config) -> u64 {
+    u64::from_le_bytes(*config.seed.last_chunk().expect("the seed is long"))
 }
 
 impl Consensus {
@@ -148,7 +166,7 @@ impl Consensus {
         let snapshot = (log.base() > 0).then(|| Committed::Snapshot(log.state().clone()));
         let configured: BTreeMap<_, _> =
             config.monitors.iter().map(|(id, it)| (*id, it.address)).collect();
-        let seed = u64::from_le_bytes(*config.seed.last_chunk().expect("the seed is long"));
+        let seed = seed_of(config);
         let mark = log.promises.mark(config.id);
         let lineage = config.marker.and_then(|marker| marker.vouches_for(mark));
         let mut consensus = Self {
@@ -165,6 +183,11 @@ impl Consensus {
             lost: BTreeSet::new(),
             addresses: configured.clone(),
             configured,
+            retired: BTreeSet::new(),
+            strangers: BTreeSet::new(),
+            origin_heard: now,
+            is_superseded: false,
+            may_found: !config.founding.awaits_order,
             genesis,
             contacts: BTreeMap::new(),
             rejoining: None,
@@ -218,13 +241,21 @@ impl Consensus {
         self.addresses.extend(addresses);
     }
 
+    /// What others say of an address counts only if there is nothing better.
+    fn hear_addresses(&mut self, addresses: impl IntoIterator<Item = (MonitorId, SocketAddr)>) {
+        for (id, address) in addresses {
+            self.addresses.entry(id).or_insert(address);
+        }
+    }
+
     pub fn set_configured(&mut self, monitors: BTreeMap<MonitorId, SocketAddr>) {
+        self.hear_addresses(monitors.clone());
         self.configured = monitors;
     }
 
     /// Monitors that were removed are not waited for, though the configuration may still name them.
     pub fn learn_removed(&mut self, removed: &BTreeSet<MonitorId>) {
-        self.configured.retain(|id, _| !removed.contains(id));
+        self.retired.extend(removed);
     }
 
     /// A proposal may be lost without a word.
@@ -246,13 +277,17 @@ impl Consensus {
         from: MonitorId,
         bytes: &[u8],
     ) -> Option<AdminMessage> {
-        let Envelope { lives, address, fitness, version, body } = decode_record(bytes)
+        let Envelope { origin, lives, address, fitness, version, body } = decode_record(bytes)
             .inspect_err(
                 |error| tracing::warn!(%from, %error, "cannot read another monitor's message"),
             )
             .ok()?;
-        if let Some(address) = address {
-            self.addresses.entry(from).or_insert(address);
+        self.hear_addresses(address.map(|address| (from, address)));
+        if !self.admit(now, from, origin) {
+            if !matches!(body, Body::Hello) {
+                self.send(from, Body::Hello);
+            }
+            return None;
         }
         self.lost.remove(&from);
         self.handover.hear(fitness);
@@ -274,9 +309,12 @@ impl Consensus {
             Body::Ask { nonce } => {
                 self.contacts.insert(from, contact(true));
                 self.collect();
-                self.send_when_saved(from, Body::Report { nonce, report: self.report() });
+                let report = self.report();
+                let addresses = self.addresses_for(&report);
+                self.send_when_saved(from, Body::Report { nonce, report, addresses });
             }
-            Body::Report { nonce, report } if knows_itself => {
+            Body::Report { nonce, report, addresses } if knows_itself => {
+                self.hear_addresses(addresses);
                 self.handle_report(from, nonce, report)
             }
             Body::Report { .. } | Body::Hello => {}
@@ -461,6 +499,7 @@ impl Consensus {
     fn envelop(&self, body: Body) -> Bytes {
         let (lives, address) = (self.lives().clone(), self.address_of(self.id));
         encode_record(&Envelope {
+            origin: self.origin(),
             lives,
             address,
             fitness: self.handover.fitness,

@@ -1,16 +1,21 @@
 //! Carries out the rule of [`rejoin`](super::rejoin): the asking, the reporting, and the lives.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{MonitorId, Time};
+use ballast_map::{Epoch, MonitorId, Time};
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChange, ConfChangeType, EntryType};
 use raft::{INVALID_ID, Progress, StateRole};
 
-use super::rejoin::{self, Report};
-use super::{Body, Consensus, IN_FLIGHT, log, start_raft};
+use super::rejoin::{self, Monitors, Report};
+use super::{Body, Consensus, IN_FLIGHT, Origin, log, start_raft};
 
 /// How long a monitor that believes itself the only one listens for others before it acts alone.
 const LONE_WAIT: Duration = Duration::from_secs(1);
+/// How often, in ticks, a monitor that cannot rejoin says what it waits for.
+const COMPLAINT_TICKS: u64 = 400;
 
 /// Two rounds of reports: one to choose a life, and one to have it noted.
 pub struct Rejoining {
@@ -88,7 +93,7 @@ impl Consensus {
             return;
         }
         let round = self.reviewing.take().unwrap_or_else(|| self.new_round(now));
-        let floor = rejoin::floor(self.id, &self.report(), &round.reports, &self.configured);
+        let floor = rejoin::floor(self.id, &self.report(), &round.reports);
         self.floor = floor.map_or(self.floor, |floor| floor.last.min(self.floor));
         self.reviewing = Some(round);
     }
@@ -100,27 +105,83 @@ impl Consensus {
         others.into_iter().for_each(|id| self.send(id, Body::Ask { nonce }));
     }
 
+    /// Says whom this monitor waits for, since without a quorum no command can.
+    pub(super) fn complain(&self, now: Time) {
+        let Some(Rejoining { reports, started, .. }) = &self.rejoining else { return };
+        let is_due = self.ticks.is_multiple_of(COMPLAINT_TICKS) && now - *started >= LONE_WAIT;
+        if !is_due || self.is_superseded {
+            return;
+        }
+        let is_awaited = |id: &MonitorId| *id != self.id && !self.retired.contains(id);
+        let mut silent = self.addresses.clone();
+        silent.retain(|id, _| is_awaited(id) && !reports.contains_key(id));
+        if reports.values().any(|report| report.is_outdated) && !self.report().is_outdated {
+            tracing::warn!(
+                "waiting, because the nodes have shown other monitors' state to be outdated. If \
+                 this one's is no better, move it away"
+            );
+        } else if !silent.is_empty() {
+            tracing::warn!(?silent, "waiting for other monitors, by number");
+        } else if self.origin().is_none() && reports.values().all(Report::is_blank) {
+            tracing::warn!(
+                "no monitor has any state. A new cluster is founded by its first command; \
+                 otherwise see \"Lost quorum\" in the runbook"
+            );
+        }
+    }
+
     pub(super) fn report(&self) -> Report {
-        let raft = &self.raft.raft;
-        let voters =
-            self.addresses.iter().filter(|(id, _)| raft.prs().conf().voters().contains(id.0));
-        let voters = voters.map(|(id, address)| (*id, *address)).collect();
-        let (is_sound, lost) = (self.is_sound(), self.lost.clone());
-        Report { term: raft.term, last: self.last_entry(), voters, is_sound, lost }
+        let (raft, log) = (&self.raft.raft, &self.raft.raft.raft_log);
+        let members = raft.prs().conf().to_conf_state();
+        let voters: Monitors = members.voters.into_iter().map(MonitorId).collect();
+        let learners = members.learners.into_iter().map(MonitorId);
+        Report {
+            term: raft.term,
+            last: self.last_entry(),
+            committed: (log.term(log.committed).unwrap_or(0), log.committed),
+            next_voters: self.next_voters(voters.clone()),
+            voters,
+            named: self.configured.keys().copied().chain(learners).collect(),
+            retired: self.retired.clone(),
+            is_sound: self.is_sound(),
+            is_outdated: self.raft.store().promises.is_outdated,
+            lost: self.lost.clone(),
+        }
+    }
+
+    /// What each change that is yet to be applied will make of the `voters`.
+    fn next_voters(&self, mut voters: Monitors) -> Vec<Monitors> {
+        let entries = self.raft.store().after(self.raft.raft.raft_log.applied).iter();
+        let changes = entries.filter(|entry| entry.entry_type == EntryType::EntryConfChange);
+        let next = changes.filter_map(|entry| {
+            let change = ConfChange::parse_from_bytes(&entry.data).expect("a monitor proposed it");
+            let has_changed = match change.change_type {
+                ConfChangeType::AddNode => voters.insert(MonitorId(change.node_id)),
+                ConfChangeType::RemoveNode => voters.remove(&MonitorId(change.node_id)),
+                ConfChangeType::AddLearnerNode => false,
+            };
+            has_changed.then(|| voters.clone())
+        });
+        next.collect()
+    }
+
+    /// Where the monitors that `report` mentions listen, as its reader may have to ask them.
+    pub(super) fn addresses_for(&self, report: &Report) -> BTreeMap<MonitorId, SocketAddr> {
+        let mentioned = report.voters.union(&report.named);
+        mentioned.filter_map(|id| Some((*id, self.address_of(*id)?))).collect()
     }
 
     pub(super) fn handle_report(&mut self, from: MonitorId, nonce: u64, report: Report) {
-        let Some(round) = self.round().filter(|round| round.nonce == nonce) else { return };
-        let voters = report.voters.clone();
-        round.reports.insert(from, report);
-        for (id, address) in voters {
-            self.addresses.entry(id).or_insert(address);
+        if let Some(round) = self.round().filter(|round| round.nonce == nonce) {
+            round.reports.insert(from, report);
         }
     }
 
     pub(super) fn try_to_rejoin(&mut self, now: Time) {
-        let Some(rejoining) = &self.rejoining else { return };
-        let floor = rejoin::floor(self.id, &self.report(), &rejoining.reports, &self.configured);
+        let Some(rejoining) = self.rejoining.as_ref().filter(|_| !self.is_superseded) else {
+            return;
+        };
+        let floor = rejoin::floor(self.id, &self.report(), &rejoining.reports);
         let is_patient = !rejoining.reports.is_empty() || now - rejoining.started >= LONE_WAIT;
         let Some(floor) = floor.filter(|_| is_patient) else { return };
         if !self.has_life {
@@ -131,6 +192,9 @@ impl Consensus {
             return self.ask();
         }
         let is_new = floor.last == (0, 0) && rejoining.reports.values().all(Report::is_blank);
+        if is_new && !self.may_found && self.is_first_founder() {
+            return;
+        }
         (self.rejoining, self.floor) = (None, floor.last);
         if is_new && self.is_first_founder() {
             self.found();
@@ -143,6 +207,11 @@ impl Consensus {
         self.campaign_soon(now);
     }
 
+    /// An operator has said that the cluster is new.
+    pub fn allow_founding(&mut self) {
+        self.may_found = true;
+    }
+
     /// Founders are numbered from one, without a gap. A configuration that names any other monitor
     /// was written for a cluster that already exists.
     fn is_first_founder(&self) -> bool {
@@ -152,6 +221,7 @@ impl Consensus {
     /// No monitor has ever had a log, so this is a new cluster. The others get it as a snapshot.
     fn found(&mut self) {
         let mut log = std::mem::take(self.raft.mut_store());
+        log.promises.origin = Some(Origin { restored_at: Epoch(0), nonce: self.seed });
         log.install(log::first_snapshot(self.configured.keys().copied(), self.genesis.clone()));
         self.committed.push_back(super::Committed::Snapshot(self.genesis.clone()));
         self.applied = log.base();

@@ -42,9 +42,22 @@ impl Consensus {
         }
     }
 
+    /// Writes down what the state says of itself, once that is the present leader's word.
+    pub fn note_outdated(&mut self, is_outdated: bool) {
+        let is_current = self.leader().is_some() && self.raft.raft.apply_to_current_term();
+        if is_current && self.raft.store().promises.is_outdated != is_outdated {
+            self.raft.mut_store().promise(|promises| promises.is_outdated = is_outdated);
+        }
+    }
+
     /// Whether this monitor leads on the word of disks that may all be old.
     pub fn leads_unproved(&self) -> bool {
         self.elected_unproved == self.raft.raft.term
+    }
+
+    /// Whether `id` is a voter, or a monitor whose address is known.
+    pub fn knows_of(&self, id: MonitorId) -> bool {
+        self.addresses.contains_key(&id) || self.raft.raft.prs().get(id.0).is_some()
     }
 
     /// The others hear of it in this monitor's reports.

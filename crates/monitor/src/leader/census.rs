@@ -70,7 +70,9 @@ impl Censuses {
         if self.for_gateways.len() < MAX_FOR_GATEWAYS {
             self.last_token += 1;
             let query = Query::Diff { volume: volume.into(), old, new: new.into(), from };
-            self.for_gateways.entry((gateway, token)).or_insert((Key(self.last_token), query));
+            self.for_gateways
+                .entry((gateway, token))
+                .or_insert((Key(self.last_token.into()), query));
         }
     }
 

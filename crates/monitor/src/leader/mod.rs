@@ -131,7 +131,7 @@ impl Leader {
             has_ticked: false,
             rests_until: Time(0),
             last_event: state.events.back().map_or(0, |event| event.number),
-            evidence: Default::default(),
+            evidence: outdated::Evidence::new(state),
             barrier: barrier::Barrier::new(term),
             boots: Default::default(),
             calm: calm::Calm::new(state),

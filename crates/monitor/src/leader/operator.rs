@@ -12,7 +12,7 @@ use super::{Leader, World, outdated};
 use crate::admin::{Answer, Error, HostOrder, Key, MonitorState, Order, Query, Reply, Request};
 use crate::consensus::TICK;
 use crate::forward::AdminMessage;
-use crate::state::{ANSWERS_KEPT, Command};
+use crate::state::{Command, Fate};
 
 /// A new leader waits this long for the primaries' reports, rather than call their groups stalled.
 const REPORTS_WAIT: Duration = Duration::from_millis(1200);
@@ -20,6 +20,7 @@ const REPORTS_WAIT: Duration = Duration::from_millis(1200);
 const EVIDENCE_WAIT: Duration = Duration::from_secs(3);
 /// Once a proposal has this many bytes of orders, the rest wait for the next.
 const MAX_ORDER_BYTES: usize = 1 << 20;
+const MAX_WAITING: usize = 512;
 /// A survey looks at every group or volume, and the leader does nothing else meanwhile. So it rests
 /// about five times as long afterwards, and as long again for so many further copies of the answer.
 const SURVEY_REST_FOR_EACH: Duration = Duration::from_micros(2);
@@ -27,7 +28,7 @@ const SURVEY_COPIES: u32 = 8;
 
 fn is_survey(query: &Query) -> bool {
     use Query::{Activity, Backup, Explain, OkToStop, Status, Volumes};
-    matches!(query, Status | Volumes | Activity | OkToStop { .. } | Explain { .. } | Backup)
+    matches!(query, Status | Volumes | Activity | OkToStop { .. } | Explain { .. } | Backup { .. })
 }
 
 #[derive(Default)]
@@ -41,9 +42,14 @@ pub struct Operator {
 
 impl Operator {
     pub fn accept(&mut self, world: &mut World, from: MonitorId, key: Key, request: Request) {
-        if self.waiting.contains_key(&(key, from)) {
-            world.admin_messages.push((from, AdminMessage::Working(key)));
-        } else if self.waiting.len() < ANSWERS_KEPT / 2 {
+        if let Some((_, waiting)) = self.waiting.get(&(key, from)) {
+            let reply = if *waiting == request {
+                AdminMessage::Working(key)
+            } else {
+                AdminMessage::Answer(key, Err(Error::key_reused()))
+            };
+            world.admin_messages.push((from, reply));
+        } else if self.waiting.len() < MAX_WAITING {
             self.waiting.insert((key, from), (world.now, request));
         }
     }
@@ -68,6 +74,7 @@ impl Leader {
             Request::Query(query) if is_survey(query) => leader.survey(world, query, &mut shared),
             Request::Query(query) => Some(leader.answer(world, query)),
             Request::Order(order) => leader.pursue(world, key, order, since, commands),
+            Request::Found => Some(Ok(Reply::Done)),
             Request::DeclareMonitorLost(_) => Some(Err(Error::Refused(
                 "the monitors have a quorum, and wait for nobody; use `monitor remove`".into(),
             ))),
@@ -104,9 +111,15 @@ impl Leader {
         dissenter: NodeId,
     ) -> Vec<Command> {
         let (mut commands, mut has_revoked) = (Vec::new(), false);
+        // Operators hear of it only once it is in the log, which guards the disks that they put back.
+        if world.state.outdated_by.is_none() {
+            return vec![Command::Outdated(Some(dissenter))];
+        }
         self.answer_waiting(world, |leader, world, key, since, request| match request {
             Request::Query(
-                query @ (Query::Backup | Query::Certificates | Query::IsRevoked { .. }),
+                query @ (Query::Backup { even_if_outdated: true }
+                | Query::Certificates
+                | Query::IsRevoked { .. }),
             ) => Some(leader.answer(world, query)),
             Request::Order(order @ (Order::Revoke { .. } | Order::RevokeHolder { .. })) => leader
                 .pursue(world, key, order, since, &mut commands)
@@ -114,6 +127,7 @@ impl Leader {
             _ => Some(Err(outdated::complaint(&world.state.name_of(dissenter.into())))),
         });
         if has_revoked {
+            commands.push(Command::Outdated(None));
             self.start_afresh(world);
         }
         commands
@@ -149,24 +163,28 @@ impl Leader {
         &mut self,
         world: &World,
         key: Key,
-        order: &Order,
+        given: &Order,
         since: Time,
         commands: &mut Vec<Command>,
     ) -> Option<Answer> {
-        let state = world.state;
+        let (state, checked) = (world.state, world.state.check_number(given));
+        let order = checked.as_deref().unwrap_or(given);
         let volume = match order {
             Order::Volume { name, .. } | Order::Snapshot { volume: name, .. } => {
                 state.catalogue.find(name).ok().map(|(id, _)| id)
             }
             _ => None,
         };
-        if let Some(answer) = state.answer_to(key) {
+        if let Fate::Answered(answer) = state.answers.fate_of(key, given) {
             volume.into_iter().for_each(|id| self.gateways.volume_changed(id));
             if let (Some(id), Order::Volume { order, .. }) = (volume, order) {
                 let snapshots = state.snapshots_changed_by(id, order);
                 snapshots.into_iter().for_each(|id| self.gateways.volume_changed(id));
             }
-            return Some(answer.clone());
+            return Some(*answer);
+        }
+        if let Err(error) = &checked {
+            return Some(Err(error.clone()));
         }
         if let Order::Enrol(enrolment) = order
             && let Some(answer) = state.settled_join(world.unix_ms, enrolment)
@@ -194,7 +212,7 @@ impl Leader {
         }
         if self.operator.order_bytes < MAX_ORDER_BYTES {
             self.operator.order_bytes += serialized_size(order).expect("orders serialize");
-            commands.push(Command::Order(key, order.clone()));
+            commands.push(Command::Order(key, given.clone()));
         }
         None
     }

@@ -52,6 +52,11 @@ pub struct Evidence {
 }
 
 impl Evidence {
+    /// What an earlier leader has put in the log still holds.
+    pub fn new(state: &State) -> Self {
+        Self { outdated_by: state.outdated_by, ..Self::default() }
+    }
+
     /// The node for whose word the leader has stopped.
     pub fn outdated_by(&self) -> Option<NodeId> {
         self.outdated_by
@@ -90,14 +95,15 @@ impl Leader {
     /// Goes on after a stop as a new leader would, so that the silence is held against nobody.
     pub(super) fn start_afresh(&mut self, world: &World) {
         let old = std::mem::replace(self, Self::new(world.real_now, self.term, world.state));
-        self.barrier = old.barrier;
+        (self.barrier, self.evidence) = (old.barrier, Evidence::default());
     }
 }
 
 pub fn complaint(dissenter: &str) -> Error {
     Error::Refused(format!(
-        "the monitors' state is older than what {dissenter} has seen, so they act on nothing. Start \
-         them on their latest state, or if that is lost, rebuild it with `ballast monitor restore`. \
-         If it is the node that is wrong, `ballast credential revoke {dissenter}`"
+        "the monitors' state is older than what {dissenter} has seen, so they act on nothing. Stop \
+         them all, and start them on their latest state, or if that is lost, rebuild it with \
+         `ballast monitor restore`. If it is the node that is wrong, \
+         `ballast credential revoke {dissenter}`"
     ))
 }

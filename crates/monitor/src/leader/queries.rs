@@ -54,7 +54,7 @@ impl Leader {
                 Reply::IsRemoved(state.is_removed(NodeId(*node)))
             }
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
-            Query::Backup => Reply::Backup(encode_record(state)),
+            Query::Backup { .. } => Reply::Backup(encode_record(state)),
         })
     }
 

@@ -48,6 +48,8 @@ pub enum Command {
         to: NodeId,
         reason: Option<String>,
     },
+    /// This node has shown the state to be outdated; or an operator has revoked a credential since.
+    Outdated(Option<NodeId>),
     Found,
     Split {
         groups: usize,

@@ -315,9 +315,13 @@ impl State {
             return Err(Error::Refused(format!("{name} is the only monitor")));
         }
         self.monitors.remove(&id);
-        self.members.retired_monitors.insert(id);
-        self.forget_member(Role::Monitor, id.0, name);
+        self.retire_monitor(id, name);
         self.change(Change::Monitor(id, None));
         Ok(())
+    }
+
+    pub(super) fn retire_monitor(&mut self, id: MonitorId, name: &str) {
+        self.members.retired_monitors.insert(id);
+        self.forget_member(Role::Monitor, id.0, name);
     }
 }

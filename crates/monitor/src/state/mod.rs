@@ -4,6 +4,7 @@
 //! new [plan] for each group that it touches. So a plan is always made from the committed state,
 //! and one trip through Raft takes a node's death to a published map.
 
+mod answers;
 mod attach;
 mod catalogue;
 mod command;
@@ -17,6 +18,7 @@ mod migration;
 #[cfg(test)]
 mod model;
 mod nodes;
+mod numbered;
 mod orders;
 mod plan;
 mod replay;
@@ -43,7 +45,8 @@ use ballast_wire::{MapKey, Reach};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
-use crate::admin::{Answer, Error, Event, EventKind, Key, MonitorInfo};
+use crate::admin::{Event, EventKind, MonitorInfo};
+pub use answers::Fate;
 pub use attach::{Gateway, Holder};
 pub use catalogue::{Catalogue, Volume};
 pub use command::{
@@ -54,8 +57,6 @@ pub use restore::{Inventory, RestoreError, RestoreOptions};
 pub use settle::MAX_PLANS;
 
 const EVENTS_KEPT: usize = 4096;
-/// How many orders are remembered, so that a retry gets the first answer.
-pub const ANSWERS_KEPT: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -80,7 +81,11 @@ pub struct State {
     pub events: VecDeque<Event>,
     /// By incarnations that are over.
     pub bytes_copied_before: u64,
-    answers: VecDeque<(Key, Answer)>,
+    /// A node has shown that this state lacks part of the true history.
+    pub outdated_by: Option<NodeId>,
+    /// How many entries have been applied.
+    entries: u64,
+    pub answers: answers::Answers,
     last_incarnation: Incarnation,
     #[serde(skip)]
     step: Step,
@@ -104,8 +109,13 @@ pub struct Policy {
 
 impl Default for Policy {
     fn default() -> Self {
-        let crate::Founding { expected_nodes, failure_domain, max_copies_per_node, max_broadcast } =
-            Default::default();
+        let crate::Founding {
+            expected_nodes,
+            failure_domain,
+            max_copies_per_node,
+            max_broadcast,
+            ..
+        } = Default::default();
         let rebuild_after = Duration::from_secs(300);
         Self {
             rebuild_after,
@@ -139,8 +149,13 @@ struct Step {
 
 impl State {
     pub fn genesis(config: &Config) -> Self {
-        let crate::Founding { expected_nodes, failure_domain, max_copies_per_node, max_broadcast } =
-            config.founding;
+        let crate::Founding {
+            expected_nodes,
+            failure_domain,
+            max_copies_per_node,
+            max_broadcast,
+            ..
+        } = config.founding;
         let policy = Policy {
             expected_nodes,
             failure_domain,
@@ -169,6 +184,7 @@ impl State {
         let (unix_ms, epoch) = (proposal.unix_ms, self.map.epoch.next());
         self.step = Step { unix_ms, epoch, ..Step::default() };
         let last_volume = self.catalogue.last_id();
+        self.entries += 1;
         proposal.commands.into_iter().for_each(|command| self.execute(command));
         // A node that stores a volume must hold the monitors' signature that its number is taken.
         if self.catalogue.last_id() > last_volume {
@@ -209,6 +225,7 @@ impl State {
             Command::Group(id, interval, command) => self.step.groups.push((id, interval, command)),
             Command::Cut { from, to, healed } => self.cut(from, to, healed),
             Command::Detour { from, to, reason } => self.detour(from, to, reason),
+            Command::Outdated(by) => self.outdated_by = by,
             Command::Found => self.found(),
             Command::Split { groups } => self.split(groups),
             Command::BootGateway { gateway, nonce, name, version } => {
@@ -217,19 +234,13 @@ impl State {
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
             Command::Migrate(volume, step) => self.migrate(volume, step),
             Command::Layers(command) => self.command_layers(command),
-            Command::Order(key, order) => {
-                if self.answer_to(key).is_none()
-                    && let Some(answer) = self.take_order(key, order)
-                {
-                    let answer = answer.map_err(Error::abridged);
-                    push_bounded(&mut self.answers, (key, answer), ANSWERS_KEPT);
-                }
-            }
+            Command::Order(key, order) => self.take_order(key, &order),
         }
     }
 
-    pub fn answer_to(&self, key: Key) -> Option<&Answer> {
-        self.answers.iter().rev().find(|(known, _)| *known == key).map(|(_, answer)| answer)
+    /// Greater for a later state of the same cluster, across restores too.
+    pub fn progress(&self) -> (Epoch, u64) {
+        (self.map.epoch, self.entries)
     }
 
     pub fn name_of(&self, peer: Peer) -> String {

@@ -1,10 +1,12 @@
 //! Carries out an operator's orders, or says why not. An order that is refused changes nothing.
 
+use std::borrow::Cow;
+
 use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer, Rewrite, VolumeId};
 
 use super::catalogue::check_size;
 use super::nodes::Sideline;
-use super::{Doubts, GroupCommand, Presence, State, Volume};
+use super::{Doubts, Fate, GroupCommand, Presence, State, Volume};
 use crate::admin::{
     Answer, Error, EventKind, Key, NodeOrder, Order, Reply, Role, Setting, SnapshotOrder,
     VolumeOrder,
@@ -13,15 +15,22 @@ use crate::admin::{
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
 
 impl State {
-    /// Nothing if the answer comes later, or if the order must be given again.
-    pub(super) fn take_order(&mut self, key: Key, order: Order) -> Option<Answer> {
-        match &order {
-            _ if self.must_wait(&order) => None,
-            Order::Snapshot { volume, name, order: SnapshotOrder::Create } => {
-                self.begin_snapshot(key, volume, name).err().map(Err)
-            }
-            _ => Some(self.obey(order)),
+    /// An order that must wait is left to be given again.
+    pub(super) fn take_order(&mut self, key: Key, given: &Order) {
+        let order = self.check_number(given);
+        let must_wait = order.as_ref().is_ok_and(|order| self.must_wait(order));
+        if must_wait || self.answers.fate_of(key, given) != Fate::New {
+            return;
         }
+        self.answers.take(self.step.unix_ms, key, given);
+        let answer = match order.map(Cow::into_owned) {
+            Ok(Order::Snapshot { volume, name, order: SnapshotOrder::Create }) => {
+                let Err(error) = self.begin_snapshot(key, &volume, &name) else { return };
+                Err(error)
+            }
+            order => order.and_then(|order| self.obey(order)),
+        };
+        self.answers.give(key, answer);
     }
 
     pub(super) fn obey(&mut self, order: Order) -> Answer {
@@ -114,6 +123,7 @@ impl State {
             }
             VolumeOrder::Rename(new) => {
                 self.catalogue.rename(id, &new)?;
+                self.note_rewrite(Rewrite::Renamed(id));
                 self.record(EventKind::Ordered, name.into(), format!("volume renamed to {new}"));
                 return Ok(());
             }
@@ -135,6 +145,7 @@ impl State {
         let size = volume.size;
         self.revise_terms(id);
         if size != old_size {
+            self.note_size(id);
             self.record(EventKind::Ordered, name.into(), format!("volume resized to {size} bytes"));
         }
         self.pass_on_grant(id);

@@ -1,14 +1,16 @@
-//! Making again, in a restored catalogue, the deletions, flattenings and rollbacks that it missed.
+//! Making again, in a restored catalogue, the changes that it missed and cannot do without.
 //!
-//! Each of them has let the nodes free or merge layers, so a catalogue without it would read wrong
-//! bytes. What else a backup misses only adds to what is stored, and can be forgotten.
+//! A deletion, a flattening or a rollback has let the nodes free or merge layers. A resize has let
+//! guests write past the old end, and a rename may have passed a name on to another volume. So a
+//! catalogue without them would read wrong bytes. What else a backup misses only adds to what is stored, and can be forgotten.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Epoch, LayerSet, Rewrite, Rewrites, VolumeId};
 
 use super::tree::Tree;
 use super::{RestoreError, State};
+use crate::admin::MAX_NAME;
 
 /// Whether `rewrites` say all that has happened to the chunks since a backup of this epoch.
 pub(super) fn check_reach(rewrites: &Rewrites, backup: Epoch) -> Result<(), RestoreError> {
@@ -47,9 +49,30 @@ impl State {
                     Some(None) => self.delete_volume(id),
                     None => {}
                 },
+                Rewrite::Resized { volume, size, .. } => {
+                    self.catalogue.get_mut(volume).into_iter().for_each(|it| it.size = size);
+                }
                 _ => {}
             }
         }
+    }
+
+    /// The nodes do not know a renamed volume's new name. So that nobody opens it under the old one,
+    /// which may mean another by now, it gets one that says what has happened.
+    pub(super) fn set_renamed_aside(&mut self, missed: &Rewrites) -> Vec<String> {
+        let renamed = missed.iter().filter_map(|rewrite| match rewrite {
+            Rewrite::Renamed(id) => Some(id),
+            _ => None,
+        });
+        let names = BTreeSet::from_iter(renamed).into_iter().filter_map(|id| {
+            let old = self.catalogue.get(id)?.name.clone();
+            let mut names = (u64::from(id.0)..).map(|number| {
+                let suffix = format!(".renamed-{number}");
+                old[..old.len().min(MAX_NAME - suffix.len())].to_owned() + &suffix
+            });
+            names.find(|name| self.catalogue.rename(id, name).is_ok())
+        });
+        names.collect()
     }
 }
 

@@ -11,7 +11,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ballast_map::{
-    Change, ClusterId, Epoch, Group, GroupId, MAX_REWRITES, Members, NodeId, Rewrite, Rewrites,
+    Change, ClusterId, Epoch, Format, Group, GroupId, MAX_REWRITES, Members, NodeId, Rewrite,
+    Rewrites,
 };
 use ballast_wire::control::Boot;
 use ballast_wire::{Mark, Position};
@@ -33,11 +34,13 @@ pub struct Inventory {
     pub node: NodeId,
     /// What the node would tell the monitors if it started.
     pub boot: Boot,
+    /// The format that the disk is in, which no restore can undo.
+    pub format: Format,
     /// How many low bits of a chunk's hash name its group on this disk.
     pub group_bits: u8,
     /// Each complete copy, with the position of its last entry.
     pub copies: Vec<(GroupId, Position)>,
-    /// What the node has heard was deleted, flattened or rolled back.
+    /// What the node has heard was deleted, flattened, rolled back, resized or renamed.
     pub rewrites: Rewrites,
 }
 
@@ -67,8 +70,9 @@ pub enum RestoreError {
     Unfit,
     /// The nodes have forgotten some of what has happened since the backup.
     #[error(
-        "there have been more than {MAX_REWRITES} deletions, flattenings and rollbacks since this \
-         backup, so volumes could read wrong bytes; use a later backup, or else --risk-wrong-data"
+        "there have been more than {MAX_REWRITES} deletions, flattenings, rollbacks, resizes and \
+         renames since this backup, so volumes could read wrong bytes; use a later \
+         backup, or else --risk-wrong-data"
     )]
     TooOld,
     /// The cluster has run without knowing of this backup's snapshots, and may have written to them.
@@ -80,13 +84,14 @@ pub enum RestoreError {
 }
 
 impl State {
-    /// The state from which the cluster goes on, if this one is a backup.
+    /// The state from which the cluster goes on, if this one is a backup, and the new names of the
+    /// volumes that were renamed since.
     pub fn restored(
         mut self,
         config: &Config,
         inventories: &[Inventory],
         options: RestoreOptions,
-    ) -> Result<Self, RestoreError> {
+    ) -> Result<(Self, Vec<String>), RestoreError> {
         let present: BTreeSet<NodeId> = inventories.iter().map(|it| it.node).collect();
         let missing: Vec<_> = self.nodes.extract_if(.., |id, _| !present.contains(id)).collect();
         if !missing.is_empty() && !options.forget_missing {
@@ -100,6 +105,9 @@ impl State {
         let missed = rewrites.after(backup);
         self.leap(config, inventories);
         self.replay(&missed);
+        let renamed = self.set_renamed_aside(&missed);
+        let formats = inventories.iter().map(|it| it.format);
+        self.change_settings(|settings| settings.format = formats.fold(settings.format, Ord::max));
         self.note_rewrite(Rewrite::Restored(backup));
         self.map.lagging.clone().into_iter().for_each(|id| self.set_lagging(id, false));
         missing.into_iter().for_each(|(id, _)| self.change(Change::Node(id, None)));
@@ -117,7 +125,7 @@ impl State {
         let ends = self.map.gateways.iter();
         let ends = ends.map(|(&id, &life)| Command::Gateway(id, life, GatewayCommand::End));
         self.apply(Proposal { unix_ms: config.unix_ms_at_zero, commands: ends.collect() });
-        Ok(self)
+        Ok((self, renamed))
     }
 
     /// From what the nodes have seen, too: the same backup may have been restored before.
@@ -140,6 +148,10 @@ impl State {
         for (id, monitor) in &mut self.monitors {
             monitor.name = known.get(id).unwrap_or(monitor).name.clone();
         }
+        for (id, monitor) in known.iter().filter(|(id, _)| !config.monitors.contains_key(id)) {
+            self.retire_monitor(*id, &monitor.name);
+        }
+        self.outdated_by = None;
         self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
         self.step.homes_outdated = true;
         (0..leaps.min(u8::MAX.into())).for_each(|_| self.adopt_lost_layers());
@@ -211,7 +223,92 @@ fn choose_members<Domain: PartialEq>(
 
 #[cfg(test)]
 mod tests {
+    use ballast_map::MonitorId;
+
     use super::*;
+    use crate::admin::{Key, NewVolume, Order, SnapshotOrder, VolumeOrder};
+    use crate::state::tests::boot_of;
+
+    /// A founded cluster of three nodes, with the volumes `a` and `b` of 1 MiB.
+    fn cluster() -> State {
+        let mut state = State::default();
+        let boot = |id| Command::Boot(id, Box::new(boot_of(id, Mark::default(), 1)));
+        let commands = (0..3).map(NodeId).map(boot).chain([Command::Found]).collect();
+        state.apply(Proposal { unix_ms: 0, commands });
+        let new = |name: &str| NewVolume { name: name.into(), size: 1 << 20, shared: false };
+        give(&mut state, [Order::CreateVolumes(vec![new("a"), new("b")])]);
+        state
+    }
+
+    /// All in one entry.
+    fn give(state: &mut State, orders: impl IntoIterator<Item = Order>) {
+        let keys = (0..).map(|number| Key::dated(state.entries, number));
+        let commands = keys.zip(orders).map(|(key, order)| Command::Order(key, order)).collect();
+        state.apply(Proposal { unix_ms: 0, commands });
+    }
+
+    fn change(name: &str, order: VolumeOrder) -> Order {
+        Order::Volume { name: name.into(), order }
+    }
+
+    fn snapshot(volume: &str, name: &str, order: SnapshotOrder) -> Order {
+        Order::Snapshot { volume: volume.into(), name: name.into(), order }
+    }
+
+    /// With the inventories of nodes that have followed the cluster as far as `last`.
+    fn restore(backup: State, last: &State) -> Result<(State, Vec<String>), RestoreError> {
+        let inventory = |&node| Inventory {
+            cluster: ClusterId(1),
+            node,
+            boot: boot_of(node, Mark::default(), 2),
+            format: last.map.settings.format,
+            group_bits: last.map.group_bits(),
+            copies: last.map.all_groups().map(|(id, _)| (id, Position::default())).collect(),
+            rewrites: last.map.rewrites.clone(),
+        };
+        let config = Config {
+            id: MonitorId(1),
+            monitors: Default::default(),
+            seed: [0; 32],
+            marker: None,
+            unix_ms_at_zero: 0,
+            founding: Default::default(),
+        };
+        let inventories: Vec<_> = last.nodes.keys().map(inventory).collect();
+        backup.restored(&config, &inventories, RestoreOptions::default())
+    }
+
+    #[test]
+    fn a_name_that_has_passed_to_another_volume_opens_neither() {
+        let (backup, mut state) = (cluster(), cluster());
+        let rename = |old, new: &str| change(old, VolumeOrder::Rename(new.into()));
+        give(&mut state, [rename("a", "old"), rename("b", "a")]);
+        let (restored, renamed) = restore(backup, &state).unwrap();
+        let names: Vec<_> = restored.catalogue.all().map(|volume| volume.name.clone()).collect();
+        assert_eq!(names, ["a.renamed-1", "b.renamed-2"]);
+        assert_eq!(names, renamed);
+    }
+
+    #[test]
+    fn a_volume_keeps_the_size_that_a_resize_or_a_rollback_last_gave_it() {
+        let mut state = cluster();
+        give(&mut state, [snapshot("b", "small", SnapshotOrder::Create)]);
+        give(&mut state, [change("b", VolumeOrder::Resize(2 << 20))]);
+        let backup = state.clone();
+        let grow = |name| change(name, VolumeOrder::Resize(3 << 20));
+        give(&mut state, [grow("a"), grow("b"), snapshot("b", "small", SnapshotOrder::Rollback)]);
+        let (restored, _) = restore(backup, &state).unwrap();
+        let sizes = ["a", "b"].map(|name| restored.catalogue.find(name).unwrap().1.size);
+        assert_eq!(sizes, [3 << 20, 1 << 20]);
+    }
+
+    #[test]
+    fn the_format_is_never_lowered_beneath_that_of_a_disk() {
+        let (backup, mut state) = (cluster(), cluster());
+        let format = Format(Format::NEWEST.0 + 1);
+        give(&mut state, [Order::RaiseFormat { format, without: Vec::new() }]);
+        assert_eq!(restore(backup, &state).unwrap().0.map.settings.format, format);
+    }
 
     fn choose(holders: &[(u64, u64, u32)]) -> Option<[Vec<u32>; 2]> {
         let holder = |&(interval, sequence, node)| {

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use ballast_map::{Change, Epoch, GatewayId, Incarnation, Reclaim, ReclaimPlan, VolumeId};
 
 use super::tree::{Pending, Snapshot};
-use super::{ANSWERS_KEPT, LayerCommand, State, Volume, push_bounded};
+use super::{LayerCommand, State, Volume};
 use crate::admin::{Error, Reply};
 
 /// How many volumes the map asks the primaries to work on at once.
@@ -144,7 +144,7 @@ impl State {
         if is_paused {
             self.revise(id);
         }
-        push_bounded(&mut self.answers, (key, answer), ANSWERS_KEPT);
+        self.answers.give(key, answer);
         self.change(Change::Frozen(id, top));
     }
 
@@ -153,7 +153,7 @@ impl State {
         let pending = self.forest.trees.get_mut(&id).and_then(|tree| tree.pending.take());
         let Some(Pending { key, .. }) = pending else { return };
         let error = Error::Refused(format!("no snapshot was taken: {reason}"));
-        push_bounded(&mut self.answers, (key, Err(error)), ANSWERS_KEPT);
+        self.answers.give(key, Err(error));
         self.note_garbage(id);
         self.change(Change::Layers(id));
     }

@@ -138,8 +138,14 @@ impl State {
                 tree.branch_from(layers);
                 tree.has_garbage = true;
                 let layer = tree.last_layer;
-                self.catalogue.get_mut(owner).expect("just found").size = size;
+                let old_size = std::mem::replace(
+                    &mut self.catalogue.get_mut(owner).expect("just found").size,
+                    size,
+                );
                 self.revise(owner);
+                if size != old_size {
+                    self.note_size(owner);
+                }
                 self.note_rewrite(Rewrite::RolledBack { volume: owner, layer, beneath });
                 self.settle(owner);
             }
@@ -159,6 +165,12 @@ impl State {
     /// Must come before anything that lets a node act on the change.
     pub(super) fn note_rewrite(&mut self, rewrite: Rewrite) {
         self.change(Change::Rewrite(self.step.epoch, rewrite));
+    }
+
+    /// The volume has a new size, and a new revision for it.
+    pub(super) fn note_size(&mut self, volume: VolumeId) {
+        let &Volume { revision, size, .. } = self.catalogue.get(volume).expect("it was resized");
+        self.note_rewrite(Rewrite::Resized { volume, revision, size });
     }
 
     fn create_clones(

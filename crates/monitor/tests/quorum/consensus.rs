@@ -7,9 +7,9 @@ use ballast_monitor::admin::{Error, Key, MonitorState, NewVolume, Order, Query, 
 use ballast_monitor::{Monitor, Stored, StoredError};
 
 use crate::harness::{Hang, Quorum, info};
-use crate::{create, seconds};
+use crate::{BACKUP, create, seconds};
 
-fn volumes(quorum: &mut Quorum, at: u64) -> Result<BTreeSet<String>, Error> {
+pub fn volumes(quorum: &mut Quorum, at: u64) -> Result<BTreeSet<String>, Error> {
     let Reply::Volumes(all) = quorum.ask(at, Request::Query(Query::Volumes))? else { panic!() };
     Ok(all.into_iter().map(|volume| volume.name).collect())
 }
@@ -88,7 +88,7 @@ fn a_large_state_travels_in_pieces_on_links_that_lose_some() {
     quorum.mishaps = 0;
     quorum.run(seconds(2));
     assert_eq!(quorum.state_of(4), Some(MonitorState::Follower));
-    let Ok(Reply::Backup(backup)) = quorum.ask(4, Request::Query(Query::Backup)) else { panic!() };
+    let Ok(Reply::Backup(backup)) = quorum.ask(4, BACKUP) else { panic!() };
     assert!(backup.len() > 2 << 20);
     assert!(quorum.longest_message <= 1 << 20, "{}", quorum.longest_message);
 }
@@ -116,14 +116,14 @@ fn every_monitor_can_be_replaced() {
     assert!(matches!(quorum.ask(6, Request::Order(again)), Err(Error::Invalid(_))));
 }
 
-fn remove(id: u64) -> Request {
+pub fn remove(id: u64) -> Request {
     Request::Order(Order::RemoveMonitor { name: info(id).name, leave_one: false })
 }
 
 #[test]
 fn removals_that_pile_up_do_not_leave_a_lone_monitor() {
     let mut quorum = Quorum::new(4, 11);
-    (2..=4).for_each(|id| quorum.submit(1, Key(id), remove(id)));
+    (2..=4).for_each(|id| quorum.submit(1, Key(id.into()), remove(id)));
     quorum.run(seconds(3));
     let answers = [2, 3, 4].map(|id| quorum.answer(Key(id)).unwrap());
     assert!(matches!(answers, [Ok(_), Ok(_), Err(Error::Refused(_))]), "{answers:?}");
@@ -144,7 +144,7 @@ fn monitors_that_restart_two_changes_of_members_behind_elect_no_second_leader() 
         quorum.seat(witness).hang = Hang::Snapshots;
         quorum.seat(3).hang = Hang::All;
         quorum.run(Duration::from_millis(300 + 5 * phase));
-        [absent, witness].into_iter().for_each(|id| quorum.submit(1, Key(id), remove(id)));
+        [absent, witness].into_iter().for_each(|id| quorum.submit(1, Key(id.into()), remove(id)));
         quorum.run(Duration::from_millis(300));
         quorum.seat(3).hang = Hang::Snapshots;
         quorum.run(Duration::from_millis(200));
@@ -225,11 +225,11 @@ fn empty_monitors_found_nothing_once_one_has_been_added_to_their_configuration()
 fn a_backup_restores_the_catalogue_and_damage_is_noticed() {
     let mut quorum = Quorum::new(3, 7);
     quorum.ask(1, create("a")).unwrap();
-    let Ok(Reply::Backup(backup)) = quorum.ask(1, Request::Query(Query::Backup)) else { panic!() };
+    let Ok(Reply::Backup(backup)) = quorum.ask(1, BACKUP) else { panic!() };
     let config = quorum.config(2);
     let damaged = Stored::restore(&backup[1..], &config, &[], Default::default());
     assert!(matches!(damaged, Err(ballast_monitor::RestoreError::Backup(StoredError::Damaged))));
-    let restored = Stored::restore(&backup, &config, &[], Default::default()).unwrap();
+    let restored = Stored::restore(&backup, &config, &[], Default::default()).unwrap().disk;
     let torn = Stored { snapshot: restored.snapshot.slice(..40), ..restored.clone() };
     assert!(matches!(Monitor::new(config, torn, quorum.now), Err(StoredError::Damaged)));
     for id in 1..=3 {

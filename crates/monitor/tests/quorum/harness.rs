@@ -54,7 +54,10 @@ pub struct Quorum {
     pub longest_message: usize,
     /// What was sent to nodes and gateways.
     pub sent: Vec<(Peer, Message)>,
-    founders: u64,
+    /// Every configuration names the monitors up to this one.
+    pub founders: u64,
+    /// Monitors that start from now on found a cluster only when told to.
+    pub awaits_order: bool,
     seed: u64,
     messages: u64,
     network: BTreeMap<(Time, u64), (u64, u64, Message)>,
@@ -91,7 +94,7 @@ impl Quorum {
             seed,
             marker: None,
             unix_ms_at_zero: 0,
-            founding: Founding::default(),
+            founding: Founding { awaits_order: self.awaits_order, ..Founding::default() },
         }
     }
 
@@ -152,7 +155,7 @@ impl Quorum {
     }
 
     pub fn ask(&mut self, at: u64, request: Request) -> Answer {
-        let key = Key(self.random());
+        let key = Key(self.random().into());
         self.submit(at, key, request);
         loop {
             self.run(STEP);

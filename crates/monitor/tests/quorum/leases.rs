@@ -223,7 +223,7 @@ fn an_order_that_needs_a_volume_closed_is_refused_though_its_gateway_reloads_mea
     for order in [VolumeOrder::Delete, VolumeOrder::Rename("w".into())] {
         let quorum = &mut cluster();
         let tenure = Gateway::boot(quorum, 1).tenure(quorum);
-        let key = Key(quorum.random());
+        let key = Key(quorum.random().into());
         quorum.submit(1, key, Request::Order(Order::Volume { name: "v".into(), order }));
         let next = Gateway::boot(quorum, 1);
         assert!(next.resume(quorum, 1, tenure).unwrap().is_ok());

@@ -4,10 +4,15 @@ mod consensus;
 mod harness;
 mod intake;
 mod leases;
+mod old_disks;
+mod orders;
+mod restores;
 
 use std::time::Duration;
 
-use ballast_monitor::admin::{NewVolume, Order, Request};
+use ballast_monitor::admin::{NewVolume, Order, Query, Request};
+
+const BACKUP: Request = Request::Query(Query::Backup { even_if_outdated: false });
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)

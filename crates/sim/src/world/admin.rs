@@ -22,7 +22,7 @@ impl Cluster {
         if let Request::Order(order) = &request {
             self.note_order(order);
         }
-        let key = Key(self.dice.any());
+        let key = Key(self.dice.any().into());
         self.give(monitor, Input::Admin(key, request));
         key
     }

@@ -134,6 +134,7 @@ impl Spec {
             marker: None,
             unix_ms_at_zero: 0,
             founding: Founding {
+                awaits_order: false,
                 expected_nodes: self.nodes,
                 failure_domain,
                 max_copies_per_node: self.max_copies_per_node,

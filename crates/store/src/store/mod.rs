@@ -89,6 +89,11 @@ impl Store {
         self.checkpoints.root().label
     }
 
+    /// The format of the last checkpoint.
+    pub fn format_in_use(&self) -> ballast_map::Format {
+        self.checkpoints.root().format
+    }
+
     /// See [`Store::adopt_checksum_key`].
     pub fn checksum_key(&self) -> &ChecksumKey {
         &self.core.state.checksum_key

@@ -18,32 +18,59 @@
 //! them. It still asks, because its marker knows nothing of a life that it had on another host. Such
 //! a life began without a marker, so half of the monitors noted it, and one of those will say so.
 //!
-//! A disk from the time when its monitor was the only one names nobody to ask. So a lone monitor
-//! shares its vote only with one that its configuration names, and asks those when it is in doubt.
+//! An old disk also has an old idea of who the monitors are, which matters in three ways:
+//!
+//! - The best log may end in a change of voters that has been committed unknown to its holder. So
+//!   the sound monitors must overlap the quorums both before and after that change.
+//! - Those who all went back may have been joined by others since. So *everyone* includes the
+//!   learners, and whoever any monitor's file names, unless it is known to have been removed.
+//! - A disk from the time when its monitor was the only one has nobody else's file to go by. So a
+//!   lone monitor shares its vote only with one that its own file names.
+//!
+//! The `members_model` module tries every such case over a few changes.
 
+#[cfg(test)]
+mod members_model;
 #[cfg(test)]
 mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use ballast_map::MonitorId;
 use serde::{Deserialize, Serialize};
+
+pub type Monitors = BTreeSet<MonitorId>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub term: u64,
     /// The term and index of the last entry. Zeroes on an empty disk.
     pub last: (u64, u64),
-    pub voters: BTreeMap<MonitorId, SocketAddr>,
+    /// Likewise, of the last that it knows to be committed.
+    pub committed: (u64, u64),
+    /// As of the last change that it has applied.
+    pub voters: Monitors,
+    /// The voters after each later change in its log.
+    pub next_voters: Vec<Monitors>,
+    /// Its learners, and those that its file names.
+    pub named: Monitors,
+    /// Those that it knows to have been removed.
+    pub retired: Monitors,
     pub is_sound: bool,
+    /// The nodes have shown that its log lacks part of the true history.
+    pub is_outdated: bool,
     /// Those that an operator has told it not to wait for.
-    pub lost: BTreeSet<MonitorId>,
+    pub lost: Monitors,
 }
 
 impl Report {
     pub fn is_blank(&self) -> bool {
         self.last == (0, 0)
+    }
+
+    /// Every set of voters that may be the present one, if this log is not old.
+    fn voter_sets(&self) -> impl Iterator<Item = &Monitors> {
+        [&self.voters].into_iter().chain(&self.next_voters)
     }
 }
 
@@ -54,33 +81,60 @@ pub struct Floor {
     pub last: (u64, u64),
 }
 
-/// The floor, once `reports` suffice. If nobody has a log, all that are `configured` must say so.
-pub fn floor(
+/// What monitor `me` has heard so far, from itself too.
+struct Hearing<'a> {
     me: MonitorId,
-    own: &Report,
-    reports: &BTreeMap<MonitorId, Report>,
-    configured: &BTreeMap<MonitorId, SocketAddr>,
-) -> Option<Floor> {
-    let all = || reports.values().chain([own]);
-    // What only a learner holds was never committed, and a learner could not be elected to spread it.
-    let votes = |id| all().any(|report| report.voters.contains_key(id));
-    let of_voters = reports.iter().filter(|(id, _)| votes(id)).map(|(_, report)| report);
-    let best = of_voters.chain([own]).max_by_key(|report| (report.last, report.voters.len()))?;
-    let voters = if best.is_blank() { configured } else { &best.voters };
-    let others = || voters.keys().filter(|id| **id != me);
-    let heard = || others().filter_map(|id| reports.get(id));
-    // The new life must be noted by those who will remember it, even if our own disk is sound.
-    let telling = heard().filter(|report| !report.is_blank()).count();
-    let own_vote = voters.contains_key(&me).then_some(own);
-    let sound = heard().chain(own_vote).filter(|report| report.is_sound).count();
-    let is_lost = |id| !best.is_blank() && all().any(|report| report.lost.contains(id));
-    let is_alone = others().next().is_none() && !own.is_sound;
-    let successors = configured.keys().filter(|id| is_alone && **id != me);
-    let is_proved = own_vote.is_some_and(|own| own.is_sound) && sound > voters.len() / 2;
-    let is_everyone = others().chain(successors).all(|id| reports.contains_key(id) || is_lost(id));
-    let is_enough = telling.min(sound) >= voters.len().div_ceil(2) || is_everyone;
-    let term = all().map(|report| report.term).max()?;
-    (is_enough || is_proved).then_some(Floor { term, last: best.last })
+    own: &'a Report,
+    reports: &'a BTreeMap<MonitorId, Report>,
+}
+
+/// The floor, once `reports` suffice.
+pub fn floor(me: MonitorId, own: &Report, reports: &BTreeMap<MonitorId, Report>) -> Option<Floor> {
+    let hearing = Hearing { me, own, reports };
+    // Its own log may be the true one, which theirs would overwrite, having reached a later term.
+    if !own.is_blank() && !own.is_outdated && hearing.all().any(|report| report.is_outdated) {
+        return None;
+    }
+    let best = hearing.best();
+    let is_overlapped = !best.is_blank() && best.voter_sets().all(|it| hearing.overlaps(it));
+    let term = hearing.all().map(|report| report.term).max()?;
+    let last = hearing.all().map(|report| report.committed).fold(best.last, Ord::max);
+    (is_overlapped || hearing.has_everyone(best)).then_some(Floor { term, last })
+}
+
+impl Hearing<'_> {
+    fn all(&self) -> impl Iterator<Item = &Report> {
+        self.reports.values().chain([self.own])
+    }
+
+    /// What only a learner holds counts if it is committed, but a learner could not be elected to
+    /// spread the rest.
+    fn best(&self) -> &Report {
+        let votes = |id| self.all().any(|report| report.voters.contains(id));
+        let of_voters = self.reports.iter().filter(|(id, _)| votes(id)).map(|(_, report)| report);
+        let best = of_voters.chain([self.own]).max_by_key(|it| (it.last, it.committed));
+        best.unwrap_or(self.own)
+    }
+
+    /// Whether every majority of `voters` includes a sound monitor that has reported.
+    fn overlaps(&self, voters: &Monitors) -> bool {
+        let heard = || voters.iter().filter_map(|id| self.reports.get(id));
+        // The new life must be noted by those who will remember it, even if our own disk is sound.
+        let telling = heard().filter(|report| !report.is_blank()).count();
+        let is_sound_voter = self.own.is_sound && voters.contains(&self.me);
+        let sound = heard().filter(|report| report.is_sound).count() + usize::from(is_sound_voter);
+        let is_proved = is_sound_voter && sound > voters.len() / 2;
+        is_proved || telling.min(sound) >= voters.len().div_ceil(2)
+    }
+
+    /// If nobody has a log, then nobody can be given up on.
+    fn has_everyone(&self, best: &Report) -> bool {
+        let is_retired = |id: &MonitorId| self.all().any(|report| report.retired.contains(id));
+        let is_lost = |id| !best.is_blank() && self.all().any(|report| report.lost.contains(id));
+        let named = self.all().flat_map(|report| &report.named).filter(|id| !is_retired(id));
+        let mut everyone = best.voter_sets().flatten().chain(named);
+        everyone.all(|id| *id == self.me || self.reports.contains_key(id) || is_lost(id))
+    }
 }
 
 #[cfg(test)]
@@ -94,14 +148,14 @@ mod tests {
     }
 
     fn report(size: u64, length: u64, is_sound: bool) -> Report {
-        let address = SocketAddr::from(([127, 0, 0, 1], 1));
-        let voters = (1..=size).map(|id| (MonitorId(id), address)).collect();
-        Report { term: 1, last: (length.min(1), length), voters, is_sound, lost: BTreeSet::new() }
+        let voters = (1..=size).map(MonitorId).collect();
+        Report { term: 1, last: (length.min(1), length), voters, is_sound, ..Report::default() }
     }
 
     fn floor_of(size: u64, own: &Report, others: impl IntoIterator<Item = Report>) -> Option<u64> {
         let reports = (2..).map(MonitorId).zip(others).collect();
-        floor(MonitorId(1), own, &reports, &report(size, 0, false).voters).map(|it| it.last.1)
+        let own = Report { named: report(size, 0, false).voters, ..own.clone() };
+        floor(MonitorId(1), &own, &reports).map(|it| it.last.1)
     }
 
     #[test]

@@ -6,13 +6,11 @@
 //! and so may any answer: a candidate wins, or a leader commits, with any quorum of the answers sent.
 //! What monitor 0 finds when it starts again is a [`Start`].
 
-use std::collections::BTreeMap;
-
 use ballast_cast::Cast;
 use ballast_map::MonitorId;
 use rustc_hash::FxHashSet;
 
-use super::{Report, floor};
+use super::{Monitors, Report, floor};
 
 /// Candidate and term.
 const BALLOTS: [(usize, u8); 3] = [(1, 1), (2, 1), (2, 2)];
@@ -199,7 +197,7 @@ impl Model {
     fn rejoin(&self, mut world: World) -> Option<World> {
         world.is_rejoining.then_some(())?;
         let ids = || (0..self.size as u64).map(MonitorId);
-        let voters: BTreeMap<_, _> = ids().map(|id| (id, ([127, 0, 0, 1], 1).into())).collect();
+        let voters: Monitors = ids().collect();
         let report = |(term, log, is_old): (u8, u8, bool)| Report {
             term: term.into(),
             last: (log.into(), 1),
@@ -213,7 +211,7 @@ impl Model {
         let Monitor { term, log, .. } = world.monitors[0];
         let is_sound = self.start != Start::Unproved && !is_told;
         let own = Report { is_sound, ..report((term, log, false)) };
-        let floor = floor(MonitorId(0), &own, &reports.collect(), &voters)?;
+        let floor = floor(MonitorId(0), &own, &reports.collect())?;
         world.monitors[0] =
             Monitor { term: floor.term.exact::<u8>(), has_voted: true, log, ..Monitor::default() };
         (world.is_rejoining, world.floor) = (false, floor.last.0.exact::<u8>());

@@ -119,7 +119,7 @@ fn with_old_disk(trial: &Trial) -> Result {
     restore_monitors(trial, &backup)
 }
 
-/// The runbook says to repeat a resize. What was written beyond the old end must then be there.
+/// The restore repeats a resize, so what was written beyond the old end must be there at once.
 fn after_resize(trial: &Trial) -> Result {
     trial.run("volume create grown --size 4M")?;
     let backup = back_up_monitors(trial)?;
@@ -130,8 +130,7 @@ fn after_resize(trial: &Trial) -> Result {
     restore_monitors(trial, &backup)?;
     trial.wait_healthy()?;
     let size = trial.volumes().and_then(|volumes| Some(volumes.first()?.size));
-    require(size == Some(4 << 20), "the backup's size is not restored")?;
-    trial.run("volume resize grown --size 64M").map(drop)
+    require(size == Some(64 << 20), "the restore has undone the resize")
 }
 
 /// Nothing has been written since the copy was taken, so nothing may be lost.

@@ -1,0 +1,30 @@
+//! Whether one backup may take another's place.
+
+use crate::StoredError;
+use crate::durable::decode_record;
+use crate::state::State;
+
+/// Why a file is worth more than the backup that would replace it.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BetterBackup {
+    /// The monitors have gone back in time since it was made.
+    #[error("it holds a later state than the monitors have now")]
+    Later,
+    /// Its secret differs.
+    #[error("it is a backup of another cluster, or of another founding of this one")]
+    Foreign,
+    /// This version cannot judge it.
+    #[error("it is a backup in another format")]
+    OtherFormat,
+}
+
+/// Succeeds if nothing is lost by writing the backup `new` over the bytes `old`.
+pub fn check_replacement(old: &[u8], new: &[u8]) -> Result<(), BetterBackup> {
+    match (decode_record::<State>(old), decode_record::<State>(new)) {
+        (Err(StoredError::Damaged), _) => Ok(()),
+        (Err(StoredError::Version(_)), _) | (_, Err(_)) => Err(BetterBackup::OtherFormat),
+        (Ok(old), Ok(new)) if old.key != new.key => Err(BetterBackup::Foreign),
+        (Ok(old), Ok(new)) if old.progress() > new.progress() => Err(BetterBackup::Later),
+        (Ok(_), Ok(_)) => Ok(()),
+    }
+}

@@ -1,0 +1,124 @@
+//! What makes an order take effect once, however late it is retried: the monitors either remember
+//! its key, or can tell from the key's date that they may have forgotten it.
+//!
+//! No clock has to be right for that. The horizon is the date of a key that was forgotten, so a
+//! wrong clock can only have a new order refused. A key with no date is remembered for good.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::admin::{Answer, Error, Key, Order};
+
+/// A dated key is kept for a day, but the latest few are kept longer, and no more than so many.
+const KEPT_FOR_MS: u64 = 24 * 3600 * 1000;
+const MIN_KEPT: usize = 1 << 10;
+const MAX_KEPT: usize = 1 << 18;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answers {
+    /// Oldest first.
+    dated: BTreeMap<Key, Taken>,
+    undated: BTreeMap<Key, Taken>,
+    /// No key with a later date has been forgotten.
+    horizon_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Taken {
+    /// Of the order.
+    digest: [u8; 8],
+    answer: Option<Box<Answer>>,
+}
+
+/// What has become of an order.
+#[derive(Debug, PartialEq)]
+pub enum Fate {
+    New,
+    UnderWay,
+    Answered(Box<Answer>),
+}
+
+fn digest(order: &Order) -> [u8; 8] {
+    let bytes = postcard::to_extend(order, Vec::new()).expect("orders serialize");
+    *Sha256::digest(bytes).first_chunk().expect("a hash is longer than a digest")
+}
+
+impl Answers {
+    /// An order that cannot be taken under this key is answered with a refusal.
+    pub fn fate_of(&self, key: Key, order: &Order) -> Fate {
+        let why = match (self.dated.get(&key).or(self.undated.get(&key)), key.unix_ms()) {
+            (Some(taken), _) if taken.digest != digest(order) => {
+                return Fate::Answered(Box::new(Err(Error::key_reused())));
+            }
+            (Some(Taken { answer: Some(answer), .. }), _) => {
+                return Fate::Answered(answer.clone());
+            }
+            (Some(_), _) => return Fate::UnderWay,
+            (None, Some(date)) if date <= self.horizon_ms => {
+                "this order is so old that the monitors cannot tell whether they have carried it \
+                 out. If it is new, put its sender's clock right"
+            }
+            (None, None) if self.undated.len() >= MAX_KEPT => {
+                "the monitors have no room for another idempotency key without a date; send \
+                 NUMBER@MILLISECONDS, with the time since 1970"
+            }
+            (None, _) => return Fate::New,
+        };
+        Fate::Answered(Box::new(Err(Error::Invalid(why.into()))))
+    }
+
+    /// Notes that a [new](Fate::New) order is being carried out.
+    pub(super) fn take(&mut self, now_ms: u64, key: Key, order: &Order) {
+        self.table_of(key).insert(key, Taken { digest: digest(order), answer: None });
+        while self.dated.len() > MIN_KEPT
+            && let Some(date) = self.dated.keys().next().and_then(|oldest| oldest.unix_ms())
+            && (self.dated.len() > MAX_KEPT || date < now_ms.saturating_sub(KEPT_FOR_MS))
+        {
+            self.dated.pop_first();
+            self.horizon_ms = date;
+        }
+    }
+
+    pub(super) fn give(&mut self, key: Key, answer: Answer) {
+        if let Some(taken) = self.table_of(key).get_mut(&key) {
+            taken.answer = Some(Box::new(answer.map_err(Error::abridged)));
+        }
+    }
+
+    fn table_of(&mut self, key: Key) -> &mut BTreeMap<Key, Taken> {
+        if key.unix_ms().is_some() { &mut self.dated } else { &mut self.undated }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admin::Reply;
+
+    fn retry(answers: &Answers, key: Key) -> Answer {
+        let Fate::Answered(answer) = answers.fate_of(key, &Order::Scrub) else { panic!() };
+        *answer
+    }
+
+    fn obey(answers: &mut Answers, now_ms: u64, key: Key) {
+        assert_eq!(answers.fate_of(key, &Order::Scrub), Fate::New);
+        answers.take(now_ms, key, &Order::Scrub);
+        answers.give(key, Ok(Reply::Done));
+    }
+
+    #[test]
+    fn a_key_is_remembered_or_refused_however_many_orders_follow_and_however_late() {
+        for (count, step_ms) in [(MAX_KEPT as u64, 1), (MIN_KEPT as u64, KEPT_FOR_MS)] {
+            let (mut answers, dated, undated) = (Answers::default(), Key::dated(1, 7), Key(7));
+            [dated, undated].into_iter().for_each(|key| obey(&mut answers, 1, key));
+            for now in (1..=count).map(|it| 1 + it * step_ms) {
+                assert_eq!(retry(&answers, dated), Ok(Reply::Done));
+                obey(&mut answers, now, Key::dated(now, 7));
+            }
+            assert!(matches!(retry(&answers, dated), Err(Error::Invalid(_))));
+            assert_eq!(retry(&answers, undated), Ok(Reply::Done));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Founding a cluster, backing it up, and what is left when every monitor has lost its state.
+
+use ballast_monitor::admin::{Error, Query, Reply, Request};
+use ballast_monitor::{BetterBackup, Stored, check_replacement};
+use bytes::Bytes;
+
+use crate::consensus::volumes;
+use crate::harness::Quorum;
+use crate::old_disks::show_later_map;
+use crate::{BACKUP, create, seconds};
+
+fn back_up(quorum: &mut Quorum, request: Request) -> Result<Bytes, Error> {
+    let Reply::Backup(backup) = quorum.ask(1, request)? else { panic!() };
+    Ok(backup)
+}
+
+fn start_all_on(quorum: &mut Quorum, disks: [Stored; 3]) {
+    quorum.seats.values_mut().for_each(|seat| seat.monitor = None);
+    quorum.run(seconds(1));
+    for (id, disk) in (1..).zip(disks) {
+        quorum.seat(id).disk = disk;
+        quorum.start(id);
+    }
+}
+
+#[test]
+fn founders_that_all_return_empty_found_nothing_unless_they_are_told_to() {
+    let mut quorum = Quorum::new(3, 40);
+    quorum.awaits_order = true;
+    start_all_on(&mut quorum, Default::default());
+    assert_eq!(volumes(&mut quorum, 1), Err(Error::NoQuorum));
+    assert_eq!(quorum.ask(1, Request::Found), Ok(Reply::Done));
+    quorum.ask(1, create("a")).unwrap();
+    assert_eq!(quorum.ask(1, Request::Found), Ok(Reply::Done));
+    assert_eq!(volumes(&mut quorum, 1).unwrap().len(), 1);
+}
+
+#[test]
+fn an_outdated_state_is_backed_up_only_on_request() {
+    let mut quorum = Quorum::new(3, 41);
+    show_later_map(&mut quorum);
+    assert!(matches!(back_up(&mut quorum, BACKUP), Err(Error::Refused(_))));
+    back_up(&mut quorum, Request::Query(Query::Backup { even_if_outdated: true })).unwrap();
+}
+
+#[test]
+fn a_backup_replaces_no_better_one() {
+    let mut quorum = Quorum::new(3, 42);
+    let old = [1, 2, 3].map(|id| quorum.seat(id).disk.clone());
+    let first = back_up(&mut quorum, BACKUP).unwrap();
+    quorum.ask(1, create("a")).unwrap();
+    let good = back_up(&mut quorum, BACKUP).unwrap();
+    for replaceable in [&first[..], &good, &good[..20], b""] {
+        assert_eq!(check_replacement(replaceable, &good), Ok(()));
+    }
+    for (disks, why) in [(old, BetterBackup::Later), (Default::default(), BetterBackup::Foreign)] {
+        start_all_on(&mut quorum, disks);
+        assert_eq!(check_replacement(&good, &back_up(&mut quorum, BACKUP).unwrap()), Err(why));
+    }
+}
