@@ -37,3 +37,5 @@ Those that are still open are in the [known issues](../../README.md).
 - [monitor-3](monitor-3-orders-take-effect-once.md): a retried order took effect twice
 - [operator-3, own-3](operator-3-empty-monitors-and-backups.md): empty monitors founded a second cluster, and its backup replaced the good one
 - [operator-12, layers-8, operator-22](operator-12-what-a-restore-undid.md): a restore undid renames, resizes and a finished upgrade
+- [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2
+- [guests-9a](guests-9a-flushes-were-free.md): a vhost guest's flushes slowed its whole lane

@@ -7,13 +7,14 @@ in between. Trying the fix showed the second, which needs no race: QEMU drops th
 last gateway had filled since QEMU's last look was lost too.
 
 **Fix.** No request is served until its queue is enabled. And a connection that begins with logging already on marks all of the guest's memory
-as dirty, 256 MiB at a time, before it hears another message (`crates/vhost/src/dirty.rs`). A reload keeps the log, and marks nothing.
+as dirty, 256 MiB at a time, before it hears another message (`crates/vhost/src/dirty.rs`). A reload keeps the log, and marks nothing. A gateway that is told to stop first lets migrations end, for up to 60 s.
 
-**Tests.** `a_gateway_that_starts_during_a_migration_has_every_page_sent_again`, and under QEMU `pages_that_a_gateway_filled_before_it_restarted_reach_the_target`.
+**Tests.** `a_gateway_that_starts_during_a_migration_has_every_page_sent_again`, and under QEMU `pages_that_a_gateway_filled_before_it_restarted_reach_the_target`
+and `a_gateway_that_is_told_to_stop_lets_a_migration_end_first`.
 
 **Afterwards** the reproducer gave `0 pages differ`. So did a variant that kills the gateway after the read, which gave 257 before.
 
-**Cost.** Each restart during a migration sends the guest's memory once more.
+**Cost.** Each restart during a migration sends the guest's memory once more. A stop can take 60 s longer, during which guests are served.
 
 **What is left** is vms-8. If the gateway dies during a migration, and the migration ends before QEMU has reconnected, the pages are still lost.
 `pages_that_a_gateway_filled_before_it_died_for_good_reach_the_target` shows it, and is expected to fail. The gateway had marked them correctly; QEMU

@@ -175,6 +175,9 @@ pub struct GatewayConfig {
     pub behind_proxy: bool,
     /// The directory in which vhost-user-blk sockets appear.
     pub vhost: Option<PathBuf>,
+    /// Lets QEMU share more than eight regions of memory. With QEMU 7.2, a restart then hangs paused guests.
+    #[serde(default)]
+    pub vhost_memory_slots: bool,
     /// How many threads serve volumes. By default this follows the number of cores.
     pub lanes: Option<u8>,
     /// Gives up some latency at light load, so that waiting never keeps a core busy.

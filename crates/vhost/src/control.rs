@@ -30,9 +30,22 @@ pub mod feature {
 
 const PROTOCOL_FEATURES: u64 = {
     let (queues, shared_log, reply_ack, back_channel) = (1 << 0, 1 << 1, 1 << 3, 1 << 5);
-    let (configuration, memory_slots) = (1 << 9, 1 << 15);
-    queues | shared_log | reply_ack | back_channel | configuration | memory_slots
+    let configuration = 1 << 9;
+    queues | shared_log | reply_ack | back_channel | configuration
 };
+const MEMORY_SLOTS: u64 = 1 << 15;
+
+/// Whether QEMU may share memory one region at a time, which it needs for more than eight.
+///
+/// It then sends only what has changed. But if the gateway restarts while a guest is paused, QEMU 7.2
+/// takes the new one for the old, and sends none. Without slots it sends all whenever the guest resumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Slots {
+    /// To every front end.
+    Offered,
+    /// From QEMU, which asks for the protocol's features before `SET_OWNER`. libblkio asks after it, and needs slots.
+    Withheld,
+}
 
 /// The connection must be closed.
 #[derive(Debug, thiserror::Error)]
@@ -75,20 +88,29 @@ fn number(value: u64) -> Reply {
 }
 
 impl Device {
-    /// Acts on one message. Returns false if there is none, or if it must wait for a queue to drain.
+    /// Acts on one message. Returns false if there is none, or if it must wait for a queue to drain
+    /// or for the volume to open.
     pub fn handle_message(&mut self) -> Result<bool, ControlError> {
         self.check_memory()?;
         // This comes first, since the next message may end the migration.
         if self.memory.report_more() {
             return Ok(true);
         }
-        if !self.finish_stopping()? {
+        if self.is_asked_for_size() || !self.finish_stopping()? {
             return Ok(false);
         }
-        let Some(message) = self.inbox.receive(&self.socket)? else {
+        let message = match self.postponed.take() {
+            None => self.inbox.receive(&self.socket)?,
+            postponed => postponed,
+        };
+        let Some(message) = message else {
             self.share.set(self.usage())?;
             return Ok(false);
         };
+        if message.kind == kind::GET_CONFIG && self.size.is_none() {
+            self.postponed = Some(Message { files: Vec::new(), ..message });
+            return Ok(true);
+        }
         let (kind, needs_reply) = (message.kind, message.needs_reply);
         match self.obey(message)? {
             Reply::Done if needs_reply => self.reply(kind, &[0; 8])?,
@@ -103,6 +125,16 @@ impl Device {
         if self.memory.is_lost() { Err(ControlError::MemoryLost) } else { Ok(()) }
     }
 
+    /// Whether the front end is waiting to hear the size of a volume that is not yet open.
+    pub fn is_asked_for_size(&self) -> bool {
+        self.postponed.is_some() && self.size.is_none()
+    }
+
+    /// Whether the guest is running here while its memory is copied to another machine.
+    pub fn is_migrating(&self) -> bool {
+        self.memory.is_logging() && self.queues.iter().any(|queue| queue.ring.is_some())
+    }
+
     /// Whether the front end is waiting for a queue to drain.
     pub fn is_stopping(&self) -> bool {
         self.stopping.is_some()
@@ -115,8 +147,10 @@ impl Device {
 
     /// Gives the disk a new size in bytes, and tells the guest.
     pub fn resize(&mut self, size: u64) {
-        if std::mem::replace(&mut self.size, size) != size {
-            self.announce_size();
+        match self.size.replace(size) {
+            None => (0..self.queues.len()).for_each(|queue| self.greet(queue)),
+            Some(old) if old != size => self.announce_size(),
+            Some(_) => {}
         }
     }
 
@@ -140,20 +174,23 @@ impl Device {
         let mut file = || files.next().ok_or(NoFile);
         match message.kind {
             kind::GET_FEATURES => return Ok(number(feature::ALL | block::FEATURES)),
-            kind::GET_PROTOCOL_FEATURES => return Ok(number(PROTOCOL_FEATURES)),
+            kind::GET_PROTOCOL_FEATURES => return Ok(number(self.protocol_features())),
             kind::GET_QUEUE_NUM => return Ok(number(MAX_QUEUES.into())),
             kind::GET_MAX_MEM_SLOTS => return Ok(number(MAX_REGIONS as u64)),
             kind::GET_CONFIG => return self.get_configuration(body),
             kind::GET_VRING_BASE => return self.begin_stopping(body.try_get_u32_ne()?),
             kind::SET_LOG_BASE => return self.set_log(body, file()?),
-            kind::SET_OWNER | kind::SET_PROTOCOL_FEATURES | kind::SET_VRING_ERR => {}
+            kind::SET_OWNER => self.slots = Slots::Offered,
+            kind::SET_PROTOCOL_FEATURES => self.has_negotiated = true,
+            kind::SET_VRING_ERR => {}
             kind::SET_FEATURES => self.set_features(body.try_get_u64_ne()?),
             kind::SET_BACKEND_REQ_FD => self.back_channel = Some(file()?),
             kind::SET_MEM_TABLE => {
-                self.memory.clear();
                 let (regions, _padding) = (body.try_get_u32_ne()?, body.try_get_u32_ne()?);
-                for _ in 0..regions {
-                    self.add_region(read_region(body)?, file()?)?;
+                let table = (0..regions).map(|_| Ok((read_region(body)?, file()?.into())));
+                let table = table.collect::<Result<_, ControlError>>()?;
+                for (region, file) in self.memory.keep_only(table)? {
+                    self.add_region(region, file.into())?;
                 }
             }
             kind::ADD_MEM_REG => self.add_region(read_padded_region(body)?, file()?)?,
@@ -175,7 +212,22 @@ impl Device {
         Ok(Reply::Done)
     }
 
+    fn protocol_features(&self) -> u64 {
+        match self.slots {
+            Slots::Offered => PROTOCOL_FEATURES | MEMORY_SLOTS,
+            Slots::Withheld => PROTOCOL_FEATURES,
+        }
+    }
+
     fn set_features(&mut self, features: u64) {
+        if self.features.is_none() && features & feature::PROTOCOL != 0 && !self.has_negotiated {
+            tracing::error!(
+                volume = self.name,
+                "a guest's QEMU has reconnected with no handshake, and will notice neither a resize nor \
+                 the next restart of this gateway: migrate or restart the VM, or else pause and resume it \
+                 after each restart"
+            );
+        }
         let is_logging = features & feature::LOG_DIRTY != 0;
         if self.features.replace(features).is_none() && is_logging {
             // The migration began before this connection did.
@@ -198,7 +250,8 @@ impl Device {
 
     fn get_configuration(&self, body: &mut &[u8]) -> Result<Reply, ControlError> {
         let (offset, len) = (body.try_get_u32_ne()?, body.try_get_u32_ne()?);
-        let mut space = block::configuration(self.size, MAX_QUEUES);
+        let mut space =
+            block::configuration(self.size.ok_or(Invalid("the size too soon"))?, MAX_QUEUES);
         space.resize(MAX_CONFIGURATION_BYTES, 0);
         let wanted = space.get(offset as usize..offset as usize + len as usize);
         let header = [offset, len, 0].map(u32::to_ne_bytes);
@@ -226,26 +279,35 @@ impl Device {
         if queue.ring.is_none() {
             let by_index = features & feature::NOTIFY_BY_INDEX != 0;
             // The guest chose the addresses, so bad ones are no reason to drop the front end.
-            match queue.start(by_index, &self.memory) {
-                Ok(()) => queue.interrupt(),
-                Err(error) => self.halt(index, error),
+            if let Err(error) = queue.start(by_index, &self.memory) {
+                self.halt(index, error);
             }
         }
-        if index == 0 {
-            // The volume may have grown while the gateway was down.
-            self.announce_size();
-        }
+        self.greet(index);
         Ok(())
+    }
+
+    /// Tells the guest of a running queue what it may have missed while the gateway was down: a previous
+    /// life may have died between answering and interrupting, and the volume may have grown.
+    fn greet(&self, index: usize) {
+        let queue = &self.queues[index];
+        if queue.ring.is_some() && self.size.is_some() {
+            queue.interrupt();
+            if index == 0 {
+                self.announce_size();
+            }
+        }
     }
 
     fn set_call(&mut self, index: u8, call: Option<OwnedFd>) -> Result<(), ControlError> {
         if let Some(call) = &call {
             rustix::io::ioctl_fionbio(call, true).map_err(io::Error::from)?;
         }
+        let is_open = self.size.is_some();
         let queue = self.queue(index.into())?;
         queue.call = call;
         // A previous life may have died between answering and interrupting.
-        if queue.ring.is_some() {
+        if queue.ring.is_some() && is_open {
             queue.interrupt();
         }
         Ok(())

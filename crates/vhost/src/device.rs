@@ -9,8 +9,9 @@ use ballast_gateway::{Answer, Command, CommandError};
 use slab::Slab;
 
 use crate::block::{self, Request, Status};
+use crate::control::Slots;
 use crate::memory::Memory;
-use crate::message::Inbox;
+use crate::message::{Inbox, Message};
 use crate::queue::Queue;
 use crate::quota::Share;
 use crate::ring::{Buffers, Chain, RingError};
@@ -18,7 +19,13 @@ use crate::ring::{Buffers, Chain, RingError};
 /// One virtual machine's disk: its control socket, its memory and its queues.
 pub struct Device {
     pub(crate) name: String,
-    pub(crate) size: u64,
+    /// Nothing until the volume is open.
+    pub(crate) size: Option<u64>,
+    /// A message that cannot be answered without the size.
+    pub(crate) postponed: Option<Message>,
+    pub(crate) slots: Slots,
+    /// Whether the front end has agreed on the protocol's features, with us or before a reload.
+    pub(crate) has_negotiated: bool,
     pub(crate) socket: OwnedFd,
     pub(crate) inbox: Inbox,
     /// Carries our messages to the front end.
@@ -33,6 +40,7 @@ pub struct Device {
     next_queue: usize,
     pending: Slab<Pending>,
     held: usize,
+    descriptors_read: u64,
     /// Last, so that it is given back only after what it counts.
     pub(crate) share: Share,
 }
@@ -76,10 +84,18 @@ struct Pending {
 impl Device {
     /// Serves the volume `name` to the front end that has connected on `socket`.
     pub fn new(socket: OwnedFd, name: String, size: u64) -> Self {
+        Self { size: Some(size), ..Self::unopened(socket, name, Slots::Offered) }
+    }
+
+    /// A device that answers its front end, but serves no ring until [`Device::resize`] gives it a size.
+    pub fn unopened(socket: OwnedFd, name: String, slots: Slots) -> Self {
         Self {
             share: Share::new(&name),
             name,
-            size,
+            size: None,
+            postponed: None,
+            slots,
+            has_negotiated: false,
             socket,
             inbox: Inbox::default(),
             back_channel: None,
@@ -91,6 +107,7 @@ impl Device {
             next_queue: 0,
             pending: Slab::new(),
             held: 0,
+            descriptors_read: 0,
         }
     }
 
@@ -146,6 +163,11 @@ impl Device {
         self.held
     }
 
+    /// How many descriptors have been read so far, which is most of the work of taking small requests.
+    pub fn descriptors_read(&self) -> u64 {
+        self.descriptors_read
+    }
+
     /// Whether every request that was taken has been answered.
     pub fn is_drained(&self) -> bool {
         self.pending.is_empty()
@@ -158,15 +180,16 @@ impl Device {
     ) -> Result<Taken, RingError> {
         let (queue, memory) = (&mut self.queues[index], &self.memory);
         let is_open = queue.enabled && !queue.broken && self.stopping != Some(index);
-        let Some(ring) = queue.ring.as_mut().filter(|_| is_open) else {
+        let (Some(ring), Some(size)) = (queue.ring.as_mut().filter(|_| is_open), self.size) else {
             return Ok(Taken::Nothing);
         };
         let Some(head) = ring.peek(memory)? else { return Ok(Taken::Nothing) };
-        let Chain { mut readable, mut writable } = ring.chain(head, memory)?;
+        let Chain { mut readable, mut writable, descriptors } = ring.chain(head, memory)?;
+        self.descriptors_read += descriptors;
         let status = writable.pop();
         let request = Request::parse(&mut readable, writable.len, memory);
         let request = request.and_then(|request| status.and(Some(request)).ok_or(Status::Failed));
-        let request = request.and_then(|request| request.check(self.size));
+        let request = request.and_then(|request| request.check(size));
         let cost = request.map_or(0, Request::cost);
         if !admits(cost) {
             return Ok(Taken::Blocked);

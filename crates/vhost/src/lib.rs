@@ -22,6 +22,6 @@ mod ring;
 mod saved;
 mod used;
 
-pub use control::ControlError;
+pub use control::{ControlError, Slots};
 pub use device::{Device, Taken, Watch};
 pub use saved::Step;

@@ -35,7 +35,7 @@ impl From<GuestMemoryError> for BadAddress {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Region {
     pub guest: u64,
     pub size: u64,
@@ -102,10 +102,26 @@ impl Memory {
         })
     }
 
-    pub fn clear(&mut self) {
-        self.mapped = GuestMemoryMmap::default();
-        self.regions.clear();
-        self.list_mappings();
+    /// Makes way for a new table of regions, and returns those of them that are not yet mapped.
+    /// Unmapping a large region takes long, and a table is sent whenever a guest resumes.
+    pub fn keep_only(&mut self, mut table: Vec<(Region, File)>) -> io::Result<Vec<(Region, File)>> {
+        let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino())).ok();
+        let mut unwanted = Vec::new();
+        for (region, file) in self.files() {
+            let is_same = |(new, its): &(Region, File)| {
+                *new == region && identity(its).is_some_and(|it| Some(it) == identity(file))
+            };
+            match table.iter().position(is_same) {
+                Some(place) => drop(table.swap_remove(place)),
+                None => unwanted.push(region),
+            }
+        }
+        unwanted.into_iter().try_for_each(|region| self.remove(region))?;
+        Ok(table)
+    }
+
+    pub fn is_logging(&self) -> bool {
+        self.log.is_on
     }
 
     pub fn log(&self) -> Option<&MmapRegion> {

@@ -113,6 +113,7 @@ impl Ring {
             if u32::from(index) >= table_size {
                 return Err(RingError::Index);
             }
+            chain.descriptors += 1;
             let mut bytes = [0; 16];
             memory.read(table + u64::from(index) * DESCRIPTOR_LEN, &mut bytes)?;
             let mut bytes = &bytes[..];
@@ -165,6 +166,7 @@ impl Ring {
 pub struct Chain {
     pub readable: Buffers,
     pub writable: Buffers,
+    pub descriptors: u64,
 }
 
 /// Pieces of the guest's memory, used up from the front as if they were one.

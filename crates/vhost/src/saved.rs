@@ -65,6 +65,7 @@ impl Device {
 
     /// Makes a new device what [`Device::save`] described. The front end is told nothing.
     pub fn restore(&mut self, steps: Vec<Step>) -> Result<(), ControlError> {
+        self.has_negotiated = true;
         steps.into_iter().try_for_each(|Step { kind, body, file }| {
             let message = Message { kind, needs_reply: false, body, files: Vec::from_iter(file) };
             self.obey(message).map(drop)

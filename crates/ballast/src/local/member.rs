@@ -255,6 +255,7 @@ impl Member<'_> {
             nvme_insecure: false,
             behind_proxy: false,
             vhost: self.socket("vhost"),
+            vhost_memory_slots: false,
             lanes: self.plan.lanes,
             never_poll: self.plan.never_poll,
             metrics: Some(self.ports().metrics()),

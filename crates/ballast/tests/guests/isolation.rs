@@ -88,6 +88,22 @@ fn refused_vhost_writes_count_against_the_limit() {
 }
 
 #[test]
+fn vhost_requests_that_the_gateway_answers_itself_count_against_the_limit() {
+    let cluster = start(1);
+    let path = export(&cluster, SIZE);
+    cluster.run("volume limit disk --iops 2").unwrap();
+    let (guest, socket) = (FrontEnd::default(), UnixStream::connect(path).unwrap());
+    guest.introduce(&socket);
+    let start = Instant::now();
+    for kind in [request::FLUSH, request::GET_SERIAL].repeat(4) {
+        guest.prepare(0, kind, 0, 0x10000, 20);
+        guest.offer(0);
+        assert_eq!(eventually("an answer", || guest.status(0)), 0);
+    }
+    assert!(start.elapsed() > Duration::from_secs(2));
+}
+
+#[test]
 fn a_limit_outlasts_the_attachment_whichever_lane_is_emptiest() {
     let cluster = start(2);
     let uri = limited(&cluster, "disk", "--bandwidth 1M");

@@ -42,10 +42,10 @@ pub fn initrd(cluster: &Cluster) -> PathBuf {
     cluster.scratch("initrd")
 }
 
-/// Asks the QEMU of this name whether its guest is running.
-pub fn is_running(cluster: &Cluster, name: &str) -> bool {
+/// Gives an order, which may be empty, to the QEMU of this name. Says whether its guest is running then.
+pub fn runs_after(cluster: &Cluster, name: &str, order: &str) -> bool {
     UnixStream::connect(cluster.scratch(&format!("{name}.monitor"))).is_ok_and(|mut monitor| {
-        writeln!(monitor, "info status").unwrap();
+        writeln!(monitor, "{order}\ninfo status").unwrap();
         let mut lines = BufReader::new(monitor).lines().map(Result::unwrap);
         lines.find(|line| line.contains("VM status")).unwrap().contains("running")
     })

@@ -21,6 +21,7 @@ mod qemu;
 mod raw;
 mod reconnect;
 mod reload;
+mod restart;
 mod snapshots;
 mod space;
 mod tls;

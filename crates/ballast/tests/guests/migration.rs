@@ -6,8 +6,9 @@ use std::os::unix::net::{UnixListener, UnixStream};
 
 use ballast_cast::Cast;
 use ballast_verify::cluster::{Cluster, Injector, Options};
+use rustix::process::Signal;
 
-use crate::machine::{Machine, NO_ERRORS, is_running};
+use crate::machine::{Machine, NO_ERRORS, runs_after};
 use crate::qemu::vhost_device;
 use crate::vhost::export;
 use crate::{MIB, eventually, options, path_of};
@@ -43,17 +44,16 @@ impl Migration {
         Self { socket, sent, monitor }
     }
 
-    fn finish(mut self, cluster: &Cluster, source: Machine) -> Machine {
+    fn finish(mut self, cluster: &Cluster) -> Machine {
         writeln!(self.monitor, "migrate_set_parameter downtime-limit 100000").unwrap();
         self.socket.read_to_end(&mut self.sent).unwrap();
-        drop(source);
         fs::write(cluster.scratch("sent"), self.sent).unwrap();
         let there = path_of(cluster, "gateway-1", "vhost");
         let socket = cluster.run(&format!("vhost add disk --dir {there}")).unwrap();
         let devices = format!("{} {CARD} -incoming 'exec:cat sent'", vhost_device(socket.trim()));
         let target = Machine::start(cluster, "second", &devices);
         // What is typed at its console before it runs is lost.
-        eventually("the target to run", || is_running(cluster, "second").then_some(()));
+        eventually("the target to run", || runs_after(cluster, "second", "").then_some(()));
         target
     }
 }
@@ -84,18 +84,37 @@ fn read_during_a_migration() -> (Cluster, Machine, Migration) {
     (cluster, source, migration)
 }
 
-#[test]
-fn a_write_that_was_overtaken_when_the_gateway_died_is_done_on_the_target() {
+/// Kills the source's gateway with a write in hand, and migrates. Returns the source and the target.
+fn migrate_with_a_write_owed() -> (Cluster, Machine, Machine) {
     let (cluster, mut source) = boot();
     order_disks(&cluster, "stall");
     let write = "taskset 1 dd if=/bin/busybox of=/dev/vda bs=1M count=1 oflag=direct";
     source.run(&format!("({write} && touch /written) & {AWAIT_REQUEST}"));
+    // This overtakes it, on the same queue.
     source.run("taskset 1 cat /sys/block/vda/serial");
     cluster.kill("gateway-0").unwrap();
     order_disks(&cluster, "heal");
+    let mut target = Migration::begin(&cluster).finish(&cluster);
+    target.run("until [ -e /written ]; do sleep 0.1; done");
+    (cluster, source, target)
+}
 
-    let mut target = Migration::begin(&cluster).finish(&cluster, source);
-    target.run(&format!("until [ -e /written ]; do sleep 0.1; done; {COMPARE} && {NO_ERRORS}"));
+#[test]
+fn a_write_that_was_overtaken_when_the_gateway_died_is_done_on_the_target() {
+    let (_cluster, _source, mut target) = migrate_with_a_write_owed();
+    target.run(&format!("{COMPARE} && {NO_ERRORS}"));
+}
+
+/// When it reconnects, QEMU starts the rings even of a guest that has left.
+#[test]
+#[should_panic = "known issue vms-9"]
+fn a_source_that_is_left_running_does_not_repeat_that_write() {
+    let (cluster, _source, mut target) = migrate_with_a_write_owed();
+    target.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct");
+    cluster.restart("gateway-0").unwrap();
+    let is_zero = "dd if=/dev/vda bs=4k count=1 iflag=direct status=none | cmp -n 4096 /dev/zero";
+    let watch = format!("(for i in $(seq 60); do {is_zero} || exit 1; sleep 1; done)");
+    assert!(target.succeeds(&watch), "known issue vms-9: the old write has landed on a later one");
 }
 
 #[test]
@@ -103,15 +122,25 @@ fn pages_that_a_gateway_filled_before_it_restarted_reach_the_target() {
     let (cluster, mut source, migration) = read_during_a_migration();
     cluster.restart("gateway-0").unwrap();
     source.run(READ_DIRECTLY);
-    migration.finish(&cluster, source).run(COMPARE);
+    migration.finish(&cluster).run(COMPARE);
+}
+
+#[test]
+fn a_gateway_that_is_told_to_stop_lets_a_migration_end_first() {
+    let (cluster, _source, migration) = read_during_a_migration();
+    cluster.signal("gateway-0", Signal::TERM).unwrap();
+    let has_heard = |log: String| log.contains("live migration") || log.contains("stopping");
+    eventually("the signal", || has_heard(cluster.log("gateway-0")).then_some(()));
+    migration.finish(&cluster).run(COMPARE);
+    eventually("the stop", || (!cluster.is_alive("gateway-0").unwrap()).then_some(()));
 }
 
 /// QEMU drops the log of dirty pages unread when the socket closes, and lets the migration end.
 #[test]
 #[should_panic = "known issue vms-8"]
 fn pages_that_a_gateway_filled_before_it_died_for_good_reach_the_target() {
-    let (cluster, source, migration) = read_during_a_migration();
+    let (cluster, _source, migration) = read_during_a_migration();
     cluster.kill("gateway-0").unwrap();
-    let mut target = migration.finish(&cluster, source);
+    let mut target = migration.finish(&cluster);
     assert!(target.succeeds(COMPARE), "known issue vms-8: the target has stale pages");
 }

@@ -84,6 +84,14 @@ fn sockets_are_added_and_removed_on_a_running_gateway_and_outlive_it() {
 }
 
 #[test]
+fn a_front_end_that_is_starting_is_refused_while_the_volume_is_open_elsewhere() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    let socket = export(&cluster, SIZE);
+    let _tool = Raw::open(&cluster.uri(1, "disk")).unwrap();
+    assert!(Disk::open(&socket, 1, 4096).is_err());
+}
+
+#[test]
 fn a_guest_that_changes_its_buffer_during_writes_leaves_the_replicas_alike() {
     let cluster = start();
     let socket = UnixStream::connect(export(&cluster, SIZE)).unwrap();

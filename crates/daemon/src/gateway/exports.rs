@@ -7,28 +7,30 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
-use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use ballast_vhost::Device;
+use ballast_vhost::Slots;
 use ballast_wire::control::Migration;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::task::AbortHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::lanes::Lanes;
 use super::lobby::{ACCEPT_RETRY, listen_unix};
 use super::reload;
-use super::vhost::Connection;
+use super::vhost_lobby;
+use crate::config::GatewayConfig;
 
 const CONTROL: &str = "control";
 /// What follows a volume's name in that of its socket.
 pub const SUFFIX: &str = ".sock";
+/// How many of a socket's connections may be waiting for its volume. Others wait to be accepted.
+const MAX_WAITING: usize = 4;
 const MAX_ORDER_BYTES: u64 = 4096;
 const ORDER_LIMIT: Duration = Duration::from_secs(15);
 
@@ -72,19 +74,29 @@ pub(super) fn control_socket(directory: &Path) -> PathBuf {
 pub(super) struct Exports {
     directory: PathBuf,
     control: UnixListener,
-    listening: BTreeMap<String, AbortHandle>,
+    listening: BTreeMap<String, JoinHandle<()>>,
+    slots: Slots,
 }
 
 impl Exports {
-    pub fn bind(directory: &Path) -> anyhow::Result<Self> {
+    pub fn bind(directory: &Path, config: &GatewayConfig) -> anyhow::Result<Self> {
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot make {}", directory.display()))?;
         let control = listen_unix(&control_socket(directory))?;
-        Ok(Self { directory: directory.to_owned(), control, listening: BTreeMap::new() })
+        let slots = if config.vhost_memory_slots { Slots::Offered } else { Slots::Withheld };
+        Ok(Self { directory: directory.to_owned(), control, listening: BTreeMap::new(), slots })
+    }
+
+    /// Stops listening. A guest that is let go after this cannot come back to a process that is about to end.
+    pub async fn close(self) {
+        for task in self.listening.into_values() {
+            task.abort();
+            let _ = task.await;
+        }
     }
 
     /// Never returns.
-    pub async fn serve_if_any(exports: Option<Self>, lanes: &Arc<Lanes>) {
+    pub async fn serve_if_any(exports: Option<&mut Self>, lanes: &Arc<Lanes>) {
         match exports {
             Some(exports) => exports.serve(lanes).await,
             None => {
@@ -94,7 +106,7 @@ impl Exports {
         }
     }
 
-    async fn serve(mut self, lanes: &Arc<Lanes>) {
+    async fn serve(&mut self, lanes: &Arc<Lanes>) {
         let found = fs::read_dir(&self.directory).into_iter().flatten().flatten();
         let names: Vec<_> =
             found.filter_map(|entry| entry.file_name().into_string().ok()).collect();
@@ -145,8 +157,9 @@ impl Exports {
     fn listen(&mut self, volume: &str, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
         ensure!(!volume.contains('/'), "{volume:?} cannot be the name of a socket");
         let listener = listen_unix(&self.path(volume))?;
-        let task = tokio::spawn(admit_guests(listener, volume.to_owned(), Arc::clone(lanes)));
-        self.listening.insert(volume.to_owned(), task.abort_handle());
+        let task =
+            tokio::spawn(admit_guests(listener, volume.to_owned(), self.slots, Arc::clone(lanes)));
+        self.listening.insert(volume.to_owned(), task);
         Ok(())
     }
 
@@ -155,20 +168,19 @@ impl Exports {
     }
 }
 
-async fn admit_guests(listener: UnixListener, volume: String, lanes: Arc<Lanes>) {
+async fn admit_guests(listener: UnixListener, volume: String, slots: Slots, lanes: Arc<Lanes>) {
+    let mut waiting = JoinSet::new();
     loop {
-        let socket = accept(&listener).await;
-        let admit = async {
-            let socket = socket.as_fd().try_clone_to_owned()?;
-            let claim = lanes.open(volume.clone()).await?;
-            let device = Device::new(socket, volume.clone(), claim.size);
-            claim.seat(Connection::new(device));
-            anyhow::Ok(())
-        };
-        if let Err(error) = admit.await {
-            // The protocol has no way to tell the front end why.
-            tracing::warn!(volume, "refused a vhost-user-blk guest: {error}");
+        if waiting.len() == MAX_WAITING {
+            waiting.join_next().await;
         }
+        let (socket, volume, lanes) = (accept(&listener).await, volume.clone(), lanes.clone());
+        waiting.spawn(async move {
+            if let Err(error) = vhost_lobby::admit(socket, &volume, slots, &lanes).await {
+                // The protocol has no way to tell the front end why.
+                tracing::warn!(volume, "refused a vhost-user-blk guest: {error}");
+            }
+        });
     }
 }
 

@@ -91,6 +91,11 @@ pub trait Guest: Send {
         Ok(Vec::new())
     }
 
+    /// Whether its client is in a live migration that could go wrong if the connection closed.
+    fn is_migrating(&self) -> bool {
+        false
+    }
+
     /// Whether it has kept memory waiting on its socket since the last call.
     fn is_hoarding(&mut self) -> bool {
         false

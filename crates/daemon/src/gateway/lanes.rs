@@ -29,6 +29,8 @@ const CLOSE_LIMIT: Duration = Duration::from_secs(5);
 const CLOSE_POLL: Duration = Duration::from_millis(50);
 /// How long a stop waits for writes that a stalled group holds up.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
+/// How long a stop waits for live migrations. systemd allows 90 s for all of it.
+const MIGRATION_LIMIT: Duration = Duration::from_secs(60);
 /// Each guest has a reserve of memory, so their number needs a bound too. A volume's own count
 /// twice when it asks for another, so that it never takes more places than it leaves.
 const MAX_GUESTS_ON_A_LANE: usize = 4096;
@@ -161,6 +163,25 @@ impl Lanes {
             answers.extend(answer.await);
         }
         answers
+    }
+
+    /// Lets live migrations end before a stop. One that ended between the stop and its guest's return
+    /// would leave that guest with stale pages.
+    pub async fn await_migrations(&self) {
+        let deadline = Instant::now() + MIGRATION_LIMIT;
+        let is_migrating =
+            async || self.ask_all(|lane, _| lane.has_migrating_guest()).await.contains(&true);
+        if is_migrating().await {
+            tracing::info!("waiting for a live migration to end");
+        }
+        while is_migrating().await {
+            if Instant::now() >= deadline {
+                return tracing::error!(
+                    "cutting off a live migration: cancel it, and begin it again"
+                );
+            }
+            sleep(CLOSE_POLL).await;
+        }
     }
 
     /// Lets the lanes drain and detach their volumes, so that the next gateway need not fence them.

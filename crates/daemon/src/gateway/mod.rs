@@ -20,6 +20,7 @@ mod reload;
 mod stream;
 mod trial;
 mod vhost;
+mod vhost_lobby;
 mod writer;
 
 use std::net::SocketAddr;
@@ -95,7 +96,8 @@ async fn serve(
     let start = if guests.is_some() { Start::Reload } else { Start::Fresh };
     reload::keep_tcp_listeners(&tcp_addresses(config));
     let lobby = Lobby::bind(config, &keyring, start)?;
-    let exports = start.tolerate(config.vhost.as_deref().map(Exports::bind))?;
+    let mut exports =
+        start.tolerate(config.vhost.as_deref().map(|it| Exports::bind(it, config)))?;
     let lanes = Arc::new(Lanes::start(config, &keyring, lane_count(config)?)?);
     let scraped = lanes.clone();
     let metrics =
@@ -112,13 +114,22 @@ async fn serve(
     start.tolerate(Some(metrics))?;
     let nvme = lobby.nvme();
     reload::restore(guests.unwrap_or_default(), &lanes, nvme.as_ref()).await;
+    let told_to_stop = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        lanes.await_migrations().await;
+    };
     let listeners = tokio::select! {
         () = lobby.serve(&lanes) => None,
-        () = Exports::serve_if_any(exports, &lanes) => None,
+        () = Exports::serve_if_any(exports.as_mut(), &lanes) => None,
         listeners = invocation.wait_for_reload(&mut reload, &lanes) => Some(listeners),
-        _ = terminate.recv() => None,
-        _ = interrupt.recv() => None,
+        () = told_to_stop => None,
     };
+    if let Some(exports) = exports {
+        exports.close().await;
+    }
     if let Some(listeners) = listeners {
         return invocation.reload(listeners, &lanes, nvme.as_deref()).await;
     }

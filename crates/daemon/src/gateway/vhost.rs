@@ -15,6 +15,8 @@ use super::stream::{FarEnd, far_end};
 
 /// Control messages map and unmap memory, so fewer of them make a turn.
 const TURN_MESSAGES: usize = 8;
+/// The longest chain has as many, so a turn reads fewer than twice this.
+const TURN_DESCRIPTORS: u64 = 1024;
 /// The guest's first token is for its socket, and this one for all its queues.
 const KICKS: u64 = 1;
 
@@ -56,14 +58,19 @@ impl Connection {
     fn handle_messages(&mut self) -> io::Result<()> {
         self.readable |= self.device.has_drained_a_queue();
         for _ in 0..TURN_MESSAGES {
-            self.readable = self.readable
-                && self.device.handle_message().map_err(|error| match error {
-                    ControlError::Io(error) => error,
-                    other => io::Error::other(other),
-                })?;
+            self.readable = self.readable && handle_message(&mut self.device)?;
         }
         Ok(())
     }
+}
+
+/// Keeps the kind of a socket's error, by which a front end that has merely left is known.
+pub fn handle_message(device: &mut Device) -> io::Result<bool> {
+    device.handle_message().map_err(|error| match error {
+        // To a caller this would mean that there is no message, and not that a reply was lost.
+        ControlError::Io(error) if error.kind() != io::ErrorKind::WouldBlock => error,
+        other => io::Error::other(other),
+    })
 }
 
 impl Guest for Connection {
@@ -91,16 +98,17 @@ impl Guest for Connection {
 
     fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled> {
         self.handle_messages()?;
-        let before = self.held();
+        let (before, descriptors) = (self.held(), self.device.descriptors_read());
         for _ in 0..TURN_REQUESTS {
             let held = self.held();
-            if held - before >= TURN_BYTES {
+            let read = self.device.descriptors_read() - descriptors;
+            if held - before >= TURN_BYTES || read >= TURN_DESCRIPTORS {
                 break;
             }
             match self.device.take(|cost| intake.admits(held, cost)) {
                 Taken::Command(tag, command) => intake.submit(tag, command),
-                Taken::Answered => {}
-                Taken::Refused => intake.refuse(0),
+                // Neither has passed through the volume's limits.
+                Taken::Answered | Taken::Refused => intake.refuse(0),
                 _ if self.readable || self.device.has_drained_a_queue() => break,
                 Taken::Blocked => return Ok(Pulled::Blocked),
                 Taken::Nothing if self.device.is_stopping() => return Ok(Pulled::Blocked),
@@ -150,6 +158,10 @@ impl Guest for Connection {
         let state =
             serde_json::to_value(Vec::from_iter(self.device.save()?.into_iter().map(step)))?;
         Ok(Some(SavedGuest { volume, transport: TRANSPORT.into(), state, files }))
+    }
+
+    fn is_migrating(&self) -> bool {
+        self.device.is_migrating()
     }
 
     fn has_hung_up(&self) -> bool {

@@ -174,6 +174,10 @@ impl Lane {
         self.seats.len() + self.reservations.len()
     }
 
+    pub fn has_migrating_guest(&self) -> bool {
+        self.seats.values().any(|seat| seat.guest.is_migrating())
+    }
+
     /// How many of the guests have, or are opening, this volume.
     pub fn guests_of(&self, volume: &str) -> usize {
         let seated = self.seats.values().map(|seat| &seat.volume);

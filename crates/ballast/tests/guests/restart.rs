@@ -1,0 +1,89 @@
+//! QEMU 7.2 gives up easily. Its guest on vhost-user-blk must go on after a gateway's restart.
+
+use std::os::unix::net::UnixStream;
+
+use ballast_verify::cluster::{Cluster, Injector, Options};
+use ballast_vhost::front_end::{FrontEnd, request};
+use rustix::process::Signal;
+
+use crate::machine::{Machine, runs_after};
+use crate::qemu::vhost_device;
+use crate::raw::Raw;
+use crate::vhost::export;
+use crate::{MIB, eventually, options};
+
+const READ: &str = "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct";
+
+fn boot() -> (Cluster, Machine) {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    let machine = Machine::boot(&cluster, &vhost_device(&export(&cluster, 64 * MIB)));
+    (cluster, machine)
+}
+
+fn await_log(cluster: &Cluster, words: &str) {
+    eventually(words, || cluster.log("gateway-0").contains(words).then_some(()));
+}
+
+/// Returns once QEMU has reconnected.
+fn restart_while_paused(cluster: &Cluster) {
+    assert!(!runs_after(cluster, "first", "stop"));
+    cluster.terminate("gateway-0").unwrap();
+    cluster.restart("gateway-0").unwrap();
+    let is_open = || cluster.run("volume info disk").unwrap().contains("gateway-0");
+    eventually("QEMU to reconnect", || is_open().then_some(()));
+    assert!(runs_after(cluster, "first", "cont"));
+}
+
+#[test]
+fn a_guest_whose_volume_is_busy_when_it_reconnects_goes_on_once_it_is_free() {
+    let (cluster, mut machine) = boot();
+    cluster.terminate("gateway-0").unwrap();
+    let tool = eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok());
+    cluster.restart("gateway-0").unwrap();
+    await_log(&cluster, "the volume is open on gateway-1");
+    machine.run("echo the rest of the machine goes on");
+    drop(tool);
+    machine.run(READ);
+}
+
+#[test]
+fn a_gateway_that_is_stopping_accepts_no_guest() {
+    let cluster = Options { injector: Injector::BuiltIn, ..options() }.start().unwrap();
+    let path = export(&cluster, 64 * MIB);
+    let (guest, socket) = (FrontEnd::default(), UnixStream::connect(&path).unwrap());
+    guest.introduce(&socket);
+    // A write that cannot finish makes the stop last. The answer to the flush shows that it was taken.
+    cluster.names("node").iter().for_each(|node| cluster.disk_fault(node, "stall").unwrap());
+    for (head, kind) in [(0, request::WRITE), (3, request::FLUSH)] {
+        guest.prepare(head, kind, 0, 0x1000, 4096);
+        guest.offer(head);
+    }
+    eventually("the flush", || guest.status(3));
+    cluster.signal("gateway-0", Signal::TERM).unwrap();
+    await_log(&cluster, "stopping");
+    assert!(UnixStream::connect(&path).is_err());
+}
+
+#[test]
+fn a_guest_that_is_paused_while_its_gateway_restarts_goes_on() {
+    let (cluster, mut machine) = boot();
+    restart_while_paused(&cluster);
+    machine.run(READ);
+    await_log(&cluster, "no handshake");
+}
+
+/// QEMU 7.2 watches its socket no more once that has closed while the device was stopped.
+#[test]
+#[should_panic = "known issue vms-4"]
+fn such_a_guest_needs_no_help_at_the_next_restart() {
+    let (cluster, mut machine) = boot();
+    restart_while_paused(&cluster);
+    machine.run(READ);
+    cluster.restart("gateway-0").unwrap();
+    let went_on = machine.succeeds(&format!("({READ}; touch /read) & sleep 10; [ -e /read ]"));
+
+    eventually("the gateway", || cluster.run("vhost list").ok());
+    assert!(runs_after(&cluster, "first", "stop\ncont"));
+    machine.run(&format!("wait; {READ}"));
+    assert!(went_on, "known issue vms-4: the disk hung until the guest was paused and resumed");
+}
