@@ -39,3 +39,4 @@ Those that are still open are in the [known issues](../../README.md).
 - [operator-12, layers-8, operator-22](operator-12-what-a-restore-undid.md): a restore undid renames, resizes and a finished upgrade
 - [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2
 - [guests-9a](guests-9a-flushes-were-free.md): a vhost guest's flushes slowed its whole lane
+- [store-2, node-1, node-2, store-R1](store-2-full-tails.md): full tails made groups wait for each other for ever

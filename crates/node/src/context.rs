@@ -21,6 +21,7 @@ use crate::repairs::Repairs;
 use crate::retained::Retained;
 use crate::scheduler::Scheduler;
 use crate::space::Space;
+use crate::tails::Turns;
 use crate::tempo::TempoAdvice;
 use crate::upkeep::Upkeep;
 use crate::waiting::WaitingBytes;
@@ -38,6 +39,7 @@ pub(crate) struct Context {
     pub notices: Notices,
     pub peers: Peers,
     pub space: Space,
+    pub turns: Turns,
     pub health: Health,
     pub scheduler: Scheduler,
     pub repairs: Repairs,
@@ -67,6 +69,7 @@ impl Context {
             notices: Notices::default(),
             peers: Peers::default(),
             space: Space::default(),
+            turns: Turns::default(),
             health: Health::default(),
             scheduler: Scheduler::default(),
             repairs: Repairs::default(),

@@ -24,6 +24,7 @@ mod scheduler;
 mod senders;
 mod session;
 mod space;
+mod tails;
 mod tempo;
 mod upkeep;
 mod waiting;
@@ -297,6 +298,9 @@ impl Node {
                 }
             }
             self.start_held();
+            if let Some(group) = self.cx.turns.poll(self.cx.now, &self.cx.store) {
+                self.groups.stir(group);
+            }
             let busy = self.groups.advance(&mut self.cx);
             if !(busy | repair::schedule(&mut self.groups, &mut self.cx)) {
                 return;

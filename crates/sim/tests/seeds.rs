@@ -1,6 +1,8 @@
 //! Random runs. See `docs/internals/simulator.md`.
 
-use ballast_sim::seed::{FIRST_DATAGRAM_SEED, FIRST_SNAPSHOT_SEED, run, search};
+use ballast_sim::seed::{
+    FIRST_DATAGRAM_SEED, FIRST_SHIPPED_SEED, FIRST_SNAPSHOT_SEED, run, search,
+};
 use ballast_sim::world::Trace;
 
 #[global_allocator]
@@ -54,4 +56,11 @@ fn seeds_pass_with_snapshots_and_clones_and_replay_exactly() {
     }
     let [once, again] = [(); 2].map(|()| run(FIRST_SNAPSHOT_SEED, Trace::default()));
     assert_eq!(once, again);
+}
+
+#[test]
+fn seeds_pass_with_the_shipped_limits_on_small_disks() {
+    // Each holds a few hundred megabytes.
+    let summary = search(FIRST_SHIPPED_SEED..FIRST_SHIPPED_SEED + 30, cores().min(4), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }

@@ -157,7 +157,7 @@ impl Shape {
 
     /// The budget, and one of the largest entries for each group that the disk is likely to hold.
     pub fn max_tail_bytes(&self) -> u64 {
-        let groups = (self.segments[0] / 16).clamp(16, 256).min(self.segments[0]);
+        let groups = (self.segments[0] / 16).clamp(16, 256);
         self.tail_bytes() + u64::from(groups) * SEGMENT_SIZE
     }
 

@@ -45,6 +45,7 @@ use ballast_wire::{CopyState, Entry, Position, Requests};
 use serde::{Deserialize, Serialize};
 
 pub use recover::OpenError;
+pub use state::{ENTRY_OVERHEAD, MAX_ENTRY_WEIGHT, tail_weight};
 use store::Core;
 pub use store::Store;
 pub use store::layers::Suppliers;

@@ -62,6 +62,8 @@ pub enum Lead {
         entry: Entry,
         /// The primary's commit point.
         commit: u64,
+        /// How many other copies have yet to take it before it can commit.
+        lacking: u8,
         /// The queueing that the primary lets floods cause. Zero unless it is holding one back.
         flood_queue_us: u16,
     },

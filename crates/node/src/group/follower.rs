@@ -11,13 +11,14 @@
 use std::time::Duration;
 
 use ballast_map::Time;
-use ballast_store::Ticket;
+use ballast_store::{Ticket, tail_weight};
 use ballast_wire::control::Trouble;
 use ballast_wire::replica::{Ack, FeedId, Follow, Lead, Learn};
 use ballast_wire::{CopyState, Entry, Op, Position};
 
 use super::Replica;
 use crate::context::Context;
+use crate::tails;
 
 /// How long the log may stand still before we ask whether we have missed something.
 const ASK_AFTER: Duration = Duration::from_millis(250);
@@ -108,10 +109,10 @@ impl Follower {
             {
                 self.learn(cx, replica, *learn);
             }
-            Lead::Append { entry, commit, flood_queue_us } if self.is_following() => {
+            Lead::Append { entry, commit, lacking, flood_queue_us } if self.is_following() => {
                 cx.scheduler.hear_flood_queue(cx.now, flood_queue_us);
                 self.commit(cx, replica, commit);
-                self.append(cx, replica, entry, commit);
+                self.append(cx, replica, entry, commit, lacking.into());
                 self.commit(cx, replica, commit);
             }
             Lead::Commit { commit } if self.is_following() => self.commit(cx, replica, commit),
@@ -184,7 +185,14 @@ impl Follower {
         ticket
     }
 
-    fn append(&mut self, cx: &mut Context, replica: &mut Replica, entry: Entry, commit: u64) {
+    fn append(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        entry: Entry,
+        commit: u64,
+        lacking: usize,
+    ) {
         let sequence = entry.position.sequence;
         if sequence <= replica.last(cx).sequence {
             return;
@@ -195,7 +203,7 @@ impl Follower {
             }
         } else if self.is_swamped(cx) {
             self.gap = Gap::Found;
-        } else if !has_room_in_tail(cx, replica, &entry) {
+        } else if !self.has_room_in_tail(cx, replica, &entry, commit, lacking) {
             self.gap = Gap::Deferred;
         } else if self.must_leave_room(cx, &entry) {
             self.lack_room(cx, replica, sequence <= commit);
@@ -205,6 +213,41 @@ impl Follower {
         } else {
             cx.complain(cx.id, Trouble::Full(replica.id));
             self.lack_room(cx, replica, sequence <= commit);
+        }
+    }
+
+    /// See [`tails`].
+    fn has_room_in_tail(
+        &self,
+        cx: &Context,
+        replica: &Replica,
+        entry: &Entry,
+        commit: u64,
+        lacking: usize,
+    ) -> bool {
+        let weight = tail_weight(entry);
+        let total = cx.store.tail_bytes() + weight;
+        if entry.op == Op::Noop && entry.position.interval > replica.last(cx).interval {
+            // It begins an interval, and an inherited tail commits only beneath it.
+            true
+        } else if entry.position.sequence <= commit {
+            // It leaves the tail at once.
+            total <= cx.store.tail_limit()
+        } else if self.needs_whole_tail(cx, replica, entry) {
+            tails::fits_whole(&cx.store, replica.tail_weight(cx), weight, lacking)
+        } else {
+            total <= tails::ceiling(&cx.store, lacking)
+                && (total <= cx.store.tail_budget()
+                    || replica.is_within_reserve(cx, entry.data_len()))
+        }
+    }
+
+    /// Whether the group may commit nothing until we hold more than this entry.
+    fn needs_whole_tail(&self, cx: &Context, replica: &Replica, entry: &Entry) -> bool {
+        match self.stage {
+            Stage::Backup => entry.position.interval < replica.interval,
+            Stage::Complete(_) => cx.layout(replica.id).learner(cx.id).is_none_or(|it| it.wanted),
+            _ => replica.is_member(cx),
         }
     }
 
@@ -307,14 +350,6 @@ impl Follower {
         }
         self.owes_ack
     }
-}
-
-fn has_room_in_tail(cx: &Context, replica: &Replica, entry: &Entry) -> bool {
-    // An inherited tail commits only whole, beneath the no-op, so waiting would free no room.
-    let is_peering = entry.position.interval < replica.interval || entry.op == Op::Noop;
-    let is_reserved = is_peering || replica.is_within_reserve(cx, entry.data_len());
-    let limit = if is_reserved { cx.store.tail_limit() } else { cx.store.tail_budget() };
-    cx.store.tail_bytes() + entry.data_len() <= limit
 }
 
 /// The last sequence at which our log is the primary's, if following on from there is enough.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
-use ballast_store::{Log, NoSpace, Ticket};
+use ballast_store::{Log, NoSpace, Ticket, tail_weight};
 use ballast_wire::old_disks::is_witness;
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Outline, Report};
 use ballast_wire::{
@@ -118,8 +118,8 @@ impl Replica {
 
     /// Whether the tail, with an entry of `bytes` more, is no larger than one of the largest entries.
     ///
-    /// A group may have that much however full the other tails are, or groups could wait for each
-    /// other for ever. Were it one entry of any size, a busy group's small writes would go one by one.
+    /// A group may have that much beyond the budget, so that stalled groups do not hold it up. Were it
+    /// one entry of any size, a busy group's small writes would go one by one.
     pub fn is_within_reserve(&self, cx: &Context, bytes: usize) -> bool {
         let blocks = |bytes: usize| bytes.div_ceil(BLOCK_SIZE) + 1;
         let tail = &self.log(cx).tail;
@@ -128,6 +128,11 @@ impl Replica {
             || (tail.len() < most
                 && tail.iter().map(|entry| blocks(entry.data_len())).sum::<usize>() + blocks(bytes)
                     <= most)
+    }
+
+    /// This group's part of [`Store::tail_bytes`](ballast_store::Store::tail_bytes).
+    pub fn tail_weight(&self, cx: &Context) -> usize {
+        self.log(cx).tail.iter().map(tail_weight).sum()
     }
 
     /// The entries of the tail after `sequence`, as others may have them.

@@ -18,6 +18,15 @@ use crate::world::{Cluster, Image};
 /// No run takes this many snapshots, though a restore makes room for far more.
 const MAX_LAYER: u32 = 1000;
 
+/// The no-op that begins an interval is taken however full the tails are.
+const ROOM_FOR_NO_OPS: usize = 128 << 10;
+
+/// Beyond their limit, tails would make the store faulty at its next checkpoint.
+pub(crate) fn tails(node: NodeId, store: &Store) {
+    let (held, limit) = (store.tail_bytes(), store.tail_limit());
+    assert!(held <= limit + ROOM_FOR_NO_OPS, "node {node} has {held} bytes of tails, for {limit}");
+}
+
 /// A store, recovered from a copy of a node's disk.
 pub(super) struct RecoveredStore {
     pub store: Store,

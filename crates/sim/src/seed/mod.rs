@@ -16,6 +16,7 @@ mod operator;
 mod outage;
 mod padding;
 mod search;
+mod shipped;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -56,9 +57,15 @@ pub const FIRST_DATAGRAM_SEED: u64 = 1_000_000_000_000;
 /// Seeds come in runs of this many, and those of every second run take snapshots and make clones.
 pub const FIRST_SNAPSHOT_SEED: u64 = FIRST_DATAGRAM_SEED / 2;
 
+/// From here to [`FIRST_SNAPSHOT_SEED`], seeds have a real cluster's limits, and small disks.
+pub const FIRST_SHIPPED_SEED: u64 = FIRST_SNAPSHOT_SEED / 2;
+
 /// Panics if the seed breaks an invariant.
 pub fn run(seed: u64, mut trace: Trace) -> Report {
     let mut dice = Dice::new(seed);
+    if (FIRST_SHIPPED_SEED..FIRST_SNAPSHOT_SEED).contains(&seed) {
+        return report(&shipped::run(dice, trace), std::iter::empty());
+    }
     let mut mix = Mix::draw(&mut dice);
     if seed >= FIRST_DATAGRAM_SEED {
         mix.spec.datagrams = Some(dice.pick(&[1472, 8972, ballast_transport::MAX_DATAGRAM]));
@@ -95,15 +102,19 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     let faults = nemesis.struck.iter().map(|(fault, count)| (format!("fault {fault:?}"), *count));
     let lags = (nemesis.lags.count > 0).then(|| ("fault Lag".to_owned(), nemesis.lags.count));
     let floods = has_floods.then(|| ("fault Flood".to_owned(), 1));
+    let deeds = workload.archive.done.iter().map(|deed| (format!("deed {deed:?}"), 1));
+    report(&cluster, faults.chain(deeds).chain(lags).chain(floods))
+}
+
+fn report(cluster: &Cluster, reached: impl Iterator<Item = (String, u64)>) -> Report {
     let kinds = cluster.traffic.by_kind.iter();
     let messages = kinds.map(|(kind, tally)| (format!("message {kind}"), tally.messages));
-    let deeds = workload.archive.done.iter().map(|deed| (format!("deed {deed:?}"), 1));
     Report {
         digest: cluster.trace.digest(),
         simulated: cluster.now() - Time(0),
         requests: cluster.history.requests().len(),
         acting_changes: cluster.ledger.acting_changes,
-        reached: faults.chain(deeds).chain(lags).chain(floods).chain(messages).collect(),
+        reached: reached.chain(messages).collect(),
     }
 }
 

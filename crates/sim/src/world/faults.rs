@@ -197,6 +197,16 @@ impl Cluster {
         }
     }
 
+    /// Starts the node again on an empty disk of another size than the rest.
+    pub fn refit(&mut self, node: NodeId, disk_bytes: u64) {
+        let store = ballast_store::Config::for_disk(disk_bytes);
+        let usual = self.spec.clone();
+        self.spec = Spec { disk_bytes, store, ..usual.clone() };
+        self.replace_disk(node, None);
+        self.start(node);
+        self.spec = usual;
+    }
+
     /// A node's disk, to be damaged. The checkers then excuse what it lacks, but no hidden damage.
     pub fn tamper(&mut self, node: NodeId) -> &mut SimDisk {
         self.ledger.excuse(node.into());

@@ -254,6 +254,7 @@ impl Cluster {
                 self.agenda.add(fate.at, Due::Io { node, life: *life, id, fails: fate.fails });
             }
         }
+        check::tails(node, machine.store());
     }
 
     pub(super) fn finish_io(&mut self, node: NodeId, life: u64, id: IoId, fails: bool) {

@@ -84,6 +84,18 @@ impl Default for Spec {
 }
 
 impl Spec {
+    /// With the sizes and the number of groups that a real cluster of such disks has.
+    pub fn as_shipped(nodes: u32, disk_bytes: u64) -> Self {
+        Self {
+            nodes,
+            disk_bytes,
+            store: ballast_store::Config::for_disk(disk_bytes),
+            max_retained_bytes: ballast_node::retained_bytes_for(disk_bytes),
+            max_copies_per_node: Founding::default().max_copies_per_node,
+            ..Self::default()
+        }
+    }
+
     /// A number for the node's failure domain.
     pub fn domain_of(&self, node: NodeId) -> u32 {
         node.0.checked_rem(self.racks).unwrap_or(node.0)

@@ -1,11 +1,10 @@
-//! Many groups stalled at once with large writes, which fills every node's budget for tails. Seeds
-//! have too few groups for that.
+//! Many groups with large writes at once, which fill every node's room for tails.
 
 use ballast_cast::Cast;
 use ballast_map::NodeId;
-use ballast_monitor::admin::{Order, Setting};
+use ballast_monitor::admin::{NodeOrder, Order, Setting};
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Cluster, Dice, DiskFault, Spec, millis, seconds};
+use ballast_sim::world::{Cluster, Cut, Dice, DiskFault, Route, Spec, millis, seconds};
 
 #[test]
 fn groups_whose_tails_fill_the_disks_do_not_wait_for_each_other() {
@@ -51,4 +50,102 @@ fn stall_over_and_over(seed: u64) {
     let is_served = cluster.run_until(seconds(30), |it| it.waiting().next().is_none());
     assert!(is_served, "seed {seed}: requests are left waiting\n{}", cluster.describe());
     cluster.history.check();
+}
+
+fn large_writes(volumes: usize, blocks: u64, requests_per_second: f64) -> Profile {
+    Profile {
+        volumes,
+        chunks_per_volume: 16,
+        blocks_per_chunk: 64,
+        blocks_per_request: blocks,
+        requests_per_second,
+        write_share: 1.0,
+        skewed: false,
+        ..Profile::default()
+    }
+}
+
+fn assert_served(cluster: &mut Cluster, patience: u64) {
+    let is_served = cluster.run_until(seconds(patience), |it| it.waiting().next().is_none());
+    assert!(is_served, "after {patience} s: {:?}", cluster.status().expect("a quorum").groups);
+    cluster.history.check();
+}
+
+#[test]
+fn bursts_of_large_writes_do_not_jam_the_smallest_disks() {
+    for nodes in [3, 9] {
+        let mut cluster =
+            Cluster::serving(Spec { gateways: nodes, ..Spec::as_shipped(nodes, 64 << 20) });
+        let profile = large_writes(32 * nodes as usize, 64, 100_000.0 * f64::from(nodes));
+        let mut load = Load::attach(&mut cluster, Profile { chunks_per_volume: 1, ..profile });
+        load.prefill(&mut cluster);
+        // Every primary makes its entries before it hears of another's.
+        let appends = Route::default().only("Append");
+        cluster.cut(appends, Cut::Holds);
+        load.run(&mut cluster, millis(1));
+        cluster.run_for(millis(1));
+        cluster.mend(appends);
+        assert_served(&mut cluster, 10);
+    }
+}
+
+#[test]
+fn full_tails_do_not_shut_out_the_no_op() {
+    let mut cluster = Cluster::serving(Spec { gateways: 2, ..Spec::as_shipped(9, 4 << 30) });
+    (3..9).for_each(|node| cluster.order_node(NodeId(node), NodeOrder::Drain));
+    cluster.settle();
+    let mut load = Load::attach(&mut cluster, large_writes(64, 64, 1500.0));
+    load.run(&mut cluster, millis(200));
+    (0..3).for_each(|it| cluster.afflict(NodeId(it), Some(DiskFault::Hang)));
+    load.run(&mut cluster, millis(1500));
+    cluster.kill(NodeId(2));
+    cluster.run_for(millis(500));
+    (0..3).for_each(|it| cluster.afflict(NodeId(it), None));
+    cluster.run_for(seconds(3));
+    cluster.start(NodeId(2));
+    assert_served(&mut cluster, 60);
+}
+
+#[test]
+fn a_learner_takes_the_whole_tail_of_each_stalled_group() {
+    let spec = Spec { racks: 3, gateways: 4, ..Spec::as_shipped(18, 4 << 30) };
+    let mut cluster = Cluster::serving(spec);
+    let mut load = Load::attach(&mut cluster, large_writes(64, 16, 8000.0));
+    // This stands for the time that it takes to fill a disk.
+    let copying = Route::out_of(NodeId(0)).only("AskChunks");
+    cluster.cut(copying, Cut::Drops);
+    cluster.replace_disk(NodeId(0), None);
+    cluster.start(NodeId(0));
+    cluster.run_for(seconds(1));
+    (0..18).filter(|it| it % 3 == 1).for_each(|it| cluster.kill(NodeId(it)));
+    load.run(&mut cluster, millis(1500));
+    cluster.mend(copying);
+    assert_served(&mut cluster, 120);
+}
+
+#[test]
+fn a_restarted_primary_pulls_no_more_than_its_disk_has_room_for() {
+    let mut cluster = Cluster::serving(Spec {
+        gateways: 2,
+        max_copies_per_node: 512,
+        ..Spec::as_shipped(3, 64 << 30)
+    });
+    let (small, others) = (NodeId(0), [NodeId(1), NodeId(2)]);
+    cluster.refit(small, 64 << 20);
+    cluster.run_for(seconds(5));
+    cluster.settle();
+    let profile = Profile { chunks_per_volume: 1, ..large_writes(100, 32, 10_000.0) };
+    let mut load = Load::attach(&mut cluster, profile);
+    load.prefill(&mut cluster);
+    // With no monitor to drop it, the others make entries that the small disk never hears of.
+    cluster.monitors().collect::<Vec<_>>().into_iter().for_each(|it| cluster.kill(it));
+    cluster.power_off(small);
+    load.run(&mut cluster, millis(100));
+    others.into_iter().for_each(|node| cluster.power_off(node));
+    // The groups of the one that is late get other primaries.
+    let prompt: Vec<_> = cluster.peers().filter(|peer| *peer != others[0].into()).collect();
+    prompt.into_iter().for_each(|peer| cluster.start(peer));
+    cluster.run_for(seconds(10));
+    cluster.start(others[0]);
+    assert_served(&mut cluster, 60);
 }

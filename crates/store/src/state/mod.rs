@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, Rewrites};
 use ballast_wire::buffer::Buffer;
-use ballast_wire::{Blocks, Checksum, ChecksumKey, CopyState, Entry, Op, Position, Signature};
+use ballast_wire::{
+    Blocks, Checksum, ChecksumKey, CopyState, Entry, MAX_BLOCKS, Op, Position, Signature,
+};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -24,7 +26,9 @@ pub const MAX_GROUP_BITS: u8 = 24;
 /// Far more than a node ever holds. It bounds what one split can allocate.
 const MAX_LOGS: usize = 1 << 18;
 /// What an entry is charged in the tail budget besides its data, which may be none.
-const ENTRY_OVERHEAD: usize = 128;
+pub const ENTRY_OVERHEAD: usize = 128;
+/// The [`tail_weight`] of the largest entry.
+pub const MAX_ENTRY_WEIGHT: usize = ENTRY_OVERHEAD + MAX_BLOCKS as usize * BLOCK_SIZE;
 
 /// Shared, so that a checkpoint keeps a log as it was at the cost of a pointer.
 pub type Logs = FxHashMap<GroupId, Arc<Log>>;
@@ -321,7 +325,7 @@ impl State {
     }
 
     fn charge(&mut self, entry: &Entry) {
-        self.tail_bytes += weight(entry);
+        self.tail_bytes += tail_weight(entry);
         self.chunks_to_come += u32::from(entry.makes_chunk());
         for segment in self.claimed_by(entry) {
             self.claims.segments.entry(segment).or_default().entries += 1;
@@ -329,7 +333,7 @@ impl State {
     }
 
     fn refund(&mut self, entry: &Entry) {
-        self.tail_bytes -= weight(entry);
+        self.tail_bytes -= tail_weight(entry);
         self.chunks_to_come -= u32::from(entry.makes_chunk());
         for segment in self.claimed_by(entry) {
             let claim = self.claims.segments.get_mut(&segment).expect("it was charged");
@@ -348,8 +352,9 @@ impl State {
     }
 }
 
-/// Not by its bytes, which an entry in an extent lacks while the journal is being replayed.
-fn weight(entry: &Entry) -> usize {
+/// What an entry adds to [`Store::tail_bytes`](crate::Store::tail_bytes). It does not go by its bytes,
+/// which an entry in an extent lacks while the journal is being replayed.
+pub fn tail_weight(entry: &Entry) -> usize {
     match &entry.op {
         Op::Write(blocks) => ENTRY_OVERHEAD + blocks.sums.len() * BLOCK_SIZE,
         _ => ENTRY_OVERHEAD,

@@ -203,7 +203,7 @@ impl Store {
         self.core.layout.shape.tail_bytes().exact::<usize>()
     }
 
-    /// How many they may hold: enough for every group to have one entry beyond the budget. The
+    /// How many they may hold: the budget, and at least sixteen of the largest entries. The
     /// caller keeps within it, or checkpoints do not fit and the store becomes faulty.
     pub fn tail_limit(&self) -> usize {
         self.core.layout.shape.max_tail_bytes().exact::<usize>()

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, Span};
-use ballast_store::Segment;
+use ballast_map::{BLOCK_SIZE, COPIES, ChunkKey, SEGMENT_BLOCKS, Span};
+use ballast_store::{ENTRY_OVERHEAD, Segment};
 use ballast_wire::client::{Outcome, Refusal, Write};
 use ballast_wire::layers::Stack;
 use ballast_wire::{Checksum, ChecksumKey, Op, Position, RequestId, Requests};
@@ -19,6 +19,7 @@ use super::room::Rooms;
 use crate::context::Context;
 use crate::group::Replica;
 use crate::receipt::Receipt;
+use crate::tails::{self, MAX_GROUP_TAIL};
 
 const MAX_ENTRIES_IN_FLIGHT: usize = 256;
 /// One group's share of what the disk lets all tails hold, so that stalled ones leave room.
@@ -134,14 +135,28 @@ impl Primary {
         passed.into_iter().rev().for_each(|waiting| self.admission.waiting.push_front(waiting));
     }
 
-    /// Our tails are about a third of those on our disk; the backups' primaries use the rest.
-    pub(super) fn has_room_in_tail(&self, cx: &Context, replica: &Replica, bytes: usize) -> bool {
-        let budget = cx.store.tail_budget();
-        (replica.is_within_reserve(cx, bytes) && cx.store.tail_bytes() < cx.store.tail_limit())
-            || (self.in_flight.len() < MAX_ENTRIES_IN_FLIGHT
-                && cx.store.tail_bytes() < budget / 2
-                && self.in_flight.iter().map(|entry| entry.bytes).sum::<usize>()
-                    < budget / TAIL_SHARE)
+    /// Whether an entry with so many bytes of blocks may be made. See [`tails`].
+    pub(super) fn has_room_in_tail(
+        &self,
+        cx: &mut Context,
+        replica: &Replica,
+        bytes: usize,
+    ) -> bool {
+        let (store, weight) = (&cx.store, bytes + ENTRY_OVERHEAD);
+        let (held, budget) = (replica.tail_weight(cx), store.tail_budget());
+        if held + weight > MAX_GROUP_TAIL
+            || store.tail_bytes() + weight > tails::ceiling(store, COPIES)
+        {
+            return false;
+        }
+        // Our tails are about a third of those on our disk; the backups' primaries use the rest.
+        let is_within_budget = self.in_flight.len() < MAX_ENTRIES_IN_FLIGHT
+            && store.tail_bytes() < budget / 2
+            && self.in_flight.iter().map(|entry| entry.bytes).sum::<usize>() < budget / TAIL_SHARE;
+        is_within_budget
+            || replica.is_within_reserve(cx, bytes)
+                && (held + weight <= tails::even_share(store, cx.space.groups)
+                    || cx.turns.take(store, replica.id))
     }
 
     /// Returns whether the request has been dealt with.

@@ -107,6 +107,7 @@ impl Primary {
         if !was_active && replica.is_active(cx) {
             self.advance_learners(cx, replica);
         }
+        self.compare_streams();
         // Entries may follow the no-op before it has committed, and share its flush.
         if self.peering.is_done() && self.stale.is_empty() && replica.is_complete(cx) {
             self.admit_waiting(cx, replica);

@@ -17,6 +17,7 @@
 use std::time::Duration;
 
 use ballast_map::{Members, NodeId, Time};
+use ballast_store::tail_weight;
 use ballast_wire::control::Trouble;
 use ballast_wire::old_disks::suffices;
 use ballast_wire::replica::{Lead, Report};
@@ -26,6 +27,7 @@ use super::Primary;
 use super::replicate::Backup;
 use crate::context::Context;
 use crate::group::Replica;
+use crate::tails;
 
 const ASK_AGAIN: Duration = Duration::from_millis(50);
 const ASK_AT_LEAST_EVERY: Duration = Duration::from_secs(1);
@@ -150,7 +152,10 @@ impl Primary {
             return;
         }
         if replica.accepts(cx, &entry) {
-            if replica.append(cx, entry).is_err() {
+            // Another member may lack it too. Without room, it is asked for again.
+            let fits =
+                tails::fits_whole(&cx.store, replica.tail_weight(cx), tail_weight(&entry), 1);
+            if fits && replica.append(cx, entry).is_err() {
                 cx.complain(cx.id, Trouble::Full(replica.id));
             }
         } else if matches!(&entry.op, Op::Write(blocks) if blocks.is_writable(cx.store.checksum_key(), entry.key))

@@ -6,11 +6,13 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{ChunkKey, NodeId, Time};
 use ballast_store::NoSpace;
 use ballast_wire::client::Outcome;
 use ballast_wire::replica::{Ack, Lead};
 use ballast_wire::{Debt, Entry, Op, Position, RequestId, Stake};
+use smallvec::SmallVec;
 
 use super::Primary;
 use super::room::new_segments;
@@ -37,6 +39,8 @@ pub(super) struct Stream {
     pub durable: u64,
     /// Nobody waits for a [bystander](Context::is_bystander), so its silence is not looked into.
     pub is_bystander: bool,
+    /// How far the two other copies that are furthest behind hold the log.
+    others_hold: [u64; 2],
     told_commit: u64,
     /// What it could let go if it were told the commit point.
     untold_bytes: usize,
@@ -78,6 +82,7 @@ impl Stream {
             sent,
             durable: 0,
             is_bystander: false,
+            others_hold: [0; 2],
             told_commit: 0,
             untold_bytes: 0,
             wants_commit: 0,
@@ -94,10 +99,11 @@ impl Stream {
         self.time(cx, replica, entry.position.sequence);
         self.expect(cx);
         let flood_queue_us = cx.scheduler.flood_queue_us(cx.now);
+        let lacking = self.others_hold.iter().filter(|held| **held < self.sent).count().exact();
         replica.lead(
             cx,
             self.node,
-            Lead::Append { entry, commit: self.told_commit, flood_queue_us },
+            Lead::Append { entry, commit: self.told_commit, lacking, flood_queue_us },
         );
     }
 
@@ -268,6 +274,21 @@ impl Primary {
         if let Some(stream) = self.streams().find(|stream| stream.node == from) {
             (stream.told_commit, stream.wants_commit) = (0, last);
             stream.tell_commit(cx, replica);
+        }
+    }
+
+    /// Lets each stream know what the others hold, which decides how much room its node may use.
+    pub(super) fn compare_streams(&mut self) {
+        // Less than our first entry is of no use, since nothing commits without that.
+        let first = self.in_flight.front().map_or(0, |entry| entry.position.sequence);
+        let awaited = self.backups.iter().map(|it| &it.stream).chain(self.learners.awaited());
+        let held = awaited.map(|it| (if it.durable < first { 0 } else { it.durable }, it.node));
+        let mut held: SmallVec<[_; 4]> = held.chain(self.stale.iter().map(|it| (0, *it))).collect();
+        held.sort_unstable();
+        held.dedup_by_key(|(_, node)| *node);
+        for stream in self.streams() {
+            let mut others = held.iter().filter(|(_, node)| *node != stream.node);
+            stream.others_hold = [(); 2].map(|()| others.next().map_or(u64::MAX, |it| it.0));
         }
     }
 
