@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 
 use ballast_cast::Cast;
-use ballast_verify::cluster::{Cluster, Injector, Options};
+use ballast_verify::cluster::{Cluster, Options};
 use rustix::process::Signal;
 
 use crate::machine::{Machine, NO_ERRORS, runs_after};
@@ -19,7 +19,7 @@ const CARD: &str = "-object memory-backend-file,id=card,mem-path=card,size=32M \
     -device ivshmem-plain,memdev=card,master=on";
 const READ_DIRECTLY: &str = "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct";
 const AWAIT_REQUEST: &str = "until grep -q '[1-9]' /sys/block/vda/inflight; do sleep 0.1; done";
-const COMPARE: &str = "cmp -n 1048576 /dev/vda /bin/busybox";
+const COMPARE: &str = "cmp -s -n 1048576 /dev/vda /bin/busybox";
 
 /// A migration that the test carries, so that it goes no further than the test allows.
 struct Migration {
@@ -59,8 +59,7 @@ impl Migration {
 }
 
 fn boot() -> (Cluster, Machine) {
-    let cluster =
-        Options { gateways: 2, injector: Injector::BuiltIn, ..options() }.start().unwrap();
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     fs::write(cluster.scratch("card"), vec![FILLER; 32 * MIB.exact::<usize>()]).unwrap();
     let device = vhost_device(&export(&cluster, 64 * MIB));
     cluster.run("volume share disk").unwrap();
@@ -68,18 +67,19 @@ fn boot() -> (Cluster, Machine) {
     (cluster, machine)
 }
 
-fn order_disks(cluster: &Cluster, order: &str) {
-    cluster.names("node").iter().for_each(|node| cluster.disk_fault(node, order).unwrap());
+/// Stalled disks would not do, since a node may answer a read without its disk.
+fn signal_nodes(cluster: &Cluster, signal: Signal) {
+    cluster.names("node").iter().for_each(|node| cluster.signal(node, signal).unwrap());
 }
 
 /// Has the gateway fill pages of the guest's cache that a migration has already sent.
 fn read_during_a_migration() -> (Cluster, Machine, Migration) {
     let (cluster, mut source) = boot();
     source.run("dd if=/bin/busybox of=/dev/vda bs=1M count=1 oflag=direct && exec 3</dev/vda");
-    order_disks(&cluster, "stall");
+    signal_nodes(&cluster, Signal::STOP);
     source.run(&format!("{COMPARE} & {AWAIT_REQUEST}"));
     let migration = Migration::begin(&cluster);
-    order_disks(&cluster, "heal");
+    signal_nodes(&cluster, Signal::CONT);
     source.run(&format!("wait; {COMPARE}"));
     (cluster, source, migration)
 }
@@ -87,13 +87,13 @@ fn read_during_a_migration() -> (Cluster, Machine, Migration) {
 /// Kills the source's gateway with a write in hand, and migrates. Returns the source and the target.
 fn migrate_with_a_write_owed() -> (Cluster, Machine, Machine) {
     let (cluster, mut source) = boot();
-    order_disks(&cluster, "stall");
+    signal_nodes(&cluster, Signal::STOP);
     let write = "taskset 1 dd if=/bin/busybox of=/dev/vda bs=1M count=1 oflag=direct";
     source.run(&format!("({write} && touch /written) & {AWAIT_REQUEST}"));
     // This overtakes it, on the same queue.
     source.run("taskset 1 cat /sys/block/vda/serial");
     cluster.kill("gateway-0").unwrap();
-    order_disks(&cluster, "heal");
+    signal_nodes(&cluster, Signal::CONT);
     let mut target = Migration::begin(&cluster).finish(&cluster);
     target.run("until [ -e /written ]; do sleep 0.1; done");
     (cluster, source, target)
@@ -112,7 +112,8 @@ fn a_source_that_is_left_running_does_not_repeat_that_write() {
     let (cluster, _source, mut target) = migrate_with_a_write_owed();
     target.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct");
     cluster.restart("gateway-0").unwrap();
-    let is_zero = "dd if=/dev/vda bs=4k count=1 iflag=direct status=none | cmp -n 4096 /dev/zero";
+    let is_zero =
+        "dd if=/dev/vda bs=4k count=1 iflag=direct status=none | cmp -s -n 4096 /dev/zero";
     let watch = format!("(for i in $(seq 60); do {is_zero} || exit 1; sleep 1; done)");
     assert!(target.succeeds(&watch), "known issue vms-9: the old write has landed on a later one");
 }
