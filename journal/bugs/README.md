@@ -40,3 +40,5 @@ Those that are still open are in the [known issues](../../README.md).
 - [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2
 - [guests-9a](guests-9a-flushes-were-free.md): a vhost guest's flushes slowed its whole lane
 - [store-2, node-1, node-2, store-R1](store-2-full-tails.md): full tails made groups wait for each other for ever
+- [trust-4, trust-8, trust-9, trust-10b](trust-4-stuck-peers-and-replays.md): what stuck peers, silent ones, a replay or a revoked monitor could cost a pair that was well
+- [trust-7](trust-7-the-old-key-got-a-new-credential.md): replacing the signing key did not shut out whoever had the old one

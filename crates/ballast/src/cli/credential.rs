@@ -89,14 +89,35 @@ impl Credential {
                 options.done(replace_authority(&cluster, &options.credential()?, step)?)
             }
             Self::RecoverAdmin => {
-                // It lasts only until the monitors have signed one, which they keep on record.
-                let authority = Authority::from_pem(&files::read(&cluster.authority_path())?)?;
-                let stopgap = authority.issue(Role::Admin, 0, "admin", Duration::from_secs(60))?;
-                let admin =
-                    obtain(&cluster.client(stopgap)?, &["credentials"], Role::Admin, "admin")?;
+                let client = stopgap_client(&cluster, &own_authority(&cluster)?)?;
+                let admin = obtain(&client, &["credentials"], Role::Admin, "admin")?;
                 save(options, &admin, &cluster.credential_path("admin"))
             }
         }
+    }
+}
+
+fn own_authority(cluster: &ClusterDir) -> anyhow::Result<Authority> {
+    Ok(Authority::from_pem(&files::read(&cluster.authority_path())?)?)
+}
+
+/// Its credential lasts only until the monitors have signed one, which they keep on record.
+fn stopgap_client(cluster: &ClusterDir, authority: &Authority) -> anyhow::Result<Client> {
+    cluster.client(authority.issue(Role::Admin, 0, "admin", Duration::from_secs(60))?)
+}
+
+/// Once a new key signs, the monitors sign nothing for an admin of the old. Having the new one will do.
+fn sponsor(options: &Options) -> anyhow::Result<Client> {
+    let (cluster, own) = (ClusterDir::new(options.cluster()?), options.credential()?);
+    match own_authority(&cluster) {
+        Ok(new)
+            if own.identity().role == Role::Admin
+                && new.is_one_of_two()
+                && !own.is_signed_by(&new) =>
+        {
+            stopgap_client(&cluster, &new)
+        }
+        _ => options.client(),
     }
 }
 
@@ -168,7 +189,7 @@ fn issue(options: &Options, role: Role, name: &str, file: &Path) -> anyhow::Resu
         "{} exists, and is not a credential of {name}",
         file.display()
     );
-    save(options, &obtain(&options.client()?, &["credentials"], role, name)?, file)
+    save(options, &obtain(&sponsor(options)?, &["credentials"], role, name)?, file)
 }
 
 fn save(options: &Options, credential: &trust::Credential, file: &Path) -> anyhow::Result<()> {

@@ -44,7 +44,11 @@ pub fn replace_authority(
         (Step::Switch, 2, true) => {
             Authority::from_pem(&files::read(&next_path)?)?.also_trusting(Some(&present))
         }
-        (Step::Finish, 2, false) => present.also_trusting(None),
+        (Step::Finish, 2, false) => {
+            // The old key's thief can make no more tokens, but those that it has made would soon work.
+            cluster.client(admin.clone())?.delete(&["tokens"])?;
+            present.also_trusting(None)
+        }
         (_, 1, _) => bail!("the next step is `begin`"),
         (_, _, true) => bail!("the next step is `switch`"),
         (_, _, false) => bail!("the next step is `finish`"),

@@ -5,9 +5,9 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use ballast_cast::Cast;
-use ballast_runtime::trust::{Authority, Credential, KeyRequest, Role};
+use ballast_runtime::trust::{Authority, Credential, Identity, KeyRequest, Role};
 use ballast_verify::cluster::{Cluster, Options, output_of};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     Background, LIMIT, MIB, curl, eventually, io, options, path_of, qemu_io, refused, sh, start,
@@ -200,6 +200,54 @@ fn the_authority_is_replaced_while_tenants_work_and_the_old_one_then_opens_nothi
     refused(&mut cluster.command("status"), "your credential ends at");
     cluster.run("credential recover-admin").unwrap();
     cluster.run("status").unwrap();
+}
+
+#[test]
+fn a_thief_of_the_old_key_keeps_no_credential_of_the_new() {
+    let cluster = start();
+    let old = sh(&cluster, "cat cluster/credentials/authority.pem");
+    let take = |step: &str| {
+        cluster.run(&format!("credential replace-authority {step}")).unwrap();
+        cluster.run(&format!("credential renew {}", credential(&cluster, "admin"))).unwrap();
+    };
+    take("begin");
+    cluster.run("credential renew-daemons").unwrap();
+    take("switch");
+
+    let new = Authority::from_pem(&sh(&cluster, "cat cluster/credentials/authority.pem")).unwrap();
+    let old = Authority::from_pem(&old).unwrap().also_trusting(Some(&new));
+    let node = Credential::load(credential(&cluster, "node-0")).unwrap().identity().number;
+    for (role, number, name, file) in
+        [(Role::Admin, 0, "admin", "thief"), (Role::Node, node, "node-0", "twin")]
+    {
+        let forged = old.issue(role, number, name, LIMIT * 10).unwrap();
+        fs::write(credential(&cluster, file), forged.to_pem()).unwrap();
+    }
+    let post = |who, path: &str, body: Value| {
+        let file = cluster.scratch("body.json");
+        fs::write(&file, body.to_string()).unwrap();
+        let options = format!("--json @{}", file.display());
+        curl(&cluster, who, &options, path)
+    };
+    let public_key = KeyRequest::generate().unwrap().public_key_pem();
+    let apply = |role| json!({ "role": role, "name": "loot", "public_key": public_key });
+    let (_, answer) = post(Some("thief"), "/v1/credentials", apply("admin"));
+    assert!(answer.contains("admits nobody"), "{answer}");
+    let order = json!({ "secret": "s".repeat(32), "role": "node", "seconds": 600, "uses": 1 });
+    let (_, answer) = post(Some("thief"), "/v1/tokens", order.clone());
+    assert!(answer.contains("admits nobody"), "{answer}");
+    assert_eq!(post(Some("admin"), "/v1/tokens", order).0, 200);
+    let (_, answer) = post(None, &format!("/v1/join/{}", "s".repeat(32)), apply("node"));
+    assert!(answer.contains("being replaced"), "{answer}");
+
+    // It is not told from the node until that asks too.
+    let (_, answer) = post(Some("twin"), "/v1/renewal", json!({ "public_key": public_key }));
+    let answer: Value = serde_json::from_str(&answer).unwrap();
+    let serial = Identity::from_pem(answer["certificates"].as_str().unwrap()).unwrap().serial;
+    let (_, answer) = post(Some("node-0"), "/v1/renewal", json!({ "public_key": public_key }));
+    assert!(answer.contains("asked twice"), "{answer}");
+    let listed = cluster.run("credential list").unwrap();
+    assert!(listed.lines().any(|it| it.contains(&serial.to_string()) && it.contains("revoked")));
 }
 
 #[test]

@@ -68,6 +68,7 @@ async fn add_token(session: Session, Json(token): Json<NewToken>) -> Answer {
         let why = "a token is for nodes or gateways, and its secret has at least 32 characters";
         return Err(admin::Error::Invalid(why.into()).into());
     }
+    session.as_sponsor().await?;
     let lifetime = Duration::from_secs(seconds);
     session.order(Order::AddToken { hash: hash(&secret), role, lifetime, uses }).await
 }
@@ -141,7 +142,7 @@ async fn is_removed_for_join(
 /// Sign a key. A member that is known by this name keeps its number, so this also renews
 #[utoipa::path(post, path = "/v1/credentials", responses((status = OK, body = Certified)))]
 async fn issue(session: Session, Json(application): Json<Application>) -> Answer {
-    certify(session.as_admin().await?, None, application).await
+    certify(session.as_sponsor().await?, None, application).await
 }
 
 /// The certificate is on record before it is signed, so whatever is out there can be revoked by name.
@@ -154,6 +155,13 @@ async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -
     admin::check_name(&name)?;
     Authority::vet(&public_key, &name)?;
     let authority = api.authority().map_err(ApiError::NoAuthority)?;
+
+    // Whoever has the old key may have made the token.
+    if token.is_some() && authority.is_one_of_two() {
+        let why =
+            "no token admits anybody while the signing key is being replaced; join afterwards";
+        return Err(ApiError::Unidentified(why.into()));
+    }
 
     let serial = random_serial();
     let order = match member_role(role) {
@@ -194,7 +202,9 @@ async fn renew(session: Session, Json(request): Json<RenewalRequest>) -> Answer 
     let authority = api.authority().map_err(ApiError::NoAuthority)?;
     let new = Identity { serial: random_serial(), ..old.clone() };
     let (name, number) = (old.name.clone(), old.number);
-    let renewal = Renewal { role, name, number, old_serial: old.serial, serial: new.serial };
+    let moves_to = session.predates(&authority).then(|| hash(authority.own_pem()));
+    let renewal =
+        Renewal { role, name, number, old_serial: old.serial, serial: new.serial, moves_to };
     // Like a join, it takes its turn, so that a whole fleet's renewals leave room for admins.
     let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
     let asked = (api.ask)(super::new_key(), Request::Order(Order::Renew(renewal)));

@@ -10,7 +10,8 @@ use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::response::{IntoResponse, Response};
 use ballast_monitor::admin::{self, Key, Order, Query, Reply, Request, Status};
-use ballast_runtime::trust::{Identity, Role};
+use ballast_runtime::trust::{self, Identity, Role};
+use rustls::pki_types::CertificateDer;
 use serde_json::json;
 
 use super::KEY_HEADER;
@@ -28,6 +29,7 @@ pub struct Session {
     role: Role,
     /// Absent on the plain port.
     identity: Option<Identity>,
+    certificate: Option<CertificateDer<'static>>,
     key: Key,
 }
 
@@ -37,7 +39,11 @@ impl FromRequestParts<Arc<Api>> for Session {
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
         let identity = identify(parts, api)?;
         let role = identity.as_ref().map_or(Role::ReadOnly, |it| it.role);
-        Ok(Self { api: api.clone(), role, identity, key: key_of(parts)? })
+        let certificate = match parts.extensions.get() {
+            Some(Caller::Tls(Some(chain))) => chain.first().cloned(),
+            _ => None,
+        };
+        Ok(Self { api: api.clone(), role, identity, certificate, key: key_of(parts)? })
     }
 }
 
@@ -82,6 +88,23 @@ impl Session {
             Reply::IsRevoked(false) => Ok(&self.api),
             _ => Err(ApiError::Unidentified("this credential has been revoked".into())),
         }
+    }
+
+    /// Whether the caller's certificate is of an authority that `present` is replacing. Whoever has
+    /// stolen the old key can make any such.
+    pub(super) fn predates(&self, present: &trust::Authority) -> bool {
+        self.certificate.as_ref().is_none_or(|certificate| !present.has_signed(certificate))
+    }
+
+    /// An admin who may let others in, which one of the old authority may not.
+    pub(super) async fn as_sponsor(&self) -> Result<&Api, ApiError> {
+        let api = self.as_admin().await?;
+        if api.authority().is_ok_and(|present| self.predates(&present)) {
+            let why = "your credential is not signed by this monitor's present key, so it admits nobody. \
+                Give each monitor the new `authority`, and renew your credential where that file is";
+            return Err(admin::Error::Refused(why.into()).into());
+        }
+        Ok(api)
     }
 
     /// Who has shown a credential. The monitors have not been asked whether it is revoked.

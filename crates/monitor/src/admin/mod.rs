@@ -271,6 +271,8 @@ pub struct Renewal {
     pub old_serial: u64,
     /// Of the next.
     pub serial: u64,
+    /// The hash of the authority that is to sign the next, if another signed the last.
+    pub moves_to: Option<[u8; 32]>,
 }
 
 /// How long a certificate lasts.

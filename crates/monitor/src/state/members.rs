@@ -34,6 +34,23 @@ pub struct Members {
     issued: u32,
     certificates: Vec<Certificate>,
     retired_monitors: BTreeSet<MonitorId>,
+    moves: BTreeMap<(Role, String), Move>,
+}
+
+/// A member's renewal from one authority to the next. Whoever has stolen the old key can ask in any
+/// member's name, and cannot be told from it. So there is one such renewal, and a second undoes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Move {
+    authority: [u8; 32],
+    /// How many certificates were on record before it. Nothing once it has been undone.
+    after: Option<usize>,
+}
+
+fn moved_twice(name: &str) -> Error {
+    Error::Refused(format!(
+        "{name} has asked twice for a credential of the new authority, and one of the two may be a \
+         thief, so neither has one. Use `ballast credential issue`"
+    ))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +109,9 @@ impl State {
         if !is_member || self.is_revoked(*old_serial) {
             return Err(Error::Refused(format!("{name} is not a member, or has been revoked")));
         }
+        if self.earlier_move(renewal).is_some_and(|earlier| earlier.after.is_none()) {
+            return Err(moved_twice(name));
+        }
         let since = unix_ms.saturating_sub(DAY_MS).max(self.map.settings.renew_before_ms);
         let all = self.members.certificates.iter().rev();
         let recent = all.take_while(|it| it.signed_ms.is_none_or(|signed| signed >= since));
@@ -101,9 +121,27 @@ impl State {
         Ok(())
     }
 
+    fn earlier_move(&self, Renewal { role, name, moves_to, .. }: &Renewal) -> Option<&Move> {
+        self.members.moves.get(&(*role, name.clone())).filter(|it| Some(it.authority) == *moves_to)
+    }
+
     pub(super) fn renew(&mut self, renewal: Renewal) -> Result<(), Error> {
         self.check_renewal(self.step.unix_ms, &renewal)?;
-        let Renewal { role, name, serial, .. } = renewal;
+        let earlier = self.earlier_move(&renewal).and_then(|earlier| earlier.after);
+        let Renewal { role, name, serial, moves_to, .. } = renewal;
+        if let Some(authority) = moves_to {
+            let after = earlier.is_none().then_some(self.members.certificates.len());
+            self.members.moves.insert((role, name.clone()), Move { authority, after });
+        }
+        if let Some(first) = earlier {
+            self.revoke_since(first, role, &name);
+            self.record(
+                EventKind::Ordered,
+                name.clone(),
+                "asked twice to move to the new authority",
+            );
+            return Err(moved_twice(&name));
+        }
         self.certify(Certificate { serial, ..first_certificate(role.as_str(), &name) });
         Ok(())
     }
@@ -152,8 +190,13 @@ impl State {
 
     /// Its machine may go anywhere, and its credential would still be a member's.
     pub(super) fn revoke_removed_node(&mut self, name: &str) {
-        let held = self.members.certificates.iter();
-        let held = held.filter(|it| it.role == Role::Node.as_str() && it.name == name);
+        self.revoke_since(0, Role::Node, name);
+    }
+
+    /// Revokes a member's certificates, from this place in the record on.
+    fn revoke_since(&mut self, first: usize, role: Role, name: &str) {
+        let held = self.members.certificates[first..].iter();
+        let held = held.filter(|it| it.role == role.as_str() && it.name == name);
         let serials: Vec<u64> = held.map(|it| it.serial).collect();
         self.change_settings(|settings| settings.revoked.extend(serials));
     }

@@ -7,10 +7,13 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType, SubjectPublicKeyInfo,
 };
-use rustls::pki_types::CertificateDer;
+use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
 
 use super::identity::{ANY_DAEMON, cluster_uri, read_uri};
+use super::keyring::provider;
 use super::{ANY_MONITOR, Credential, Identity, Role, TrustError};
 
 /// A certificate is valid from this long ago, for the sake of machines whose clocks are behind.
@@ -72,7 +75,22 @@ impl Authority {
         &self.certificate_pem
     }
 
-    fn own_pem(&self) -> &str {
+    /// Whether its credentials also trust another, as they do while one replaces the other.
+    pub fn is_one_of_two(&self) -> bool {
+        self.own_pem() != self.certificate_pem
+    }
+
+    /// Whether this authority itself has signed the certificate, and that has not expired.
+    pub fn has_signed(&self, certificate: &CertificateDer) -> bool {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::from_pem_slice(self.own_pem().as_bytes()));
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build();
+        verifier.is_ok_and(|it| it.verify_client_cert(certificate, &[], UnixTime::now()).is_ok())
+    }
+
+    /// Its own certificate.
+    pub fn own_pem(&self) -> &str {
         let second = self.certificate_pem.match_indices(CERTIFICATE_BEGINS).nth(1);
         second.map_or(&self.certificate_pem, |(at, _)| &self.certificate_pem[..at])
     }

@@ -21,6 +21,11 @@ pub struct Credential {
 }
 
 impl Credential {
+    /// Whether `authority` itself has signed it.
+    pub fn is_signed_by(&self, authority: &super::Authority) -> bool {
+        authority.has_signed(&self.certificate)
+    }
+
     /// Reads a credential's file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, TrustError> {
         let path = path.as_ref();
