@@ -3,18 +3,22 @@
 //! It changes over when somebody replaces the file. It asks the monitors for a new one when the old has
 //! a year left, or when an operator tells every daemon to. A new credential is on the disk before it is
 //! used, and the old one stays good until it ends, so a failure at any step costs only a retry.
+//! Last it tells the monitors which one it uses, since a certificate that is signed may never be.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{env, fs};
 
+use anyhow::{Context, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
+use axum::http::Method;
 use ballast_monitor::admin::CREDENTIAL_LIFETIME;
 use ballast_runtime::Keyring;
-use ballast_runtime::trust::{Credential, Identity, KeyRequest, TrustError};
+use ballast_runtime::trust::{Credential, Identity, KeyRequest, Orders, TrustError};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::api::{Certified, Client, RenewalRequest};
+use crate::api::{Certified, Client, ClientError, CredentialInUse, RenewalRequest};
 use crate::files;
 
 /// How soon a daemon notices that its credential's file has been replaced, or is due for renewal.
@@ -37,36 +41,94 @@ pub(crate) fn load(given: &Path) -> Result<Credential, TrustError> {
     Ok(Credential::load(renewed_path(given)).ok().filter(is_later).unwrap_or(first))
 }
 
+/// Tells apart the steps of replacing the cluster's signing key.
+pub fn authorities_digest(credential: &Credential) -> u64 {
+    let all: Vec<u8> = credential.authorities().iter().flat_map(|it| it.to_vec()).collect();
+    let hash = digest(&SHA256, &all);
+    // Short enough for any reader of JSON.
+    hash.as_ref()[..6].iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
+}
+
 /// Never returns.
 pub(crate) async fn look_after(keyring: Keyring, path: PathBuf) {
-    let (mut modified, mut obeyed) = (None, None);
-    let (mut retry_at, mut retry) = (Instant::now(), RENEWAL_POLL);
+    // While the signing key is being replaced, the monitors must hear even of the one that it starts with.
+    let first = keyring.credential();
+    let reported = (first.authorities().len() == 1).then_some(first.identity().serial);
+    let mut care = Care { keyring, path, obeyed: None, unsaved: None, reported };
+    let (mut modified, mut retry_at, mut retry) = (None, Instant::now(), RENEWAL_POLL);
     loop {
         sleep(RENEWAL_POLL).await;
-        let latest = fs::metadata(&path).and_then(|file| file.modified()).ok();
+        let latest = fs::metadata(&care.path).and_then(|file| file.modified()).ok();
         if std::mem::replace(&mut modified, latest) != latest {
-            adopt(&keyring, load(&path));
+            adopt(&care.keyring, load(&care.path));
+            (care.unsaved, retry_at) = (None, Instant::now());
         }
-        let Some(orders) = keyring.orders().filter(|_| Instant::now() >= retry_at) else {
+        let Some(orders) = care.keyring.orders().filter(|_| Instant::now() >= retry_at) else {
             continue;
         };
-        let order = orders.renew_before_ms;
-        if !is_due(keyring.credential().expiry(), SystemTime::now(), order, obeyed) {
-            obeyed = Some(order);
-            continue;
-        }
-        let (own, path) = (keyring.clone(), renewed_path(&path));
-        let outcome = spawn_blocking(move || renew(&own, &orders.monitors, &path)).await;
-        match outcome.expect("a panic ends the process") {
-            Ok(credential) => {
-                adopt(&keyring, Ok(credential));
-                (obeyed, retry) = (Some(order), RENEWAL_POLL);
-            }
+        let turn = spawn_blocking(move || (care.take_turn(&orders), care));
+        let outcome;
+        (outcome, care) = turn.await.expect("a panic ends the process");
+        match outcome {
+            Ok(()) => retry = RENEWAL_POLL,
             Err(error) => {
-                tracing::warn!("cannot renew the credential: {error:#}");
+                tracing::warn!("{error:#}");
                 (retry_at, retry) = (Instant::now() + retry, MAX_RETRY.min(2 * retry));
             }
         }
+    }
+}
+
+struct Care {
+    keyring: Keyring,
+    path: PathBuf,
+    obeyed: Option<u64>,
+    /// Signed under this order, and not yet on the disk. A daemon gets only a few in a day, and only one
+    /// as it moves to a new signing key.
+    unsaved: Option<(u64, Credential)>,
+    /// The serial number that the monitors need hear no more of.
+    reported: Option<u64>,
+}
+
+impl Care {
+    fn take_turn(&mut self, orders: &Orders) -> anyhow::Result<()> {
+        let (order, expiry) = (orders.renew_before_ms, self.keyring.credential().expiry());
+        if self.unsaved.is_some() || is_due(expiry, SystemTime::now(), order, self.obeyed) {
+            self.renew(orders).context("cannot renew the credential")?;
+        } else {
+            self.obeyed = Some(order);
+        }
+        self.report(orders).context("cannot tell the monitors of the new credential")
+    }
+
+    fn renew(&mut self, orders: &Orders) -> anyhow::Result<()> {
+        let (order, credential) = match self.unsaved.take() {
+            Some(unsaved) => unsaved,
+            None => (orders.renew_before_ms, apply(&self.client(orders)?)?),
+        };
+        files::replace_secret(&renewed_path(&self.path), credential.to_pem())
+            .inspect_err(|_| self.unsaved = Some((order, credential.clone())))?;
+        adopt(&self.keyring, Ok(credential));
+        self.obeyed = Some(order);
+        Ok(())
+    }
+
+    fn report(&mut self, orders: &Orders) -> anyhow::Result<()> {
+        let credential = self.keyring.credential();
+        let serial = Some(credential.identity().serial);
+        if self.reported != serial {
+            let report = CredentialInUse { authorities: authorities_digest(&credential) };
+            match self.client(orders)?.send(Method::PUT, &["renewal"], serde_json::to_vec(&report)?)
+            {
+                Ok(_) | Err(ClientError::Conflict(_)) => self.reported = serial,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn client(&self, orders: &Orders) -> anyhow::Result<Client> {
+        Client::new(self.keyring.client_config(), orders.monitors.iter().copied())
     }
 }
 
@@ -83,17 +145,15 @@ fn is_due(expiry: SystemTime, now: SystemTime, order_ms: u64, obeyed: Option<u64
     is_ordered || expiry < now + RENEW_WITH_LEFT
 }
 
-fn renew(
-    keyring: &Keyring,
-    monitors: &[std::net::SocketAddr],
-    path: &Path,
-) -> anyhow::Result<Credential> {
-    let client = Client::new(keyring.client_config(), monitors.iter().copied())?;
+fn apply(client: &Client) -> anyhow::Result<Credential> {
     let key = KeyRequest::generate()?;
     let request = RenewalRequest { public_key: key.public_key_pem() };
     let Certified { certificates } = client.post(&["renewal"], &request)?;
     let credential = key.complete(&certificates)?;
-    files::replace_secret(path, credential.to_pem())?;
+    ensure!(
+        credential.expiry() > SystemTime::now() + RENEW_WITH_LEFT,
+        "the new one would end too soon: this machine's clock is wrong, or a monitor's"
+    );
     Ok(credential)
 }
 

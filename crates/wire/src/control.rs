@@ -544,7 +544,8 @@ pub struct Arrival {
 pub enum Migration {
     /// The volume becomes shared, unless it is.
     Begin,
-    /// Whether it has succeeded or not. Refused while both gateways have the volume open.
+    /// Whether it has succeeded or not. While both gateways have the volume open it is answered
+    /// with [`AttachError::Migrating`], and the leader finishes it later.
     End,
 }
 

@@ -6,9 +6,11 @@ as long as it has more than one, as during a live migration.
 
 import contextlib
 import functools
+import threading
 import time
 
-from cinder import coordination, exception, interface
+from cinder import context as contexts
+from cinder import coordination, exception, interface, objects
 from cinder.common import constants
 from cinder.volume import configuration, driver, volume_types, volume_utils
 from oslo_config import cfg
@@ -167,6 +169,19 @@ class BallastDriver(driver.VolumeDriver):
             with contextlib.suppress(client.NotFound):
                 self._order_snapshot(src_vref, snapshot, "delete")
 
+    @_translated
+    def copy_volume_to_image(self, context, volume, image_service, image_meta):
+        if not volume.volume_attachment:
+            return super().copy_volume_to_image(context, volume, image_service, image_meta)
+        # This host may be an instance's too, and ending the upload would end their one connection.
+        clone = self._create_temp_cloned_volume(context, volume, status="uploading")
+        try:
+            clone.glance_metadata = volume.glance_metadata
+            return super().copy_volume_to_image(context, clone, image_service, image_meta)
+        finally:
+            self.delete_volume(clone)
+            clone.destroy()
+
     def _clone(self, source, snapshot, volume):
         limits, order = _limits(volume.volume_type_id), {"clone": [volume.name]}
         try:
@@ -224,12 +239,32 @@ class BallastDriver(driver.VolumeDriver):
     @coordination.synchronized("ballast-{volume.id}")
     def terminate_connection(self, volume, connector, **kwargs):
         """Without a connector, every host is cut off."""
+        host = connector.get("nqn") if connector else None
+        # Two of a host's instances share one connection, which the last to leave ends.
+        if connector and _attachments_on(volume, host) > 1:
+            threading.Thread(target=self._watch_departures, args=(volume, host), daemon=True).start()
+        else:
+            self._cut_off(volume, {host} if connector else None)
+
+    def _watch_departures(self, volume, host):
+        """Cinder forgets an attachment only after the driver's answer, so two that go together each see the other."""
+        deadline = time.monotonic() + CLOSE_LIMIT
+        while time.monotonic() < deadline and not self._cut_off_if_gone(volume, host):
+            time.sleep(POLL)
+
+    @coordination.synchronized("ballast-{volume.id}")
+    def _cut_off_if_gone(self, volume, host):
+        attachments = objects.VolumeAttachmentList.get_all_by_volume_id(contexts.get_admin_context(), volume.id)
+        # One that is being made has no connector yet, and may be for this host.
+        if any(not it.connector or it.connector.get("nqn") == host for it in attachments):
+            return False
+        self._cut_off(volume, {host})
+        return True
+
+    def _cut_off(self, volume, leaving):
         with contextlib.suppress(client.NotFound):
             hosts = self._hosts(volume)
-            leaving = hosts & {connector.get("nqn")} if connector else hosts
-            # Two of a host's instances share one connection, which the last to leave ends.
-            if connector and _attachments_on(volume, connector.get("nqn")) > 1:
-                return
+            leaving = hosts & leaving if leaving else hosts
             for host in leaving:
                 self._order(volume, {"disallow_host": host})
             if len(hosts - leaving) <= 1:

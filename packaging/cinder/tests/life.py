@@ -188,6 +188,27 @@ detach(volume, target)
 assert not info(volume)["shared"] and info(volume)["nvme_hosts"] == [GUEST_NQN]
 guest("dd if=/dev/nvme0n1 bs=4k count=1 iflag=direct | grep -q second")
 
+print("An upload to an image, from the instance's own host", file=sys.stderr)
+with (
+    mock.patch("cinder.volume.volume_utils.brick_get_connector_properties", return_value={"nqn": GUEST_NQN}),
+    mock.patch("cinder.volume.volume_utils.brick_get_connector") as connector,
+    mock.patch("cinder.volume.volume_utils.upload_volume"),
+):
+    manager.driver.copy_volume_to_image(ADMIN, volume, None, {"id": "image"})
+assert info(volume)["nvme_hosts"] == [GUEST_NQN]
+assert not connector().disconnect_volume.call_args.args[0]["target_nqn"].endswith(volume.name)
+assert [it["name"] for it in ballast("volume", "list")] == [volume.name]
+
+print("Two instances leave a host together", file=sys.stderr)
+pair = [attach(volume, "nqn.2027-01.test:target") for _ in range(2)]
+# Cinder forgets an attachment only after the driver has answered.
+for leaving in pair:
+    manager.attachment_delete(ADMIN, leaving.id, volume)
+for leaving in pair:
+    volume.finish_detach(leaving.id)
+until(lambda: info(volume)["nvme_hosts"] == [GUEST_NQN] and not info(volume)["shared"])
+volume.refresh()
+
 print("Clones", file=sys.stderr)
 restored, clone = create(3, snapshot=snapshot), create(2, source_volume=volume)
 assert_holds(restored, "first")

@@ -10,14 +10,14 @@ use ballast_daemon::api::Client;
 use ballast_daemon::files;
 use ballast_daemon::renewal::RENEWAL_POLL;
 use ballast_daemon::units::count;
-use ballast_monitor::admin::{self, CREDENTIAL_LIFETIME, Certificate, NodeCondition, TokenSummary};
+use ballast_monitor::admin::{self, CREDENTIAL_LIFETIME, Certificate, TokenSummary};
 use ballast_runtime::trust::{self, Authority, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::Options;
 use super::output::table;
 use crate::cluster_dir::ClusterDir;
-use crate::deploy::{Step, Token, TokenCommand, obtain, replace_authority};
+use crate::deploy::{Step, Token, TokenCommand, daemons, obtain, replace_authority};
 use crate::output::note;
 
 /// How long `renew-daemons` waits for the next daemon, before it names those that are left.
@@ -126,12 +126,8 @@ fn renew_daemons(options: &Options) -> anyhow::Result<()> {
     let signed = || client.get::<Vec<Certificate>>(&["credentials"]);
     let before: BTreeSet<_> = signed()?.into_iter().map(|it| it.serial).collect();
     client.order(&["renewal", "all"], &())?;
-    let status = client.status()?;
-    let monitors = status.monitors.iter().map(|it| (&it.name, it.votes()));
-    let nodes = status.nodes.iter().map(|it| (&it.name, it.state != NodeCondition::Down));
-    let all = monitors.chain(nodes).chain(status.gateways.iter().map(|it| (&it.name, it.up)));
-    let (running, down): (Vec<_>, Vec<_>) = all.partition(|(_, is_up)| *is_up);
-    let mut left: BTreeSet<_> = running.iter().map(|(name, _)| name.as_str()).collect();
+    let (running, down) = daemons(&client.status()?);
+    let mut left: BTreeSet<_> = running.iter().map(String::as_str).collect();
     let mut deadline = Instant::now() + RENEWAL_PATIENCE;
     while !left.is_empty() {
         if Instant::now() > deadline {
@@ -141,15 +137,14 @@ fn renew_daemons(options: &Options) -> anyhow::Result<()> {
             );
         }
         thread::sleep(RENEWAL_POLL / 4);
-        for new in signed()?.iter().filter(|it| !before.contains(&it.serial)) {
+        for new in
+            signed()?.iter().filter(|it| !before.contains(&it.serial) && it.used_with.is_some())
+        {
             if left.remove(new.name.as_str()) {
                 deadline = Instant::now() + RENEWAL_PATIENCE;
             }
         }
     }
-    // A certificate is on record a moment before its holder uses it.
-    thread::sleep(RENEWAL_POLL);
-    let down: Vec<_> = down.iter().map(|(name, _)| name.as_str()).collect();
     let rest = match &down[..] {
         [] => String::new(),
         _ => format!(" These are down, and will when they start: {}.", down.join(", ")),

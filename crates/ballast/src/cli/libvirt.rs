@@ -7,8 +7,10 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use ballast_daemon::gateway::exports::{self, Order};
-use ballast_wire::control::Migration;
+use ballast_daemon::gateway::migration;
 use roxmltree::{Document, Node};
+
+use super::arrival::Arrival;
 
 /// The gateway's socket for NBD, which lies beside its directory of vhost sockets.
 const NBD_SOCKET: &str = "nbd.sock";
@@ -34,35 +36,55 @@ impl Hook {
     /// since libvirt would take it for the domain's new XML.
     pub fn run(&self, directory: &Path) -> anyhow::Result<()> {
         let xml = io::read_to_string(io::stdin())?;
-        if !["prepare", "migrate", "release"].contains(&&*self.operation) {
+        if !["migrate", "restore", "prepare", "started", "release"].contains(&&*self.operation) {
             return Ok(());
         }
         let domain = Document::parse(&xml).context("libvirt's XML makes no sense")?;
         let disks = domain.descendants().filter(|node| node.has_tag_name("disk"));
-        let results =
-            disks.filter_map(|node| Some((node, find(node, directory)?))).map(|(node, disk)| {
-                self.serve(node, &disk, directory)
-                    .with_context(|| format!("{}'s Ballast disk", self.domain))
-            });
-        // One volume's trouble must not leave the others shared.
-        results.collect::<Vec<_>>().into_iter().collect()
-    }
-
-    /// Sockets are never removed: another domain may have the same snapshot, and need to reconnect.
-    fn serve(&self, node: Node, disk: &Disk, directory: &Path) -> anyhow::Result<()> {
-        let (Disk::Vhost(volume) | Disk::Nbd(volume)) = *disk;
-        let order = |order| exports::order(directory, &order).map(drop);
-        match (&*self.operation, disk) {
-            // Only the target is told of a migration, before it prepares.
-            ("migrate", _) => order(Order::Migrate(volume.into(), Migration::Begin)),
-            // Its source releases the domain if it succeeds, and its target if it fails.
-            ("release", _) => order(Order::Migrate(volume.into(), Migration::End)),
-            (_, Disk::Vhost(_)) => {
-                check(node, disk).and_then(|()| order(Order::Add(volume.into())))
+        let disks: Vec<_> = disks.filter_map(|node| Some((node, find(node, directory)?))).collect();
+        if disks.is_empty() {
+            return Ok(());
+        }
+        let uuid = child(domain.root_element(), "uuid").and_then(|it| it.text());
+        let arrival = Arrival::of(&self.domain, uuid.unwrap_or(&self.domain), directory);
+        let outcome = match &*self.operation {
+            // Only the target is told of a migration.
+            "migrate" => arrival.announce(),
+            "prepare" => prepare(&disks, arrival.is_believed()?, directory),
+            "started" => arrival.confirm(),
+            "restore" => {
+                arrival.forget();
+                Ok(())
             }
-            (_, Disk::Nbd(_)) => check(node, disk),
+            // Its source releases the domain if it succeeds, and its target if it fails after `prepare`.
+            _ => {
+                arrival.forget();
+                // One volume's trouble must not leave the others shared.
+                let ends = disks.iter().map(|(_, disk)| migration::end(directory, disk.volume()));
+                ends.collect::<Vec<_>>().into_iter().collect()
+            }
+        };
+        outcome.with_context(|| format!("{}'s Ballast disk", self.domain))
+    }
+}
+
+impl Disk<'_> {
+    fn volume(&self) -> &str {
+        let (Self::Vhost(volume) | Self::Nbd(volume)) = self;
+        volume
+    }
+}
+
+/// Sockets are never removed: another domain may have the same snapshot, and need to reconnect.
+fn prepare(disks: &[(Node, Disk)], is_arriving: bool, directory: &Path) -> anyhow::Result<()> {
+    for (node, disk) in disks {
+        check(*node, disk)?;
+        if let Disk::Vhost(volume) = *disk {
+            exports::order(directory, &Order::Add(volume.into()))?;
         }
     }
+    let mut shared = disks.iter().filter(|_| is_arriving);
+    shared.try_for_each(|(_, disk)| migration::begin(directory, disk.volume()))
 }
 
 fn find<'a>(disk: Node<'a, '_>, directory: &Path) -> Option<Disk<'a>> {

@@ -3,14 +3,22 @@
 //! Each step rewrites the authority's file, and every credential is renewed from it before the
 //! next. So two members are never more than one step apart, and each trusts the other's signer.
 
-use std::fs;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, bail, ensure};
+use ballast_daemon::api::Client;
 use ballast_daemon::config::CREDENTIAL_LIFETIME;
 use ballast_daemon::files;
+use ballast_daemon::renewal::{RENEWAL_POLL, authorities_digest};
+use ballast_monitor::admin::{Certificate, NodeCondition, Status};
 use ballast_runtime::trust::{Authority, Credential, Role};
 
 use crate::cluster_dir::ClusterDir;
+
+/// For a daemon that has just been given its credential to say so.
+const PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Step {
@@ -53,6 +61,9 @@ pub fn replace_authority(
         (_, _, true) => bail!("the next step is `switch`"),
         (_, _, false) => bail!("the next step is `finish`"),
     };
+    if !matches!(step, Step::Begin) {
+        check_daemons(&cluster.client(admin.clone())?, authorities_digest(&sample))?;
+    }
     files::replace_secret(&path, authority.to_pem())?;
     if let Step::Switch = step {
         fs::remove_file(&next_path).context("cannot remove the spare copy of the new key")?;
@@ -62,4 +73,39 @@ pub fn replace_authority(
          included. One that misses a step will be shut out by the next.",
         path.display()
     ))
+}
+
+/// Every daemon that runs must use a credential of the step before, or this one would shut it out.
+fn check_daemons(client: &Client, authorities: u64) -> anyhow::Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let signed: Vec<Certificate> = client.get(&["credentials"])?;
+        // They are oldest first, so each name is left with its latest.
+        let in_use: BTreeMap<_, _> =
+            signed.iter().filter_map(|it| Some((&it.name, it.used_with?))).collect();
+        let (mut behind, _) = daemons(&client.status()?);
+        behind.retain(|name| in_use.get(name) != Some(&authorities));
+        if behind.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the last step is not complete for {}. Check that every monitor has the new \
+             `authority`, and run `ballast credential renew-daemons`. To go on without a daemon, \
+             stop it or revoke it",
+            behind.join(", ")
+        );
+        thread::sleep(RENEWAL_POLL / 4);
+    }
+}
+
+/// The names of the daemons that run, and of those that are down.
+pub fn daemons(status: &Status) -> (Vec<String>, Vec<String>) {
+    let monitors = status.monitors.iter().map(|it| (&it.name, it.votes()));
+    let nodes = status.nodes.iter().map(|it| (&it.name, it.state != NodeCondition::Down));
+    let all = monitors.chain(nodes).chain(status.gateways.iter().map(|it| (&it.name, it.up)));
+    let names = |wanted| {
+        all.clone().filter(|(_, is_up)| *is_up == wanted).map(|(name, _)| name.clone()).collect()
+    };
+    (names(true), names(false))
 }

@@ -5,7 +5,7 @@ mod join;
 mod monitors;
 mod token;
 
-pub use authority::{Step, replace_authority};
+pub use authority::{Step, daemons, replace_authority};
 pub use join::{JoinArgs, join};
 pub use monitors::{InitArgs, NewMonitor, add_monitor, init};
 pub use token::{Token, TokenCommand};

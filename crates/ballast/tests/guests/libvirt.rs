@@ -10,7 +10,7 @@ use ballast_verify::cluster::{Cluster, Options, output_of};
 use serde_json::Value;
 
 use crate::machine::{AWAIT_PROGRESS, GUEST, Machine, initrd};
-use crate::{MIB, PROGRAM, command, eventually, options, refused};
+use crate::{LIMIT, MIB, PROGRAM, command, eventually, options, refused, sh};
 
 const PAGE: &str = include_str!("../../../../docs/operating/libvirt.md");
 const HOOK: &str = include_str!("../../../../packaging/libvirt/hook");
@@ -126,6 +126,10 @@ fn example(words: &str) -> &'static str {
     blocks.find(|block| block.contains(words)).unwrap()
 }
 
+fn is_shared(cluster: &Cluster) -> bool {
+    cluster.json::<Value>("volume info vm1").unwrap()["shared"] == true
+}
+
 #[track_caller]
 fn assert_open_only_on(cluster: &Cluster, gateway: &str) {
     let volume: Value = cluster.json("volume info vm1").unwrap();
@@ -150,7 +154,7 @@ fn a_writing_guest_migrates_there_and_back_with_only_the_hook_to_help() {
     machine.begin_writing();
     machine.begin_reading();
 
-    // The target gives up after it has shared the volume.
+    // The target gives up as it prepares the domain.
     let fragile = disk.replace("enabled='yes' timeout='1'", "enabled='no'");
     refused(&mut here.migrate(&cluster, &there, &fragile), "would hang if the gateway restarted");
     assert_open_only_on(&cluster, "gateway-0");
@@ -189,4 +193,51 @@ fn an_nbd_disk_that_libvirt_has_weakened_is_refused_and_the_one_on_the_page_is_n
     output_of(&mut create("--validate --paused", disk)).unwrap();
     output_of(&mut host.virsh("destroy vm1")).unwrap();
     assert_eq!(cluster.json::<Value>("volume info vm1").unwrap()["shared"], true);
+}
+
+#[test]
+fn a_migration_that_is_offline_or_fails_early_lets_no_second_vm_start() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let [here, there] = ["gateway-0", "gateway-1"].map(|name| Hypervisor::start(&cluster, name));
+    let disk = example("vhostuser");
+    let define = format!("define {}; start --paused vm1", here.domain(&cluster, disk));
+    output_of(&mut here.virsh(&define)).unwrap();
+
+    let (uri, xml) = (there.uri(), there.domain(&cluster, disk));
+    let offline = format!("migrate --offline --persistent vm1 {uri} --xml {xml}");
+    output_of(&mut here.virsh(&offline)).unwrap();
+    assert_open_only_on(&cluster, "gateway-0");
+    // Whether QEMU then fails or waits for its disk, it does not get it.
+    _ = output_of(&mut there.virsh("start --paused vm1"));
+    assert_open_only_on(&cluster, "gateway-0");
+    _ = output_of(&mut there.virsh("destroy vm1"));
+
+    // This is all that the target hears of a migration that fails early.
+    let vhost = there.dir.join("vhost");
+    let hook = format!("{PROGRAM} vhost hook --dir {} -- vm1 migrate <{xml}", vhost.display());
+    sh(&cluster, &hook);
+    assert_open_only_on(&cluster, "gateway-0");
+    output_of(&mut there.virsh("start --paused vm1")).unwrap_err();
+    eventually("the sharing to end", || (!is_shared(&cluster)).then_some(()));
+    assert_open_only_on(&cluster, "gateway-0");
+}
+
+#[test]
+fn the_end_of_a_migration_outlasts_an_absent_gateway_and_absent_monitors() {
+    let cluster = crate::start();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let vhost = crate::path_of(&cluster, "gateway-0", "vhost");
+    let disk = example("vhostuser").replace("/run/ballast/vhost", &vhost);
+    fs::write(cluster.scratch("xml"), format!("<domain><uuid>1</uuid>{disk}</domain>")).unwrap();
+    let hook = |step| format!("{PROGRAM} vhost hook --dir {vhost} -- vm1 {step} <xml");
+    for absent in [vec!["gateway-0".into()], cluster.names("monitor")] {
+        sh(&cluster, &format!("{}; {}", hook("migrate"), hook("prepare")));
+        assert!(is_shared(&cluster));
+        absent.iter().for_each(|name| cluster.kill(name).unwrap());
+        output_of(&mut command(&cluster, &hook("release"))).unwrap_err();
+        absent.iter().for_each(|name| cluster.restart(name).unwrap());
+        cluster.wait_healthy(LIMIT).unwrap();
+        eventually("the sharing to end", || (!is_shared(&cluster)).then_some(()));
+    }
 }

@@ -1,5 +1,6 @@
 //! Whole hosts and racks: joining their disks, taking them out of service, and seeing them.
 
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -7,7 +8,10 @@ use ballast_runtime::trust::{Authority, Credential, Role};
 use ballast_verify::cluster::{Cluster, Options};
 use serde_json::Value;
 
-use crate::{LIMIT, PROGRAM, curl, eventually, io, options, refused, sh, start, under_load};
+use crate::{
+    Background, LIMIT, PROGRAM, config_of, curl, eventually, io, options, refused, sh, start,
+    under_load,
+};
 
 /// Four hosts of two nodes, each host in a rack of its own.
 fn four_hosts() -> Cluster {
@@ -202,4 +206,50 @@ fn daemons_renew_their_own_credentials() {
     assert_eq!((codes[0], codes[8]), (200, 409));
     cluster.run("credential revoke node-3").unwrap();
     assert_ne!(renew("node-3"), 200);
+}
+
+#[test]
+fn a_daemon_that_cannot_save_its_credential_is_not_called_renewed_nor_shut_out() {
+    let cluster = start();
+    let admin = cluster.dir().join("credentials/admin.pem");
+    cluster.kill("node-0").unwrap();
+    // A file is where its directory should be.
+    fs::write(cluster.scratch("state"), "").unwrap();
+    let mut node = Command::new(PROGRAM);
+    node.args(["daemon", "node"]).arg(config_of(&cluster, "node-0"));
+    let _node =
+        Background::start(node.env("BALLAST_RENEWED_CREDENTIAL", cluster.scratch("state/pem")));
+    eventually("the node", || cluster.log("node-0").matches("store opened").nth(1).map(drop));
+    cluster.wait_healthy(LIMIT).unwrap();
+
+    cluster.run("credential replace-authority begin").unwrap();
+    cluster.run(&format!("credential renew {}", admin.display())).unwrap();
+    refused(&mut cluster.command("credential renew-daemons"), "their logs say why: node-0");
+    refused(
+        &mut cluster.command("credential replace-authority switch"),
+        "not complete for node-0.",
+    );
+    let signed: Vec<Value> = cluster.json("credential list").unwrap();
+    assert_eq!(signed.iter().filter(|it| it["name"] == "node-0").count(), 2);
+
+    fs::remove_file(cluster.scratch("state")).unwrap();
+    soon(&cluster, "credential replace-authority switch");
+}
+
+#[test]
+fn a_host_that_is_named_as_its_one_node_is_still_needed_for_the_quorum() {
+    let cluster = start();
+    let (token, address) =
+        (cluster.run("token node").unwrap(), cluster.process("monitor-0").unwrap().host);
+    let join =
+        format!("join {} --config-dir etc --name h --host h --address {address}", token.trim());
+    sh(&cluster, &format!("truncate -s 256M disk; {PROGRAM} {join} --disk disk --sparse"));
+    let _node = Background::start(
+        Command::new(PROGRAM).args(["daemon", "node"]).arg(cluster.scratch("etc/h.toml")),
+    );
+    cluster.wait_until("the node", LIMIT, |it| it.is("h", "up") && it.is_healthy()).unwrap();
+    cluster.kill("monitor-1").unwrap();
+    cluster.wait_until("its death", LIMIT, |it| it.monitors[1].state == "down").unwrap();
+    soon(&cluster, "node ok-to-stop node=h");
+    refused(&mut cluster.command("node ok-to-stop h"), "monitor-0");
 }

@@ -195,3 +195,12 @@ fn a_cluster_that_this_release_cannot_run_is_given_up_and_keeps_its_plan() {
     refused(&mut local.ballast_for_a_while("up --dir c"), "error: monitor-");
     assert!(fs::read_to_string(&plan).unwrap().contains("couriers = 2"));
 }
+
+#[test]
+fn only_its_owner_can_read_a_monitors_state() {
+    let local = Local::new();
+    let (_up, processes) = local.up(SMALL);
+    for file in fs::read_dir(processes[0].state.as_ref().unwrap()).unwrap().flatten() {
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0, "{file:?}");
+    }
+}

@@ -33,7 +33,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .merge(for_strangers.layer(DefaultBodyLimit::max(MAX_JOIN_BYTES)))
         .routes(routes!(list_tokens, add_token, withdraw_tokens))
         .routes(routes!(is_removed))
-        .routes(routes!(renew))
+        .routes(routes!(renew, note_use))
         .routes(routes!(renew_all))
         .routes(routes!(list_credentials, issue))
         .routes(routes!(revoke))
@@ -132,11 +132,7 @@ async fn is_removed_for_join(
     Path((secret, node)): Path<(String, u32)>,
 ) -> Answer {
     let query = Query::IsRemoved { node, token: Some(hash(&secret)) };
-    // It takes its turn as a join does.
-    let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
-    let asked = (api.ask)(super::new_key(), Request::Query(query));
-    let answer = tokio::spawn(async move { (asked.await, turn).0 });
-    Ok(respond(answer.await.expect("a panic ends the process")?))
+    ask_in_turn(&api, Request::Query(query)).await.map(respond)
 }
 
 /// Sign a key. A member that is known by this name keeps its number, so this also renews
@@ -173,7 +169,14 @@ async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -
         }
         None => {
             let (role, name) = (role.to_string(), name.clone());
-            Order::Certify(Certificate { serial, role, name, revoked: false, signed_ms: None })
+            Order::Certify(Certificate {
+                serial,
+                role,
+                name,
+                revoked: false,
+                signed_ms: None,
+                used_with: None,
+            })
         }
     };
     // Under a key that nobody else knows, or a stranger could collect the answer to another's order.
@@ -205,13 +208,34 @@ async fn renew(session: Session, Json(request): Json<RenewalRequest>) -> Answer 
     let moves_to = session.predates(&authority).then(|| hash(authority.own_pem()));
     let renewal =
         Renewal { role, name, number, old_serial: old.serial, serial: new.serial, moves_to };
-    // Like a join, it takes its turn, so that a whole fleet's renewals leave room for admins.
-    let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
-    let asked = (api.ask)(super::new_key(), Request::Order(Order::Renew(renewal)));
-    let recorded = tokio::spawn(async move { (asked.await, turn).0 });
-    recorded.await.expect("a panic ends the process")?;
+    ask_in_turn(api, Request::Order(Order::Renew(renewal))).await?;
     let certificates = authority.certify(&request.public_key, &new, CREDENTIAL_LIFETIME)?;
     Ok(Json(Certified { certificates }).into_response())
+}
+
+/// A daemon's word on the credential that it shows.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct CredentialInUse {
+    /// A digest of the authorities that it trusts.
+    #[serde(default)]
+    pub authorities: u64,
+}
+
+/// Put on record that the monitor, node or gateway that asks now uses the certificate that it shows
+#[utoipa::path(put, path = "/v1/renewal", responses((status = OK)))]
+async fn note_use(session: Session, Json(report): Json<CredentialInUse>) -> Answer {
+    let (api, holder) = session.holder()?;
+    member_role(holder.role).ok_or(ApiError::Forbidden(holder.role.as_str()))?;
+    let order = Order::NoteUse { serial: holder.serial, authorities: report.authorities };
+    ask_in_turn(api, Request::Order(order)).await.map(respond)
+}
+
+/// Like a join, it takes its turn, so that a whole fleet's requests leave room for admins.
+async fn ask_in_turn(api: &Api, request: Request) -> Result<Reply, ApiError> {
+    let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
+    let asked = (api.ask)(super::new_key(), request);
+    let answer = tokio::spawn(async move { (asked.await, turn).0 });
+    Ok(answer.await.expect("a panic ends the process")?)
 }
 
 /// Have every daemon renew its credential now, or as soon as it next runs

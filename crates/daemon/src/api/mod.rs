@@ -11,7 +11,7 @@ mod session;
 
 pub use client::{Client, ClientError};
 pub use line::Line;
-pub use members::{Application, Certified, NewMonitor, NewToken, RenewalRequest};
+pub use members::{Application, Certified, CredentialInUse, NewMonitor, NewToken, RenewalRequest};
 pub use routes::{NewFormat, Report, ScrubRound, openapi};
 pub use server::{Api, Ask, serve};
 pub use session::Session;

@@ -22,8 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::lanes::Lanes;
 use super::lobby::{ACCEPT_RETRY, listen_unix};
-use super::reload;
-use super::vhost_lobby;
+use super::{migration, reload, vhost_lobby};
 use crate::config::GatewayConfig;
 
 const CONTROL: &str = "control";
@@ -117,7 +116,10 @@ impl Exports {
         }
         reload::close_unclaimed_listeners();
         loop {
-            let socket = accept(&self.control).await;
+            let Ok(socket) = timeout(migration::REPEAT_EVERY, accept(&self.control)).await else {
+                migration::repeat_an_end(&self.directory, lanes).await;
+                continue;
+            };
             if let Ok(Err(error)) = timeout(ORDER_LIMIT, self.converse(socket, lanes)).await {
                 tracing::debug!("a vhost order went wrong: {error:#}");
             }
@@ -147,8 +149,7 @@ impl Exports {
                 Ok(fs::remove_file(self.path(&volume))?)
             }
             Order::Migrate(volume, step) => {
-                let taken = lanes.migrate(&volume, step).await;
-                taken.with_context(|| format!("cannot change the sharing of {volume:?}"))
+                migration::take_step(&self.directory, lanes, &volume, step).await
             }
             Order::Add(_) | Order::List => Ok(()),
         }

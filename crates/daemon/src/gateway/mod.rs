@@ -13,6 +13,7 @@ mod guest;
 mod lane;
 mod lanes;
 mod lobby;
+pub mod migration;
 mod nbd;
 mod nvme;
 mod probe;

@@ -2,6 +2,7 @@
 //! never keeps the monitor from listening.
 
 use std::fs;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
@@ -27,6 +28,8 @@ fn path_in(dir: &Path) -> PathBuf {
 impl StateFile {
     pub fn open(dir: &Path) -> Result<(Self, Stored), redb::Error> {
         fs::create_dir_all(dir)?;
+        // It holds the cluster's secrets.
+        fs::File::options().append(true).create(true).mode(0o600).open(path_in(dir))?;
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(path_in(dir))?;
         fs::File::open(dir)?.sync_all()?;
         let mut stored = Stored::default();

@@ -230,6 +230,13 @@ pub enum Order {
     },
     /// Notes a certificate that a member has asked for by itself. Answered by [`Reply::Done`].
     Renew(Renewal),
+    /// A daemon has shown that it uses a certificate. Refused if that is on record already.
+    NoteUse {
+        /// The certificate's serial number.
+        serial: u64,
+        /// See [`Certificate::used_with`].
+        authorities: u64,
+    },
     /// Has every daemon renew its credential now.
     RenewAll,
     /// Begins to use a new format, for good. Refused unless every member knows it.

@@ -549,6 +549,8 @@ pub struct Certificate {
     pub revoked: bool,
     /// In milliseconds since 1970. Nothing if it was signed before there were monitors to tell.
     pub signed_ms: Option<u64>,
+    /// Once a daemon has shown that it uses it: a digest of the authorities that it trusts with it.
+    pub used_with: Option<u64>,
 }
 
 /// A join token that has not expired. Its secret is not kept.

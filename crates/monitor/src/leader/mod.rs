@@ -18,6 +18,7 @@ mod lag;
 mod layers;
 mod liveness;
 mod long_lags;
+mod migrations;
 mod operator;
 mod outdated;
 mod overrule;
@@ -105,6 +106,7 @@ pub struct Leader {
     calm: calm::Calm,
     cuts: cuts::Cuts,
     gateways: gateways::Gateways,
+    migrations: migrations::Migrations,
     groups: groups::Groups,
     health: Health,
     lag: lag::Lag,
@@ -137,6 +139,7 @@ impl Leader {
             calm: calm::Calm::new(state),
             cuts: Default::default(),
             gateways: Default::default(),
+            migrations: Default::default(),
             groups: Default::default(),
             health: Health::default(),
             lag: Default::default(),
@@ -414,6 +417,7 @@ impl Leader {
         self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
         self.health.decide_lagging(world.now, world.state, &mut commands);
         self.gateways.decide(world, &mut commands);
+        self.migrations.decide(world, &mut self.gateways, &mut commands);
         self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
         self.serve_operator(world, &mut commands);
         self.censuses.advance(world);

@@ -222,6 +222,7 @@ impl Leader {
         match order {
             Order::RemoveMonitor { name, leave_one } => check_removal(world, name, *leave_one),
             Order::RaiseFormat { format, without } => self.check_raise(world, *format, without),
+            Order::NoteUse { serial, .. } => world.state.find_unused(*serial).map(drop),
             Order::Renew(renewal) => world.state.check_renewal(world.unix_ms, renewal),
             Order::Hosts { names, order: HostOrder::Maintenance(true) } => {
                 let objection = self.advise_on_stopping(world, names)?.objection();

@@ -88,7 +88,12 @@ impl Leader {
             !is_safe && nodes.iter().any(|node| group.acting.contains(node) || is_wanted(node))
         });
         let groups_at_risk = at_risk.count().clamped::<u32>();
-        let is_node = |name: &str| state.find_node(name.trim_start_matches("node=")).is_ok();
+        // A host may bear the name of its one node.
+        let is_place =
+            |name: &str| state.nodes.values().any(|it| it.host == name || it.rack == name);
+        let is_node = |name: &str| {
+            name.starts_with("node=") || state.find_node(name).is_ok() && !is_place(name)
+        };
         let machines: Vec<_> = names.iter().filter(|name| !is_node(name)).cloned().collect();
         let monitors_needed = monitors_needed(world, &state.find_nodes(&machines)?);
         Ok(StopAdvice {

@@ -102,7 +102,7 @@ impl State {
             let is_predecessor =
                 id.number == gateway.number && !self.is_current(**id, holder.incarnation);
             let has_lease = volume.shared_since.is_none_or(|since| holder.heeded < since);
-            **id != gateway && !is_predecessor && has_lease
+            **id != gateway && !is_predecessor && (has_lease || !volume.is_shared_with(gateway))
         });
         rivals.map(|(id, holder)| (*id, holder.incarnation)).collect()
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use ballast_map::{Epoch, GatewayId, VolumeId};
-use ballast_wire::control::Limits;
+use ballast_wire::control::{Limits, Migration};
 use serde::{Deserialize, Serialize};
 
 use super::Holder;
@@ -37,8 +37,8 @@ pub struct Volume {
     pub revision: u64,
     /// The revision at which it became shared. A holder that has heeded that one holds no lease.
     pub shared_since: Option<u64>,
-    /// It is shared only until a live migration ends.
-    pub is_migrating: bool,
+    /// The last step of the live migration for which it is shared, if that is why.
+    pub migration: Option<Migration>,
     /// See [`Grant::fence`](ballast_wire::control::Grant::fence).
     pub fence: Epoch,
     pub holders: BTreeMap<GatewayId, Holder>,

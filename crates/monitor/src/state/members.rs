@@ -75,6 +75,7 @@ fn first_certificate(role: &str, name: &str) -> Certificate {
         name: name.into(),
         revoked: false,
         signed_ms: None,
+        used_with: None,
     }
 }
 
@@ -143,6 +144,21 @@ impl State {
             return Err(moved_twice(&name));
         }
         self.certify(Certificate { serial, ..first_certificate(role.as_str(), &name) });
+        Ok(())
+    }
+
+    /// Where a certificate is on record, unless its use is too. So no daemon can fill the log with reports.
+    pub fn find_unused(&self, serial: u64) -> Result<usize, Error> {
+        let is_it = |it: &Certificate| it.serial == serial && it.used_with.is_none();
+        let found = self.members.certificates.iter().rposition(is_it);
+        found.ok_or_else(|| {
+            Error::Refused(format!("nothing is left to note of certificate {serial}"))
+        })
+    }
+
+    pub(super) fn note_use(&mut self, serial: u64, authorities: u64) -> Result<(), Error> {
+        let index = self.find_unused(serial)?;
+        self.members.certificates[index].used_with = Some(authorities);
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 //! The gateways ask for this themselves, so that a hypervisor needs no admin credential. The end of
 //! a migration undoes only what its beginning did: a volume that an operator has shared stays so.
 
-use ballast_map::VolumeId;
+use ballast_map::{GatewayId, VolumeId};
 use ballast_wire::control::Migration;
 
 use super::{State, Volume};
@@ -12,23 +12,41 @@ impl Volume {
     /// Whether it is as this step of a migration would leave it.
     pub fn has_reached(&self, step: Migration) -> bool {
         match step {
-            Migration::Begin => self.is_shared(),
-            Migration::End => !self.is_migrating,
+            Migration::Begin => self.is_shared() && self.migration != Some(Migration::End),
+            Migration::End => self.migration.is_none(),
         }
     }
 
-    /// Whether the step would change it now. Sharing ends only once one side has let go.
+    /// Whether the step would change it now. An end is noted at once, but sharing ends only when the
+    /// step is taken with one side gone.
     pub fn can_take(&self, step: Migration) -> bool {
-        let is_free = step == Migration::Begin || self.holders.len() <= 1;
-        self.owner.is_none() && !self.has_reached(step) && is_free
+        let must_wait =
+            step == Migration::End && self.migration == Some(step) && self.holders.len() > 1;
+        self.owner.is_none() && !self.has_reached(step) && !must_wait
+    }
+
+    /// Once a migration is over, what is left of its sharing is only for the gateways that took part.
+    pub(super) fn is_shared_with(&self, gateway: GatewayId) -> bool {
+        self.migration != Some(Migration::End)
+            || self.holders.keys().any(|holder| holder.number == gateway.number)
     }
 }
 
 impl State {
+    pub fn migrating_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        let is_migrating =
+            |id: &VolumeId| self.catalogue.get(*id).is_some_and(|it| it.migration.is_some());
+        self.catalogue.volume_ids().filter(is_migrating)
+    }
+
     pub(super) fn migrate(&mut self, id: VolumeId, step: Migration) {
-        if let Some(volume) = self.catalogue.get_mut(id).filter(|volume| volume.can_take(step)) {
-            volume.is_migrating = step == Migration::Begin;
-            volume.shared_since = volume.is_migrating.then_some(volume.revision + 1);
+        let Some(volume) = self.catalogue.get_mut(id).filter(|volume| volume.can_take(step)) else {
+            return;
+        };
+        let is_shared = step == Migration::Begin || volume.holders.len() > 1;
+        volume.migration = is_shared.then_some(step);
+        if is_shared != volume.is_shared() {
+            volume.shared_since = is_shared.then_some(volume.revision + 1);
             self.revise_terms(id);
         }
     }

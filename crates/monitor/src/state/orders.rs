@@ -50,6 +50,7 @@ impl State {
             }
             Order::Hosts { names, order } => self.order_hosts(&names, order)?,
             Order::Renew(renewal) => self.renew(renewal)?,
+            Order::NoteUse { serial, authorities } => self.note_use(serial, authorities)?,
             Order::RenewAll => self.renew_all(),
             Order::RaiseFormat { format, .. } if format <= self.map.settings.format => {}
             Order::RaiseFormat { format, .. } => {
@@ -135,7 +136,7 @@ impl State {
             VolumeOrder::Resize(size) => volume.size = check_size(size).map(|()| size)?,
             VolumeOrder::Share(is_shared) => {
                 let since = volume.shared_since.unwrap_or(volume.revision + 1);
-                (volume.shared_since, volume.is_migrating) = (is_shared.then_some(since), false);
+                (volume.shared_since, volume.migration) = (is_shared.then_some(since), None);
             }
             VolumeOrder::Limit(limits) => volume.limits = limits,
             VolumeOrder::Grant(names) => volume.granted_to = names,

@@ -4,7 +4,7 @@ use ballast_cast::Cast;
 use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
 use ballast_monitor::admin::{Answer, Error, Key, Order, Query, Reply, Request, VolumeOrder};
 use ballast_wire::Message;
-use ballast_wire::control::{AttachError, FromGateway, Grant, Tenure, ToGateway};
+use ballast_wire::control::{AttachError, FromGateway, Grant, Migration, Tenure, ToGateway};
 
 use crate::harness::Quorum;
 use crate::{create, seconds};
@@ -252,4 +252,52 @@ fn a_tenure_is_resumed_at_once_from_a_lane_that_the_next_program_lacks() {
     let tenure = lost.tenure(quorum);
     let grant = Gateway::boot(quorum, 1).resume(quorum, 1, tenure).unwrap().unwrap();
     assert!(grant.fence.0 > 0);
+}
+
+fn is_shared(quorum: &mut Quorum) -> bool {
+    match quorum.ask(1, Request::Query(Query::Volume { name: "v".into() })) {
+        Ok(Reply::Volume(volume)) => volume.shared,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The source and the target of a migration, each with the volume open.
+fn migration(quorum: &mut Quorum) -> (Gateway, Gateway) {
+    let (source, target) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
+    target.say(quorum, FromGateway::Migrate { token: 9, name: "v".into(), step: Migration::Begin });
+    for side in [source, target] {
+        side.attach(quorum, 1).unwrap().unwrap();
+    }
+    (source, target)
+}
+
+#[test]
+fn the_end_of_a_migration_is_asked_for_once_and_waits_out_a_holder_that_has_restarted() {
+    let quorum = &mut cluster();
+    let (_, target) = migration(quorum);
+    let (source, third) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 3));
+    source.say(quorum, FromGateway::Migrate { token: 9, name: "v".into(), step: Migration::End });
+    assert!(!matches!(third.attach(quorum, 1), Some(Ok(_))), "a second start was let in");
+
+    let leader = quorum.leader().unwrap();
+    quorum.kill(leader);
+    quorum.run(seconds(1));
+    quorum.start(leader);
+    target.renew_for(quorum, seconds(8));
+    assert!(!is_shared(quorum));
+    let is_told = |it| matches!(it, ToGateway::Changed { grant, .. } if grant.exclusive);
+    assert!(target.heard(quorum).any(is_told));
+}
+
+#[test]
+fn a_migration_lasts_while_both_sides_live_and_ends_by_itself_once_the_target_is_dead() {
+    let quorum = &mut cluster();
+    let (source, target) = migration(quorum);
+    for _ in 0..400 {
+        [source, target].into_iter().for_each(|side| side.renew_for(quorum, seconds(1)));
+    }
+    source.renew_for(quorum, seconds(30));
+    assert!(is_shared(quorum));
+    source.renew_for(quorum, seconds(40));
+    assert!(!is_shared(quorum));
 }

@@ -16,8 +16,6 @@ use super::identity::{ANY_DAEMON, cluster_uri, read_uri};
 use super::keyring::provider;
 use super::{ANY_MONITOR, Credential, Identity, Role, TrustError};
 
-/// A certificate is valid from this long ago, for the sake of machines whose clocks are behind.
-const CLOCK_SLACK: Duration = Duration::from_secs(24 * 3600);
 const MAX_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
 
@@ -209,10 +207,38 @@ fn params(name: &str, uri: String, lifetime: Duration) -> Result<CertificatePara
     let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let now = rcgen::date_time_ymd(1970, 1, 1) + since_1970;
     let mut params = CertificateParams::default();
-    params.not_before = now - CLOCK_SLACK;
+    // A beginning protects nothing, and one by a clock that is fast would shut the holder out.
+    params.not_before = rcgen::date_time_ymd(2025, 1, 1);
     params.not_after = now + lifetime.min(MAX_LIFETIME);
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];
     Ok(params)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::RootCertStore;
+    use rustls::pki_types::UnixTime;
+    use rustls::server::WebPkiClientVerifier;
+
+    use super::*;
+
+    #[test]
+    fn what_a_fast_clock_has_signed_is_good_at_once() {
+        let authority = Authority::generate(ClusterId(1)).unwrap();
+        let credential = authority.issue(Role::Node, 0, "node", MAX_LIFETIME).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(credential.authorities()[0].clone()).unwrap();
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.into());
+        let signers_time = Duration::from_secs(UnixTime::now().as_secs());
+        let true_time =
+            UnixTime::since_unix_epoch(signers_time - Duration::from_secs(30 * 24 * 3600));
+        verifier
+            .build()
+            .unwrap()
+            .verify_client_cert(&credential.certificate, &[], true_time)
+            .unwrap();
+    }
 }

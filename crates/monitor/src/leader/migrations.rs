@@ -1,0 +1,63 @@
+//! Sees each live migration to its end, so that no volume is left shared.
+//!
+//! A gateway asks for the end only once, and a hypervisor that dies never does. Ending one too soon is
+//! safe: the volume stays shared for as long as two live gateways have it open.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ballast_map::{Time, VolumeId};
+use ballast_wire::control::Migration;
+
+use super::World;
+use super::gateways::Gateways;
+use crate::state::Command;
+
+/// How long a side that has died is waited for.
+const RETURN_LIMIT: Duration = Duration::from_secs(60);
+/// And one that has yet to open the volume, which a large VM does only once it has its memory.
+const ARRIVAL_LIMIT: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct Migrations {
+    /// When each was last seen to be under way.
+    seen: BTreeMap<VolumeId, Time>,
+    has_searched: bool,
+}
+
+impl Migrations {
+    pub fn decide(&mut self, world: &World, gateways: &mut Gateways, commands: &mut Vec<Command>) {
+        let (now, state) = (world.now, world.state);
+        if !std::mem::replace(&mut self.has_searched, true) {
+            self.seen.extend(state.migrating_volumes().map(|id| (id, now)));
+        }
+        self.seen.retain(|&id, seen| {
+            let Some(volume) = state.catalogue.get(id).filter(|it| it.migration.is_some()) else {
+                gateways.volume_changed(id);
+                return false;
+            };
+            let holders =
+                Vec::from_iter(volume.holders.iter().map(|(id, it)| (*id, it.incarnation)));
+            let (live, silent): (Vec<_>, Vec<_>) = holders
+                .into_iter()
+                .partition(|&life| state.is_current(life.0, life.1) && gateways.is_up(now, life));
+            if BTreeSet::from_iter(live.iter().map(|(id, _)| id.number)).len() > 1 {
+                *seen = now;
+            }
+            let is_over = volume.migration == Some(Migration::End);
+            let limit = if silent.is_empty() { ARRIVAL_LIMIT } else { RETURN_LIMIT };
+            if is_over {
+                gateways.contend(now, &silent, now, commands);
+            }
+            if (is_over || now - *seen >= limit) && volume.can_take(Migration::End) {
+                commands.push(Command::Migrate(id, Migration::End));
+            }
+            true
+        });
+        for command in commands {
+            if let Command::Migrate(id, Migration::Begin) = command {
+                self.seen.insert(*id, now);
+            }
+        }
+    }
+}
