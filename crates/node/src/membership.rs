@@ -8,7 +8,6 @@ use crate::Node;
 
 impl Node {
     pub(crate) fn begin_serving(&mut self) {
-        self.cx.repairs.scrub.skip_to(self.cx.feed.map().settings.scrub_round);
         self.follow_map(&MapNews::Everything);
     }
 

@@ -122,7 +122,9 @@ impl Session {
                 unbroken_since,
                 key,
                 checksum_key,
+                scrubbed,
             } if self.awaits(nonce) => {
+                cx.repairs.scrub.resume(scrubbed);
                 (cx.incarnation, cx.unbroken_since) = (incarnation, unbroken_since);
                 self.stage = Stage::Welcomed(key, checksum_key, disk, epoch);
             }
@@ -261,7 +263,7 @@ impl Session {
                 .repairs
                 .bytes_to_copy(groups.iter().map(|it| it.replica.work.chunks_to_catch_up()).sum()),
             vitals: cx.health.poll_vitals(cx.now),
-            scrub: cx.repairs.scrub.status(groups.iter().any(|it| it.replica.work.owes_scrub())),
+            scrub: cx.repairs.scrub.status(groups.scrub_part(cx)),
             lost_blocks: groups.lost_blocks(cx).take(LOST_BLOCKS_REPORTED).collect(),
             users: cx.scheduler.users(cx.now),
             roomless_groups: groups

@@ -144,6 +144,8 @@ pub struct ScrubStatus {
     pub round: u64,
     /// Whether the node has done its part.
     pub finished: bool,
+    /// It has done all that it can until it is back in some of its groups.
+    pub is_held_up: bool,
     /// How many it has verified.
     pub checked: u64,
     /// How many of those were damaged or stale.
@@ -230,6 +232,8 @@ pub enum ToNode {
         disk: DiskAge,
         /// The disk has forgotten nothing that it made durable in this epoch or later.
         unbroken_since: Epoch,
+        /// The last scrub that the node finished.
+        scrubbed: ScrubStatus,
         /// Verifies gateways' passes.
         key: PassKey,
         /// The node's disk must have this one, or none yet.

@@ -1,7 +1,7 @@
 //! `status`, `events` and `scrub`: the cluster as a whole.
 
 use std::thread;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use ballast_daemon::api::{Client, Report, ScrubRound};
 use ballast_daemon::units::{count, show_seconds, show_size};
@@ -98,7 +98,10 @@ fn summary(status: &Status) -> String {
         ("versions", super::upgrade::summary(status)),
     ];
     lines.extend((groups.moving > 0).then(|| ("repair", describe_repair(&status.repair))));
-    lines.extend((status.scrub.nodes_left > 0).then(|| ("scrub", describe_scrub(&status.scrub))));
+    lines.extend(
+        (status.scrub.nodes_left + status.scrub.nodes_skipped > 0)
+            .then(|| ("scrub", describe_scrub(&status.scrub))),
+    );
     fields(&lines)
 }
 
@@ -116,9 +119,17 @@ pub fn describe_repair(repair: &RepairProgress) -> String {
 }
 
 fn describe_scrub(scrub: &ScrubProgress) -> String {
-    let ScrubProgress { checked, corrupt, repaired, .. } = scrub;
-    format!("{checked} copies of blocks checked, {corrupt} corrupt, {repaired} repaired")
+    let ScrubProgress { checked, corrupt, repaired, nodes_skipped, .. } = scrub;
+    let counts =
+        format!("{checked} copies of blocks checked, {corrupt} corrupt, {repaired} repaired");
+    match nodes_skipped {
+        0 => counts,
+        _ => format!("{counts}; unfinished on {nodes_skipped} of the nodes, until they are back"),
+    }
 }
+
+/// A node that is out may only be restarting.
+const WAIT_FOR_SKIPPED: Duration = Duration::from_secs(60);
 
 pub fn scrub(options: &Options, wait: bool) -> anyhow::Result<()> {
     let client = options.client()?;
@@ -127,14 +138,27 @@ pub fn scrub(options: &Options, wait: bool) -> anyhow::Result<()> {
         return options
             .show(&started, |_| "Scrubbing. `ballast status` shows how far it is.".into());
     }
+    let mut last_busy = Instant::now();
     let status = wait::follow(&client, |Status { scrub, nodes, .. }| {
-        (scrub.round < started.round || scrub.nodes_left > 0).then(|| Progress {
-            done: (nodes.len() as u64).saturating_sub(scrub.nodes_left.into()),
-            total: nodes.len() as u64,
-            message: describe_scrub(scrub),
+        let is_busy = scrub.round < started.round || scrub.nodes_left > 0;
+        if is_busy {
+            last_busy = Instant::now();
+        }
+        (is_busy || scrub.nodes_skipped > 0 && last_busy.elapsed() < WAIT_FOR_SKIPPED).then(|| {
+            Progress {
+                done: (nodes.len() as u64).saturating_sub(scrub.nodes_left.into()),
+                total: nodes.len() as u64,
+                message: describe_scrub(scrub),
+            }
         })
     })?;
-    options.show(&status.scrub, describe_scrub)
+    options.show(&status.scrub, describe_scrub)?;
+    anyhow::ensure!(
+        status.scrub.nodes_skipped == 0,
+        "the scrub has not finished: the copies on nodes that are down, sidelined or full have not \
+         been verified. Each node does that when it is back; `ballast status` shows which are out"
+    );
+    Ok(())
 }
 
 pub fn events_after(client: &Client, number: u64) -> anyhow::Result<Vec<Event>> {

@@ -311,8 +311,11 @@ pub struct RepairProgress {
 pub struct ScrubProgress {
     /// The round's number.
     pub round: u64,
-    /// Live nodes that have yet to finish. Zero when the round is over.
+    /// Live nodes that have yet to finish. Zero when the round has gone as far as it can.
     pub nodes_left: u32,
+    /// Nodes with copies that they could not verify, being down or out of their groups. Each does
+    /// its part when it is back.
+    pub nodes_skipped: u32,
     /// How many have been verified.
     pub checked: u64,
     /// How many of those were damaged or stale.

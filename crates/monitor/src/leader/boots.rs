@@ -96,7 +96,16 @@ fn welcome(world: &mut World, node: NodeId, nonce: u64) -> bool {
     let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
     world.tell_node(
         node,
-        ToNode::Welcome { nonce, incarnation, epoch, disk, unbroken_since, key, checksum_key },
+        ToNode::Welcome {
+            nonce,
+            incarnation,
+            epoch,
+            disk,
+            unbroken_since,
+            scrubbed: record.progress.scrubbed,
+            key,
+            checksum_key,
+        },
     );
     true
 }

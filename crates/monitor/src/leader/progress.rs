@@ -55,6 +55,7 @@ impl Progress {
             marked_in: if heartbeat.mark > saved.mark { heartbeat.epoch } else { saved.marked_in },
             used_segments: heartbeat.used_segments,
             bytes_copied: heartbeat.bytes_copied.max(saved.bytes_copied),
+            scrubbed: Some(heartbeat.scrub).filter(|it| it.finished).unwrap_or(saved.scrubbed),
         })
     }
 
@@ -147,10 +148,16 @@ impl Progress {
     pub fn scrub(&self, state: &State) -> ScrubProgress {
         let mut total =
             ScrubProgress { round: state.map.settings.scrub_round, ..Default::default() };
-        for &node in state.nodes.keys().filter(|_| state.map.settings.scrub_round > 0) {
-            let scrub = self.heartbeat(state, node).map(|heartbeat| heartbeat.scrub);
-            let scrub = scrub.filter(|scrub| scrub.round == total.round).unwrap_or_default();
-            total.nodes_left += u32::from(!scrub.finished && state.map.is_alive(node));
+        for &node in state.nodes.keys().filter(|_| total.round > 0) {
+            let heard = self.heartbeat(state, node).map(|heartbeat| heartbeat.scrub);
+            let mut known = heard.into_iter().chain([self.of(state, node).scrubbed]);
+            let scrub = known.find(|scrub| scrub.round == total.round).unwrap_or_default();
+            if state.map.is_alive(node) && !scrub.is_held_up {
+                total.nodes_left += u32::from(!scrub.finished);
+            } else if !scrub.finished {
+                let is_home = state.map.groups.iter().any(|group| group.home.contains(&node));
+                total.nodes_skipped += u32::from(is_home);
+            }
             total.checked = total.checked.saturating_add(scrub.checked);
             total.corrupt = total.corrupt.saturating_add(scrub.corrupt);
             total.repaired = total.repaired.saturating_add(scrub.repaired);

@@ -7,7 +7,7 @@ use ballast_map::{
     Epoch, GatewayId, GroupId, Incarnation, Members, NodeId, Peer, Version, VolumeId,
 };
 use ballast_wire::Mark;
-use ballast_wire::control::{Boot, Migration, Promotion};
+use ballast_wire::control::{Boot, Migration, Promotion, ScrubStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{Key, Order};
@@ -108,6 +108,8 @@ pub struct Progress {
     pub used_segments: u32,
     /// In the present incarnation.
     pub bytes_copied: u64,
+    /// The last scrub that it finished.
+    pub scrubbed: ScrubStatus,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

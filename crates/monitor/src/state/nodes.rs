@@ -7,7 +7,7 @@ use ballast_map::{
     UnknownFormat, Version,
 };
 use ballast_wire::Mark;
-use ballast_wire::control::{Boot, DiskAge, Drive, Rejection};
+use ballast_wire::control::{Boot, DiskAge, Drive, Rejection, ScrubStatus};
 use ballast_wire::old_disks::{Continuity, LastSeen, judge};
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,9 @@ pub struct Sideline {
 }
 
 impl Node {
-    fn new(boot: &Boot) -> Self {
+    /// It has no part in a `scrub_round` that began before it joined.
+    fn new(boot: &Boot, scrub_round: u64) -> Self {
+        let scrubbed = ScrubStatus { round: scrub_round, finished: true, ..Default::default() };
         Self {
             name: boot.name.clone(),
             host: String::new(),
@@ -95,7 +97,7 @@ impl Node {
             put_back_beyond: Mark::default(),
             lineage: None,
             unbroken_since: Epoch(0),
-            progress: Progress::default(),
+            progress: Progress { scrubbed, ..Progress::default() },
             presence: Presence::Missing,
             faulty: false,
             sideline: None,
@@ -198,7 +200,8 @@ impl State {
         let (last, incarnation) =
             (self.incarnation_of(id).unwrap_or_default(), self.next_incarnation());
         assert!(incarnation > last, "a node's incarnations only rise");
-        let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot));
+        let round = self.map.settings.scrub_round;
+        let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot, round));
         let continuity = node.judge_disk(&boot, [last, incarnation], self.step.epoch);
         let copied = std::mem::take(&mut node.progress.bytes_copied);
         self.bytes_copied_before = self.bytes_copied_before.saturating_add(copied);

@@ -258,7 +258,7 @@ impl Follower {
         replica.work.note_room_for_log(false);
         if is_past && !replica.is_member(cx) && !replica.work.may_yet_free_room() {
             replica.distrust(cx);
-            replica.work.put_off_scrub();
+            replica.work.abandon();
             self.stage = Stage::Quit;
             replica.tell_primary(cx, Follow::Quit { feed: self.feed });
         }

@@ -8,7 +8,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::{Group, Replica};
 use crate::context::Context;
-use crate::group::repair::is_due_for_scrubs;
+use crate::repairs::Part;
 
 /// How many of a released group's chunks are freed at a time.
 const REMOVE_STEP: usize = 1024;
@@ -79,27 +79,30 @@ impl Groups {
     pub fn follow_scrub_round(&mut self, cx: &mut Context) {
         if cx.repairs.scrub.begin(&mut cx.store, cx.feed.map().settings.scrub_round) {
             for slot in self.all.values_mut() {
-                if is_due_for_scrubs(cx, slot.group.replica.id) {
-                    slot.group.replica.work.scrub_now();
-                }
+                let replica = &mut slot.group.replica;
+                replica.work.ask_for_scrub(cx, replica.id);
             }
         }
+    }
+
+    /// That of the copy which is furthest behind.
+    pub fn scrub_part(&self, cx: &Context) -> Part {
+        let parts = self.iter().map(|it| it.replica.work.scrub_part(cx, it.replica.id));
+        parts.max().unwrap_or(Part::Done)
     }
 
     /// The store has split its logs. Each child is as much a witness as its parent was, and begins
     /// again any scrub that its parent had not finished.
     pub fn split(&mut self, cx: &mut Context, parent_bits: u8) {
-        let legacy = |group: &Group| (group.replica.witness, group.replica.work.owes_scrub());
+        let legacy = |group: &Group| (group.replica.witness, group.replica.work.owed_scrub);
         let parents: BTreeMap<_, _> = self.iter().map(|it| (it.replica.id, legacy(it))).collect();
         self.clear(cx);
         for id in cx.store.groups().collect::<Vec<_>>() {
             let parent = parents.get(&GroupId(id.0 & ((1 << parent_bits) - 1)));
-            let (witness, was_scrubbing) = parent.copied().unwrap_or_default();
+            let (witness, owed_scrub) = parent.copied().unwrap_or_default();
             let mut group = Group::new(cx, id);
             group.replica.witness |= witness;
-            if was_scrubbing {
-                group.replica.work.scrub_now();
-            }
+            group.replica.work.owed_scrub = owed_scrub.or(group.replica.work.owed_scrub);
             self.all.insert_sorted(id, Slot { group: Box::new(group), stirred: false });
         }
     }

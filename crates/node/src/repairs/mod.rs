@@ -13,7 +13,7 @@ use ballast_wire::replica::Urgency;
 
 pub(crate) use self::patience::Patience;
 use self::scrub::Scrub;
-pub(crate) use self::scrub::Tally;
+pub(crate) use self::scrub::{Part, Tally};
 use self::unwritten::Unwritten;
 
 /// The groups that have work, most urgent first.

@@ -29,10 +29,19 @@ pub(crate) struct Tally {
     pub repaired: u64,
 }
 
+/// Where a copy stands in the round.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Part {
+    Done,
+    /// It is out of its group, and will be verified when it is back.
+    Skipped,
+    UnderWay,
+}
+
 impl Scrub {
-    /// A round that began before this process did is not ours to do.
-    pub fn skip_to(&mut self, round: u64) {
-        self.status.round = round;
+    /// The monitors remember the `last` round that the node finished. It begins any later one anew.
+    pub fn resume(&mut self, last: ScrubStatus) {
+        self.status = last;
     }
 
     /// Returns whether `round` is a new one.
@@ -72,9 +81,13 @@ impl Scrub {
         self.status.repaired += tally.repaired;
     }
 
-    /// It is finished once the store is done, and no group `is_owed` a scrub.
-    pub fn status(&self, is_owed: bool) -> ScrubStatus {
-        let busy = self.awaits_store || is_owed;
-        ScrubStatus { finished: !busy, ..self.status }
+    /// It is finished once the store is done, and so is the groups' `part`.
+    pub fn status(&self, part: Part) -> ScrubStatus {
+        let part = if self.awaits_store { Part::UnderWay } else { part };
+        ScrubStatus {
+            finished: part == Part::Done,
+            is_held_up: part == Part::Skipped,
+            ..self.status
+        }
     }
 }

@@ -21,6 +21,7 @@ mod repair;
 mod returns;
 mod rot;
 mod script;
+mod scrubs;
 mod summaries;
 mod tails;
 mod waiting;

@@ -88,7 +88,7 @@ pub(super) struct ChunkRepair {
     /// While we wait for a member that is down, stale or failing: when the others are asked again.
     stuck: Option<Time>,
     pending: Vec<Pending>,
-    tally: Tally,
+    pub tally: Tally,
 }
 
 struct Pending {
@@ -467,7 +467,6 @@ impl ChunkRepair {
             }
             Purpose::Scrub => {
                 self.tally.repaired = self.tally.corrupt - left.blocks.len();
-                cx.repairs.scrub.add(self.tally);
                 // It may have mended blocks that had been given up.
                 damage.hurry(cx.now, self.key);
                 Some(if self.is_outvoted(cx) { Ending::Stale } else { Ending::Done })

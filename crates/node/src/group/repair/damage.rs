@@ -184,7 +184,9 @@ impl Damaged {
             }
             None => {}
         }
-        self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let is_on_probation = is_nowhere && !self.is_hopeless;
+        let longest = if is_on_probation { PROBATION / 6 } else { LONGEST_PAUSE };
+        self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, longest);
         self.pause
     }
 

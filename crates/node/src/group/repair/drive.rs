@@ -106,13 +106,16 @@ impl Replica {
         let holders = self.holders(cx);
         let caught_up = self.log(cx).commit >= self.work.horizon;
         let mut is_stale = false;
-        let damage = &mut self.work.damage;
+        let (is_counted, damage) = (self.work.is_scrub_asked_for(), &mut self.work.damage);
         self.work.chunks.retain_mut(|chunk| {
             chunk.withdraw_questions(cx, urgency);
             if cx.map().deleted.contains(chunk.key.volume) {
                 return false;
             }
             let ending = chunk.advance(cx, &holders, damage, caught_up);
+            if ending.is_some() && chunk.purpose == Purpose::Scrub && is_counted {
+                cx.repairs.scrub.add(chunk.tally);
+            }
             is_stale |= ending == Some(Ending::Stale);
             ending.is_none()
         });
@@ -121,7 +124,7 @@ impl Replica {
             self.distrust(cx);
         }
         if self.work.is_scrubbing() && !self.is_complete(cx) {
-            self.work.put_off_scrub();
+            self.work.abandon();
         }
         let has_scrubbed = self.work.finish_scrub();
         self.work.record_damage(cx, self.id);

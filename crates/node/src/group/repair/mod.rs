@@ -18,4 +18,4 @@ mod work;
 pub(crate) use self::drive::{handle_answer, handle_read};
 pub(crate) use self::schedule::schedule;
 pub(crate) use self::source::{answer_without_copy, handle_ask};
-pub(crate) use self::work::{Work, is_due_for_scrubs};
+pub(crate) use self::work::Work;

@@ -14,7 +14,7 @@ use super::damage::Damage;
 use super::schedule::{CHUNKS_OF_A_GROUP, Load};
 use super::survey::{Page, Survey};
 use crate::context::Context;
-use crate::repairs::Repairs;
+use crate::repairs::{Part, Repairs};
 
 /// Every copy is verified this often, unasked: 17 MB/s on a full 10 TB disk.
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -34,14 +34,22 @@ pub(crate) struct Work {
     /// A source that let a question go unanswered, and is asked last.
     pub(super) slow_source: Option<NodeId>,
     next_scrub: Time,
-    /// A scrub has given way to a catch-up, which verifies no bytes, and begins again after it.
-    is_scrub_put_off: bool,
+    /// A scrub is owed until it has ended. It may give way to a catch-up, which verifies no bytes, or
+    /// wait for the node to be back in the group, and then begins again.
+    pub owed_scrub: Option<Owed>,
     /// The log stands still, since the disk has no room for its next entry.
     log_lacks_room: bool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Owed {
+    Unasked,
+    /// What it finds is counted, and its end is waited for.
+    ToOperator,
+}
+
 /// A member is, and so is a learner that is about to be one again. Its scrub waits until then.
-pub(crate) fn is_due_for_scrubs(cx: &Context, group: GroupId) -> bool {
+fn is_due_for_scrubs(cx: &Context, group: GroupId) -> bool {
     let layout = cx.layout(group);
     layout.acting.contains(&cx.id)
         || layout.involves(cx.id) && cx.map().state_of(cx.id) == NodeState::Up
@@ -60,7 +68,7 @@ impl Work {
             horizon: Position::ZERO,
             slow_source: None,
             next_scrub,
-            is_scrub_put_off: false,
+            owed_scrub: seeks_damage.then_some(Owed::Unasked),
             log_lacks_room: false,
         }
     }
@@ -85,18 +93,11 @@ impl Work {
         self.chunks.clear();
         self.damage.abandon_mends();
         (self.survey, self.horizon, self.slow_source) = (None, Position::ZERO, None);
-        (self.is_scrub_put_off, self.log_lacks_room) = (false, false);
-    }
-
-    /// Abandons all else, but owes any scrub that is unfinished.
-    pub fn put_off_scrub(&mut self) {
-        let is_owed = self.is_scrub_put_off || self.is_scrubbing();
-        self.abandon();
-        self.is_scrub_put_off = is_owed;
+        self.log_lacks_room = false;
     }
 
     pub fn begin_catch_up(&mut self, repairs: &mut Repairs) {
-        self.put_off_scrub();
+        self.abandon();
         self.survey = Some(Survey::new(Purpose::CatchUp));
         repairs.reorder();
     }
@@ -140,17 +141,35 @@ impl Work {
         self.survey.take_if(|survey| survey.is_finished()).is_some()
     }
 
-    pub fn scrub_now(&mut self) {
-        if self.survey.as_ref().is_none_or(|survey| survey.purpose == Purpose::Scrub) {
-            self.chunks.retain(|chunk| chunk.purpose != Purpose::Scrub);
-            self.survey = Some(Survey::new(Purpose::Scrub));
+    /// An operator wants every block verified from now on, even those that a scrub has just passed.
+    pub fn ask_for_scrub(&mut self, cx: &Context, group: GroupId) {
+        self.owed_scrub = Some(Owed::ToOperator);
+        if is_due_for_scrubs(cx, group) && !self.is_catching_up() {
+            self.begin_scrub();
         }
-        self.is_scrub_put_off = !self.is_scrubbing();
     }
 
-    /// Whether an operator's scrub should wait for this copy. One that is held up may be so for long.
-    pub fn owes_scrub(&self) -> bool {
-        self.is_scrubbing() || self.is_scrub_put_off && !self.is_stuck() && !self.lacks_room()
+    pub(super) fn is_scrub_asked_for(&self) -> bool {
+        self.owed_scrub == Some(Owed::ToOperator)
+    }
+
+    fn begin_scrub(&mut self) {
+        self.chunks.retain(|chunk| chunk.purpose != Purpose::Scrub);
+        self.survey = Some(Survey::new(Purpose::Scrub));
+    }
+
+    /// Where the copy stands in the operator's scrub. One that is held up may be so for long.
+    pub fn scrub_part(&self, cx: &Context, group: GroupId) -> Part {
+        let layout = cx.layout(group);
+        if !self.is_scrub_asked_for() {
+            Part::Done
+        } else if is_due_for_scrubs(cx, group) && !self.is_stuck() && !self.lacks_room() {
+            Part::UnderWay
+        } else if layout.home.contains(&cx.id) {
+            Part::Skipped
+        } else {
+            Part::Done
+        }
     }
 
     /// Whether a catch-up has had to set chunks aside until there is room for them.
@@ -207,7 +226,9 @@ impl Work {
         let is_over = |it: &mut Survey| it.purpose == Purpose::Scrub && it.is_finished();
         let has_ended = self.chunks.iter().all(|chunk| chunk.purpose != Purpose::Scrub)
             && self.survey.take_if(is_over).is_some();
-        self.seeks_damage &= !has_ended;
+        if has_ended {
+            (self.seeks_damage, self.owed_scrub) = (false, None);
+        }
         has_ended
     }
 
@@ -215,21 +236,16 @@ impl Work {
     pub fn tick(&mut self, cx: &mut Context, group: GroupId) -> bool {
         if cx.now >= self.next_scrub {
             self.next_scrub = cx.now + SCRUB_EVERY;
-            if self.survey.is_none() {
-                self.scrub_now();
-            }
+            self.owed_scrub.get_or_insert(Owed::Unasked);
         }
-        self.is_scrub_put_off |= self.seeks_damage && self.survey.is_none();
+        let is_complete = || cx.store.log(group).is_some_and(|it| it.state == CopyState::Complete);
         if !is_due_for_scrubs(cx, group) {
-            self.is_scrub_put_off = false;
             if self.is_scrubbing() {
                 self.abandon();
             }
-        }
-        let is_complete = || cx.store.log(group).is_some_and(|it| it.state == CopyState::Complete);
-        if self.is_scrub_put_off && self.survey.is_none() && is_complete() {
-            tracing::info!(%group, "a scrub begins, after a catch-up or a restart");
-            self.scrub_now();
+        } else if self.owed_scrub.is_some() && self.survey.is_none() && is_complete() {
+            tracing::info!(%group, "a scrub begins");
+            self.begin_scrub();
         }
         let needed_mending = self.needs_mending();
         self.damage.forget_volumes(&cx.map().deleted);

@@ -1,0 +1,112 @@
+//! What a scrub's end means.
+
+use ballast_map::{ChunkKey, GroupId, NodeId, VolumeId};
+use ballast_monitor::admin::{NodeOrder, Order, ScrubProgress, SnapshotOrder};
+use ballast_sim::check::Intent;
+use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, millis, seconds};
+
+use crate::script::{Script, VOLUME, block};
+
+fn progress(cluster: &mut Cluster) -> ScrubProgress {
+    cluster.status().expect("a quorum").scrub
+}
+
+/// The one block has rotted on the node that is returned.
+fn with_rot() -> (Script, NodeId) {
+    let mut s = Script::exclusive();
+    let [a, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.rot(a, 1);
+    (s, a)
+}
+
+#[test]
+fn a_node_that_restarts_in_the_middle_of_a_scrub_begins_it_again() {
+    let (mut s, a) = with_rot();
+    // This stands for the hours that a scrub takes.
+    let questions = s.lose(Route::default().only("AskChunks"));
+    s.order(Order::Scrub);
+    s.run_for(seconds(1));
+    s.restart(a);
+    s.run_for(seconds(1));
+    s.mend(questions);
+    s.run_for(seconds(30));
+    let scrub = progress(&mut s);
+    assert_eq!((scrub.nodes_left, scrub.checked, scrub.corrupt), (0, 3, 1));
+    s.restart(a);
+    s.run_for(seconds(5));
+    assert_eq!(progress(&mut s), scrub, "one that had finished does not");
+}
+
+#[test]
+fn a_node_that_is_down_is_counted_as_skipped_and_does_its_part_when_it_returns() {
+    let (mut s, a) = with_rot();
+    s.kill(a);
+    s.order(Order::Scrub);
+    s.run_for(seconds(5));
+    let scrub = progress(&mut s);
+    assert_eq!((scrub.nodes_left, scrub.nodes_skipped), (0, 1));
+    s.start(a);
+    s.run_for(seconds(5));
+    let scrub = progress(&mut s);
+    assert_eq!((scrub.nodes_left, scrub.nodes_skipped, scrub.repaired), (0, 0, 1));
+}
+
+#[test]
+fn so_does_one_that_is_sidelined() {
+    let (mut s, a) = with_rot();
+    s.order_node(a, NodeOrder::Sideline);
+    s.order(Order::Scrub);
+    s.run_for(seconds(5));
+    let scrub = progress(&mut s);
+    assert_eq!((scrub.nodes_left, scrub.nodes_skipped), (0, 1));
+    s.order_node(a, NodeOrder::Readmit);
+    s.run_for(seconds(5));
+    let scrub = progress(&mut s);
+    assert_eq!((scrub.nodes_left, scrub.nodes_skipped, scrub.repaired), (0, 0, 1));
+}
+
+#[test]
+fn the_weekly_scrub_does_not_reopen_an_operators() {
+    let mut cluster =
+        Cluster::serving(Spec { nodes: 3, max_copies_per_node: 180, ..Spec::default() });
+    cluster.order(Order::Scrub);
+    cluster.run_for(seconds(10));
+    assert_eq!(progress(&mut cluster).nodes_left, 0);
+    // This stands for the minutes that a full group takes.
+    cluster.cut(Route::default().only("AskChunks"), Cut::Drops);
+    let stagger = |(id, _): (GroupId, _)| ChunkKey::new(VolumeId(id.0), 1).hash() % (7 * 24 * 3600);
+    let first = cluster.map().all_groups().map(stagger).min().expect("there are groups");
+    cluster.run_for(seconds(first + 5));
+    assert_eq!(progress(&mut cluster).nodes_left, 0);
+}
+
+#[test]
+fn a_damaged_read_across_a_split_does_not_hold_up_scrubs() {
+    let mut s = Script::exclusive();
+    let [a, others @ ..] = s.cast;
+    s.order(Order::Snapshot {
+        volume: VOLUME.into(),
+        name: "one".into(),
+        order: SnapshotOrder::Create,
+    });
+    let chunk = (0..8).find(|it| ChunkKey::new(VolumeId(1), *it).group(1) == GroupId(1));
+    let chunk = u64::from(chunk.expect("one goes to the new group"));
+    s.write(block(chunk, 0));
+    s.run_for(seconds(2));
+    s.rot(a, 1);
+    others.into_iter().for_each(|node| _ = s.lose(Route::towards(node).only("Read")));
+    s.afflict(a, Some(DiskFault::SlowReads(seconds(3))));
+    s.attempt(s.guest, Intent::Read, block(chunk, 0));
+    s.run_for(millis(100));
+    s.add_node();
+    s.until("the group splits", |it| it.map().groups.len() == 2);
+    s.afflict(a, None);
+    s.run_for(seconds(4));
+    s.mend_all();
+    s.settle();
+    s.order(Order::Scrub);
+    s.run_for(seconds(10));
+    assert_eq!(progress(&mut s).nodes_left, 0);
+}
