@@ -31,4 +31,4 @@ Now each member compares its own checksums with both others', block by block, le
 written during the comparison. It costs 16 KiB of network for each 4 MiB copy verified.
 
 **Left alone.** Two members that disagree, each with valid checksums, and no third to ask: a scrub
-cannot tell which is right, and changes neither.
+cannot tell which is right, and changes neither. Since [own-1](bugs/own-1-two-members-disagreed.md), it serves neither.

@@ -14,7 +14,8 @@ use ballast_wire::control::{FlattenObstacle, FlattenProgress, FromGateway};
 
 use crate::{Answer, ClientId, Command, CommandError, Event, Gateway, Opened, Opener, Segment};
 
-/// On one lane. The monitor goes on asking for the others.
+/// On one lane, not counting those at an obstacle, which may stay for good. The monitor goes on asking
+/// for the others.
 const MAX_FLATTENINGS: usize = 4;
 /// How much is read at a time, and then written.
 const STEP_BYTES: u64 = ballast_map::SEGMENT_SIZE;
@@ -107,7 +108,7 @@ impl Gateway {
         let all = &self.flattenings;
         if let Some(at) = all.iter().position(|it| it.name == name) {
             self.report_flattening(at);
-        } else if all.len() < MAX_FLATTENINGS {
+        } else if all.iter().filter(|it| it.obstacle.is_none()).count() < MAX_FLATTENINGS {
             let client = self.open_export(now, &name, Opener::Newcomer);
             let volume = self.lane.volumes.names[&name];
             self.lane.volumes[volume].backlog.is_background = true;

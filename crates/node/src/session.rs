@@ -305,8 +305,8 @@ fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
 
 fn report_reclaimed(cx: &mut Context, groups: &Groups) {
     if !cx.map().reclaim.plans.is_empty() {
-        let finished = groups.iter().filter(|group| group.has_reclaimed(cx));
-        let groups = finished.map(|group| group.replica.id).collect();
+        let groups = groups.iter().filter_map(|it| Some((it.replica.id, it.left_to_reclaim(cx)?)));
+        let groups = groups.collect();
         cx.tell_monitor(FromNode::Reclaimed { round: cx.map().reclaim.round, groups });
     }
 }

@@ -40,13 +40,13 @@ pub enum FromNode {
         /// The life that is ending.
         incarnation: Incarnation,
     },
-    /// From a primary, now and then: these groups have done all that this round of
+    /// From a primary, now and then: these groups have been through all that this round of
     /// [`Reclaim`](ballast_map::Reclaim) asks.
     Reclaimed {
-        /// The round that they have finished.
+        /// The round that they have been through.
         round: Epoch,
-        /// The groups.
-        groups: Vec<GroupId>,
+        /// The groups, each with the volumes in which it has had to leave something.
+        groups: Vec<(GroupId, Vec<VolumeId>)>,
     },
     /// Answers [`ToNode::Census`].
     Census(CensusAnswer),

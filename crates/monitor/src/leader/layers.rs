@@ -34,8 +34,10 @@ pub struct Layers {
     pub wants_spread: bool,
     /// For each unsettled volume: its highest layer, and since when it has waited with that.
     waiting: BTreeMap<VolumeId, (u32, Time)>,
-    /// The round of reclaiming, when it was first seen, and the groups that have finished it.
+    /// The round of reclaiming, when it was first seen, and the groups that have been through it.
     round: (Epoch, Time, BTreeSet<GroupId>),
+    /// Those of them that have had to leave something, and in which volumes.
+    left: BTreeMap<GroupId, Vec<VolumeId>>,
     /// The last word on each flattening.
     flattenings: BTreeMap<VolumeId, (Life, FlattenProgress)>,
     /// Those that have been handed to a gateway since then.
@@ -61,11 +63,15 @@ impl Layers {
         state: &State,
         from: NodeId,
         round: Epoch,
-        groups: Vec<GroupId>,
+        groups: Vec<(GroupId, Vec<VolumeId>)>,
     ) {
         if round == self.round.0 {
             let is_own = |id: &GroupId| state.map.group(*id).is_some_and(|it| it.primary() == from);
-            self.round.2.extend(groups.into_iter().filter(is_own));
+            for (id, left) in groups.into_iter().filter(|(id, _)| is_own(id)) {
+                self.round.2.insert(id);
+                self.left.remove(&id);
+                self.left.extend((!left.is_empty()).then_some((id, left)));
+            }
         }
     }
 
@@ -166,11 +172,16 @@ impl Layers {
         let (map, has_more) = (&world.state.map, !world.state.forest.plans.is_empty());
         if self.round.0 != map.reclaim.round {
             self.round = (map.reclaim.round, world.now, BTreeSet::new());
+            self.left.clear();
         }
         let (round, since, finished) = &self.round;
         let plans = map.reclaim.plans.len();
         if plans > 0 && finished.len() == map.groups.len() {
-            return Some(LayerCommand::Reclaim { finished: Some(*round) });
+            let left: BTreeSet<_> = self.left.values().flatten().copied().collect();
+            let is_crowded = has_more && plans == MAX_PLANS && world.now - *since >= REVIEW_EVERY;
+            if is_crowded || map.reclaim.plans.keys().any(|volume| !left.contains(volume)) {
+                return Some(LayerCommand::Reclaim { finished: Some((*round, left)) });
+            }
         }
         let has_room = plans == 0 || plans < MAX_PLANS && world.now - *since >= REVIEW_EVERY;
         (has_more && has_room).then_some(LayerCommand::Reclaim { finished: None })

@@ -9,6 +9,7 @@ use ballast_map::{
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, Migration, Promotion, ScrubStatus};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 use crate::admin::{Key, Order};
 
@@ -76,8 +77,9 @@ pub enum LayerCommand {
     Settle(VolumeId),
     /// The snapshot that this order began has waited too long.
     GiveUp { volume: VolumeId, key: Key, reason: String },
-    /// Begin a new round of reclaiming. Every group has done the one that is `finished`.
-    Reclaim { finished: Option<Epoch> },
+    /// Begin a new round of reclaiming. Every group has done the one that is `finished`, but for
+    /// some volumes.
+    Reclaim { finished: Option<(Epoch, BTreeSet<VolumeId>)> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

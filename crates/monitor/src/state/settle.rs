@@ -5,7 +5,7 @@
 //! waits until the map that ended it has *spread* to every acting member, each of which then
 //! refuses it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Change, Epoch, GatewayId, Incarnation, Reclaim, ReclaimPlan, VolumeId};
 
@@ -174,16 +174,26 @@ impl State {
 
     /// A new round takes over whatever the last has left, so that a group that is stalled, or a
     /// disk that is full, does not keep other volumes' space from being won back.
-    fn begin_round(&mut self, finished: Option<Epoch>) {
+    ///
+    /// What was left of a `finished` round goes to the back of the queue.
+    fn begin_round(&mut self, finished: Option<(Epoch, BTreeSet<VolumeId>)>) {
         let old = &self.map.reclaim;
+        let left = finished.filter(|(round, _)| *round == old.round).map(|(_, left)| left);
         let mut plans = old.plans.clone();
-        plans.retain(|id, _| finished != Some(old.round) && self.forest.trees.contains_key(id));
+        plans.retain(|id, _| self.forest.trees.contains_key(id));
+        let mut unfinished = BTreeMap::new();
+        if let Some(left) = &left {
+            unfinished = std::mem::take(&mut plans);
+            unfinished.retain(|id, _| left.contains(id) && !self.forest.plans.contains_key(id));
+        }
         while plans.len() < MAX_PLANS
-            && let Some((volume, plan)) = self.forest.plans.pop_first()
+            && let Some((volume, plan)) =
+                self.forest.plans.pop_first().or_else(|| unfinished.pop_first())
         {
             plans.insert(volume, plan);
         }
-        if plans != old.plans || finished == Some(old.round) {
+        self.forest.plans.append(&mut unfinished);
+        if plans != old.plans || left.is_some() {
             self.change(Change::Reclaim(Reclaim { round: self.step.epoch, plans }));
         }
     }

@@ -13,7 +13,7 @@ mod replica;
 mod salvage;
 mod table;
 
-use ballast_map::{GroupId, NodeId};
+use ballast_map::{GroupId, NodeId, VolumeId};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::GroupStatus;
 use ballast_wire::layers::Census;
@@ -134,13 +134,14 @@ impl Group {
                 primary.merge_read(cx, replica, token, blocks)
             }
             (Reader::Layer { token, place, key, .. }, _) => {
+                let blocks = replica.work.damage.withhold_disputed(key, blocks);
                 replica.mend(cx, key, &blocks);
                 if let Some((reader, blocks)) = layers::handle_read(cx, token, place, blocks) {
                     self.handle_read(cx, reader, blocks);
                 }
             }
             (Reader::Reclaim { token }, Role::Primary(primary)) => {
-                primary.reclaimer.handle_read(cx, replica, token, &blocks)
+                primary.reclaimer.handle_read(cx, replica, token, blocks)
             }
             (Reader::Census { token, index }, Role::Primary(primary)) => {
                 primary.counts.handle_read(token, index, &blocks)
@@ -191,9 +192,10 @@ impl Group {
         }
     }
 
-    /// Whether this node leads the group, and has won back all the space that the map asks.
-    pub fn has_reclaimed(&self, cx: &Context) -> bool {
-        matches!(&self.role, Role::Primary(primary) if primary.reclaimer.is_finished(cx))
+    /// If this node leads the group, and has been through the map's plans: the volumes that it has left.
+    pub fn left_to_reclaim(&self, cx: &Context) -> Option<Vec<VolumeId>> {
+        let Role::Primary(primary) = &self.role else { return None };
+        Some(primary.reclaimer.left_over(cx)?.iter().copied().collect())
     }
 
     fn nominee(&self) -> Option<NodeId> {

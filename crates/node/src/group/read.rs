@@ -186,7 +186,7 @@ pub(super) fn finish(
     replica: &mut Replica,
     receipt: Receipt,
     key: ChunkKey,
-    blocks: Blocks,
+    mut blocks: Blocks,
     absent: Option<Absent>,
 ) {
     if cx.map().deleted.contains(key.volume) {
@@ -207,6 +207,7 @@ pub(super) fn finish(
         return cx.refuse(receipt, Refusal::Busy);
     }
     if absent.is_none() {
+        blocks = replica.work.damage.withhold_disputed(key, blocks);
         replica.mend(cx, key, &blocks);
     }
     let outcome = match absent {

@@ -88,6 +88,7 @@ pub(crate) struct SourceRead {
     pub key: ChunkKey,
     pub span: Span,
     pub want: Want,
+    pub urgency: Urgency,
     /// The chunk's, when the read began.
     pub version: Position,
 }

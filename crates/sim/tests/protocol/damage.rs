@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
-use ballast_map::NodeId;
-use ballast_monitor::admin::{NodeOrder, Order, Request, Status};
+use ballast_map::{CHUNK_SIZE, NodeId};
+use ballast_monitor::admin::{
+    NodeOrder, Order, Query, Reply, Request, SnapshotOrder, Status, VolumeOrder,
+};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Cluster, DiskFault, Route, millis, name_of, seconds};
+use ballast_sim::world::{Cluster, DiskFault, Route, gateway, millis, name_of, seconds};
 
-use crate::script::{Script, block};
+use crate::script::{Script, VOLUME, block};
 
 /// Eight blocks of one chunk, far apart.
 fn eight() -> impl Iterator<Item = Range<u64>> {
@@ -264,4 +266,77 @@ fn a_member_that_was_stale_when_it_was_asked_is_asked_again() {
     s.order_node(a, NodeOrder::DeclareLost);
     let write = s.begin_write(block(0, 1));
     s.await_answer(write);
+}
+
+fn snapshot(s: &mut Script, volume: &str, name: &str, order: SnapshotOrder) {
+    s.order(Order::Snapshot { volume: volume.into(), name: name.into(), order });
+}
+
+/// The first block has been written in three layers, and has rotted in the second on so many members.
+fn with_rot_between_snapshots(members: usize) -> Script {
+    let mut s = Script::exclusive();
+    for name in ["one", "two"] {
+        s.write(block(0, 0));
+        snapshot(&mut s, VOLUME, name, SnapshotOrder::Create);
+    }
+    s.run_for(seconds(2));
+    s.cast.into_iter().take(members).for_each(|node| s.rot(node, 2));
+    s.write(block(0, 0));
+    s
+}
+
+fn used_segments(s: &Script) -> u32 {
+    s.node(s.cast[0]).expect("it is up").store().used_segments()
+}
+
+#[test]
+fn a_lost_block_that_has_been_overwritten_goes_with_its_snapshot() {
+    let mut s = with_rot_between_snapshots(3);
+    ["one", "two"].into_iter().for_each(|it| snapshot(&mut s, VOLUME, it, SnapshotOrder::Delete));
+    s.run_for(seconds(60));
+    s.read(block(0, 0));
+    assert_eq!((s.map().reclaim.plans.len(), used_segments(&s)), (0, 1));
+    assert_eq!(s.seen().lost_blocks, []);
+    s.history.check();
+}
+
+#[test]
+fn a_merge_that_waits_for_a_block_keeps_no_other_volume_waiting() {
+    let mut s = with_rot_between_snapshots(2);
+    let [a, b, c, ..] = s.cast;
+    s.kill(c);
+    s.until_active(&[a, b]);
+    ["one", "two"].into_iter().for_each(|it| snapshot(&mut s, VOLUME, it, SnapshotOrder::Delete));
+    s.run_for(seconds(1));
+    let stuck = used_segments(&s);
+    // More of them than the map has room for, and the last has something to win back.
+    for number in 0..=520 {
+        let volume = format!("other-{number}");
+        s.create_volume(&volume, CHUNK_SIZE, false);
+        let guest = (number == 520).then(|| s.open(gateway(0), &volume));
+        for order in [SnapshotOrder::Create, SnapshotOrder::Delete] {
+            guest.into_iter().for_each(|it| _ = s.perform(it, Intent::Write, block(0, 0)));
+            snapshot(&mut s, &volume, "s", order);
+        }
+    }
+    s.run_for(seconds(10));
+    assert_eq!((s.map().reclaim.plans.len(), used_segments(&s) - stuck), (1, 1));
+    s.start(c);
+    s.until("the merge ends", |it| it.map().reclaim.plans.is_empty());
+    assert_eq!(used_segments(&s), 2);
+}
+
+#[test]
+fn clones_that_a_lost_block_keeps_from_being_flattened_keep_no_other_waiting() {
+    let mut s = with_rot_between_snapshots(3);
+    s.kill(gateway(1));
+    s.run_for(seconds(10));
+    for (name, parent) in [("a", "two"), ("b", "two"), ("c", "two"), ("d", "two"), ("e", "one")] {
+        snapshot(&mut s, VOLUME, parent, SnapshotOrder::Clone(vec![name.into()]));
+        s.order(Order::Volume { name: name.into(), order: VolumeOrder::Flatten });
+        s.run_for(seconds(2));
+    }
+    let answer = s.ask(Request::Query(Query::Volume { name: "e".into() }));
+    let Ok(Reply::Volume(sound)) = answer else { panic!("{answer:?}") };
+    assert_eq!(sound.flattening, None);
 }

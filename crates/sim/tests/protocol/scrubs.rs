@@ -1,9 +1,11 @@
 //! What a scrub's end means.
 
-use ballast_map::{ChunkKey, GroupId, NodeId, VolumeId};
+use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, NodeId, VolumeId};
 use ballast_monitor::admin::{NodeOrder, Order, ScrubProgress, SnapshotOrder};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, millis, seconds};
+use ballast_store::Store;
+use ballast_wire::Blocks;
 
 use crate::script::{Script, VOLUME, block};
 
@@ -109,4 +111,56 @@ fn a_damaged_read_across_a_split_does_not_hold_up_scrubs() {
     s.order(Order::Scrub);
     s.run_for(seconds(10));
     assert_eq!(progress(&mut s).nodes_left, 0);
+}
+
+/// The node's copy of the first block gets other bytes and their checksum, as a bug might leave it.
+fn falsify(s: &mut Script, node: NodeId) {
+    s.kill(node);
+    let config = ballast_store::Config::tiny();
+    let disk = s.tamper(node);
+    let mut store = Store::open(disk, &config).expect("the disk is sound");
+    let key = ChunkKey::new(VolumeId(1), 0);
+    let blocks = Blocks::checksummed(store.checksum_key(), key, 0, vec![7; BLOCK_SIZE].into());
+    store.patch(key, blocks).expect("it takes no space");
+    store.sync();
+    while let Some(io) = store.poll_io() {
+        let id = io.id;
+        disk.submit(io);
+        store.handle_io(id, disk.complete(id));
+    }
+    s.start(node);
+}
+
+#[test]
+fn where_two_members_disagree_neither_is_believed_until_a_third_decides() {
+    for liar in 0..2 {
+        let mut s = Script::exclusive();
+        let [a, b, c, ..] = s.cast;
+        s.write(block(0, 0));
+        s.run_for(seconds(2));
+        s.down_to_two();
+        falsify(&mut s, [a, b][liar]);
+        s.until_active(&[a, b]);
+        // The one that finds it out must tell the other.
+        let listing = s.lose(Route::out_of(b).only("AskChunks"));
+        s.order(Order::Scrub);
+        s.run_for(seconds(2));
+        s.mend(listing);
+        let reads = [a, b].map(|other| {
+            let route = s.lose(Route::towards(other).only("Read"));
+            let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+            s.run_for(millis(100));
+            assert!(!s.is_answered(read));
+            s.mend(route);
+            read
+        });
+        s.start(c);
+        for read in reads {
+            s.await_answer(read);
+            assert!(s.history.request(read).done().is_some());
+        }
+        s.run_for(seconds(5));
+        s.history.check();
+        s.check_replicas();
+    }
 }

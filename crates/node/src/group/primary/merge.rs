@@ -130,6 +130,7 @@ impl Primary {
             .iter_mut()
             .find(|base| base.token == token && base.found.is_none())
         {
+            let blocks = replica.work.damage.withhold_disputed(base.key, blocks);
             replica.mend(cx, base.key, &blocks);
             base.found = Some(blocks);
         }

@@ -11,10 +11,10 @@
 //! node makes one move at a time, a slice at a time, at repair's pace. A segment that is often written
 //! would always overtake so slow a move, and so what the first pass has left goes whole.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ballast_map::{ChunkKey, Epoch, ReclaimPlan, SEGMENT_BLOCKS, Span, Time};
+use ballast_map::{ChunkKey, Epoch, ReclaimPlan, SEGMENT_BLOCKS, Span, Time, VolumeId};
 use ballast_store::{Layer, Segment, Want};
 use ballast_wire::{Blocks, Checksum, Entry, Op};
 
@@ -37,10 +37,10 @@ pub(in crate::group) struct Reclaimer {
     round: Epoch,
     /// The chunk that this pass has come to, and the segments of it that it has had to leave.
     cursor: (ChunkKey, u16),
-    /// This pass has left something.
-    has_left_some: bool,
-    is_later_pass: bool,
-    is_finished: bool,
+    /// The volumes in which this pass has left something.
+    left: BTreeSet<VolumeId>,
+    /// The same of the last whole pass in this round.
+    left_before: Option<BTreeSet<VolumeId>>,
     /// Nothing is looked at until this entry is applied, nor before this time.
     after: (u64, Time),
     step: Option<Step>,
@@ -100,7 +100,7 @@ impl Step {
             firsts.map(move |first| (Span { first, count: most.min(end - first) }, class))
         });
         let copies = slices.filter_map(|(span, class)| match class {
-            None => Some(Op::Write(blocks.slice(span))),
+            None | Some(Checksum::DAMAGED) => Some(Op::Write(blocks.slice(span))),
             Some(Checksum::HOLE) => None,
             Some(_) if self.lower.layer == 0 => Some(Op::Zero(span)),
             Some(_) => Some(Op::Mask(span)),
@@ -113,8 +113,16 @@ impl Step {
 impl Reclaimer {
     /// Whether the group has done all that the map asks.
     pub fn is_finished(&self, cx: &Context) -> bool {
-        let reclaim = &cx.map().reclaim;
-        reclaim.plans.is_empty() || self.round == reclaim.round && self.is_finished
+        cx.map().reclaim.plans.is_empty() || self.left_over(cx).is_some_and(BTreeSet::is_empty)
+    }
+
+    /// The volumes whose plans are unfinished, once the group has been through all of the round's.
+    pub fn left_over(&self, cx: &Context) -> Option<&BTreeSet<VolumeId>> {
+        self.left_before.as_ref().filter(|_| self.round == cx.map().reclaim.round)
+    }
+
+    fn is_later_pass(&self) -> bool {
+        self.left_before.is_some()
     }
 
     /// A step whose segment is written meanwhile must not free it.
@@ -130,15 +138,17 @@ impl Reclaimer {
         cx: &mut Context,
         replica: &mut Replica,
         token: u64,
-        blocks: &Blocks,
+        blocks: Blocks,
     ) {
         let Some(step) = self.step.as_mut().filter(|step| step.token == token) else { return };
-        if blocks.is_damaged() {
-            replica.mend(cx, step.upper, blocks);
+        let blocks = replica.work.damage.withhold_disputed(step.upper, blocks);
+        // One that is good nowhere goes down as a damaged block, where a later one may replace it.
+        if blocks.is_damaged() && !replica.work.damage.are_hopeless(step.upper, &blocks) {
+            replica.mend(cx, step.upper, &blocks);
             return self.leave_step();
         }
-        let slice = cx.scheduler.slice_blocks(cx.now).filter(|_| !self.is_later_pass);
-        step.plan_entries(blocks, slice.unwrap_or(SEGMENT_BLOCKS));
+        let slice = cx.scheduler.slice_blocks(cx.now).filter(|_| self.left_before.is_none());
+        step.plan_entries(&blocks, slice.unwrap_or(SEGMENT_BLOCKS));
     }
 
     fn leave_step(&mut self) {
@@ -151,8 +161,7 @@ impl Reclaimer {
             let from = self.cursor.0;
             let mut plans = cx.map().reclaim.plans.range(from.volume..);
             let Some((&volume, plan)) = plans.next() else {
-                self.is_finished = !std::mem::take(&mut self.has_left_some);
-                self.is_later_pass = true;
+                self.left_before = Some(std::mem::take(&mut self.left));
                 (self.cursor, self.after.1) = (Default::default(), cx.now + PASS_AGAIN);
                 return None;
             };
@@ -170,7 +179,7 @@ impl Reclaimer {
             }
             let layers: Vec<_> = cx.store.layers(key).collect();
             match next_chore(plan, &layers, self.cursor.1) {
-                Some(Task::Later) => self.has_left_some = true,
+                Some(Task::Later) => _ = self.left.insert(volume),
                 Some(task) => return Some(task),
                 None => {}
             }
@@ -224,7 +233,7 @@ impl Primary {
     fn free_layer(&mut self, cx: &mut Context, replica: &mut Replica, key: ChunkKey) {
         let is_busy = replica.log(cx).tail.iter().any(|entry| entry.touches(key, Span::WHOLE));
         if is_busy || self.propose_in_background(cx, replica, key, Op::Zero(Span::WHOLE)).is_err() {
-            self.reclaimer.has_left_some = true;
+            self.reclaimer.left.insert(key.volume);
             self.reclaimer.cursor = (key.following(), 0);
         }
         cx.charge_reclaim(1);
@@ -248,7 +257,7 @@ impl Primary {
                 self.reclaimer.step = None;
                 return;
             };
-            let is_spared = !self.reclaimer.is_later_pass && cx.scheduler.expects_tenants(cx.now);
+            let is_spared = !self.reclaimer.is_later_pass() && cx.scheduler.expects_tenants(cx.now);
             if is_spared && replica.log(cx).commit.sequence < self.reclaimer.after.0 {
                 return;
             }

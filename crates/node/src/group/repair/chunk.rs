@@ -73,6 +73,8 @@ pub(super) struct ChunkRepair {
     was_current: bool,
     /// What a mend was begun for.
     suspects: BlockSet,
+    /// The blocks on which no two members agree. Until we have compared, those known to be so.
+    disputed: BlockSet,
     /// Our checksums, and then the other members'.
     ours: Option<Blocks>,
     opinions: ArrayVec<Opinion, COPIES>,
@@ -125,6 +127,7 @@ impl ChunkRepair {
             latest: None,
             was_current: false,
             suspects: BlockSet::default(),
+            disputed: BlockSet::default(),
             ours: None,
             opinions: ArrayVec::new(),
             expected: None,
@@ -139,8 +142,9 @@ impl ChunkRepair {
         }
     }
 
-    pub fn mend(cx: &Context, key: ChunkKey, since: Position, suspects: BlockSet) -> Self {
-        Self { suspects, ..Self::new(cx, key, Purpose::Mend, since) }
+    pub fn mend(cx: &Context, key: ChunkKey, since: Position, damage: &Damage) -> Self {
+        let (suspects, disputed) = (damage.blocks_of(key), damage.disputed(key));
+        Self { suspects, disputed, ..Self::new(cx, key, Purpose::Mend, since) }
     }
 
     pub fn note_applied(&mut self, entry: &Entry, span: Span) {
@@ -329,7 +333,7 @@ impl ChunkRepair {
             if self.must_consult_again(cx.now) {
                 return None;
             }
-            self.compare(cx)?;
+            self.compare(cx, damage)?;
         }
         let missing = self.needed.without(self.fresh);
         let asked = sources.iter().chain(&holders.outsiders);
@@ -341,7 +345,8 @@ impl ChunkRepair {
             return None;
         }
         let is_nowhere = holders.is_active && !holders.is_any_away && !self.is_unsure;
-        self.finish(cx, damage, Left { blocks: nowhere, is_nowhere })
+        let blocks = nowhere.with(self.disputed).without(self.fresh);
+        self.finish(cx, damage, Left { blocks, is_nowhere })
     }
 
     pub fn is_stuck(&self) -> bool {
@@ -399,7 +404,7 @@ impl ChunkRepair {
         let enough = match self.purpose {
             Purpose::CatchUp => !self.opinions.is_empty() && self.unknown().is_empty(),
             Purpose::Scrub => false,
-            Purpose::Mend => true,
+            Purpose::Mend => self.disputed.is_empty(),
         };
         let is_new = |node: &NodeId| {
             self.lacked_by(*node).is_empty()
@@ -408,7 +413,7 @@ impl ChunkRepair {
         sources.iter().copied().find(is_new).filter(|_| !enough)
     }
 
-    fn compare(&mut self, cx: &mut Context) -> Option<()> {
+    fn compare(&mut self, cx: &mut Context, damage: &mut Damage) -> Option<()> {
         let ours = self.ours.as_ref()?;
         let expected = match self.purpose {
             Purpose::CatchUp => opinion::follow(&self.opinions, self.was_current.then_some(ours))?,
@@ -418,7 +423,13 @@ impl ChunkRepair {
         let is_catch_up = self.purpose == Purpose::CatchUp;
         let masked: Vec<_> = opinion::masked_segments(&expected).filter(|_| is_catch_up).collect();
         self.needed = self.needed.with(opinion::differences(ours, &expected)).without(self.fresh);
-        self.tally.corrupt = self.needed.len();
+        if !is_catch_up {
+            let disputed = opinion::undecided(ours, &self.opinions, damage.disputed(self.key));
+            self.disputed = disputed.without(self.fresh);
+            self.needed = self.needed.without(disputed);
+            damage.dispute(cx.now, self.key, self.disputed);
+        }
+        self.tally.corrupt = self.needed.with(self.disputed).len();
         self.expected = Some(expected);
         self.install(cx, holes, |run| Blocks::filled(run, Checksum::HOLE));
         // A masked segment takes no space if it comes whole. Fetched in pieces, it would take an extent.

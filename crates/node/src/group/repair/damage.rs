@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, Span, Time, VolumeSet};
-use ballast_wire::Blocks;
+use ballast_wire::{Blocks, Checksum};
 
 use super::block_set::BlockSet;
 
@@ -31,6 +31,8 @@ struct Damaged {
     blocks: BlockSet,
     /// Those of them that have been given up.
     lost: BlockSet,
+    /// Those that verify, but of which another member has other bytes that verify too.
+    disputed: BlockSet,
     /// How many mends in a row have heard from every holder in vain, and when the first of them ended.
     misses: Option<(u8, Time)>,
     /// The blocks have been sought for the whole probation.
@@ -59,6 +61,33 @@ impl Damage {
         let chunk = self.chunks.entry(key).or_insert_with(new);
         (chunk.blocks, chunk.misses, chunk.is_hopeless) = (chunk.blocks.with(blocks), None, false);
         self.hurry(now, key);
+    }
+
+    /// Nobody is given these blocks until a third member has said which copy is right.
+    pub(super) fn dispute(&mut self, now: Time, key: ChunkKey, blocks: BlockSet) {
+        self.note(now, key, blocks);
+        if let Some(chunk) = self.chunks.get_mut(&key) {
+            chunk.disputed = chunk.disputed.with(blocks);
+        }
+    }
+
+    pub(super) fn disputed(&self, key: ChunkKey) -> BlockSet {
+        self.chunks.get(&key).map(|chunk| chunk.disputed).unwrap_or_default()
+    }
+
+    /// What the store has read, with the blocks that are in dispute marked damaged.
+    pub fn withhold_disputed(&self, key: ChunkKey, blocks: Blocks) -> Blocks {
+        let Some(chunk) = self.chunks.get(&key).filter(|it| !it.disputed.is_empty()) else {
+            return blocks;
+        };
+        let (mut shown, mut data) =
+            (Blocks { first: blocks.first, ..Blocks::default() }, Vec::new());
+        for (at, sum, bytes) in blocks.iter() {
+            let is_disputed = chunk.disputed.contains(at);
+            shown.sums.push(if is_disputed { Checksum::DAMAGED } else { sum });
+            data.extend_from_slice(if is_disputed { &[] } else { bytes });
+        }
+        Blocks { data: data.into(), ..shown }
     }
 
     /// Something has changed that may let the chunk be mended.
@@ -95,12 +124,8 @@ impl Damage {
         !self.chunks.is_empty() && self.next_due <= now
     }
 
-    /// Takes the next chunk to mend, other than those that are `busy`, with its blocks.
-    pub(super) fn begin_mend(
-        &mut self,
-        now: Time,
-        busy: &[ChunkKey],
-    ) -> Option<(ChunkKey, BlockSet)> {
+    /// Takes the next chunk to mend, other than those that are `busy`.
+    pub(super) fn begin_mend(&mut self, now: Time, busy: &[ChunkKey]) -> Option<ChunkKey> {
         if !self.is_due(now) {
             return None;
         }
@@ -110,7 +135,7 @@ impl Damage {
         self.next_due = next.as_ref().map_or(Time::NEVER, |(due, ..)| *due);
         let (_, key, chunk) = next.filter(|(due, ..)| *due <= now)?;
         chunk.due = None;
-        Some((key, chunk.blocks))
+        Some(key)
     }
 
     /// A mend has `tried` some blocks. Others may have been noted meanwhile.
@@ -138,6 +163,12 @@ impl Damage {
         self.chunks.values().any(|chunk| chunk.has_missed && !chunk.is_hopeless)
     }
 
+    /// Whether the damaged `blocks` have all been given up, and sought for the whole probation.
+    pub fn are_hopeless(&self, key: ChunkKey, blocks: &Blocks) -> bool {
+        let chunk = self.chunks.get(&key).filter(|chunk| chunk.is_hopeless);
+        chunk.is_some_and(|chunk| BlockSet::damaged_in(blocks).without(chunk.lost).is_empty())
+    }
+
     pub fn is_lost(&self, key: ChunkKey, block: u16) -> bool {
         self.chunks.get(&key).is_some_and(|chunk| chunk.lost.contains(block))
     }
@@ -153,13 +184,14 @@ impl Damage {
         chunks.flat_map(|(key, chunk)| chunk.lost.runs(1).map(|run| (*key, run.first)))
     }
 
-    fn blocks_of(&self, key: ChunkKey) -> BlockSet {
+    pub(super) fn blocks_of(&self, key: ChunkKey) -> BlockSet {
         self.chunks.get(&key).map(|chunk| chunk.blocks).unwrap_or_default()
     }
 
     fn forget(&mut self, key: ChunkKey, sound: BlockSet) {
         let Some(chunk) = self.chunks.get_mut(&key) else { return };
         (chunk.blocks, chunk.lost) = (chunk.blocks.without(sound), chunk.lost.without(sound));
+        chunk.disputed = chunk.disputed.without(sound);
         if chunk.blocks.is_empty() {
             self.chunks.remove(&key);
         }

@@ -37,10 +37,20 @@ impl Replica {
         let mends = self.work.chunks.iter().filter(|chunk| chunk.purpose == Purpose::Mend);
         let mut busy: Vec<_> = mends.map(|chunk| chunk.key).collect();
         while busy.len() < MAX_MENDS
-            && let Some((key, blocks)) = self.work.damage.begin_mend(cx.now, &busy)
+            && let Some(key) = self.work.damage.begin_mend(cx.now, &busy)
         {
-            self.work.chunks.push(ChunkRepair::mend(cx, key, self.log(cx).commit, blocks));
+            let mend = ChunkRepair::mend(cx, key, self.log(cx).commit, &self.work.damage);
+            self.work.chunks.push(mend);
             busy.push(key);
+            cx.repairs.reorder();
+        }
+    }
+
+    /// Another member disputes some of the chunk's blocks, and so must we.
+    pub(super) fn examine(&mut self, cx: &mut Context, key: ChunkKey) {
+        let is_begun = |it: &ChunkRepair| it.key == key && it.purpose == Purpose::Scrub;
+        if self.work.damage.disputed(key).is_empty() && !self.work.chunks.iter().any(is_begun) {
+            self.work.chunks.push(ChunkRepair::new(cx, key, Purpose::Scrub, self.log(cx).commit));
             cx.repairs.reorder();
         }
     }

@@ -1,6 +1,7 @@
 //! Which checksums a chunk's blocks should have, given what other members say that it holds.
 
-use ballast_map::{NodeId, Span};
+use arrayvec::ArrayVec;
+use ballast_map::{COPIES, NodeId, Span};
 use ballast_wire::{Blocks, Checksum, Position};
 
 use super::block_set::BlockSet;
@@ -37,6 +38,20 @@ pub(super) fn vote(ours: &Blocks, opinions: &[Opinion]) -> Blocks {
         }
     }
     expected
+}
+
+/// The blocks on which the members differ, and no two agree. Those that were `disputed` before stay
+/// so until two do.
+pub(super) fn undecided(ours: &Blocks, opinions: &[Opinion], disputed: BlockSet) -> BlockSet {
+    let is_undecided = |block: &u16| {
+        let all = [ours].into_iter().chain(opinions.iter().map(|opinion| &opinion.sums));
+        let all = all.map(|it| it.sums[usize::from(*block)]).filter(|it| *it != Checksum::DAMAGED);
+        let all: ArrayVec<_, { COPIES + 1 }> =
+            all.map(|sum| if sum.is_blank() { Checksum::HOLE } else { sum }).collect();
+        let two_agree = (1..all.len()).any(|at| all[..at].contains(&all[at]));
+        !two_agree && (all.len() > 1 || disputed.contains(*block))
+    };
+    ours.span().blocks().filter(is_undecided).collect()
 }
 
 /// Those of some `blocks` that are known to be right, by what is `expected` of the whole chunk.

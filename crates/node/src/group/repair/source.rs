@@ -50,10 +50,14 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         Question::Data { .. } => return,
     };
     if cx.map().group_of(key) == replica.id && cx.repairs.source_reads.queued.len() < MAX_QUEUED {
+        // A mend wants checksums only to settle a dispute.
+        if want == Want::Sums && ask.urgency == Urgency::Now && replica.acting.contains(&from) {
+            replica.examine(cx, key);
+        }
         let (group, interval) = (replica.id, replica.interval);
         let place = (ask.urgency, cx.token());
-        let version = Position::UNSYNCED;
-        let source_read = SourceRead { group, interval, asker, key, span, want, version };
+        let (urgency, version) = (ask.urgency, Position::UNSYNCED);
+        let source_read = SourceRead { group, interval, asker, key, span, want, urgency, version };
         cx.repairs.source_reads.queued.insert(place, source_read);
         cx.repairs.wake();
     }
@@ -126,6 +130,13 @@ impl SourceRead {
         // We may have freed the chunk, and an asker with an older map would think itself stale.
         if cx.map().deleted.contains(self.key.volume) {
             return;
+        }
+        // Only a member's vote can settle a dispute, and it must see what we hold.
+        let is_for_vote = self.want == Want::Sums
+            && replica.acting.contains(&self.asker.node)
+            && matches!(self.urgency, Urgency::Now | Urgency::Scrub);
+        if !is_for_vote {
+            blocks = replica.work.damage.withhold_disputed(self.key, blocks);
         }
         let version = cx.store.version(self.key);
         if !replica.is_member(cx) {
