@@ -48,3 +48,4 @@ Those that are still open are in the [known issues](../../README.md).
 - [node-9, node-8, node-11](node-9-a-scrub-ended-unfinished.md): a scrub ended with copies unchecked, or never ended
 - [own-1](own-1-two-members-disagreed.md): two members disagreed, and reads got either
 - [layers-5, node-7, layers-11b](layers-5-one-block-stopped-all-reclaiming.md): one lost block stopped other volumes' merges and flattenings
+- [trust-2, node-12](trust-2-request-ids-had-no-bound.md): request ids had no bound, and could fail every disk

@@ -135,13 +135,13 @@ impl Piece {
         self.asked.iter().find(|(asked, _)| *asked == node).map(|(_, sent)| *sent)
     }
 
-    pub fn action(&self, settled: u64, confirm: bool, fence: Epoch) -> Action {
+    pub fn action(&self, (settled, since): (u64, u64), confirm: bool, fence: Epoch) -> Action {
         match &self.work {
             &Work::Read { sums_only, .. } => {
                 Action::Read(Read { span: divide::span_of(&self.range), sums_only, confirm, fence })
             }
-            Work::Fence { .. } => Action::Write { settled, write: Write::Fence },
-            Work::Write(write) => Action::Write { settled, write: write.clone() },
+            Work::Fence { .. } => Action::Write { settled, since, write: Write::Fence },
+            Work::Write(write) => Action::Write { settled, since, write: write.clone() },
         }
     }
 }

@@ -57,6 +57,7 @@ impl Node {
             Change::Group(id, _) => self.review_group(*id),
             Change::Node(node, _) => self.groups.review_node(&mut self.cx, *node),
             Change::DeleteVolume(_) => self.cx.upkeep.note_deleted(),
+            Change::Gateway(..) => self.cx.upkeep.note_gateway(self.cx.now),
             _ => {}
         }
     }
@@ -70,6 +71,7 @@ impl Node {
             self.groups.split(cx, parents);
         }
         cx.upkeep.note_deleted();
+        cx.upkeep.note_gateway(cx.now);
         for id in (0..cx.map().groups.len().exact::<u32>()).map(GroupId) {
             self.review_group(id);
         }

@@ -10,7 +10,9 @@ const PURGE_STEP: usize = 64;
 /// The store paces its checkpoints by its journal, so it needs telling when writes have ceased.
 const CHECKPOINT_AFTER: Duration = Duration::from_millis(500);
 /// Every checkpoint writes each group's request ids, so those of ended gateways must not pile up.
+/// They are looked for soon after one ends, and now and then for those that came with a catch-up.
 const FORGET_GATEWAYS_EVERY: Duration = Duration::from_secs(600);
+const FORGET_GATEWAYS_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Upkeep {
@@ -28,6 +30,11 @@ impl Upkeep {
     /// The disk may now hold chunks of a deleted volume.
     pub fn note_deleted(&mut self) {
         self.must_purge = true;
+    }
+
+    /// The map may have ended a gateway.
+    pub fn note_gateway(&mut self, now: Time) {
+        self.next_forgetting = self.next_forgetting.min(now + FORGET_GATEWAYS_AFTER);
     }
 
     /// Returns whether anything is unfinished.

@@ -161,6 +161,12 @@ impl Shape {
         self.tail_bytes() + u64::from(groups) * SEGMENT_SIZE
     }
 
+    /// The room for request ids, and for the little else that logs hold. The largest disks are those of
+    /// the largest clusters, which have the most gateways.
+    pub fn request_bytes(&self) -> u64 {
+        self.tail_bytes().max(self.journal_bytes.saturating_sub(128 * MIB))
+    }
+
     pub fn max_loose_sums(&self) -> usize {
         (self.journal_bytes / 128) as usize
     }
@@ -170,9 +176,9 @@ impl Shape {
     }
 
     /// Where the checkpoint with this number puts its logs: two areas take turns. Each has room for
-    /// the longest tails, and a tail budget for request ids.
+    /// the longest tails, and for request ids.
     pub fn logs(&self, number: u64) -> Range<u64> {
-        let len = (self.max_tail_bytes() * 17 / 16 + self.tail_bytes()).next_multiple_of(BLOCK);
+        let len = (self.max_tail_bytes() * 17 / 16 + self.request_bytes()).next_multiple_of(BLOCK);
         let start = self.journal().end + number % 2 * len;
         start..start + len
     }

@@ -68,6 +68,8 @@ pub enum Action {
     Write {
         /// The gateway has the answer to each of its writes to this group with a lower number.
         settled: u64,
+        /// And to each from this number on, up to this write.
+        since: u64,
         /// What to write.
         write: Write,
     },

@@ -1,13 +1,11 @@
 //! A group's log: what travels between its members and rests in their journals.
 
-use std::collections::BTreeMap;
-
-use ballast_map::{ChunkKey, Epoch, GatewayId, Incarnation, SEGMENT_BLOCKS, Span};
+use ballast_map::{ChunkKey, Epoch, Incarnation, SEGMENT_BLOCKS, Span};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::Blocks;
 use crate::Checksum;
+use crate::RequestId;
 use crate::layers::Stack;
 
 /// Names one entry. Two logs that hold the same position agree on everything up to it.
@@ -145,60 +143,6 @@ impl Entry {
             self.op = Op::Write(Blocks::filled(span, Checksum::DAMAGED));
         }
         self
-    }
-}
-
-/// Makes a retried write take effect once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestId {
-    /// The lane that made the write.
-    pub gateway: GatewayId,
-    /// The lane's life.
-    pub incarnation: Incarnation,
-    /// Unique within that life, and the same in each try.
-    pub number: u64,
-    /// The gateway has the answer to each of its writes to this group with a lower number.
-    pub settled: u64,
-}
-
-/// The requests that a group has applied, as far as a gateway might still retry them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Requests(BTreeMap<GatewayId, Window>);
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Window {
-    incarnation: Incarnation,
-    settled: u64,
-    applied: SmallVec<[u64; 2]>,
-}
-
-impl Requests {
-    /// Notes a request that has been applied, and forgets those that its gateway has settled.
-    pub fn record(&mut self, id: RequestId) {
-        let window = self.0.entry(id.gateway).or_default();
-        if id.incarnation > window.incarnation {
-            *window = Window { incarnation: id.incarnation, ..Window::default() };
-        }
-        if id.incarnation == window.incarnation {
-            window.applied.push(id.number);
-            if id.settled > window.settled {
-                window.settled = id.settled;
-                window.applied.retain(|number| *number >= id.settled);
-            }
-        }
-    }
-
-    /// Forgets the gateways that `has_ended`. Their requests are refused before anyone looks here.
-    pub fn forget(&mut self, has_ended: impl Fn(GatewayId, Incarnation) -> bool) {
-        self.0.retain(|&gateway, window| !has_ended(gateway, window.incarnation));
-    }
-
-    /// Whether `id` has been applied, or is a stray copy of one that the gateway is done with.
-    pub fn contains(&self, id: RequestId) -> bool {
-        self.0.get(&id.gateway).is_some_and(|window| {
-            window.incarnation == id.incarnation
-                && (id.number < window.settled || window.applied.contains(&id.number))
-        })
     }
 }
 

@@ -195,6 +195,8 @@ pub struct Ack {
     pub resend_after: Option<u64>,
     /// As in [`Message::Pong`](crate::Message::Pong).
     pub allowance: u32,
+    /// How many [items](Requests::items) of request ids its disk has room for, in each group.
+    pub max_ids: u32,
     /// For the primary's scheduler.
     pub pressure: Pressure,
     /// From a copy that is being fed: all that its node has copied in this incarnation.

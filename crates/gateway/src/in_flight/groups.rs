@@ -49,6 +49,13 @@ impl Groups {
         })
     }
 
+    /// The number from which every write to the group has its answer, up to the one with `number`.
+    pub fn settled_since(&self, key: ChunkKey, number: u64) -> u64 {
+        let Some(Notes { unsettled, .. }) = self.notes.get(&key.group(self.bits)) else { return 0 };
+        let before = unsettled.partition_point(|it| *it < number).checked_sub(1);
+        before.map_or(0, |at| unsettled[at] + 1)
+    }
+
     pub fn fenced(&self, key: ChunkKey) -> Epoch {
         self.notes.get(&key.group(self.bits)).map_or(Epoch(0), |notes| notes.fenced)
     }

@@ -137,6 +137,7 @@ impl InFlight {
         let confirm = !(is_ours && lane.session.holds_lease(now));
         lane.counters.confirmed_reads += u64::from(confirm && piece.is_read());
         let (acknowledged, settled) = self.groups.progress(piece.key);
+        let since = self.groups.settled_since(piece.key, number);
         let request = Request {
             number,
             incarnation: lane.session.incarnation().expect("volumes end with their incarnation"),
@@ -147,7 +148,11 @@ impl InFlight {
             acknowledged,
             haste: lane.batch_timer.haste(),
             demand: volume.backlog.demand(piece, self.transits.to(node)),
-            action: piece.action(settled, confirm, level.map_or(grant.fence, |it| it.fence)),
+            action: piece.action(
+                (settled, since),
+                confirm,
+                level.map_or(grant.fence, |it| it.fence),
+            ),
         };
         lane.out.push_back((Peer::Node(node), Message::Request(request)));
     }

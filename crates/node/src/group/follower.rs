@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_store::{Ticket, tail_weight};
 use ballast_wire::control::Trouble;
@@ -316,6 +317,7 @@ impl Follower {
                 needs_mending,
                 resend_after,
                 allowance,
+                max_ids: cx.store.max_request_ids(cx.space.groups).clamped(),
                 pressure: cx.scheduler.pressure(cx.now),
                 bytes_copied: if self.stage == Stage::Backup { 0 } else { cx.repairs.bytes_copied },
             };

@@ -93,8 +93,8 @@ impl Group {
                 }
                 self.reads.begin(cx, receipt, (key, stack), read);
             }
-            (Action::Write { settled, write }, Role::Primary(primary)) => {
-                primary.write(cx, receipt, (key, stack), settled, write);
+            (Action::Write { settled, since, write }, Role::Primary(primary)) => {
+                primary.write(cx, receipt, (key, stack), (settled, since), write);
             }
             (Action::Write { .. }, Role::Follower(_)) => cx.refuse_as_stale(receipt),
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ballast_map::{Change, ChunkKey, Delta, GroupId, Map, NodeId, Peer, Span, VolumeId};
 use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Route, gateway, kind_of, millis, seconds};
+use ballast_sim::world::{Route, gateway, kind_of, micros, millis, seconds};
 use ballast_wire::client::{Action, Outcome, Refusal, Request, Write};
 use ballast_wire::control::ToGateway;
 use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
@@ -46,7 +46,7 @@ impl Tap {
     /// What the primary makes of a trim with the pass of `model`.
     fn trim(&self, s: &mut Script, model: Request) -> Option<Outcome> {
         let (number, epoch, primary) = (1 << 60, s.map().epoch, s.group().primary());
-        let action = Action::Write { settled: 0, write: Write::Zero(Span::block(0)) };
+        let action = Action::Write { settled: 0, since: 0, write: Write::Zero(Span::block(0)) };
         s.inject(gateway(0), primary, Message::Request(Request { number, epoch, action, ..model }));
         s.run_for(millis(100));
         self.last(|_, message| match message {
@@ -202,4 +202,27 @@ fn early_messages_of_one_credential_do_not_crowd_out_another_s() {
     let is_answer =
         |it| matches!(it, Message::Replica(Envelope { body: Body::Confirmed { round: 77 }, .. }));
     assert!(tap.last(|_, message| is_answer(message).then_some(())).is_some());
+}
+
+#[test]
+fn a_gateway_that_never_settles_its_writes_fills_no_disk_with_their_ids() {
+    let mut s = Script::exclusive();
+    s.create_volume("honest", 1 << 20, false);
+    let (honest, tap) = (s.open(gateway(1), "honest"), Tap::new(&mut s));
+    s.write(block(0, 0));
+    let (model, primary) = (tap.last_write(), s.group().primary());
+    for number in (1 << 60..).step_by(2).take(5000) {
+        let action = Action::Write { settled: 0, since: number, write: Write::Fence };
+        s.inject(
+            gateway(0),
+            primary,
+            Message::Request(Request { number, action, ..model.clone() }),
+        );
+        s.run_for(micros(20));
+    }
+    for member in s.group().acting.clone() {
+        let items = s.node(member).unwrap().store().log(GroupId(0)).unwrap().requests.items();
+        assert!((100..300).contains(&items), "node {member} remembers {items}");
+    }
+    assert!(s.perform(honest, Intent::Write, block(0, 0)).done().is_some());
 }

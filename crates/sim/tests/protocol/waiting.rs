@@ -1,8 +1,8 @@
 //! Requests that cannot be served must not pile up, and crowd out those that can.
 
-use ballast_map::{CHUNK_SIZE, ChunkKey, Group, VolumeId};
+use ballast_map::{CHUNK_SIZE, ChunkKey, Group, GroupId, VolumeId};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
-use ballast_sim::world::{Cluster, Notice, Route, Spec, gateway, millis, seconds};
+use ballast_sim::world::{Cluster, DiskFault, Notice, Route, Spec, gateway, millis, seconds};
 
 use crate::script::{Script, block};
 
@@ -67,4 +67,24 @@ fn a_read_that_cannot_be_confirmed_is_not_kept_for_ever() {
     while let Some(notice) = s.step(limit) {
         assert!(!matches!(notice, Notice::Sent { .. }), "a member still holds the read");
     }
+}
+
+#[test]
+fn writes_that_pass_one_that_waits_are_not_each_remembered() {
+    let mut s = Script::exclusive();
+    let ([primary, ..], guest) = (s.cast, s.guest);
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.afflict(primary, Some(DiskFault::SlowReads(seconds(2))));
+    let partial = s.begin_write(0..1);
+    for round in 0..50 {
+        s.write(block(1, round));
+        // The lane numbers its reads too, so the writes' numbers have gaps.
+        s.attempt(guest, Intent::Read, block(2, 0));
+    }
+    assert!(!s.is_answered(partial));
+    let log = s.node(primary).unwrap().store().log(GroupId(0)).unwrap();
+    assert_eq!(log.requests.items(), 2, "one for the lane, and one for all that has passed");
+    s.await_answer(partial);
+    s.history.check();
 }

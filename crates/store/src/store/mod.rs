@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use ballast_cast::Cast;
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, GroupId, Incarnation, VolumeId};
-use ballast_wire::{Blocks, ChecksumKey, Mark, Op, Position};
+use ballast_wire::{Blocks, ChecksumKey, Mark, Op, Position, Requests};
 
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
@@ -212,6 +212,16 @@ impl Store {
     /// How many bytes of data all tails together do hold, with a little added for each entry.
     pub fn tail_bytes(&self) -> usize {
         self.core.state.tail_bytes
+    }
+
+    /// How many [items](Requests::items) of request ids each of so many groups may have. The caller keeps
+    /// within it, or checkpoints do not fit.
+    pub fn max_request_ids(&self, groups: usize) -> usize {
+        let shape = &self.core.layout.shape;
+        let each = shape.request_bytes() * 7 / 8 / groups.max(1) as u64;
+        // A group's go in one record, and in one message.
+        let each = each.min(shape.max_batch_bytes() / 2).min(768 << 10);
+        each.exact::<usize>() / Requests::ITEM_BYTES
     }
 
     /// How many low bits of a chunk's hash name its group, as of the last split.

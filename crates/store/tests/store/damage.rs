@@ -380,7 +380,7 @@ fn the_requests_of_gateways_that_have_ended_are_forgotten() {
     let mut rig = Rig::tiny();
     let request = |number| {
         let (gateway, incarnation) = (GatewayId { number, lane: 0 }, Incarnation(1));
-        RequestId { gateway, incarnation, number: 1, settled: 0 }
+        RequestId { gateway, incarnation, number: 1, settled: 0, since: 1 }
     };
     for number in 0..2 {
         let entry =

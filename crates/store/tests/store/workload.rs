@@ -229,7 +229,13 @@ impl Workload {
         let mut entry = self.rig.next_entry(group, key, op);
         let (gateway, number) = (GatewayId { number: key.index, lane: 0 }, self.tag());
         let settled = number.saturating_sub(20);
-        entry.request = Some(RequestId { gateway, incarnation: Incarnation(1), number, settled });
+        entry.request = Some(RequestId {
+            gateway,
+            incarnation: Incarnation(1),
+            number,
+            settled,
+            since: number,
+        });
         let ticket = self.rig.store.append(group, entry.clone()).ok();
         assert_eq!(ticket.is_some(), fits);
         self.model.logs.get_mut(&group).unwrap().tail.extend(ticket.map(|_| entry));

@@ -13,6 +13,7 @@ use ballast_wire::layers::Stack;
 use ballast_wire::{Checksum, ChecksumKey, Op, Position, RequestId, Requests};
 
 use super::Primary;
+use super::ids::record_failure;
 use super::merge::Merges;
 use super::replicate::Origin;
 use super::room::Rooms;
@@ -99,17 +100,17 @@ impl Primary {
         cx: &mut Context,
         receipt: Receipt,
         (key, stack): (ChunkKey, Option<Arc<Stack>>),
-        settled: u64,
+        (settled, since): (u64, u64),
         write: Write,
     ) {
         if let Err(refusal) = check(cx.store.checksum_key(), key, stack.as_deref(), &write) {
             return cx.refuse(receipt, refusal);
         }
         let Receipt { gateway, incarnation, number, .. } = receipt;
-        let id = RequestId { gateway, incarnation, number, settled };
+        let id = RequestId { gateway, incarnation, number, settled, since };
         let waiting = Waiting { receipt, id, key, stack, write };
         let queue = &mut self.admission.waiting;
-        if let Some(earlier_try) = queue.iter_mut().find(|other| is_same(other.id, id)) {
+        if let Some(earlier_try) = queue.iter_mut().find(|other| other.id.is_same(id)) {
             earlier_try.receipt = receipt;
         } else if cx.waiting.admit(&cx.store, waiting.bytes(), queue.is_empty()) {
             queue.push_back(waiting);
@@ -175,6 +176,10 @@ impl Primary {
             self.in_flight[first].receipt = Some(receipt);
             return true;
         }
+        if !self.has_room_for_id(cx, replica, id) {
+            cx.refuse(receipt, Refusal::Busy);
+            return true;
+        }
         let origin = Some(Origin { receipt, id });
         let prepared = match &waiting.stack {
             None => self.prepare(cx, replica, key, &waiting.write).map(|op| (key, op)),
@@ -191,8 +196,7 @@ impl Primary {
             Err(Obstacle::NoSpace) => (&mut self.admission.without_space, Refusal::NoSpace),
             Err(Obstacle::Unreadable) => (&mut self.admission.unreadable, Refusal::Unreadable),
         };
-        failed.record(id);
-        cx.refuse(receipt, refusal);
+        cx.refuse(receipt, if record_failure(failed, id) { refusal } else { Refusal::Busy });
         true
     }
 
@@ -265,14 +269,9 @@ fn is_unwritten(cx: &Context, replica: &Replica, key: ChunkKey, block: u16) -> b
 }
 
 fn position_in_tail(cx: &Context, replica: &Replica, id: RequestId) -> Option<Position> {
-    let same = |other| is_same(other, id);
+    let same = |other| id.is_same(other);
     let entry = replica.log(cx).tail.iter().find(|entry| entry.request.is_some_and(same))?;
     Some(entry.position)
-}
-
-/// The tries of one request differ in their watermarks.
-fn is_same(one: RequestId, other: RequestId) -> bool {
-    RequestId { settled: other.settled, ..one } == other
 }
 
 fn check(

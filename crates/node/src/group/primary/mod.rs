@@ -1,7 +1,8 @@
 //! Leading a group. An interval goes through these files in order:
 //!
 //! - `peer` settles which log the interval starts from;
-//! - `admit` turns requests into entries, with `merge` for parts of blocks and `room` for new chunks;
+//! - `admit` turns requests into entries, with `merge` for parts of blocks, `room` for new chunks
+//!   and `ids` for what must be remembered of them;
 //! - `replicate` sends entries to the members and commits them;
 //! - `feed` sends the log to a learner, and `promote` asks to make it a member, which ends the interval;
 //! - `stall` says in the log what any of them has long been waiting for.
@@ -12,6 +13,7 @@
 mod admit;
 mod census;
 mod feed;
+mod ids;
 mod layers;
 mod merge;
 mod peer;

@@ -15,6 +15,7 @@ use ballast_wire::{Debt, Entry, Op, Position, RequestId, Stake};
 use smallvec::SmallVec;
 
 use super::Primary;
+use super::ids::adds_run;
 use super::room::new_segments;
 use crate::context::Context;
 use crate::group::Replica;
@@ -41,6 +42,8 @@ pub(super) struct Stream {
     pub is_bystander: bool,
     /// How far the two other copies that are furthest behind hold the log.
     others_hold: [u64; 2],
+    /// See [`Ack::max_ids`].
+    pub max_ids: usize,
     told_commit: u64,
     /// What it could let go if it were told the commit point.
     untold_bytes: usize,
@@ -67,6 +70,8 @@ pub(super) struct InFlight {
     pub bytes: usize,
     /// How many segments it may take on a member's disk.
     pub new_segments: usize,
+    /// The number of the gateway, if its id may take one more run.
+    pub adds_run_for: Option<u32>,
 }
 
 /// The request that an entry carries out.
@@ -83,6 +88,7 @@ impl Stream {
             durable: 0,
             is_bystander: false,
             others_hold: [0; 2],
+            max_ids: usize::MAX,
             told_commit: 0,
             untold_bytes: 0,
             wants_commit: 0,
@@ -231,14 +237,17 @@ impl Primary {
         assert!(is_latest, "no position is given out twice");
         let previous = replica.next_version(cx, key);
         let new_segments = new_segments(cx, replica, key, &op).len();
-        let entry =
-            Entry { position, request: origin.as_ref().map(|origin| origin.id), key, previous, op };
+        let request = origin.as_ref().map(|origin| origin.id);
+        let adds_run_for =
+            request.filter(|id| adds_run(cx, replica, *id)).map(|id| id.gateway.number);
+        let entry = Entry { position, request, key, previous, op };
         replica.append(cx, entry.clone())?;
         self.in_flight.push_back(InFlight {
             position,
             receipt: origin.as_ref().map(|origin| origin.receipt),
             bytes: entry.data_len(),
             new_segments,
+            adds_run_for,
         });
         self.admission.merges.follow(&entry);
         self.reclaimer.follow(&entry);
@@ -260,6 +269,7 @@ impl Primary {
         if !ack.complete {
             return self.mark_stale(from);
         }
+        backup.stream.max_ids = ack.max_ids as usize;
         (backup.keep, backup.needs_mending) = (None, ack.needs_mending.then_some(cx.now));
         if ack.durable <= replica.last(cx).sequence {
             backup.stream.acknowledge(cx, replica, ack.durable);

@@ -1,0 +1,176 @@
+//! What a group remembers of requests, so that a retried write takes effect once.
+//!
+//! A write that its gateway is done with may as well count as applied. So each write says which of
+//! those before it have their answers, and what is remembered closes up into a watermark for each
+//! lane, with one more run of numbers for each write that others have passed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ballast_map::{GatewayId, Incarnation};
+use serde::{Deserialize, Serialize};
+
+/// Makes a retried write take effect once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId {
+    /// The lane that made the write.
+    pub gateway: GatewayId,
+    /// The lane's life.
+    pub incarnation: Incarnation,
+    /// Unique within that life, and the same in each try.
+    pub number: u64,
+    /// The gateway has the answer to each of its writes to this group with a lower number.
+    pub settled: u64,
+    /// And to each from this number on, up to this write.
+    pub since: u64,
+}
+
+impl RequestId {
+    /// The tries of one request differ in what they say is settled.
+    pub fn is_same(self, other: Self) -> bool {
+        self.is_of_lane(other) && self.number == other.number
+    }
+
+    /// Whether this write's run goes on from `other`'s.
+    pub fn follows(self, other: Self) -> bool {
+        self.is_of_lane(other) && self.run().start == other.run().end
+    }
+
+    fn is_of_lane(self, other: Self) -> bool {
+        (self.gateway, self.incarnation) == (other.gateway, other.incarnation)
+    }
+
+    fn run(self) -> Range<u64> {
+        self.since.min(self.number)..self.number.saturating_add(1)
+    }
+}
+
+/// The requests that a group has applied, as far as a gateway might still retry them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Requests(BTreeMap<GatewayId, Window>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Window {
+    incarnation: Incarnation,
+    settled: u64,
+    /// In order, and apart from each other and from `settled`.
+    runs: Vec<Range<u64>>,
+}
+
+impl Window {
+    fn add(&mut self, settled: u64, run: Range<u64>) {
+        self.settled = self.settled.max(settled);
+        if run.start <= self.settled {
+            self.settled = self.settled.max(run.end);
+        } else {
+            self.runs.insert(self.runs.partition_point(|it| it.start < run.start), run);
+            self.runs.dedup_by(|next, last| {
+                let touches = next.start <= last.end;
+                if touches {
+                    last.end = last.end.max(next.end);
+                }
+                touches
+            });
+        }
+        self.runs.retain(|run| {
+            let is_apart = run.start > self.settled;
+            if !is_apart {
+                self.settled = self.settled.max(run.end);
+            }
+            is_apart
+        });
+    }
+}
+
+impl Requests {
+    /// The most that a lane or a run takes on a disk.
+    pub const ITEM_BYTES: usize = 20;
+
+    /// Notes a request that has been applied, and forgets those that its gateway has settled.
+    pub fn record(&mut self, id: RequestId) {
+        let window = self.0.entry(id.gateway).or_default();
+        if id.incarnation > window.incarnation {
+            *window = Window { incarnation: id.incarnation, ..Window::default() };
+        }
+        if id.incarnation == window.incarnation {
+            window.add(id.settled, id.run());
+        }
+    }
+
+    /// Forgets the gateways that `has_ended`. Their requests are refused before anyone looks here.
+    pub fn forget(&mut self, has_ended: impl Fn(GatewayId, Incarnation) -> bool) {
+        self.0.retain(|&gateway, window| !has_ended(gateway, window.incarnation));
+    }
+
+    /// Whether `id` has been applied, or is a stray copy of one that the gateway is done with.
+    pub fn contains(&self, id: RequestId) -> bool {
+        self.window(id).is_some_and(|window| {
+            id.number < window.settled || window.runs.iter().any(|run| run.contains(&id.number))
+        })
+    }
+
+    /// How many lanes and runs are remembered.
+    pub fn items(&self) -> usize {
+        self.0.values().map(|window| 1 + window.runs.len()).sum()
+    }
+
+    /// How many runs are remembered for all the lanes of the gateway with this number.
+    pub fn runs_of(&self, number: u32) -> usize {
+        let lanes = GatewayId { number, lane: 0 }..=GatewayId { number, lane: u8::MAX };
+        self.0.range(lanes).map(|(_, window)| window.runs.len()).sum()
+    }
+
+    /// Whether anything is remembered of this lane.
+    pub fn has_lane(&self, lane: GatewayId) -> bool {
+        self.0.contains_key(&lane)
+    }
+
+    /// Whether to record `id` would take one more run.
+    pub fn would_add_run(&self, id: RequestId) -> bool {
+        let (new, window) = (id.run(), self.window(id));
+        let mut runs = window.into_iter().flat_map(|window| &window.runs);
+        new.start > window.map_or(0, |window| window.settled).max(id.settled)
+            && !runs.any(|run| run.start <= new.end && new.start <= run.end)
+    }
+
+    fn window(&self, id: RequestId) -> Option<&Window> {
+        self.0.get(&id.gateway).filter(|window| window.incarnation == id.incarnation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(number: u64, settled: u64, since: u64) -> RequestId {
+        let gateway = GatewayId { number: 1, lane: 0 };
+        RequestId { gateway, incarnation: Incarnation(1), number, settled, since }
+    }
+
+    #[test]
+    fn all_the_writes_that_pass_one_that_waits_take_one_run() {
+        let mut requests = Requests::default();
+        (2..1000).for_each(|it| requests.record(id(10 * it, 10, 10 * it - 9)));
+        assert_eq!(requests.items(), 2);
+        assert!(requests.contains(id(500, 0, 0)));
+        assert!(!requests.contains(id(10, 0, 0)) && !requests.contains(id(10_000, 0, 0)));
+        requests.record(id(10, 10, 0));
+        assert_eq!(requests.items(), 1);
+        assert!(requests.contains(id(9990, 0, 0)) && !requests.contains(id(9991, 0, 0)));
+    }
+
+    #[test]
+    fn in_any_order_a_write_counts_only_once_it_is_recorded() {
+        let ids = [id(3, 3, 0), id(5, 3, 4), id(6, 3, 6), id(9, 3, 7), id(10, 3, 10)];
+        for order in 0..5_usize.pow(5) {
+            let (mut requests, mut recorded) = (Requests::default(), Vec::new());
+            for next in (0..5).map(|digit| ids[order / 5_usize.pow(digit) % 5]) {
+                let (runs, adds) = (requests.runs_of(1), requests.would_add_run(next));
+                requests.record(next);
+                recorded.push(next);
+                assert!(requests.runs_of(1) <= runs + usize::from(adds));
+                assert!(ids.iter().all(|it| requests.contains(*it) == recorded.contains(it)));
+            }
+        }
+    }
+}
