@@ -12,7 +12,7 @@ They put it on record, let no other gateway in, wait out holders that are gone, 
 **Tests.** `a_migration_that_is_offline_or_fails_early…` and `the_end_of_a_migration_outlasts…` in `guests/libvirt.rs`, and the two tests of migrations in the monitor's
 `quorum/leases.rs`. All fail without the fix. Both reproducers now find nothing shared.
 
-**What remains.** libvirt tells a hook nothing by which it could tell an ordinary start from an arrival. A start within 30 s of a migration that failed before `prepare`
+**What remains (operator-9b, with a test that is expected to fail).** libvirt tells a hook nothing by which it could tell an ordinary start from an arrival. A start within 30 s of a migration that failed before `prepare`
 therefore has the volume from QEMU's launch until the `started` hook, which is the first moment of its firmware.
 
 **Cost.** A migration fails if its target takes ten minutes to open the volume. A gateway that is silent as a migration ends is ended after 5 s, as by `volume unshare`.

@@ -126,6 +126,14 @@ fn example(words: &str) -> &'static str {
     blocks.find(|block| block.contains(words)).unwrap()
 }
 
+/// Gives the line that runs a step of the hook, for a domain with the disk `vm1` on the first gateway.
+fn hook_without_libvirt(cluster: &Cluster) -> impl Fn(&str) -> String {
+    let vhost = crate::path_of(cluster, "gateway-0", "vhost");
+    let disk = example("vhostuser").replace("/run/ballast/vhost", &vhost);
+    fs::write(cluster.scratch("xml"), format!("<domain><uuid>1</uuid>{disk}</domain>")).unwrap();
+    move |step| format!("{PROGRAM} vhost hook --dir {vhost} -- vm1 {step} <xml")
+}
+
 fn is_shared(cluster: &Cluster) -> bool {
     cluster.json::<Value>("volume info vm1").unwrap()["shared"] == true
 }
@@ -227,10 +235,7 @@ fn a_migration_that_is_offline_or_fails_early_lets_no_second_vm_start() {
 fn the_end_of_a_migration_outlasts_an_absent_gateway_and_absent_monitors() {
     let cluster = crate::start();
     cluster.create_volume("vm1", 64 * MIB).unwrap();
-    let vhost = crate::path_of(&cluster, "gateway-0", "vhost");
-    let disk = example("vhostuser").replace("/run/ballast/vhost", &vhost);
-    fs::write(cluster.scratch("xml"), format!("<domain><uuid>1</uuid>{disk}</domain>")).unwrap();
-    let hook = |step| format!("{PROGRAM} vhost hook --dir {vhost} -- vm1 {step} <xml");
+    let hook = hook_without_libvirt(&cluster);
     for absent in [vec!["gateway-0".into()], cluster.names("monitor")] {
         sh(&cluster, &format!("{}; {}", hook("migrate"), hook("prepare")));
         assert!(is_shared(&cluster));
@@ -240,4 +245,15 @@ fn the_end_of_a_migration_outlasts_an_absent_gateway_and_absent_monitors() {
         cluster.wait_healthy(LIMIT).unwrap();
         eventually("the sharing to end", || (!is_shared(&cluster)).then_some(()));
     }
+}
+
+/// Until QEMU has been launched, such a start looks to the hook just like an arrival.
+#[test]
+#[should_panic = "known issue operator-9b"]
+fn a_start_just_after_a_migration_that_failed_early_never_has_the_volume_shared() {
+    let cluster = crate::start();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let hook = hook_without_libvirt(&cluster);
+    sh(&cluster, &format!("{}; {}", hook("migrate"), hook("prepare")));
+    assert!(!is_shared(&cluster), "known issue operator-9b: it is shared until QEMU is stopped");
 }

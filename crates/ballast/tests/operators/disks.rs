@@ -174,3 +174,18 @@ fn a_node_keeps_to_its_drive_when_the_kernels_names_change_places() {
     fs::write(cluster.scratch("lines"), lines.replace("$RUN", PROGRAM)).unwrap();
     script(&cluster, "export -f ballast join refused soon; unshare --mount bash -e lines");
 }
+
+/// It must open its store before it can ask the monitors, and nothing on the disk tells it not to.
+#[test]
+#[should_panic = "known issue operator-10b"]
+fn a_node_that_was_down_at_its_removal_writes_nothing_to_a_disk_that_is_used_raw() {
+    let cluster = Options { disk_size: 256 * MIB, ..options() }.start().unwrap();
+    cluster.run("node drain node-3 --wait").unwrap();
+    cluster.kill("node-3").unwrap();
+    cluster.run("node remove node-3").unwrap();
+    let (disk, config) = (disk_of(&cluster, "node-3"), config_of(&cluster, "node-3"));
+    sh(&cluster, &format!("yes | dd of={disk} bs=1M seek=1 count=64 iflag=fullblock conv=notrunc"));
+    let before = fs::read(&disk).unwrap();
+    script(&cluster, &format!("ballast daemon node {}", config.display()));
+    assert!(fs::read(&disk).unwrap() == before, "known issue operator-10b: it wrote to the disk");
+}
