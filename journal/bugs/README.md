@@ -49,3 +49,8 @@ Those that are still open are in the [known issues](../../README.md).
 - [own-1](own-1-two-members-disagreed.md): two members disagreed, and reads got either
 - [layers-5, node-7, layers-11b](layers-5-one-block-stopped-all-reclaiming.md): one lost block stopped other volumes' merges and flattenings
 - [trust-2, node-12](trust-2-request-ids-had-no-bound.md): request ids had no bound, and could fail every disk
+- [guests-6](guests-6-tls-swallowed-a-request.md): NBD over TLS swallowed a request
+- [guests-11, guests-13b, guests-13c](guests-11-13-a-reload-dropped-or-kept-the-wrong-guests.md): a reload dropped guests that it should keep, and kept some that it should drop
+- [guests-12](guests-12-a-queue-waited-for-itself.md): an NVMe queue that sent data in parts waited for itself
+- [guests-9b, guests-9c, layers-7, guests-10, guests-13a](guests-9-10-13-one-tenant-took-a-lane.md): one tenant took a lane's time, memory or places
+- [layers-10, layers-11c](layers-10-11c-waits-for-the-wrong-thing.md): a deletion ended a gateway, and a dead client's volume stayed open

@@ -20,4 +20,4 @@ The announcement is not a revision of the volume. A holder that is paused for a 
 
 **Cost.** An NVMe queue's first write after another client's arrival waits a round trip, and holds up its queue until it is done.
 Each new client of a shared volume needs a quorum of monitors, and waits for the other holders' writes. If a holder is cut off from the monitors, the newcomer
-waits 5 s, and that lane loses all its guests. Behind a proxy, a writer must reconnect after anyone else has connected. There are three new messages.
+waits 5 s, and that lane loses all its guests. Behind a proxy, a writer must reconnect after anyone else has connected, and on a shared volume after a reload. There are three new messages.

@@ -62,6 +62,8 @@ impl Gateway {
             self.lane.volumes[volume].abandoned += outstanding;
             self.lane.volumes[volume].clients.retain(|other| *other != client);
             self.commands.abandon_jobs(client);
+            // Those that wait for the limits need not any more.
+            self.commands.wake_volume(&mut self.lane, volume);
             self.commands.guard_writes(&mut self.lane, volume);
         } else {
             for (_, volume) in &mut self.lane.volumes.all {

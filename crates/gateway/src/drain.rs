@@ -5,6 +5,7 @@
 //! which, so whenever one comes or goes, every write under way is guarded: a later command of
 //! another client waits for those that it overlaps, and only for those.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::guest::ClientId;
@@ -13,29 +14,42 @@ use crate::slot::JobSlot;
 
 #[derive(Default)]
 pub struct Drain {
-    pub guarded: Vec<Guard>,
-    pub held: Vec<JobSlot>,
+    /// By the serial of the write.
+    guards: BTreeMap<u64, Guard>,
 }
 
-pub struct Guard {
-    pub serial: u64,
-    pub client: ClientId,
-    pub range: Range<u64>,
+struct Guard {
+    client: ClientId,
+    range: Range<u64>,
+    /// Each is filed under one guard, so that the end of any other costs it nothing.
+    held: Vec<JobSlot>,
 }
 
 impl Drain {
-    /// Whether every guarded write with a lower serial has ended.
-    pub fn is_done_below(&self, serial: u64) -> bool {
-        self.guarded.iter().all(|guard| guard.serial >= serial)
+    pub fn guard(&mut self, write: &Job) {
+        let guard = Guard { client: write.client, range: write.whole.clone(), held: Vec::new() };
+        self.guards.entry(write.serial).or_insert(guard);
     }
 
+    /// Whether every guarded write with a lower serial has ended.
+    pub fn is_done_below(&self, serial: u64) -> bool {
+        self.guards.range(..serial).next().is_none()
+    }
+
+    /// Holds the command behind the newest write that it must follow, and says whether there is one.
     /// Only an older command holds a newer, so they never wait in a circle.
-    pub fn holds(&self, job: &Job) -> bool {
-        self.guarded.iter().any(|guard| {
-            guard.serial < job.serial
-                && guard.client != job.client
+    pub fn hold(&mut self, slot: JobSlot, job: &Job) -> bool {
+        let mut older = self.guards.range_mut(..job.serial).rev().map(|(_, guard)| guard);
+        let found = older.find(|guard| {
+            guard.client != job.client
                 && guard.range.start < job.whole.end
                 && job.whole.start < guard.range.end
-        })
+        });
+        found.map(|guard| guard.held.push(slot)).is_some()
+    }
+
+    /// Returns the commands that were held behind it. They may have others to wait for.
+    pub fn end(&mut self, job: &Job) -> Vec<JobSlot> {
+        self.guards.remove(&job.serial).map(|guard| guard.held).unwrap_or_default()
     }
 }

@@ -152,7 +152,7 @@ impl Gateway {
                     if flattening.size == Some(flattening.done()) {
                         self.report_flattening(at);
                     }
-                    writes.into_iter().for_each(|write| self.submit(now, client, 0, write));
+                    writes.into_iter().for_each(|write| _ = self.submit(now, client, 0, write));
                 }
                 Event::Opened { .. } | Event::Dropped { .. } => {
                     self.flattenings.swap_remove(at);

@@ -150,9 +150,18 @@ impl Gateway {
         ticket
     }
 
-    /// Answered by [`Event::Completed`], in any order. Ignored unless `client` is open.
-    pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, command: Command) {
-        self.commands.submit(&mut self.lane, now, client, tag, command);
+    /// Answered by [`Event::Completed`], in any order. Ignored unless `client` is open. Returns false if
+    /// it is refused, in which case it has been charged to the volume's limits without waiting for them.
+    pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, command: Command) -> bool {
+        self.commands.submit(&mut self.lane, now, client, tag, command)
+    }
+
+    /// While this is set, commands are charged to their volumes' limits but do not wait for them.
+    pub fn set_hurried(&mut self, is_hurried: bool) {
+        self.commands.is_hurried = is_hurried;
+        for slot in self.lane.volumes.names.values().copied().collect::<Vec<_>>() {
+            self.commands.wake_volume(&mut self.lane, slot);
+        }
     }
 
     /// Whether to take more commands from `client`. If not, ask again after its next completion.

@@ -140,6 +140,11 @@ impl Queue {
         }))
     }
 
+    /// Whether the PDU that [`Self::peek`] has found is more data for a buffer that is held already.
+    pub fn is_continuation(&self, input: &[u8]) -> bool {
+        input.first() == Some(&kind::DATA_FROM_HOST) && self.peek(input) == Ok(Some(0))
+    }
+
     /// Whether all of the next PDU is in `input`. If only its header is, makes room for the rest.
     pub fn has_pdu(&self, input: &mut BytesMut) -> Result<bool, StreamError> {
         let Some(header) = self.header(input)? else { return Ok(false) };

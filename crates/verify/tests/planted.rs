@@ -213,6 +213,7 @@ fn a_write_that_a_deposed_gateway_acknowledges_must_have_landed() {
     let session = |gateway: &str, opened| Session {
         subject: 0,
         gateway: gateway.into(),
+        asked: opened,
         opened,
         closed: None,
         broke: None,

@@ -135,8 +135,9 @@ impl Request {
     }
 
     /// Refuses what could only fail in a volume of `size` bytes, before any of its data is copied.
-    pub fn check(self, size: u64) -> Result<Self, Status> {
+    pub fn check(self, size: u64, is_read_only: bool) -> Result<Self, Status> {
         let (offset, len) = match self {
+            Self::Write { .. } if is_read_only => return Err(Status::Failed),
             Self::Read { offset, len }
             | Self::Write { offset, len }
             | Self::Fill { offset, len } => (offset, len.into()),

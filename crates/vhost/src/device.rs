@@ -19,6 +19,7 @@ use crate::ring::{Buffers, Chain, RingError};
 /// One virtual machine's disk: its control socket, its memory and its queues.
 pub struct Device {
     pub(crate) name: String,
+    is_read_only: bool,
     /// Nothing until the volume is open.
     pub(crate) size: Option<u64>,
     /// A message that cannot be answered without the size.
@@ -91,6 +92,8 @@ impl Device {
     pub fn unopened(socket: OwnedFd, name: String, slots: Slots) -> Self {
         Self {
             share: Share::new(&name),
+            // Only a snapshot's name has one.
+            is_read_only: name.contains('@'),
             name,
             size: None,
             postponed: None,
@@ -189,7 +192,7 @@ impl Device {
         let status = writable.pop();
         let request = Request::parse(&mut readable, writable.len, memory);
         let request = request.and_then(|request| status.and(Some(request)).ok_or(Status::Failed));
-        let request = request.and_then(|request| request.check(size));
+        let request = request.and_then(|request| request.check(size, self.is_read_only));
         let cost = request.map_or(0, Request::cost);
         if !admits(cost) {
             return Ok(Taken::Blocked);

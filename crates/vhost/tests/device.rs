@@ -13,9 +13,13 @@ use ballast_vhost::{Device, Taken};
 const DATA: u64 = 0x1000;
 
 fn connect(guest: &FrontEnd) -> (UnixStream, Device) {
+    connect_to("disk", guest)
+}
+
+fn connect_to(name: &str, guest: &FrontEnd) -> (UnixStream, Device) {
     let (socket, theirs) = UnixStream::pair().unwrap();
     guest.introduce(&socket);
-    let mut device = Device::new(theirs.into(), "disk".into(), 1 << 30);
+    let mut device = Device::new(theirs.into(), name.into(), 1 << 30);
     while device.handle_message().unwrap() {}
     (socket, device)
 }
@@ -101,6 +105,14 @@ fn a_write_past_the_end_is_refused_before_it_costs_any_memory() {
         assert!(matches!(device.take(|cost| cost == 0), Taken::Refused));
         assert_eq!(guest.status(0), Some(1));
     }
+}
+
+#[test]
+fn so_is_a_write_to_a_snapshot() {
+    let guest = FrontEnd::default();
+    let (_socket, mut device) = connect_to("disk@monday", &guest);
+    offer(&guest, 0, request::WRITE, 0);
+    assert!(matches!(device.take(|cost| cost == 0), Taken::Refused));
 }
 
 #[test]

@@ -196,3 +196,29 @@ fn one_volume_s_connections_leave_places_for_others() {
     assert!(held.len() >= 1000, "{}", held.len());
     assert_eq!(Raw::open(&other).unwrap().write(0, b"served"), 0);
 }
+
+#[test]
+fn small_writes_among_padding_hold_only_their_own_length() {
+    const FLUSH: u16 = 3;
+    let cluster = start(1);
+    let mut client = Raw::open(&limited(&cluster, "disk", "--iops 1")).unwrap();
+    let (before, flushes) = (peak_memory(&cluster), 2340);
+    let round =
+        [header(raw::WRITE, 0, 0, 1), vec![1], header(FLUSH, 0, 0, 0).repeat(flushes)].concat();
+    for _ in 0..1500 {
+        client.send(&round);
+        client.receive(16 * flushes).unwrap();
+    }
+    assert!(peak_memory(&cluster) - before < 32 * MIB);
+}
+
+#[test]
+fn a_volume_that_is_deep_in_debt_closes_as_soon_as_its_client_has_gone() {
+    let cluster = start(1);
+    let mut client = Raw::open(&limited(&cluster, "disk", "--bandwidth 4K")).unwrap();
+    // The next request's turn comes in over an hour.
+    client.assert_holds(0, &vec![0; 16 << 20]);
+    client.send(&header(raw::READ, 0, 0, 4096));
+    drop(client);
+    eventually("the volume to close", || cluster.run("volume delete disk --yes").ok());
+}

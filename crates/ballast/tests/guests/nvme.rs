@@ -292,3 +292,48 @@ fn a_wrong_command_gets_an_error_and_a_wrong_header_ends_only_its_queue() {
     }
     assert_holds(&mut queue, 0, &expected);
 }
+
+#[test]
+fn a_queues_number_is_refused_while_it_is_in_use() {
+    let cluster = start();
+    let host = export(&cluster, SIZE);
+    let (_admin, queue) = host.open().unwrap();
+    assert_eq!(host.connect(1).err(), Some(NO_CONTROLLER));
+    drop(queue);
+    eventually("the number to be free", || host.connect(1).ok());
+}
+
+#[test]
+fn a_queue_that_holds_only_half_sent_writes_goes_on_once_there_is_room() {
+    let cluster = Options { injector: Injector::BuiltIn, ..options() }.start().unwrap();
+    let host = export(&cluster, SIZE);
+    let disks =
+        |order| cluster.names("node").iter().for_each(|n| cluster.disk_fault(n, order).unwrap());
+    let ((_admin, mut parts), mut busy) = (host.open().unwrap(), host.connect(2).unwrap());
+    let part = |queue: &mut Queue, id: u16, offset: u32, len: u32| {
+        let mut fields = [id, id].map(u16::to_le_bytes).concat();
+        [offset, len, 0].into_iter().for_each(|it| fields.put_u32_le(it));
+        queue.put(6, &fields, &noise(1, len.into()));
+    };
+    for (id, len) in [(1, 8 << 10), (2, 64 << 10)] {
+        parts.submit(Entry::io(WRITE, u64::from(id) * MIB, len).numbered(id), &[]);
+        parts.receive().unwrap();
+    }
+    // Each flush shows that what is ahead of it has been taken.
+    part(&mut parts, 1, 0, 4096);
+    parts.ask(Entry::new(0x00, 0), &[]).unwrap();
+    disks("stall");
+    for at in 0..16 {
+        let len = (1 << 20) - 1024;
+        busy.submit(Entry::io(WRITE, (8 + at) * MIB, len), &vec![1; len]);
+    }
+    busy.ask(Entry::new(0x00, 0), &[]).unwrap();
+    part(&mut parts, 2, 0, 64 << 10);
+    part(&mut parts, 1, 4096, 4096);
+    parts.flush().unwrap();
+    // Nothing shows that they have been refused. On a slow machine the test is only easier to pass.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    disks("heal");
+    (0..16).for_each(|_| assert!(busy.completion().unwrap().1.is_ok()));
+    (0..2).for_each(|_| assert!(parts.completion().unwrap().1.is_ok()));
+}

@@ -12,7 +12,7 @@ use crate::raw::{self, Raw, header};
 use crate::vhost::export;
 use crate::{
     MIB, PROGRAM, assert_replicas_agree, config_of, eventually, noise, nvme, options, path_of,
-    start,
+    start, tls,
 };
 
 /// Returns once the new program has begun.
@@ -236,4 +236,42 @@ fn a_busy_vhost_guest_is_kept() {
         }
     });
     println!("the longest wait for {BLOCKS} requests was {longest:.1?}");
+}
+
+#[test]
+fn a_second_reload_that_comes_between_the_programs_is_done_afterwards() {
+    let cluster = start();
+    install_slow_program(&cluster);
+    let mut client = Raw::open(&cluster.create_volume("disk", MIB).unwrap()).unwrap();
+    between_programs(&cluster, || cluster.reload("gateway-0").unwrap());
+    let reloads = || cluster.log("gateway-0").matches("reloading guests=1").count();
+    eventually("the second reload", || (reloads() == 2).then_some(()));
+    assert_eq!(client.write(0, b"kept"), 0);
+}
+
+#[test]
+fn a_guest_that_only_waits_for_its_limits_is_kept() {
+    const WRITES: usize = 100;
+    let cluster = start();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    cluster.run("volume limit disk --iops 1").unwrap();
+    let mut client = Raw::open(&uri).unwrap();
+    client.send(&[&header(raw::WRITE, 0, 0, 4), &b"kept"[..]].concat().repeat(WRITES));
+    assert_eq!(client.reply(), 0);
+    reload(&cluster);
+    (1..WRITES).for_each(|_| assert_eq!(client.reply(), 0));
+}
+
+#[test]
+fn a_reload_that_requires_proof_keeps_nobody_who_gave_none() {
+    let cluster = start();
+    let (admin, queue) = nvme::export(&cluster, MIB).open().unwrap();
+    let plain = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    let secrets = cluster.scratch("secrets");
+    fs::write(&secrets, "").unwrap();
+    configure(&cluster, &format!("nvme-secrets = {secrets:?}\n{}", tls::settings(&cluster)));
+    tls::make_certificates(&cluster, "ours");
+    reload(&cluster);
+    [admin, queue].into_iter().for_each(nvme::assert_closed);
+    plain.assert_closed();
 }

@@ -16,7 +16,7 @@ use crate::{MIB, command, eventually, noise, refused, sh, start};
 use crate::{config_of, late, twin};
 
 /// A folder of certificates, named as QEMU and libnbd expect.
-fn make_certificates(cluster: &Cluster, folder: &str) {
+pub fn make_certificates(cluster: &Cluster, folder: &str) {
     let folder = cluster.scratch(folder);
     fs::create_dir(&folder).unwrap();
     let mut authority = CertificateParams::default();
@@ -35,15 +35,19 @@ fn make_certificates(cluster: &Cluster, folder: &str) {
     }
 }
 
-/// Restarts the gateway at `plain` with the certificates in the folder "ours".
-fn require_tls(cluster: &Cluster, plain: &str) {
+/// The gateway's settings for the certificates in the folder "ours".
+pub fn settings(cluster: &Cluster) -> String {
     let ours = cluster.scratch("ours").display().to_string();
-    let tls = format!(
+    format!(
         "[nbd-tls]\ncertificate = '{ours}/server-cert.pem'\nkey = '{ours}/server-key.pem'\n\
          client-authority = '{ours}/ca-cert.pem'\n"
-    );
+    )
+}
+
+/// Restarts the gateway at `plain` with those.
+fn require_tls(cluster: &Cluster, plain: &str) {
     let config = config_of(cluster, "gateway-0");
-    fs::write(&config, fs::read_to_string(&config).unwrap() + &tls).unwrap();
+    fs::write(&config, fs::read_to_string(&config).unwrap() + &settings(cluster)).unwrap();
     cluster.restart("gateway-0").unwrap();
     eventually("the gateway", || Raw::connect(plain).ok());
 }

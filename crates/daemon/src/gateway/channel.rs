@@ -1,6 +1,6 @@
 //! A guest's socket on its lane, for the transports whose data travels through one.
 //!
-//! A write's payload is read from the socket into the buffer that is checksummed and sent on. A
+//! A large write's payload is read from the socket into the buffer that is checksummed and sent on. A
 //! read's data goes to the socket from the buffer in which it arrived.
 
 use std::io::{self, ErrorKind, IoSlice};
@@ -10,7 +10,7 @@ use std::os::fd::AsFd;
 use ballast_gateway::Command;
 use ballast_runtime::{Interest, Reactor, Ready};
 use ballast_wire::send_queue::SendQueue;
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 
 use super::budget;
 use super::guest::{Intake, Pulled, TURN_BYTES, TURN_REQUESTS};
@@ -20,6 +20,8 @@ use super::writer::{self, Writer};
 
 const INPUT_BYTES: usize = 64 << 10;
 const MIN_READ: usize = 8 << 10;
+/// A payload that is smaller than this is copied out of the input.
+const MIN_SHARED: usize = INPUT_BYTES / 4;
 const MAX_SLICES: usize = 128;
 
 /// Whether the lane's writer is sending the first of the replies.
@@ -139,6 +141,7 @@ impl Channel {
 
     /// Hands a command to the gateway, unless it is a write and its client may be dead.
     pub fn submit(&mut self, intake: &mut Intake, tag: u64, command: Command) {
+        let command = unpin(command);
         let is_read = matches!(command, Command::Read { .. } | Command::Status { .. });
         if !is_read && self.probe.is_in_doubt() {
             self.withheld.push((tag, command));
@@ -184,6 +187,16 @@ impl Channel {
             self.send_early(opening, expects_replies)?;
         }
         Ok(Vec::new())
+    }
+
+    /// Finds out whether a client that has hung up still reads, with no wait for its next reply, which
+    /// begins with `opening`. If it has gone, its kernel resets the connection.
+    pub fn probe_if_hung_up(&mut self, output: &SendQueue, opening: &[u8]) -> io::Result<()> {
+        let is_unasked = self.hung_up && !self.probe.has_sent_early() && self.is_drained(output);
+        if is_unasked && self.stream.unacknowledged()? == 0 {
+            self.send_early(opening, true)?;
+        }
+        Ok(())
     }
 
     /// Sends the start of the next reply, for the client's kernel to acknowledge or refuse.
@@ -333,5 +346,15 @@ impl Channel {
 
     fn note_moved(&mut self, bytes: usize) {
         self.unmoved = self.unmoved.saturating_sub(bytes);
+    }
+}
+
+/// A write counts for its own length, so a small one must not keep a whole input buffer alive.
+fn unpin(command: Command) -> Command {
+    match command {
+        Command::Write { offset, data } if data.len() < MIN_SHARED => {
+            Command::Write { offset, data: Bytes::copy_from_slice(&data) }
+        }
+        other => other,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway};
+use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway, Throttle};
 use ballast_map::Time;
 use ballast_runtime::{Reactor, Ready};
 
@@ -150,9 +150,19 @@ impl Intake<'_> {
         self.verdict == Verdict::Admit
     }
 
+    /// Whether the guest's requests may be waiting for its volume's limits.
+    pub fn is_throttled(&self) -> bool {
+        self.gateway.throttle(self.now, self.client) == Throttle::Waiting
+    }
+
+    /// Has a guest that was not admitted wait for others, since it has nothing of its own under way.
+    pub fn wait_in_line(&mut self) {
+        self.verdict = Verdict::Queue;
+    }
+
     /// Hands an admitted request to the gateway.
     pub fn submit(&mut self, tag: u64, command: Command) {
-        self.gateway.submit(self.now, self.client, tag, command);
+        *self.was_refused |= !self.gateway.submit(self.now, self.client, tag, command);
     }
 
     /// Charges the volume for a request that was refused, and for `bytes` of data that it cost.

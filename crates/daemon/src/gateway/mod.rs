@@ -89,7 +89,7 @@ async fn serve(
     guests: Option<Vec<Kept>>,
 ) -> anyhow::Result<()> {
     let keyring = load_keyring(&config.credential, Role::Gateway)?;
-    let mut reload = signal(SignalKind::user_defined2())?;
+    let mut reload = reload::listen()?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     // Listen first. Lanes that boot end their predecessors, which must not happen to a gateway that
@@ -114,7 +114,8 @@ async fn serve(
         });
     start.tolerate(Some(metrics))?;
     let nvme = lobby.nvme();
-    reload::restore(guests.unwrap_or_default(), &lanes, nvme.as_ref()).await;
+    reload::restore(guests.unwrap_or_default(), &lanes, nvme.as_ref(), config.nbd_tls.is_some())
+        .await;
     let told_to_stop = async {
         tokio::select! {
             _ = terminate.recv() => {}

@@ -52,12 +52,13 @@ impl Connection {
         }
     }
 
-    pub fn restore(guest: SavedGuest) -> anyhow::Result<Self> {
+    pub fn restore(guest: SavedGuest, requires_tls: bool) -> anyhow::Result<Self> {
         let Saved { session } = serde_json::from_value(guest.state)?;
         let Ok([socket, input]) = <[_; 2]>::try_from(guest.files) else {
             anyhow::bail!("files are missing")
         };
         let mut connection = Self::new(Stream::Plain(Arc::new(socket.into())), session);
+        anyhow::ensure!(!(requires_tls && connection.is_tcp), "it must now use TLS");
         connection.channel.input.extend_from_slice(&contents_of(input)?);
         Ok(connection)
     }
@@ -121,7 +122,13 @@ impl Guest for Connection {
 
     fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled> {
         let invalid = |error| io::Error::new(ErrorKind::InvalidData, error);
-        Channel::pull(self, |it| &mut it.channel, |it| it.take_request(intake).map_err(invalid))
+        let take = |it: &mut Self| it.take_request(intake).map_err(invalid);
+        let pulled = Channel::pull(self, |it| &mut it.channel, take)?;
+        // A dead client would keep its volume open until its debt was paid.
+        if !self.pending.is_empty() && intake.is_throttled() {
+            self.channel.probe_if_hung_up(&self.replies, &self.session.reply_magic())?;
+        }
+        Ok(pulled)
     }
 
     fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {

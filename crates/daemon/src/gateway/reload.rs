@@ -27,7 +27,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use socket2::{SockAddr, Socket};
-use tokio::signal::unix::Signal;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
@@ -185,8 +185,27 @@ impl Invocation {
             guests: guests.collect::<io::Result<_>>()?,
         };
         let manifest = bequeath(file_of(&serde_json::to_vec(&manifest)?)?)?;
+        mask_signal(libc::SIG_BLOCK);
         let error = self.command().env(MANIFEST, manifest.to_string()).exec();
         Err(error).with_context(|| format!("cannot run {}", self.program.display()))
+    }
+}
+
+/// Listens for the signal to reload, which the last program has held back until now.
+pub fn listen() -> io::Result<Signal> {
+    let signal = signal(SignalKind::user_defined2())?;
+    mask_signal(libc::SIG_UNBLOCK);
+    Ok(signal)
+}
+
+/// A handler does not outlive `exec`, and without one the signal kills. A blocked one waits.
+fn mask_signal(how: libc::c_int) {
+    let mut set = std::mem::MaybeUninit::uninit();
+    // SAFETY: the first call initialises the set, and the others only use it.
+    unsafe {
+        libc::sigemptyset(set.as_mut_ptr());
+        libc::sigaddset(set.as_mut_ptr(), libc::SIGUSR2);
+        libc::pthread_sigmask(how, set.as_ptr(), std::ptr::null_mut());
     }
 }
 
@@ -283,7 +302,12 @@ pub fn close_unclaimed_listeners() {
 }
 
 /// Returns once each has its place on a lane, so that a later connection counts as its successor.
-pub async fn restore(guests: Vec<Kept>, lanes: &Arc<Lanes>, nvme: Option<&Arc<Target>>) {
+pub async fn restore(
+    guests: Vec<Kept>,
+    lanes: &Arc<Lanes>,
+    nvme: Option<&Arc<Target>>,
+    requires_tls: bool,
+) {
     // An NVMe I/O queue needs its controller.
     let (last, first): (Vec<_>, _) =
         guests.into_iter().partition(|it| it.guest.transport == nvme::IO);
@@ -292,7 +316,7 @@ pub async fn restore(guests: Vec<Kept>, lanes: &Arc<Lanes>, nvme: Option<&Arc<Ta
         for kept in guests {
             let (lanes, nvme, volume) = (lanes.clone(), nvme.cloned(), kept.guest.volume.clone());
             tasks.spawn(async move {
-                if let Err(error) = restore_one(kept, &lanes, nvme.as_deref()).await {
+                if let Err(error) = restore_one(kept, &lanes, nvme.as_deref(), requires_tls).await {
                     tracing::warn!(volume, "a guest was lost in the reload: {error:#}");
                 }
             });
@@ -301,14 +325,19 @@ pub async fn restore(guests: Vec<Kept>, lanes: &Arc<Lanes>, nvme: Option<&Arc<Ta
     }
 }
 
-async fn restore_one(kept: Kept, lanes: &Lanes, nvme: Option<&Target>) -> anyhow::Result<()> {
+async fn restore_one(
+    kept: Kept,
+    lanes: &Lanes,
+    nvme: Option<&Target>,
+    requires_tls: bool,
+) -> anyhow::Result<()> {
     if let nvme::ADMIN | nvme::IO = kept.guest.transport.as_str() {
         return nvme.context("NVMe is no longer served")?.restore(kept, lanes).await;
     }
     let Kept { standing, guest } = kept;
     let claim = lanes.resume(guest.volume.clone(), standing).await?;
     match guest.transport.as_str() {
-        nbd::TRANSPORT => claim.seat(nbd::Connection::restore(guest)?),
+        nbd::TRANSPORT => claim.seat(nbd::Connection::restore(guest, requires_tls)?),
         vhost::TRANSPORT => {
             let connection = vhost::Connection::restore(guest, claim.size)?;
             claim.seat(connection);

@@ -17,7 +17,6 @@ use bytes::Bytes;
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::drain::Guard;
 use crate::guest::{Answer, ClientId, Command, CommandError, Event, MAX_BYTES};
 use crate::job::{Job, Kind};
 use crate::lane::Lane;
@@ -46,6 +45,8 @@ pub struct Commands {
     /// When to wake each volume that waits for its limits or for credit.
     timers: BinaryHeap<Reverse<(Time, VolumeSlot)>>,
     meter: Meter,
+    /// See [`Gateway::set_hurried`](crate::Gateway::set_hurried).
+    pub is_hurried: bool,
 }
 
 /// The data of one part of a fill. The pages behind it are never written, and so cost nothing.
@@ -83,11 +84,12 @@ impl Commands {
         client: ClientId,
         tag: u64,
         command: Command,
-    ) {
+    ) -> bool {
         let serial = lane.next_number();
-        let Some(state) = lane.volumes.clients.get_mut(&client) else { return };
+        let Some(state) = lane.volumes.clients.get_mut(&client) else { return true };
         let volume = &mut lane.volumes.all[state.volume.0];
         let size = volume.grant().expect("a volume with clients is attached").size;
+        let payload = if let Command::Write { data, .. } = &command { data.len() } else { 0 };
         let work = interpret(command, size).and_then(|work| match work {
             Some((kind, _)) if kind.is_write() && volume.layers.is_read_only() => {
                 Err(CommandError::ReadOnly)
@@ -98,7 +100,12 @@ impl Commands {
             Ok(Some(work)) => work,
             nothing => {
                 let result = nothing.map(|_| Answer::Done);
-                return lane.events.push_back(Event::Completed { client, tag, result });
+                let is_taken = result.is_ok();
+                if !is_taken {
+                    volume.backlog.limiter.charge(now, payload as u64);
+                }
+                lane.events.push_back(Event::Completed { client, tag, result });
+                return is_taken;
             }
         };
         let range = kind.first_part(whole.clone());
@@ -124,6 +131,7 @@ impl Commands {
         self.outstanding += job.weight;
         let slot = JobSlot(self.jobs.insert(job));
         self.enqueue_unless_held(lane, slot);
+        true
     }
 
     pub fn has_room(&self, lane: &Lane, client: ClientId) -> bool {
@@ -230,25 +238,20 @@ impl Commands {
     pub fn guard_writes(&mut self, lane: &mut Lane, slot: VolumeSlot) {
         let jobs = self.jobs.iter().map(|(_, job)| job);
         let writes = jobs.filter(|job| job.volume == slot && job.kind.is_write());
-        lane.volumes[slot].drain.guarded = writes
-            .map(|job| Guard { serial: job.serial, client: job.client, range: job.whole.clone() })
-            .collect();
+        writes.for_each(|job| lane.volumes[slot].drain.guard(job));
     }
 
     fn enqueue_unless_held(&mut self, lane: &mut Lane, slot: JobSlot) {
         let job = &self.jobs[slot.0];
-        let drain = &mut lane.volumes[job.volume].drain;
-        if drain.holds(job) { drain.held.push(slot) } else { self.enqueue(lane, slot) }
+        if !lane.volumes[job.volume].drain.hold(slot, job) {
+            self.enqueue(lane, slot);
+        }
     }
 
     /// Lets go of what waited for `finished` alone.
     fn release_held(&mut self, lane: &mut Lane, finished: &Job) {
-        let drain = &mut lane.volumes[finished.volume].drain;
-        if let Some(at) = drain.guarded.iter().position(|guard| guard.serial == finished.serial) {
-            drain.guarded.swap_remove(at);
-            for slot in std::mem::take(&mut drain.held) {
-                self.enqueue_unless_held(lane, slot);
-            }
+        for slot in lane.volumes[finished.volume].drain.end(finished) {
+            self.enqueue_unless_held(lane, slot);
         }
     }
 }

@@ -109,7 +109,7 @@ impl Commands {
             let (backlog, job) = (&mut lane.volumes[volume].backlog, &self.jobs[slot.0]);
             if job.error.is_none() {
                 let start = backlog.limiter.next_start();
-                if start > now {
+                if start > now && !self.is_hurried {
                     if std::mem::replace(&mut backlog.alarm, start) != start {
                         self.timers.push(Reverse((start, volume)));
                     }

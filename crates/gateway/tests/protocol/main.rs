@@ -2,11 +2,13 @@
 
 mod rig;
 
+use std::time::{Duration, Instant};
+
 use ballast_cast::Cast;
-use ballast_gateway::{Answer, Command, CommandError, Event, Extent, Segment};
+use ballast_gateway::{Answer, Command, CommandError, Event, Extent, Segment, Throttle};
 use ballast_map::{Change, Epoch, NodeId, Peer};
 use ballast_wire::client::{Action, Outcome, Refusal, Write};
-use ballast_wire::control::{FromGateway, Grant, ToGateway, Trouble};
+use ballast_wire::control::{FromGateway, Grant, Limits, ToGateway, Trouble};
 use ballast_wire::{Checksum, Machine};
 use bytes::Bytes;
 
@@ -217,4 +219,50 @@ fn the_answer_to_an_earlier_process_is_not_taken_for_its_own() {
     }));
     new.monitor_says(ToGateway::Diffed { token: asked.get(), result: Ok((Vec::new(), None)) });
     assert_eq!(new.events(), []);
+}
+
+/// A volume that may write one block a second.
+fn limited() -> Rig {
+    let limits = Limits { bytes_per_second: BLOCK as u64, ..Limits::default() };
+    Rig::open(Grant { limits, ..grant() })
+}
+
+#[test]
+fn a_refused_write_counts_against_the_limits() {
+    let mut rig = limited();
+    rig.submit(write(1 << 40));
+    assert_eq!(rig.results(), [Err(CommandError::OutOfRange)]);
+    assert_eq!(rig.gateway.throttle(rig.now, rig.client), Throttle::Waiting);
+}
+
+#[test]
+fn a_limited_volume_is_detached_as_soon_as_its_client_has_gone() {
+    let mut rig = limited();
+    rig.submit(write(0));
+    rig.submit(write(0));
+    let (node, request) = rig.request();
+    rig.acknowledge(node, &request);
+    rig.wait(10);
+    rig.close();
+    assert!(rig.told(|it| matches!(it, FromGateway::Detach { .. })));
+}
+
+/// It takes under a second. Comparing every pair whenever a write ends takes many minutes.
+#[test]
+fn two_deep_clients_that_overlap_take_turns_without_stopping_the_lane() {
+    const DEPTH: usize = 12_000;
+    let mut rig = Rig::open(grant());
+    let trim = |block| Command::Zero { offset: (block * BLOCK) as u64, len: BLOCK as u64 };
+    (0..DEPTH).for_each(|block| rig.submit(trim(block)));
+    rig.reopen();
+    (0..DEPTH).for_each(|block| rig.submit(trim(block)));
+    let (mut done, began) = (0, Instant::now());
+    while done < 2 * DEPTH {
+        for (node, request) in rig.requests() {
+            rig.acknowledge(node, &request);
+            assert!(began.elapsed() < Duration::from_secs(60));
+        }
+        rig.wait(1);
+        done += rig.results().len();
+    }
 }

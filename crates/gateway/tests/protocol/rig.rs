@@ -20,7 +20,7 @@ const MONITOR: MonitorId = MonitorId(1);
 pub struct Rig {
     pub gateway: Gateway,
     pub now: Time,
-    client: ClientId,
+    pub client: ClientId,
     requests: Vec<(NodeId, Request)>,
     told: Vec<FromGateway>,
 }

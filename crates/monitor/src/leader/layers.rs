@@ -18,7 +18,7 @@ use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, State, Volu
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// How long any other snapshot is waited for: enough to end a dead holder, and less than a client waits.
 pub const MAX_SNAPSHOT_WAIT: Duration = Duration::from_millis(6500);
-/// How long background work waits for a silent holder, before that is ended and its guests dropped.
+/// How long a flattening stays with a silent gateway, before it is handed to another.
 const MAX_SILENCE: Duration = Duration::from_secs(15);
 /// How often flattenings are handed out, and a round of reclaiming that is not over is added to.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -149,10 +149,9 @@ impl Layers {
         let (waited, pending) = (now - waiting.1, state.pending_of(volume));
         let (exports, holders): (Vec<_>, Vec<_>) = state.unheeding(volume).into_iter().unzip();
         exports.into_iter().for_each(|export| gateways.announce(world, export));
-        if pending.is_some() || waited >= MAX_SILENCE {
-            gateways.contend(now, &holders, now, commands);
-        }
+        // To end a holder drops all its guests, which is too much to pay for space.
         let Some(pending) = pending else { return };
+        gateways.contend(now, &holders, now, commands);
         let is_held = |volume: &Volume| state.users_of(volume).next().is_some();
         let holds_writes = pending.is_paused && state.catalogue.get(volume).is_some_and(is_held);
         if waited >= if holds_writes { MAX_PAUSE } else { MAX_SNAPSHOT_WAIT } {

@@ -61,6 +61,7 @@ struct Session {
     fenced_locally: Time,
     /// When it began to open. Zero if it fences nobody.
     asked: Time,
+    /// The moment before it closed.
     closed: Time,
 }
 
@@ -194,7 +195,7 @@ impl History {
     }
 
     pub(crate) fn closed(&mut self, now: Time, connection: Connection) {
-        self.sessions[connection.0].closed = now;
+        self.sessions[connection.0].closed = Time(now.0 - 1);
     }
 
     /// No write of `connection` may land behind a request of one that opens from now on.

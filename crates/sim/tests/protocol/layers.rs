@@ -294,3 +294,16 @@ fn a_catch_up_neither_fetches_nor_stores_what_is_masked() {
     assert!(!s.traffic.by_kind.contains_key("AskData"));
     s.end();
 }
+
+#[test]
+fn deleting_a_snapshot_waits_for_a_holder_that_is_cut_off_and_does_not_end_it() {
+    let mut s = Script::exclusive();
+    take(&mut s);
+    let monitors: Vec<_> = s.monitors().map(Peer::from).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    s.order(about_snapshot(SnapshotOrder::Delete));
+    s.run_for(seconds(30));
+    assert!(s.map().gateways.contains_key(&gateway(0)));
+    s.write(block(0, 0));
+    s.end();
+}

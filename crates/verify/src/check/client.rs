@@ -71,20 +71,21 @@ impl Client {
     pub fn run(mut self) {
         while !self.shared.over.load(SeqCst) && !lock(&self.control).retired {
             let gateway = lock(&self.control).gateway.clone();
+            let asked = self.shared.now();
             let opened = Connection::open(&nbd::export_uri(&gateway, &self.volume.name));
             lock(&self.control).refusal = opened.as_ref().err().map(ToString::to_string);
             match opened {
-                Ok(connection) => self.hold_session(gateway, connection),
+                Ok(connection) => self.hold_session(gateway, asked, connection),
                 Err(_) => thread::sleep(RETRY),
             }
         }
     }
 
-    fn hold_session(&mut self, gateway: String, connection: Connection<usize>) {
+    fn hold_session(&mut self, gateway: String, asked: Moment, connection: Connection<usize>) {
         let (subject, opened) = (self.subject, self.shared.now());
         let session = {
             let sessions = &mut lock(&self.shared.history).sessions;
-            sessions.push(Session { subject, gateway, opened, closed: None, broke: None });
+            sessions.push(Session { subject, gateway, asked, opened, closed: None, broke: None });
             sessions.len() - 1
         };
         lock(&self.control).audit_wanted = opened;

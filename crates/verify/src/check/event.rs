@@ -18,6 +18,8 @@ pub struct Session {
     pub subject: usize,
     /// The gateway that it went through.
     pub gateway: String,
+    /// When it asked for the volume.
+    pub asked: Moment,
     /// When it had the volume.
     pub opened: Moment,
     /// When it ended, if it has.

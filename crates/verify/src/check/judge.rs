@@ -113,7 +113,7 @@ impl History {
         first.filter(|_| !self.subjects[own.subject].shared).unwrap_or(Moment::MAX)
     }
 
-    /// A write that is left in doubt may land late, but on a volume that is not shared, never on top
+    /// A write that is left in doubt may land late, but never on top
     /// of a client that has connected since. One that is acknowledged, however late, came before them.
     fn op(&self, event: &Event, block: u64, takeover: Moment) -> Op {
         let session = &self.sessions[event.session];
@@ -122,9 +122,6 @@ impl History {
             Answer::Done(at) => Outcome::Done(at.min(takeover)),
             Answer::Error(at, _) if at > takeover => Outcome::Unknown { fenced: takeover - 1 },
             Answer::Error(at, _) => Outcome::Failed(at),
-            Answer::None if self.subjects[session.subject].shared => {
-                Outcome::Unknown { fenced: Moment::MAX }
-            }
             Answer::None => {
                 Outcome::Unknown { fenced: session.closed.unwrap_or(Moment::MAX).min(takeover - 1) }
             }
@@ -134,7 +131,10 @@ impl History {
             Command::Read => Kind::Read(stamps),
             _ => Kind::Write(stamps[sectors.start]),
         };
-        Op { connected: session.opened, start: event.sent, sectors, kind, outcome }
+        // The other holders of a shared volume hear of a client at some moment while it is opening.
+        let connected =
+            if self.subjects[session.subject].shared { session.asked } else { session.opened };
+        Op { connected, start: event.sent, sectors, kind, outcome }
     }
 
     fn explain(

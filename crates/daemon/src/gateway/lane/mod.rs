@@ -178,11 +178,11 @@ impl Lane {
         self.seats.values().any(|seat| seat.guest.is_migrating())
     }
 
-    /// How many of the guests have, or are opening, this volume.
+    /// How many of the guests have, or are opening, this volume or one of its snapshots.
     pub fn guests_of(&self, volume: &str) -> usize {
         let seated = self.seats.values().map(|seat| &seat.volume);
         let reserved = self.reservations.values().map(|reservation| &reservation.volume);
-        seated.chain(reserved).filter(|name| *name == volume).count()
+        seated.chain(reserved).filter(|name| owner_of(name) == owner_of(volume)).count()
     }
 
     pub fn list(&mut self, now: Time, host: Option<String>, reply: Reply<Vec<Listing>>) {
@@ -286,12 +286,15 @@ impl Lane {
         self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
     }
 
-    /// Takes no requests until [`Lane::resume`]. Every guest stays connected.
+    /// Takes no requests until [`Lane::resume`]. Every guest stays connected. What has been taken is
+    /// little, and does not wait for its volume's limits.
     pub fn pause(&mut self, drained: oneshot::Sender<()>) {
+        self.gateway.set_hurried(true);
         self.stage = Stage::Paused(Some(drained));
     }
 
     pub fn resume(&mut self) {
+        self.gateway.set_hurried(false);
         self.stage = Stage::Serving;
         self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
     }
@@ -315,7 +318,10 @@ impl Lane {
         let (Stage::Saving(saved), Some(seat)) = (&self.stage, self.seats.get_mut(&client)) else {
             return self.close(now, client);
         };
-        let standing = Standing { tenure: seat.tenure, is_in_doubt: seat.guest.is_in_doubt() };
+        // It may be shared only until the next program is back, and have a newcomer meanwhile.
+        let is_shared = self.gateway.grant_of(client).is_some_and(|grant| !grant.exclusive);
+        let standing =
+            Standing { tenure: seat.tenure, is_in_doubt: is_shared || seat.guest.is_in_doubt() };
         match seat.guest.save(seat.volume.clone()) {
             Ok(guest) => guest
                 .filter(|_| !seat.guest.has_hung_up())
@@ -542,6 +548,11 @@ impl Seat {
             line.push(client);
         }
     }
+}
+
+/// The volume's name, in that of a volume or a snapshot.
+fn owner_of(export: &str) -> &str {
+    export.split_once('@').map_or(export, |(volume, _)| volume)
 }
 
 fn answer<T>(reply: Option<Reply<T>>, result: Result<T, AttachError>) {

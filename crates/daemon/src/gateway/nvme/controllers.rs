@@ -14,6 +14,7 @@ use socket2::Socket;
 use tokio::sync::{mpsc, oneshot};
 
 use super::super::reload::Kept;
+use super::super::stream::{FarEnd, far_end};
 
 /// A host's NQN, and a subsystem's.
 type Names = (String, String);
@@ -42,9 +43,9 @@ struct Entry {
     is_ready: bool,
 }
 
-/// They are shut down when this is dropped. Their lane owns them.
+/// By their queues' numbers. They are shut down when this is dropped. Their lane owns them.
 #[derive(Default)]
-struct Sockets(Vec<Weak<Socket>>);
+struct Sockets(FxHashMap<u16, Weak<Socket>>);
 
 /// A controller's place among the others, until it is dropped or the controller is replaced.
 pub struct Registration {
@@ -77,12 +78,18 @@ impl Controllers {
     }
 
     /// Ties an I/O queue's fate to its controller's. Its host must not yet have been told that the
-    /// queue is open, so that it cannot hold a write that was meant for an earlier controller.
+    /// queue is open, so that it cannot hold a write that was meant for an earlier controller. A number
+    /// that is in use is refused.
     pub fn adopt(&self, connect: &Connect, socket: &Arc<Socket>) -> Result<(), Status> {
         self.with_ready(connect, |Entry { io: Sockets(all), .. }| {
-            all.retain(|socket| socket.strong_count() > 0);
-            all.push(Arc::downgrade(socket));
-        })
+            let former = all.get(&connect.queue).and_then(Weak::upgrade);
+            if former.is_some_and(|former| far_end(&*former) == FarEnd::Open) {
+                return Err(Status::InvalidQueue);
+            }
+            let former = all.insert(connect.queue, Arc::downgrade(socket));
+            former.iter().for_each(shut_down);
+            Ok(())
+        })?
     }
 
     /// Has every controller send itself to `saved`, and leaves its I/O queues to their lanes.
@@ -95,7 +102,11 @@ impl Controllers {
         }
     }
 
-    fn with_ready(&self, connect: &Connect, act: impl FnOnce(&mut Entry)) -> Result<(), Status> {
+    fn with_ready<T>(
+        &self,
+        connect: &Connect,
+        act: impl FnOnce(&mut Entry) -> T,
+    ) -> Result<T, Status> {
         let mut table = self.table();
         let entry = table.entries.get_mut(&names(connect)).filter(|entry| entry.is_ready);
         entry.map(act).ok_or(Status::InvalidQueue)
@@ -135,9 +146,13 @@ impl Drop for Registration {
 
 impl Drop for Sockets {
     fn drop(&mut self) {
-        // It fails only for a connection that has been reset, which the lane sees as well.
-        self.0.iter().filter_map(Weak::upgrade).for_each(|it| _ = it.shutdown(Shutdown::Both));
+        self.0.values().for_each(shut_down);
     }
+}
+
+fn shut_down(socket: &Weak<Socket>) {
+    // It fails only for a connection that has been reset, which the lane sees as well.
+    _ = socket.upgrade().map(|it| it.shutdown(Shutdown::Both));
 }
 
 fn names(connect: &Connect) -> Names {

@@ -29,6 +29,7 @@ struct Pending {
 pub struct Connection {
     channel: Channel,
     connect: Connect,
+    is_authenticated: bool,
     queue: Queue,
     output: SendQueue,
     pending: Slab<Pending>,
@@ -41,10 +42,19 @@ impl Connection {
         connect: Connect,
         mut queue: Queue,
         output: SendQueue,
+        is_authenticated: bool,
     ) -> Self {
         queue.begin_io();
         channel.unfinished = queue.held();
-        Self { channel, connect, queue, output, pending: Slab::new(), pending_bytes: 0 }
+        Self {
+            channel,
+            connect,
+            is_authenticated,
+            queue,
+            output,
+            pending: Slab::new(),
+            pending_bytes: 0,
+        }
     }
 
     /// Takes the next PDU, if it is all in the buffer and there is room for it.
@@ -54,7 +64,13 @@ impl Connection {
             return Ok(Pulled::Blocked);
         }
         let Some(cost) = self.queue.peek(&self.channel.input)? else { return Ok(Pulled::All) };
-        if self.channel.arriving.is_none() && !intake.admits(self.held(), cost) {
+        let is_admitted =
+            self.channel.arriving.is_some() || self.queue.is_continuation(&self.channel.input);
+        if !is_admitted && !intake.admits(self.held(), cost) {
+            // Writes that are half sent end only through what is refused here, and so wake nobody.
+            if self.is_drained() {
+                intake.wait_in_line();
+            }
             return Ok(Pulled::Blocked);
         }
         if !self.queue.has_pdu(&mut self.channel.input)? {
@@ -152,7 +168,8 @@ impl Guest for Connection {
     fn save(&mut self, _volume: String) -> anyhow::Result<Option<SavedGuest>> {
         let Some(socket) = self.channel.stream.share() else { return Ok(None) };
         let (connect, queue) = (self.connect.clone(), mem::take(&mut self.queue));
-        Ok(Saved { connect, queue, controller: None }.pack(&socket, &self.channel.input)?)
+        Ok(Saved { connect, queue, controller: None, is_authenticated: self.is_authenticated }
+            .pack(&socket, &self.channel.input)?)
     }
 
     fn has_hung_up(&self) -> bool {

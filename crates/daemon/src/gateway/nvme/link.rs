@@ -25,6 +25,8 @@ const READ_BYTES: usize = 2048;
 pub struct Link {
     pub socket: TcpStream,
     pub queue: Queue,
+    /// Whether the host has proved who it is.
+    pub is_authenticated: bool,
     input: BytesMut,
     output: SendQueue,
 }
@@ -32,7 +34,7 @@ pub struct Link {
 impl Link {
     pub fn new(socket: TcpStream) -> Self {
         let (queue, input, output) = Default::default();
-        Self { socket, queue, input, output }
+        Self { socket, queue, is_authenticated: false, input, output }
     }
 
     /// Goes on where the last program stopped.
@@ -48,8 +50,13 @@ impl Link {
     ) -> io::Result<Option<SavedGuest>> {
         self.flush().await?;
         let socket = self.share()?;
-        Saved { connect, queue: self.queue, controller: Some(controller) }
-            .pack(&socket, &self.input)
+        Saved {
+            connect,
+            queue: self.queue,
+            controller: Some(controller),
+            is_authenticated: self.is_authenticated,
+        }
+        .pack(&socket, &self.input)
     }
 
     /// The next command of a handshake.
@@ -113,6 +120,7 @@ impl Link {
             connect,
             self.queue,
             self.output,
+            self.is_authenticated,
         )
     }
 

@@ -99,14 +99,17 @@ impl Target {
         self.controllers.save(saved);
     }
 
-    /// Takes over a queue that the last program had authenticated.
+    /// Takes over a queue that the last program had admitted.
     pub async fn restore(
         &self,
         Kept { standing, guest }: Kept,
         lanes: &Lanes,
     ) -> anyhow::Result<()> {
-        let (Saved { connect, queue, controller }, socket, input) = Saved::unpack(guest)?;
-        let link = Link::restore(socket, queue, input)?;
+        let (Saved { connect, queue, controller, is_authenticated }, socket, input) =
+            Saved::unpack(guest)?;
+        ensure!(is_authenticated || self.secrets.is_none(), "its host must now be authenticated");
+        let mut link = Link::restore(socket, queue, input)?;
+        link.is_authenticated = is_authenticated;
         let socket = link.share()?;
         self.enter(&connect, &socket, Some(standing), lanes)
             .await?
@@ -153,7 +156,10 @@ impl Target {
         loop {
             let capsule = link.next().await?;
             match (authentication.handle(&capsule), authentication.progress()) {
-                (Ok(reply), Progress::Passed) => return Ok((capsule.ticket(), reply)),
+                (Ok(reply), Progress::Passed) => {
+                    link.is_authenticated = true;
+                    return Ok((capsule.ticket(), reply));
+                }
                 (result, Progress::UnderWay) => link.answer(capsule.ticket(), result),
                 (result, _) => {
                     link.answer(capsule.ticket(), result);

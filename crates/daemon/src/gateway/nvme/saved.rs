@@ -27,6 +27,8 @@ pub struct Saved {
     pub queue: Queue,
     /// Nothing for an I/O queue.
     pub controller: Option<Controller>,
+    /// Whether the gateway required secrets.
+    pub is_authenticated: bool,
 }
 
 impl Saved {
