@@ -5,7 +5,7 @@ use ballast_map::{
     ChunkKey, Epoch, Group, GroupId, Incarnation, Map, NodeId, NodeState, Peer, Span, Time,
 };
 use ballast_store::{ReadId, Store, Want};
-use ballast_wire::client::{Outcome, Refusal, Reply};
+use ballast_wire::client::{Outcome, Pass, PassKey, Refusal, Reply};
 use ballast_wire::control::{Complaint, FromNode, Trouble};
 use ballast_wire::replica::Urgency;
 use ballast_wire::{MapFeed, MapMessage, Message, Outbox};
@@ -33,6 +33,8 @@ pub(crate) struct Context {
     pub incarnation: Incarnation,
     /// The disk has forgotten nothing that it made durable in this epoch or later.
     pub unbroken_since: Epoch,
+    /// Known once the node has been welcomed.
+    pub pass_key: PassKey,
     pub store: Store,
     pub feed: MapFeed,
     pub out: Outbox,
@@ -63,6 +65,7 @@ impl Context {
             id: store.label().node,
             incarnation: Incarnation(0),
             unbroken_since: Epoch(u64::MAX),
+            pass_key: PassKey::default(),
             feed: MapFeed::new(config.monitors.clone()).having_seen(store.signature().cloned()),
             store,
             out: Outbox::new(),
@@ -118,7 +121,13 @@ impl Context {
         let was_served = !matches!(outcome, Outcome::Refused(_));
         let (credit, spent) = self.scheduler.finish(self.now, turn, was_served);
         let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);
-        let reply = Reply { number, incarnation, epoch, credit, spent_us, outcome };
+        let proof = match outcome {
+            Outcome::Written(at) => {
+                self.pass_key.proof_of_commit(self.map().group_of(receipt.key), at)
+            }
+            _ => Pass::default(),
+        };
+        let reply = Reply { number, incarnation, epoch, credit, spent_us, proof, outcome };
         self.out.push_back((Peer::Gateway(gateway), Message::Reply(reply)));
     }
 

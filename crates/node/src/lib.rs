@@ -211,7 +211,7 @@ impl Node {
         let cx = &mut self.cx;
         let receipt = Receipt::new(gateway, &request, Turn::new(cx.now, &request));
         cx.tempo.handle_request(cx.now, gateway, &request);
-        if self.session.key().is_some_and(|key| !key.allows(gateway.number, &request)) {
+        if self.session.is_serving() && !cx.pass_key.allows(gateway.number, &request) {
             return cx.refuse(receipt, Refusal::Denied);
         }
         if !self.session.is_serving() || request.epoch > cx.map().epoch {

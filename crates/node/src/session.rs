@@ -9,7 +9,6 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{Epoch, GroupId, Lineage, Time, Version};
 use ballast_store::{OtherKey, Ticket};
-use ballast_wire::client::PassKey;
 use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, ToNode};
 use ballast_wire::layers::CensusAnswer;
 use ballast_wire::{ChecksumKey, CopyState, Position, Requests};
@@ -41,10 +40,10 @@ pub(crate) struct Session {
 enum Stage {
     Booting,
     /// Waiting for the map that names the incarnation.
-    Welcomed(PassKey, ChecksumKey, DiskAge, Epoch),
+    Welcomed(ChecksumKey, DiskAge, Epoch),
     /// Waiting for the incarnation, and what we now know about the disk, to be durable.
-    Recording(PassKey, Ticket),
-    Serving(PassKey),
+    Recording(Ticket),
+    Serving,
     /// It has stopped for good, and the disk says so once the ticket is durable.
     Stopping(Ticket),
     Ended,
@@ -65,14 +64,8 @@ impl Session {
         }
     }
 
-    /// Present while the node serves.
-    pub fn key(&self) -> Option<PassKey> {
-        let Stage::Serving(key) = self.stage else { return None };
-        Some(key)
-    }
-
     pub fn is_serving(&self) -> bool {
-        self.key().is_some()
+        matches!(self.stage, Stage::Serving)
     }
 
     pub fn rejection(&self) -> Option<Rejection> {
@@ -126,7 +119,8 @@ impl Session {
             } if self.awaits(nonce) => {
                 cx.repairs.scrub.resume(scrubbed);
                 (cx.incarnation, cx.unbroken_since) = (incarnation, unbroken_since);
-                self.stage = Stage::Welcomed(key, checksum_key, disk, epoch);
+                cx.pass_key = key;
+                self.stage = Stage::Welcomed(checksum_key, disk, epoch);
             }
             ToNode::Rejected { nonce, reason } if self.awaits(nonce) => {
                 self.rejection = Some(reason)
@@ -156,9 +150,9 @@ impl Session {
     pub fn advance(&mut self, cx: &mut Context) -> bool {
         let named = |cx: &Context| cx.map().nodes.get(&cx.id).map(|info| info.incarnation);
         match self.stage {
-            Stage::Welcomed(key, checksum_key, age, _) if named(cx) == Some(cx.incarnation) => {
+            Stage::Welcomed(checksum_key, age, _) if named(cx) == Some(cx.incarnation) => {
                 match cx.store.adopt_checksum_key(checksum_key) {
-                    Ok(()) => self.stage = Stage::Recording(key, record_boot(cx, age)),
+                    Ok(()) => self.stage = Stage::Recording(record_boot(cx, age)),
                     Err(OtherKey) => {
                         (self.stage, self.rejection) =
                             (Stage::Ended, Some(Rejection::OtherFounding))
@@ -166,11 +160,11 @@ impl Session {
                 }
             }
             Stage::Welcomed(..) => _ = self.is_ended(cx),
-            Stage::Recording(key, ticket) if cx.store.durable() >= ticket => {
+            Stage::Recording(ticket) if cx.store.durable() >= ticket => {
                 let recorded = cx.store.mark().incarnation;
                 assert_eq!(recorded, cx.incarnation, "a life is on the disk before it serves");
                 tracing::info!(incarnation = %cx.incarnation, "serving");
-                (self.stage, self.next_heartbeat) = (Stage::Serving(key), cx.now);
+                (self.stage, self.next_heartbeat) = (Stage::Serving, cx.now);
                 return true;
             }
             _ => {}

@@ -3,7 +3,7 @@
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, Epoch, Incarnation, Map, Span, VolumeId};
+use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, Map, Span, VolumeId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -32,6 +32,8 @@ pub struct Request {
     /// The last position that the gateway saw this group acknowledge. It saves a backup from
     /// asking for the commit point, and exposes a member whose disk is old.
     pub acknowledged: Position,
+    /// The [`Reply::proof`] that came with that position.
+    pub proof: Pass,
     /// How much the volume asks for, by which the node shares itself out.
     pub demand: Demand,
     /// How the node had best wait while it has this request.
@@ -134,6 +136,8 @@ pub struct Reply {
     pub credit: Credit,
     /// How long the request was in the node.
     pub spent_us: u32,
+    /// With [`Outcome::Written`], shows the group's other members that the position has committed.
+    pub proof: Pass,
     /// What came of it.
     pub outcome: Outcome,
 }
@@ -213,6 +217,17 @@ impl PassKey {
             hasher.write(&first.to_le_bytes());
             hasher.write(&last.to_le_bytes());
         }
+        Pass(hasher.finish())
+    }
+
+    /// A backup applies entries on a gateway's word, and some of them are other tenants'. So the
+    /// gateway must show that the word was the primary's.
+    pub fn proof_of_commit(&self, group: GroupId, position: Position) -> Pass {
+        let mut hasher = SipHasher13::new_with_key(&self.0);
+        hasher.write(b"a position has committed");
+        hasher.write(&group.0.to_le_bytes());
+        hasher.write(&position.interval.0.to_le_bytes());
+        hasher.write(&position.sequence.to_le_bytes());
         Pass(hasher.finish())
     }
 

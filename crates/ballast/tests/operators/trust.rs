@@ -62,7 +62,7 @@ fn only_an_admin_changes_anything_and_only_people_read() {
     let dashboard = path_of(&cluster, "monitor-0", "dashboard");
     for (arguments, path) in every_operation() {
         let is_allowed = |code: u32| ![401, 403].contains(&code);
-        let reads = arguments.contains("GET") && path != "/v1/backup";
+        let reads = arguments.contains("GET") && !path.starts_with("/v1/backup");
         let code = curl(&cluster, Some("reader"), &arguments, &path).0;
         assert_eq!(is_allowed(code), reads, "{arguments} {path}: {code}");
         let plain = format!(

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use ballast_map::{ChunkKey, Epoch, GroupId};
 use ballast_wire::Position;
+use ballast_wire::client::Pass;
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
@@ -15,6 +16,7 @@ pub struct Groups {
 #[derive(Default)]
 struct Notes {
     acknowledged: Position,
+    proof: Pass,
     /// The primary committed a write of ours while it held this map, so nothing more can land from
     /// any gateway that had ended by then.
     fenced: Epoch,
@@ -35,9 +37,16 @@ impl Groups {
         }
     }
 
-    pub fn acknowledge(&mut self, key: ChunkKey, position: Position, fenced: Epoch) {
+    pub fn acknowledge(
+        &mut self,
+        key: ChunkKey,
+        (position, proof): (Position, Pass),
+        fenced: Epoch,
+    ) {
         let notes = self.notes_mut(key);
-        notes.acknowledged = notes.acknowledged.max(position);
+        if position >= notes.acknowledged {
+            (notes.acknowledged, notes.proof) = (position, proof);
+        }
         notes.fenced = notes.fenced.max(fenced);
     }
 
@@ -54,6 +63,11 @@ impl Groups {
         let Some(Notes { unsettled, .. }) = self.notes.get(&key.group(self.bits)) else { return 0 };
         let before = unsettled.partition_point(|it| *it < number).checked_sub(1);
         before.map_or(0, |at| unsettled[at] + 1)
+    }
+
+    /// It came with the last position that the group acknowledged.
+    pub fn proof(&self, key: ChunkKey) -> Pass {
+        self.notes.get(&key.group(self.bits)).map_or(Pass::default(), |notes| notes.proof)
     }
 
     pub fn fenced(&self, key: ChunkKey) -> Epoch {
@@ -74,7 +88,7 @@ impl Groups {
         }
         for (parent, Notes { acknowledged, fenced, .. }) in std::mem::take(&mut self.notes) {
             for child in (parent.0..1 << bits).step_by(1 << self.bits) {
-                let notes = Notes { acknowledged, fenced, unsettled: VecDeque::new() };
+                let notes = Notes { acknowledged, fenced, ..Notes::default() };
                 self.notes.insert(GroupId(child), notes);
             }
         }
@@ -105,7 +119,7 @@ mod tests {
         let position = Position { interval: Epoch(3), sequence: 9 };
         let mut groups = Groups::default();
         writes.iter().for_each(|(number, key)| groups.begin_write(*key, *number));
-        groups.acknowledge(key_in(0), position, Epoch(3));
+        groups.acknowledge(key_in(0), (position, Pass(0)), Epoch(3));
         assert_eq!(groups.progress(key_in(1)), (position, 5));
 
         groups.split(1, writes.into_iter().rev());

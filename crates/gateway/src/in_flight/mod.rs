@@ -22,7 +22,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use ballast_map::{Change, Epoch, Map, NodeId, NodeState, Peer, Time};
-use ballast_wire::client::{Outcome, Refusal, Reply, Request, Write};
+use ballast_wire::client::{Outcome, Pass, Refusal, Reply, Request, Write};
 use ballast_wire::control::FromGateway;
 use ballast_wire::share::SMALL_COST;
 use ballast_wire::{Blocks, MapNews, Message, Position};
@@ -146,6 +146,7 @@ impl InFlight {
             stack: level.map(|level| level.stack.clone()),
             pass: level.map_or(grant.pass, |level| level.pass),
             acknowledged,
+            proof: self.groups.proof(piece.key),
             haste: lane.batch_timer.haste(),
             demand: volume.backlog.demand(piece, self.transits.to(node)),
             action: piece.action(
@@ -164,7 +165,7 @@ impl InFlight {
         from: NodeId,
         reply: Reply,
     ) -> Option<Answered> {
-        let Reply { number, epoch, credit, spent_us, outcome, .. } = reply;
+        let Reply { number, epoch, credit, spent_us, proof, outcome, .. } = reply;
         let Some(piece) = self.pieces.get(&number) else {
             self.steering.handle_straggler(now, number, from);
             return None;
@@ -189,7 +190,7 @@ impl InFlight {
             Outcome::Written(position) if !is_read => {
                 self.slowest_write.record(now, now - piece.latest().1);
                 self.overdue.handle_written(now, piece.latest().1);
-                self.handle_written(lane, now, number, from, position)
+                self.handle_written(lane, now, number, from, (position, proof))
             }
             Outcome::Refused(refusal) if is_latest => {
                 self.handle_refusal(lane, now, number, from, refusal)
@@ -204,7 +205,7 @@ impl InFlight {
         now: Time,
         number: u64,
         from: NodeId,
-        position: Position,
+        (position, proof): (Position, Pass),
     ) -> Option<Answered> {
         if position.interval > lane.feed.map().epoch {
             // A read must not ask an interval older than this write's. The retry will be answered.
@@ -215,7 +216,7 @@ impl InFlight {
         // Zeroing what is not there need not pass through the log, and so fences nothing.
         let is_zero = matches!(piece.work, Work::Write(Write::Zero(_)));
         let fenced = if is_zero { Epoch(0) } else { piece.first_epoch };
-        self.groups.acknowledge(piece.key, position, fenced);
+        self.groups.acknowledge(piece.key, (position, proof), fenced);
         if let Work::Fence { sums_only } = piece.work {
             piece.work = Work::Read { sums_only, salvage: None };
             piece.begin_again();

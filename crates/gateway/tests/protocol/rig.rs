@@ -147,6 +147,7 @@ impl Rig {
     pub fn reply(&mut self, from: NodeId, request: &Request, outcome: Outcome) {
         let &Request { number, incarnation, epoch, .. } = request;
         let reply = Reply {
+            proof: Default::default(),
             number,
             incarnation,
             epoch,

@@ -132,7 +132,8 @@ impl State {
         let pending = self.forest.tree_mut(id).pending.take();
         let Pending { key, name, layers, is_paused } = pending.expect("one is pending");
         let volume = self.catalogue.get(id).expect("its deletion gives the snapshot up");
-        let (name, size, fence) = (format!("{}@{name}", volume.name), volume.size, volume.fence);
+        let (name, size) = (format!("{}@{name}", volume.name), volume.size);
+        let fence = self.step.epoch;
         let export = Volume { name, size, shared_since: Some(0), ..Volume::default() };
         let top = layers.top().expect("every view has a layer");
         let answer = self.catalogue.add_export(id, export).map(|export| {

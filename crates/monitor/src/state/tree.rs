@@ -62,7 +62,8 @@ pub struct Snapshot {
     pub layers: LayerSet,
     /// The volume's, at that moment.
     pub size: u64,
-    /// Likewise. A write from a gateway that had ended by then may still be in a primary's tail.
+    /// The epoch that published it. Until a primary has that map it takes writes under an old pass, and
+    /// one from a gateway that had ended may still be in its tail. So readers fence each group first.
     pub fence: Epoch,
     /// When it was taken.
     pub unix_ms: u64,

@@ -78,7 +78,7 @@ impl Group {
     }
 
     pub fn handle_request(&mut self, cx: &mut Context, receipt: Receipt, request: Request) {
-        let Request { key, stack, acknowledged, action, .. } = request;
+        let Request { key, stack, acknowledged, proof, action, .. } = request;
         let replica = &mut self.replica;
         if receipt.epoch < replica.interval || !replica.is_member(cx) {
             return cx.refuse_as_stale(receipt);
@@ -88,7 +88,11 @@ impl Group {
         }
         match (action, &mut self.role) {
             (Action::Read(read), role) => {
-                if matches!(role, Role::Follower(_)) && replica.is_active(cx) {
+                if matches!(role, Role::Follower(_))
+                    && replica.is_active(cx)
+                    && acknowledged > replica.log(cx).commit
+                    && proof == cx.pass_key.proof_of_commit(replica.id, acknowledged)
+                {
                     replica.learn_commit(cx, acknowledged);
                 }
                 self.reads.begin(cx, receipt, (key, stack), read);

@@ -4,12 +4,12 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use ballast_map::{Change, ChunkKey, Delta, GroupId, Map, NodeId, Peer, Span, VolumeId};
+use ballast_map::{Change, ChunkKey, Delta, Epoch, GroupId, Map, NodeId, Peer, Span, VolumeId};
 use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Route, gateway, kind_of, micros, millis, seconds};
-use ballast_wire::client::{Action, Outcome, Refusal, Request, Write};
-use ballast_wire::control::ToGateway;
+use ballast_wire::client::{Action, Outcome, Read, Refusal, Request, Write};
+use ballast_wire::control::{FromNode, ToGateway};
 use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
 use ballast_wire::{MapMessage, Message, Position, Signature};
 
@@ -45,9 +45,9 @@ impl Tap {
 
     /// What the primary makes of a trim with the pass of `model`.
     fn trim(&self, s: &mut Script, model: Request) -> Option<Outcome> {
-        let (number, epoch, primary) = (1 << 60, s.map().epoch, s.group().primary());
+        let (number, primary) = (1 << 60, s.group().primary());
         let action = Action::Write { settled: 0, since: 0, write: Write::Zero(Span::block(0)) };
-        s.inject(gateway(0), primary, Message::Request(Request { number, epoch, action, ..model }));
+        s.inject(gateway(0), primary, Message::Request(Request { number, action, ..model }));
         s.run_for(millis(100));
         self.last(|_, message| match message {
             Message::Reply(reply) if reply.number == number => Some(reply.outcome),
@@ -162,6 +162,63 @@ fn a_pass_does_not_alter_a_snapshot_that_was_taken_since() {
     assert_eq!(tap.trim(&mut s, tap.last_write()), DENIED);
 }
 
+#[test]
+fn nor_under_its_readers_while_the_primary_has_yet_to_hear_of_it() {
+    let mut s = Script::exclusive();
+    let ([a, ..], tap) = (s.cast, Tap::new(&mut s));
+    s.write(block(0, 0));
+    let old = tap.last_write();
+    let news = s.hold(Route::towards(a).only("Delta"));
+    s.lose(Route::out_of(a).only("Subscribe"));
+    s.lose(Route::towards(a).only("Read"));
+    s.lose(Route::towards(a).only("ConfirmedRead"));
+    take_snapshot(&mut s);
+    let reader = s.open(gateway(1), &format!("{VOLUME}@s"));
+    let read = s.attempt(reader, Intent::Read, block(0, 0));
+    s.run_for(millis(100));
+    let was_read = s.is_answered(read);
+    let was_altered = matches!(tap.trim(&mut s, old), Some(Outcome::Written(_)));
+    assert!(!(was_read && was_altered), "the snapshot has changed since it was read");
+    s.mend(news);
+}
+
+#[test]
+fn a_backup_applies_no_entry_on_a_gateway_s_bare_word() {
+    let mut s = Script::exclusive();
+    let ([_, b, c, ..], tap) = (s.cast, Tap::new(&mut s));
+    s.hold(Route::towards(c).only("Append"));
+    s.begin_write(block(0, 0));
+    let log = |s: &Script| s.node(b).unwrap().store().log(GroupId(0)).unwrap().clone();
+    let read = Read { span: Span::block(1), sums_only: false, confirm: false, fence: Epoch(0) };
+    let (acknowledged, action) = (log(&s).last(), Action::Read(read));
+    let guess = Request { number: 1 << 60, acknowledged, action, ..tap.last_write() };
+    s.inject(gateway(0), b, Message::Request(guess));
+    s.run_for(millis(1));
+    assert!(log(&s).commit < acknowledged, "an entry that one member lacks has been applied");
+}
+
+#[test]
+fn only_its_primary_can_say_that_a_group_has_won_its_space_back() {
+    let mut s = Script::exclusive();
+    let [a, .., outsider] = s.cast;
+    s.lose(Route::default().only("Reclaimed"));
+    take_snapshot(&mut s);
+    s.order(Order::Snapshot {
+        volume: VOLUME.into(),
+        name: "s".into(),
+        order: SnapshotOrder::Delete,
+    });
+    s.run_for(seconds(1));
+    let is_over = [outsider, a].map(|node| {
+        let (round, leader) = (s.map().reclaim.round, s.leader().unwrap());
+        let claim = FromNode::Reclaimed { round, groups: vec![(GroupId(0), Vec::new())] };
+        s.inject(node, leader, Message::FromNode(claim));
+        s.run_for(seconds(1));
+        s.map().reclaim.plans.is_empty()
+    });
+    assert_eq!(is_over, [false, true]);
+}
+
 /// A clone has no snapshot, and so only its pass keeps a gateway from the layer beneath it.
 #[test]
 fn a_grant_with_a_view_has_no_pass_for_the_bottom_layer() {
@@ -193,7 +250,7 @@ fn early_messages_of_one_credential_do_not_crowd_out_another_s() {
             body: Body::Confirm { round: 77 },
         })
     };
-    (0..200_000).for_each(|_| s.inject(liar, a, early(ballast_map::Epoch(u64::MAX))));
+    (0..200_000).for_each(|_| s.inject(liar, a, early(Epoch(u64::MAX))));
     let (honest, question): (NodeId, _) = (s.group().acting[1], early(s.group().interval));
     s.inject(honest, a, question);
     s.run_for(millis(1));
