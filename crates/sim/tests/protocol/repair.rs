@@ -49,6 +49,8 @@ fn time_on_one_copy(prepare: fn(&mut Cluster)) -> Duration {
     let profile = Profile { volumes: 4, blocks_per_chunk: 128, ..Profile::default() };
     let mut load = Load::attach(&mut cluster, Profile { requests_per_second: 200.0, ..profile });
     load.prefill(&mut cluster);
+    // Otherwise the trims would also spare one run the checkpoint of what has just been written.
+    cluster.run_for(seconds(5));
     prepare(&mut cluster);
     cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
 
