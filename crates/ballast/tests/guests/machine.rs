@@ -12,6 +12,9 @@ use crate::{LIMIT, command, eventually, sh};
 /// Made by `scripts/fetch-guest`.
 pub const GUEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/guest");
 const INIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/init.sh");
+/// Not a multiple of 256 KiB. With one, QEMU 7.2 misses some of an emulated processor's writes
+/// during a migration, and the guest crashes afterwards, whatever its disk is.
+const MEMORY: &str = "262152K";
 
 /// Two writers make, replace and sync files of many sizes until `/enough` appears. The sums are of
 /// the data in memory, before the disk has seen it.
@@ -64,8 +67,8 @@ impl Machine {
         initrd(cluster);
         let qemu = format!(
             "rm -f {name}.console; QEMU_MODULE_DIR={GUEST}/qemu exec setpriv --pdeathsig KILL {GUEST}/qemu/qemu-system-x86_64 \
-             -L {GUEST}/qemu -nodefaults -display none -accel tcg -smp 2 -m 256M \
-             -object memory-backend-memfd,id=memory,size=256M,share=on -machine memory-backend=memory \
+             -L {GUEST}/qemu -nodefaults -display none -accel tcg -smp 2 -m {MEMORY} \
+             -object memory-backend-memfd,id=memory,size={MEMORY},share=on -machine memory-backend=memory \
              -kernel {GUEST}/kernel -initrd initrd -append 'console=ttyS0 quiet no_timer_check' \
              -serial unix:{name}.console,server=on -monitor unix:{name}.monitor,server=on,wait=off {devices}"
         );
