@@ -55,3 +55,4 @@ Those that are still open are in the [known issues](../../README.md).
 - [guests-9b, guests-9c, layers-7, guests-10, guests-13a](guests-9-10-13-one-tenant-took-a-lane.md): one tenant took a lane's time, memory or places
 - [layers-10, layers-11c](layers-10-11c-waits-for-the-wrong-thing.md): a deletion ended a gateway, and a dead client's volume stayed open
 - [a test](ci-one-copy-test-compared-unlike-runs.md) of one-copy groups' priority compared unlike runs
+- [layers-1, layers-11d](layers-1-sectors-beneath-snapshots.md): small writes beneath many snapshots stopped the cluster, and reads there had no bound on memory

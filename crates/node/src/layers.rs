@@ -1,9 +1,10 @@
 //! Reading a chunk through its layers: each block comes from the highest that has it.
 //!
 //! The store says from memory which layers may supply the blocks, which is usually one. If it is unsure
-//! of several, their checksums are read first, all as of one moment, and then the bytes of only those
-//! that supply a block. A merge may move a block down between the two steps. It is then
-//! missing from where it was, and the read begins again.
+//! of several, their checksums are read first, a few layers at a time from the top, and then the bytes
+//! of only those that supply a block. A merge only moves blocks down, so that search misses none. But
+//! one may have moved before its bytes are read. It is then missing from where it was, and the read
+//! begins again.
 
 use ballast_map::{ChunkKey, LayerSet};
 use ballast_store::{Layer, Segment, Store, Suppliers, Want};
@@ -11,7 +12,7 @@ use ballast_wire::{Blocks, Checksum, Position};
 use smallvec::{SmallVec, smallvec};
 
 use crate::context::Context;
-use crate::reads::{LayeredRead, Numbers, Reader, Step, UnderWay};
+use crate::reads::{LayeredRead, Numbers, Reader, Search, Step, UnderWay};
 
 /// With no more layers than this in doubt, it is quicker to read the bytes of them all.
 const MAX_SPECULATIVE: usize = 1;
@@ -45,18 +46,34 @@ pub(crate) fn is_unsynced(store: &Store, key: ChunkKey) -> bool {
 impl LayeredRead {
     /// Its reader is given the blocks by [`handle_read`].
     pub fn begin(self, cx: &mut Context) {
-        let Suppliers { layers: numbers, uncertain } =
-            cx.store.suppliers(self.key, &self.stack.layers, self.span);
-        if self.want == Want::Sums || uncertain <= MAX_SPECULATIVE || numbers.len() == 2 {
-            self.begin_step(cx, &numbers, Step::Only);
+        let suppliers = cx.store.suppliers(self.key, &self.stack.layers, NO_LAYER, self.span);
+        let Suppliers { ref layers, uncertain, is_partial } = suppliers;
+        if !is_partial
+            && (self.want == Want::Sums || uncertain <= MAX_SPECULATIVE || layers.len() == 2)
+        {
+            self.begin_step(cx, layers, Step::Only);
         } else {
-            self.begin_step(cx, &numbers.clone(), Step::Choosing(numbers));
+            let sums = Blocks::filled(self.span, Checksum::HOLE);
+            let search = Search { sums, chosen: vec![None; self.span.count.into()] };
+            self.search(cx, suppliers, search);
         }
+    }
+
+    fn search(self, cx: &mut Context, next: Suppliers, search: Search) {
+        self.begin_step(cx, &next.layers.clone(), Step::Choosing(next, Box::new(search)));
+    }
+
+    fn fetch(self, cx: &mut Context, chosen: &[Option<u32>]) {
+        let mut numbers: Numbers = chosen.iter().flatten().copied().collect();
+        numbers.sort_unstable_by(|one, other| other.cmp(one));
+        numbers.dedup();
+        let places = chosen.iter().map(|layer| numbers.iter().position(|it| Some(*it) == *layer));
+        self.begin_step(cx, &numbers, Step::Fetching(places.collect()));
     }
 
     fn begin_step(self, cx: &mut Context, numbers: &[u32], step: Step) {
         let numbers = if numbers.is_empty() { &[NO_LAYER] } else { numbers };
-        let want = if let Step::Choosing(_) = step { Want::Sums } else { self.want };
+        let want = if let Step::Choosing(..) = step { Want::Sums } else { self.want };
         let (token, is_background) = (cx.token(), self.reader.is_background());
         for (place, &layer) in numbers.iter().enumerate() {
             let key = self.key.in_layer(layer);
@@ -86,13 +103,20 @@ pub(crate) fn handle_read(
     let supplier = |block: usize| found.iter().position(|it| it.sums[block] != Checksum::HOLE);
     let suppliers = (0..usize::from(read.span.count)).map(supplier);
     match step {
-        Step::Choosing(numbers) => {
-            let mut chosen: Vec<usize> = suppliers.clone().flatten().collect();
-            chosen.sort_unstable();
-            chosen.dedup();
-            let places = suppliers.map(|it| it.and_then(|it| chosen.binary_search(&it).ok()));
-            let numbers: Numbers = chosen.iter().map(|&place| numbers[place]).collect();
-            read.begin_step(cx, &numbers, Step::Fetching(places.collect()));
+        Step::Choosing(asked, mut search) => {
+            for (chosen, place) in search.chosen.iter_mut().zip(suppliers) {
+                *chosen = chosen.or(place.map(|place| asked.layers[place]));
+            }
+            search.sums =
+                found.iter().fold(search.sums, |it, next| it.filled_from(next, Checksum::HOLE));
+            match asked.layers.last() {
+                Some(&lowest) if asked.is_partial && search.chosen.contains(&None) => {
+                    let next = cx.store.suppliers(read.key, &read.stack.layers, lowest, read.span);
+                    read.search(cx, next, *search);
+                }
+                _ if read.want == Want::Sums => return Some((read.reader, search.sums)),
+                _ => read.fetch(cx, &search.chosen),
+            }
             None
         }
         Step::Fetching(expected) if !suppliers.eq(expected.iter().copied()) => {

@@ -8,6 +8,7 @@
 
 mod config;
 mod context;
+mod effort;
 mod group;
 mod health;
 mod held;
@@ -159,6 +160,11 @@ impl Node {
     /// The memory that applied entries take, while they are kept for absent copies.
     pub fn retained_bytes(&self) -> usize {
         self.cx.retained.bytes()
+    }
+
+    /// How many reads of the store are under way, each of which holds memory.
+    pub fn reads_under_way(&self) -> usize {
+        self.cx.reads.len()
     }
 
     /// Whether this node is an acting member that has finished peering.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ballast_map::{ChunkKey, Epoch, GroupId, Span};
-use ballast_store::{ReadId, Store, Want};
+use ballast_store::{ReadId, Store, Suppliers, Want};
 use ballast_wire::Blocks;
 use ballast_wire::layers::Absent;
 use ballast_wire::layers::Stack;
@@ -24,6 +24,8 @@ pub(crate) enum Reader {
     },
     /// The primary, to make a partial block whole.
     Merge { token: u64 },
+    /// The same, through a stack of layers.
+    StackMerge { token: u64 },
     /// A layered read, of which this is one layer.
     Layer { token: u64, place: usize, key: ChunkKey, is_background: bool },
     /// The primary, to move a segment down a layer.
@@ -40,7 +42,7 @@ impl Reader {
     /// Whether no tenant is waiting for it.
     pub fn is_background(&self) -> bool {
         match self {
-            Self::Gateway { .. } | Self::Merge { .. } => false,
+            Self::Gateway { .. } | Self::Merge { .. } | Self::StackMerge { .. } => false,
             Self::Layer { is_background, .. } => *is_background,
             Self::Reclaim { .. } | Self::Census { .. } | Self::Repair { .. } | Self::Peer(_) => {
                 true
@@ -55,6 +57,10 @@ pub(crate) struct StoreReads(FxHashMap<ReadId, (GroupId, Reader)>);
 impl StoreReads {
     pub fn insert(&mut self, id: ReadId, group: GroupId, reader: Reader) {
         assert!(self.0.insert(id, (group, reader)).is_none(), "no read's id is used twice");
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
     }
 
     pub fn poll(&mut self, store: &mut Store) -> Option<(GroupId, Reader, Blocks)> {
@@ -95,11 +101,18 @@ pub(crate) struct UnderWay {
     pub found: SmallVec<[Option<Blocks>; 1]>,
 }
 
+/// What the layers that have been searched so far have shown.
+pub(crate) struct Search {
+    pub sums: Blocks,
+    /// For each block: the highest layer that has it.
+    pub chosen: Vec<Option<u32>>,
+}
+
 pub(crate) enum Step {
     /// Every layer that may have a block is read for what is wanted.
     Only,
     /// These are read for their checksums.
-    Choosing(Numbers),
+    Choosing(Suppliers, Box<Search>),
     /// Those that were chosen are read for their bytes. For each block: which of them is to supply it.
     Fetching(Vec<Option<usize>>),
 }

@@ -137,6 +137,9 @@ impl Group {
             (Reader::Merge { token }, Role::Primary(primary)) => {
                 primary.merge_read(cx, replica, token, blocks)
             }
+            (Reader::StackMerge { token }, Role::Primary(primary)) => {
+                primary.stack_read(token, blocks)
+            }
             (Reader::Layer { token, place, key, .. }, _) => {
                 let blocks = replica.work.damage.withhold_disputed(key, blocks);
                 replica.mend(cx, key, &blocks);
@@ -233,6 +236,7 @@ pub(crate) fn abandon_read(cx: &mut Context, reader: Reader) {
             }
         }
         Reader::Merge { .. }
+        | Reader::StackMerge { .. }
         | Reader::Reclaim { .. }
         | Reader::Census { .. }
         | Reader::Repair { .. } => {}

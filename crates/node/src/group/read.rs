@@ -23,6 +23,7 @@ use ballast_wire::{Blocks, Entry, MAX_BLOCKS, Position};
 use super::Replica;
 use super::confirm::Confirmations;
 use crate::context::Context;
+use crate::effort::Effort;
 use crate::layers;
 use crate::reads::LayeredRead;
 use crate::reads::Reader;
@@ -37,6 +38,7 @@ pub(super) struct Reads {
     waiting: VecDeque<Waiting>,
     pub confirmations: Confirmations,
     must_ask_commit: bool,
+    effort: Effort,
 }
 
 struct Waiting {
@@ -115,6 +117,9 @@ impl Reads {
                 entry.map_or(0, |entry| entry.position.sequence)
             });
             if after > log.commit.sequence || waiting.round > confirmed {
+                return true;
+            }
+            if waiting.stack.is_some() && !self.effort.spend(cx, replica.id, key) {
                 return true;
             }
             cx.waiting.release(size_of::<Waiting>());

@@ -5,6 +5,7 @@ mod advice;
 mod catch_up;
 mod cut_leader;
 mod damage;
+mod deep;
 mod domains;
 mod former;
 mod gateways;

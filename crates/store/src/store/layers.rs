@@ -19,12 +19,25 @@ pub struct Suppliers {
     pub layers: SmallVec<[u32; 4]>,
     /// For how many of them only the disk can say.
     pub uncertain: usize,
+    /// Layers beneath the last of them may supply blocks too.
+    pub is_partial: bool,
 }
 
+/// No more layers are named than this many for which only the disk can say.
+const MAX_UNCERTAIN: usize = 16;
+
 impl Store {
-    /// Which of `layers` supply `span` of the chunk. That holds until the store next changes.
-    pub fn suppliers(&self, key: ChunkKey, layers: &LayerSet, span: Span) -> Suppliers {
-        let all = self.core.state.index.packed_layers(key);
+    /// Which of `layers`, of those `beneath` some layer, supply `span` of the chunk. That holds until
+    /// the store next changes.
+    pub fn suppliers(
+        &self,
+        key: ChunkKey,
+        layers: &LayerSet,
+        beneath: u32,
+        span: Span,
+    ) -> Suppliers {
+        let all =
+            self.core.state.index.packed_layers(key).take_while(|(key, _)| key.layer < beneath);
         let stack: SmallVec<[_; 8]> = all.filter(|(key, _)| layers.contains(key.layer)).collect();
         let mut suppliers = Suppliers::default();
         let mut is_missing: SmallVec<[bool; 64]> = smallvec![true; span.count.into()];
@@ -41,6 +54,10 @@ impl Store {
                 suppliers.layers.push(key.layer);
                 suppliers.uncertain += usize::from(!is_supplier);
                 if !is_missing.contains(&true) {
+                    break;
+                }
+                if suppliers.uncertain == MAX_UNCERTAIN {
+                    suppliers.is_partial = true;
                     break;
                 }
             }

@@ -17,7 +17,9 @@ use super::ids::record_failure;
 use super::merge::Merges;
 use super::replicate::Origin;
 use super::room::Rooms;
+use super::stack_merge::StackMerges;
 use crate::context::Context;
+use crate::effort::Effort;
 use crate::group::Replica;
 use crate::receipt::Receipt;
 use crate::tails::{self, MAX_GROUP_TAIL};
@@ -33,7 +35,9 @@ pub(super) struct Admission {
     without_space: Requests,
     unreadable: Requests,
     pub merges: Merges,
+    pub stack_merges: StackMerges,
     pub rooms: Rooms,
+    effort: Effort,
 }
 
 struct Waiting {
@@ -52,6 +56,20 @@ pub(super) enum Obstacle {
 }
 
 impl Waiting {
+    fn partial_block(&self) -> Option<u16> {
+        match &self.write {
+            Write::Partial { block, .. } => Some(*block),
+            Write::Overlay { whole, .. } => Some(whole.first),
+            _ => None,
+        }
+    }
+
+    /// Whether it waits for a read through its stack.
+    fn is_pending(&self, merges: &StackMerges) -> bool {
+        let part = self.stack.as_ref().zip(self.partial_block());
+        part.is_some_and(|(stack, block)| merges.is_pending(self.key, stack, block))
+    }
+
     fn entry_bytes(&self) -> usize {
         match &self.write {
             Write::Blocks(blocks) => blocks.data.len(),
@@ -73,15 +91,10 @@ impl Waiting {
 impl Admission {
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &Context) -> bool {
-        self.merges.tick(|key, wanted| {
-            let key = key.in_layer(0);
-            let is_part = |write: &Write| match write {
-                Write::Partial { block, .. } => *block == wanted,
-                Write::Overlay { whole, .. } => whole.first == wanted,
-                _ => false,
-            };
-            self.waiting.iter().any(|waiting| waiting.key == key && is_part(&waiting.write))
-        });
+        let wanted =
+            self.waiting.iter().filter_map(|it| Some((it.key, it.partial_block()?))).collect();
+        self.merges.tick(&wanted);
+        self.stack_merges.tick(&wanted);
         self.rooms.tick(cx.now);
         !self.waiting.is_empty()
     }
@@ -127,7 +140,14 @@ impl Primary {
             && self.has_room_in_tail(cx, replica, next.entry_bytes())
             && let Some(waiting) = self.admission.waiting.pop_front()
         {
-            if self.admit(cx, replica, &waiting) {
+            let Admission { stack_merges, effort, .. } = &mut self.admission;
+            if waiting.is_pending(stack_merges) {
+                passed.push(waiting);
+            } else if waiting.stack.is_some() && !effort.spend(cx, replica.id, waiting.key) {
+                // Those that have been tried go last, or they might use up every turn.
+                self.admission.waiting.push_front(waiting);
+                return self.admission.waiting.extend(passed);
+            } else if self.admit(cx, replica, &waiting) {
                 cx.waiting.release(waiting.bytes());
             } else {
                 passed.push(waiting);

@@ -6,11 +6,12 @@
 //!
 //! A trim leaves a block absent only where nothing can lie beneath it. Elsewhere it masks.
 
+use std::sync::Arc;
+
 use ballast_map::{ChunkKey, Span};
-use ballast_store::Segment;
 use ballast_wire::client::Write;
 use ballast_wire::layers::Stack;
-use ballast_wire::{Blocks, Checksum, Op};
+use ballast_wire::{Checksum, Op};
 use smallvec::SmallVec;
 
 use super::Primary;
@@ -47,7 +48,7 @@ impl Primary {
         cx: &mut Context,
         replica: &mut Replica,
         key: ChunkKey,
-        stack: &Stack,
+        stack: &Arc<Stack>,
         write: &Write,
     ) -> Result<(ChunkKey, Op), Obstacle> {
         let Some(floor) = stack.floor.filter(|_| *write != Write::Fence) else {
@@ -67,12 +68,13 @@ impl Primary {
             true => Op::Zero(span),
             false => Op::Mask(span),
         };
+        let merges = &mut self.admission.stack_merges;
         let op = match write {
             Write::Fence => Op::Noop,
             Write::Zero(span) => zero(*span),
             Write::Blocks(blocks) => Op::Write(blocks.clone()),
             Write::Partial { block, offset, data, .. } => {
-                let base = self.layered_base(cx, replica, key, &numbers, *block)?;
+                let base = merges.base(cx, replica, (key, stack), &numbers, *block)?;
                 if !base.sums[0].has_bytes() && data.iter().all(|&byte| byte == 0) {
                     zero(Span::block(*block))
                 } else {
@@ -80,7 +82,7 @@ impl Primary {
                 }
             }
             Write::Overlay { offset, len, whole } => {
-                let base = self.layered_base(cx, replica, key, &numbers, whole.first)?;
+                let base = merges.base(cx, replica, (key, stack), &numbers, whole.first)?;
                 let part = &whole.data[usize::from(*offset)..][..usize::from(*len)];
                 Op::Write(match base.sums[0] {
                     Checksum::HOLE => whole.clone(),
@@ -90,29 +92,5 @@ impl Primary {
         };
         self.find_room(cx, replica, target, &op)?;
         Ok((target, op))
-    }
-
-    /// The block as these layers will show it once the tail is applied.
-    fn layered_base(
-        &mut self,
-        cx: &mut Context,
-        replica: &Replica,
-        key: ChunkKey,
-        numbers: &[u32],
-        block: u16,
-    ) -> Result<Blocks, Obstacle> {
-        let span = Span::block(block);
-        let (segment, _) = span.segments().next().expect("a block lies in a segment");
-        for key in numbers.iter().map(|&layer| key.in_layer(layer)) {
-            if cx.store.segments(key)[usize::from(segment)] != Segment::Absent
-                || replica.log(cx).tail.iter().any(|entry| entry.touches(key, span))
-            {
-                let base = self.admission.merges.sound_base(cx, replica, key, block)?;
-                if base.sums[0] != Checksum::HOLE {
-                    return Ok(base);
-                }
-            }
-        }
-        Ok(Blocks::filled(span, Checksum::HOLE))
     }
 }

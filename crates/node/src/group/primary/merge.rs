@@ -7,6 +7,7 @@ use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
 use ballast_store::Want;
 use ballast_wire::buffer::Buffer;
 use ballast_wire::{Blocks, Checksum, Entry, Op};
+use rustc_hash::FxHashSet;
 
 use super::Primary;
 use super::admit::Obstacle;
@@ -39,8 +40,8 @@ impl Merges {
         Ok(overwrite(cx, key, &base, offset, part))
     }
 
-    /// The block of one layer, as it will be once the tail is applied.
-    pub fn sound_base(
+    /// The same as [`Self::base`], unless it is damaged.
+    fn sound_base(
         &mut self,
         cx: &mut Context,
         replica: &Replica,
@@ -85,9 +86,10 @@ impl Merges {
     }
 
     /// A damaged block is read again, as it may since have been mended.
-    pub fn tick(&mut self, is_wanted: impl Fn(ChunkKey, u16) -> bool) {
+    pub fn tick(&mut self, wanted: &FxHashSet<(ChunkKey, u16)>) {
         self.0.retain(|base| {
-            !base.found.as_ref().is_some_and(Blocks::is_damaged) && is_wanted(base.key, base.block)
+            !base.found.as_ref().is_some_and(Blocks::is_damaged)
+                && wanted.contains(&(base.key, base.block))
         });
     }
 }
@@ -106,7 +108,7 @@ pub(super) fn overwrite(
     Blocks::checksummed(cx.store.checksum_key(), key, base.first, Buffer::copy(&bytes))
 }
 
-fn block_after(entry: &Entry, block: Span) -> Blocks {
+pub(super) fn block_after(entry: &Entry, block: Span) -> Blocks {
     match &entry.op {
         Op::Write(_) if entry.has_lost_bytes() => Blocks::filled(block, Checksum::DAMAGED),
         Op::Write(blocks) => blocks.slice(block),

@@ -7,7 +7,8 @@
 //! - `feed` sends the log to a learner, and `promote` asks to make it a member, which ends the interval;
 //! - `stall` says in the log what any of them has long been waiting for.
 //!
-//! For volumes with snapshots, `layers` chooses where a write goes, `reclaim` merges the layers of
+//! For volumes with snapshots, `layers` chooses where a write goes, `stack_merge` completes its
+//! partial blocks, `reclaim` merges the layers of
 //! deleted ones, and `census` tells the monitor what they hold.
 
 mod admit;
@@ -21,6 +22,7 @@ mod promote;
 mod reclaim;
 mod replicate;
 mod room;
+mod stack_merge;
 mod stall;
 
 use std::collections::VecDeque;

@@ -250,6 +250,7 @@ impl Primary {
             adds_run_for,
         });
         self.admission.merges.follow(&entry);
+        self.admission.stack_merges.follow(&entry);
         self.reclaimer.follow(&entry);
         self.backups.iter_mut().for_each(|backup| backup.stream.send(cx, replica, entry.clone()));
         self.learners.feeds.iter_mut().for_each(|feed| feed.handle_proposed(cx, replica));

@@ -179,6 +179,13 @@ impl Damage {
         layers.any(|(_, chunk)| !chunk.lost.and(BlockSet::damaged_in(blocks)).is_empty())
     }
 
+    /// Whether the block is damaged in some layer of the chunk, and has been given up in all such.
+    pub fn is_lost_in_every_layer(&self, key: ChunkKey, block: u16) -> bool {
+        let layers = self.chunks.range(key.in_layer(0)..=key.in_layer(u32::MAX)).map(|it| it.1);
+        let mut damaged = layers.filter(|chunk| chunk.blocks.contains(block)).peekable();
+        damaged.peek().is_some() && damaged.all(|chunk| chunk.lost.contains(block))
+    }
+
     pub fn lost(&self) -> impl Iterator<Item = (ChunkKey, u16)> {
         let chunks = self.chunks.iter();
         chunks.flat_map(|(key, chunk)| chunk.lost.runs(1).map(|run| (*key, run.first)))
