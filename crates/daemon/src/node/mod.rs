@@ -7,6 +7,7 @@ mod revival;
 mod signature;
 
 use std::io;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -99,7 +100,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         reactor,
         disk,
         marker_file,
-        removal,
+        credential: config.credential.clone(),
         revival,
         next_cpu_reading,
         keyring,
@@ -164,7 +165,7 @@ struct NodeDaemon {
     reactor: Reactor,
     disk: DiskQueue,
     marker_file: MarkerFile,
-    removal: Removal,
+    credential: PathBuf,
     revival: Revival,
     next_cpu_reading: Time,
     keyring: Keyring,
@@ -186,7 +187,7 @@ impl NodeDaemon {
             match self.node.rejection().or(dismissal) {
                 None => {}
                 Some(Rejection::Removed) => {
-                    self.removal.record();
+                    Removal::of(&self.keyring.identity(), &self.credential).record();
                     return Ok(());
                 }
                 Some(reason) => bail!("the monitors will not have this node: {reason}"),

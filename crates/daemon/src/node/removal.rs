@@ -11,13 +11,13 @@ use crate::{files, renewal};
 
 pub struct Removal {
     path: PathBuf,
-    /// Says which node, as a later one may be given the same name.
+    /// Says which credential, since only a member is ever given another.
     note: String,
 }
 
 impl Removal {
     pub fn of(node: &Identity, credential: &Path) -> Self {
-        let note = format!("node {} of cluster {:016x}\n", node.number, node.cluster.0);
+        let note = format!("The holder of certificate {} has been removed.\n", node.serial);
         Self { path: renewal::renewed_path(credential).with_extension("removed"), note }
     }
 
