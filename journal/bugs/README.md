@@ -56,3 +56,5 @@ Those that are still open are in the [known issues](../../README.md).
 - [layers-10, layers-11c](layers-10-11c-waits-for-the-wrong-thing.md): a deletion ended a gateway, and a dead client's volume stayed open
 - [a test](ci-one-copy-test-compared-unlike-runs.md) of one-copy groups' priority compared unlike runs
 - [layers-1, layers-11d](layers-1-sectors-beneath-snapshots.md): small writes beneath many snapshots stopped the cluster, and reads there had no bound on memory
+- [quorum-4, quorum-6, quorum-R](quorum-4-replacing-monitors.md): replacing monitors, and the wall clock
+- [operator-11, operator-21, monitor-R4](operator-11-restores-that-failed.md): restores that were refused, or left the monitors unfit

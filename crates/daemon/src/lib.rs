@@ -15,6 +15,7 @@ pub mod http;
 mod logging;
 mod metrics;
 mod monitor;
+mod monitors_file;
 mod node;
 pub mod renewal;
 pub mod units;
@@ -45,8 +46,9 @@ pub fn run_monitor(path: &Path) -> anyhow::Result<()> {
 /// Runs a node. With `force`, it formats a disk that holds foreign data, or another cluster's.
 pub fn run_node(path: &Path, force: bool) -> anyhow::Result<()> {
     raise_descriptor_limit();
-    let config: NodeConfig = load(path)?;
-    logged(&config.log, || node::run(&config, force))
+    let path = path::absolute(path)?;
+    let config: NodeConfig = load(&path)?;
+    logged(&config.log, || node::run(&config, path, force))
 }
 
 /// Runs the gateway that the file at `path` configures, until it is told to stop.

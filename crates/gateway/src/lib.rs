@@ -190,6 +190,11 @@ impl Gateway {
         self.lane.counters
     }
 
+    /// The configuration now names these monitors.
+    pub fn handle_configuration(&mut self, monitors: &BTreeMap<MonitorId, SocketAddr>) {
+        self.lane.feed.add_seeds(monitors);
+    }
+
     /// The latest map that the lane has.
     pub fn map(&self) -> &Map {
         self.lane.feed.map()

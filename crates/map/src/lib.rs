@@ -3,6 +3,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod chunk;
+mod deleted_snapshots;
 mod delta;
 mod id;
 mod layers;
@@ -17,6 +18,7 @@ pub use chunk::{
     BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SEGMENTS, CHUNK_SIZE, ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE,
     Span, mix,
 };
+pub use deleted_snapshots::DeletedSnapshots;
 pub use delta::{Change, Delta, DeltaError};
 pub use id::{
     ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, Lineage, MonitorId, NodeId, Peer,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
-use crate::admin::{Answer, Key, MonitorState, Reply, Request};
+use crate::admin::{Answer, Key, MonitorState, Order, Reply, Request};
 use crate::consensus::{self, Committed, Consensus, TICK};
 use crate::durable::{decode_record, encode_record};
 use crate::forward::{AdminMessage, Forwarder};
@@ -18,10 +18,15 @@ use crate::share::Shares;
 use crate::state::{Proposal, State};
 use crate::{Config, Save, Stored, StoredError};
 
+/// How often a monitor asks for its name, for as long as the state has it under another.
+const CLAIM_INTERVAL: Duration = Duration::from_secs(5);
+
 /// One monitor: its part in the consensus, the state that is agreed, and while it leads, the
 /// decisions.
 pub struct Monitor {
     id: MonitorId,
+    /// As in its certificate, if the configuration gives it.
+    name: Option<String>,
     unix_ms_at_zero: u64,
     consensus: Consensus,
     state: State,
@@ -31,6 +36,7 @@ pub struct Monitor {
     seekers: Seekers,
     shares: Shares,
     next_tick: Time,
+    next_claim: Time,
     /// An input has come since the last [`Machine::advance`].
     has_news: bool,
     /// The last turn only sent Raft's messages.
@@ -66,6 +72,7 @@ impl Monitor {
     pub fn new(config: Config, stored: Stored, now: Time) -> Result<Self, StoredError> {
         let mut monitor = Self {
             id: config.id,
+            name: config.monitors.get(&config.id).map(|own| own.name.clone()),
             unix_ms_at_zero: config.unix_ms_at_zero,
             consensus: Consensus::new(
                 &config,
@@ -80,6 +87,7 @@ impl Monitor {
             seekers: Seekers::default(),
             shares: Shares::default(),
             next_tick: now,
+            next_claim: now,
             has_news: false,
             has_yielded: false,
             outbox: Outbox::new(),
@@ -102,6 +110,11 @@ impl Monitor {
     /// The processor time that its thread has used so far, which tells being busy from being starved.
     pub fn handle_cpu_time(&mut self, used: Duration) {
         self.consensus.handle_cpu_time(used);
+    }
+
+    /// The wall clock may be stepped while the monitor runs. See [`Config::unix_ms_at_zero`].
+    pub fn handle_wall_clock(&mut self, unix_ms_at_zero: u64) {
+        self.unix_ms_at_zero = unix_ms_at_zero;
     }
 
     /// To be kept at the start, and after [`Monitor::handle_saved`] before anything more is sent.
@@ -217,11 +230,12 @@ impl Monitor {
 
     /// Does nothing unless this monitor leads.
     fn lead(&mut self, now: Time, act: impl FnOnce(&mut Leader, &mut World)) {
+        let unix_ms = self.unix_ms(now);
         let Some(leader) = &mut self.leader else { return };
         let mut world = World {
             real_now: now,
             now: leader.clock(now),
-            unix_ms: self.unix_ms_at_zero + now.0 / 1_000_000,
+            unix_ms,
             state: &self.state,
             history: &self.history,
             consensus: &self.consensus,
@@ -261,6 +275,7 @@ impl Monitor {
         self.consensus.tick(self.next_tick, now);
         self.next_tick = now + TICK;
         self.lead(now, Leader::tick);
+        self.claim_name(now);
         if self.leader.is_some() && self.consensus.is_idle() {
             self.consensus.reconcile(now, &self.state.monitors.keys().copied().collect::<Vec<_>>());
         }
@@ -268,6 +283,22 @@ impl Monitor {
         if let Some(leader) = self.leader.as_ref().filter(|it| !it.is_stopped()) {
             self.consensus.yield_to_wider_reach(now, || leader.reach(&self.state));
         }
+    }
+
+    /// A restore has no name for a monitor that was added after the backup, and makes one up.
+    fn claim_name(&mut self, now: Time) {
+        let is_listed = self.state.monitors.contains_key(&self.id);
+        let unknown = self.name.as_ref().filter(|name| self.state.find_monitor(name).is_err());
+        if let Some(name) = unknown.filter(|_| is_listed && now >= self.next_claim) {
+            self.next_claim = now + CLAIM_INTERVAL;
+            let key = Key::dated(self.unix_ms(now), self.id.0);
+            let order = Order::NameMonitor { id: self.id, name: name.clone() };
+            self.forwarder.accept(now, key, Request::Order(order));
+        }
+    }
+
+    fn unix_ms(&self, now: Time) -> u64 {
+        self.unix_ms_at_zero + now.0 / 1_000_000
     }
 
     fn send_admin_message(&mut self, now: Time, to: MonitorId, admin_message: AdminMessage) {

@@ -31,11 +31,12 @@ mod upkeep;
 mod waiting;
 mod wakeups;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, GatewayId, GroupId, Lineage, Map, NodeId, Peer, Time};
+use ballast_map::{ChunkKey, GatewayId, GroupId, Lineage, Map, MonitorId, NodeId, Peer, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
@@ -150,6 +151,11 @@ impl Node {
     /// The node's store, for metrics and checks.
     pub fn store(&self) -> &Store {
         &self.cx.store
+    }
+
+    /// The configuration now names these monitors.
+    pub fn handle_configuration(&mut self, monitors: &BTreeMap<MonitorId, SocketAddr>) {
+        self.cx.feed.add_seeds(monitors);
     }
 
     /// The latest map that the node has.

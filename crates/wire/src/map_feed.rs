@@ -32,6 +32,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(3);
 const PATIENCE: Duration = Duration::from_millis(600);
 /// After so long, the next is asked meanwhile whether another leads.
 const OVERDUE: Duration = Duration::from_millis(100);
+/// After so long with no leader, the map's monitors may all have been replaced.
+const ADRIFT: Duration = Duration::from_secs(5);
 /// How many deltas are kept for peers that cannot reach a monitor.
 const HISTORY: usize = 32;
 /// After passing on the whole map, so that a node spends little of its time on that.
@@ -133,6 +135,8 @@ pub struct MapFeed {
     /// Since when `monitor` has owed an answer.
     asked: Option<Time>,
     last_poll: Option<Time>,
+    /// When the first poll was made that no leader has answered.
+    unled_since: Option<Time>,
     /// When the next monitor was last asked, because that answer was overdue.
     last_inquiry: Time,
     allowance: Allowance,
@@ -169,6 +173,7 @@ impl MapFeed {
             retry: RETRY,
             asked: None,
             last_poll: None,
+            unled_since: None,
             last_inquiry: Time(0),
             wanted,
             stand_ins: VecDeque::new(),
@@ -178,6 +183,11 @@ impl MapFeed {
             common: Epoch(0),
             next_whole: Time(0),
         }
+    }
+
+    /// More monitors to ask, if those in the map do not answer.
+    pub fn add_seeds(&mut self, seeds: &BTreeMap<MonitorId, SocketAddr>) {
+        self.seeds.extend(seeds);
     }
 
     /// Shows the monitors what an earlier process saw, until they have sent a map.
@@ -294,7 +304,7 @@ impl MapFeed {
                 if Some(term) >= self.term =>
             {
                 (self.monitor, self.term, self.asked) = (id, Some(term), None);
-                self.retry = FIRST_RETRY;
+                (self.retry, self.unled_since) = (FIRST_RETRY, None);
                 (self.leader, self.common) = (Some(id), self.common.max(common));
                 (self.wanted.0, self.sent) = (epoch.max(self.named), epoch);
             }
@@ -363,6 +373,7 @@ impl MapFeed {
         }
         out.push_back((self.monitor.into(), self.subscription(lost)));
         self.asked.get_or_insert(now);
+        self.unled_since.get_or_insert(now);
         if self.term.is_none() {
             self.retry = RETRY.min(self.retry * 3 / 2);
         }
@@ -583,9 +594,10 @@ impl MapFeed {
     }
 
     fn next_monitor(&self) -> MonitorId {
-        let known = if self.map.monitors.is_empty() { &self.seeds } else { &self.map.monitors };
-        let later = known.keys().find(|id| **id > self.monitor);
-        *later.or(known.keys().next()).expect("there is a monitor")
+        let unled_for = self.last_poll.zip(self.unled_since).map(|(last, first)| last - first);
+        let needs_seeds = self.map.monitors.is_empty() || unled_for >= Some(ADRIFT);
+        let known = self.map.monitors.keys().chain(self.seeds.keys().filter(|_| needs_seeds));
+        *known.min_by_key(|id| (**id <= self.monitor, **id)).expect("there is a monitor")
     }
 
     fn try_next(&mut self) {
@@ -609,6 +621,20 @@ fn keep_foreign_roles(map: &mut Map, known: &Map, sender: NodeId) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_monitors_of_the_file_are_asked_once_those_of_the_map_have_long_been_silent() {
+        let [old, new] = [1, 7].map(|id| BTreeMap::from([(MonitorId(id), ([0; 4], 1).into())]));
+        let mut feed = MapFeed::new(old.clone());
+        Arc::make_mut(&mut feed.map).monitors = old;
+        feed.add_seeds(&new);
+        let found = (0..1000).map(|step| Time(0) + RETRY * step).find(|&now| {
+            let mut out = Outbox::new();
+            feed.advance(now, &mut out);
+            out.iter().any(|(to, _)| *to == MonitorId(7).into())
+        });
+        assert!((ADRIFT..ADRIFT * 2).contains(&(found.unwrap() - Time(0))));
+    }
 
     #[test]
     fn an_epoch_that_is_needed_while_the_leader_is_being_asked_is_asked_for_next() {

@@ -70,6 +70,9 @@ pub struct Restore {
     /// backup. Volumes and snapshots to which that has happened will read wrong bytes
     #[arg(long)]
     risk_wrong_data: bool,
+    /// If the nodes cannot say which snapshots have been deleted since the backup, delete them all
+    #[arg(long)]
+    forget_snapshots: bool,
 }
 
 impl Restore {
@@ -81,8 +84,9 @@ impl Restore {
         };
         let inventories: Vec<_> = self.inventories.iter().map(read).collect::<Result<_, _>>()?;
         let backup = fs::read(&self.backup).context("cannot read the backup")?;
-        let Self { forget_missing, risk_wrong_data, .. } = *self;
-        let options = ballast_monitor::RestoreOptions { forget_missing, risk_wrong_data };
+        let Self { forget_missing, risk_wrong_data, forget_snapshots, .. } = *self;
+        let options =
+            ballast_monitor::RestoreOptions { forget_missing, risk_wrong_data, forget_snapshots };
         ballast_daemon::restore(
             &ballast_daemon::load(&self.config)?,
             &backup,

@@ -4,6 +4,7 @@
 //! one lane for as long as it is attached there. The lanes are asked, so no table can go stale.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::Duration;
 use std::{process, thread};
 
@@ -79,6 +80,17 @@ impl Lanes {
             route,
             lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
             choosing: Mutex::new(()),
+        })
+    }
+
+    /// Tells every lane when the file at `path` names other monitors than `config` does.
+    pub fn follow_monitors(&self, path: PathBuf, config: &GatewayConfig) -> std::io::Result<()> {
+        let lane_handles = self.lane_handles.clone();
+        crate::monitors_file::follow(path, config.monitors.clone(), move |monitors| {
+            for lane_handle in &lane_handles {
+                let monitors = monitors.clone();
+                lane_handle.tell(move |lane, _| lane.gateway.handle_configuration(&monitors));
+            }
         })
     }
 

@@ -92,7 +92,7 @@ impl<F> Kept<F> {
 #[derive(Clone)]
 pub struct Invocation {
     program: PathBuf,
-    config: PathBuf,
+    pub(super) config: PathBuf,
 }
 
 impl Invocation {

@@ -1,7 +1,7 @@
 //! The monitor daemon: runs a monitor on real links and a state directory, beside the admin API.
 
+mod credential;
 mod disk;
-mod reload;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
@@ -41,6 +41,10 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     // On a machine that it shares with hundreds of nodes, a fair share of the processor is too
     // little to keep a quorum. Only a privileged process is granted this.
     rustix::process::setpriority_process(None, PRIORITY).ok();
+    if let Some(authority) = &config.authority {
+        let renewed = crate::renewal::renewed_path(&config.credential);
+        credential::make_up_for_loss(&config.credential, &renewed, authority)?;
+    }
     let keyring = load_keyring(&config.credential, Role::Monitor)?;
     let mut reactor = Reactor::new(ReactorConfig {
         keyring: keyring.clone(),
@@ -59,7 +63,7 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     let (done, saved) = reactor.mailbox();
     let (asker, questions) = reactor.mailbox();
     let (reloaded, configurations) = reactor.mailbox();
-    reload::spawn(path, config.monitors.clone(), reloaded)?;
+    crate::monitors_file::follow(path, config.monitors.clone(), move |it| _ = reloaded.send(it))?;
     let saves = file.spawn(done)?;
     let ask = move |key, request| Box::pin(ask(asker.clone(), key, request)) as _;
     api::serve(config, keyring.clone(), Box::new(ask))?;
@@ -104,15 +108,14 @@ pub fn restore(
 
 fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<Config> {
     let id = MonitorId(keyring.identity().number);
-    let founder =
-        |(&id, &address): (&MonitorId, _)| (id, MonitorInfo { name: founder_name(id), address });
-    let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let name = |other| if other == id { keyring.identity().name } else { founder_name(other) };
+    let info = |(&id, &address): (&MonitorId, _)| (id, MonitorInfo { name: name(id), address });
     Ok(Config {
         id,
-        monitors: config.monitors.iter().map(founder).collect(),
+        monitors: config.monitors.iter().map(info).collect(),
         seed: rand::random(),
         marker: None,
-        unix_ms_at_zero: unix.saturating_sub(now() - Time(0)).as_millis().clamped::<u64>(),
+        unix_ms_at_zero: unix_ms_at_zero(),
         founding: Founding {
             awaits_order: true,
             expected_nodes: config.founding_nodes.try_into()?,
@@ -120,6 +123,11 @@ fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<C
             ..Founding::default()
         },
     })
+}
+
+fn unix_ms_at_zero() -> u64 {
+    let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    unix.saturating_sub(now() - Time(0)).as_millis().clamped::<u64>()
 }
 
 /// Damaged state is no worse than none: the monitor catches up before it votes in either case.
@@ -178,6 +186,7 @@ impl MonitorDaemon {
         let epoch = self.monitor.map().epoch;
         let now = self.reactor.wait(&mut self.monitor, Time::NEVER)?;
         self.monitor.handle_cpu_time(self.reactor.working_time());
+        self.monitor.handle_wall_clock(unix_ms_at_zero());
         while let Some(outcome) = self.saved.take() {
             outcome.context("cannot write the monitor's state")?;
             self.monitor.handle_saved(now);

@@ -29,7 +29,7 @@ pub use self::inventory::inventory;
 use self::removal::Removal;
 use self::revival::Revival;
 use super::load_keyring;
-use crate::config::NodeConfig;
+use crate::config::{Monitors, NodeConfig};
 use crate::http::Server;
 use crate::metrics::{self, Page, node::Snapshot};
 
@@ -40,7 +40,8 @@ const CLEAN_STOP_LIMIT: Duration = Duration::from_secs(1);
 /// How often the node is told how much processor time it has used.
 const CPU_READING: Duration = Duration::from_millis(5);
 
-pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
+/// `path` is the file that `config` was read from.
+pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()> {
     ensure!(
         !config.listen.ip().is_unspecified(),
         "the map sends others to `listen`, so they must be able to dial it: {} will not do",
@@ -93,6 +94,8 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
     };
     let node = Node::new(node_config.clone(), store);
     marker_file.keep(node.marker());
+    let (reloaded, configurations) = reactor.mailbox();
+    crate::monitors_file::follow(path, config.monitors.clone(), move |it| _ = reloaded.send(it))?;
     let next_cpu_reading = Time(0);
     NodeDaemon {
         node,
@@ -105,6 +108,7 @@ pub fn run(config: &NodeConfig, force: bool) -> anyhow::Result<()> {
         next_cpu_reading,
         keyring,
         scrapes,
+        configurations,
     }
     .serve()
 }
@@ -170,6 +174,7 @@ struct NodeDaemon {
     next_cpu_reading: Time,
     keyring: Keyring,
     scrapes: Scrapes,
+    configurations: Mailbox<Monitors>,
 }
 
 impl NodeDaemon {
@@ -179,6 +184,10 @@ impl NodeDaemon {
             self.turn(self.revival.poll_timeout())?;
             while let Some(reply) = self.scrapes.take() {
                 _ = reply.send(Snapshot::of(&self.node, self.reactor.counters()));
+            }
+            while let Some(monitors) = self.configurations.take() {
+                self.node.handle_configuration(&monitors);
+                self.node_config.monitors = monitors;
             }
             if self.node.store().is_faulty() {
                 self.revive();

@@ -130,6 +130,7 @@ impl Order {
             Self::Hosts { names, .. } => check_places(names),
             Self::RaiseFormat { without, .. } => check_list(without.iter(), MAX_MEMBERS),
             Self::NoteUse { .. } => Ok(()),
+            Self::NameMonitor { name, .. } => check_name(name),
             Self::Renew(renewal) => check_name(&renewal.name),
             Self::Volume { name, .. }
             | Self::Node { name, .. }

@@ -186,6 +186,13 @@ pub enum Order {
         /// Its name and address.
         monitor: MonitorInfo,
     },
+    /// From a monitor that the state knows by another name than its certificate's.
+    NameMonitor {
+        /// The number in its certificate.
+        id: MonitorId,
+        /// The name in it.
+        name: String,
+    },
     /// Removes a monitor for good.
     RemoveMonitor {
         /// The monitor's name.

@@ -58,6 +58,16 @@ impl Consensus {
         self.contacts.get(&id).is_some_and(|contact| now - contact.heard < SILENCE)
     }
 
+    /// Whether a monitor that has been removed is still one of Raft's members.
+    pub fn has_retired_member(&self) -> bool {
+        self.retired.iter().any(|id| self.raft.raft.prs().get(id.0).is_some())
+    }
+
+    /// Whether a majority would go by the present members, even after restarting.
+    pub fn is_change_known(&self) -> bool {
+        self.is_change_known
+    }
+
     /// Takes one step toward having exactly `wanted` as voters. A new monitor votes only once it
     /// has caught up, so that adding one never costs the quorum. The second voter must also be in
     /// the configuration of the first: see [`rejoin`](super::rejoin).

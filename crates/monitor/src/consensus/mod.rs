@@ -120,6 +120,9 @@ pub struct Consensus {
     seed: u64,
     ticks: u64,
     members_changed: bool,
+    /// An entry has been applied since the last change of members. Until then, the other monitors
+    /// may not know that the change is committed.
+    is_change_known: bool,
     confirmations: VecDeque<raft::ReadState>,
     committed: VecDeque<Committed>,
     outbox: VecDeque<(MonitorId, Bytes)>,
@@ -198,6 +201,7 @@ impl Consensus {
             seed: seed ^ mix(config.id.0),
             ticks: 0,
             members_changed: false,
+            is_change_known: false,
             confirmations: VecDeque::new(),
             committed: snapshot.into_iter().collect(),
             outbox: VecDeque::new(),
@@ -346,6 +350,7 @@ impl Consensus {
             let mut ready = self.raft.ready();
             if !ready.snapshot().is_empty() {
                 self.committed.push_back(Committed::Snapshot(ready.snapshot().data.clone()));
+                self.is_change_known = false;
                 self.applied = ready.snapshot().get_metadata().index;
                 self.raft.mut_store().install(ready.snapshot().clone());
             }
@@ -387,6 +392,7 @@ impl Consensus {
             }
             self.applied = entry.index;
             if !entry.data.is_empty() {
+                self.is_change_known = true;
                 self.committed.push_back(Committed::Entry(entry.data.clone()));
             }
         }
@@ -395,6 +401,7 @@ impl Consensus {
     fn commit(&mut self, entry: Entry) {
         if entry.entry_type == EntryType::EntryConfChange {
             let change = ConfChange::parse_from_bytes(&entry.data).expect("a monitor proposed it");
+            self.is_change_known = false;
             self.members_changed |= self.raft.apply_conf_change(&change).is_ok();
             // It was elected before it had applied its own removal. The library would lead on.
             let raft = &mut self.raft.raft;
@@ -402,6 +409,7 @@ impl Consensus {
                 raft.become_follower(raft.term, INVALID_ID);
             }
         } else if !entry.data.is_empty() && entry.index > self.applied {
+            self.is_change_known = true;
             self.committed.push_back(Committed::Entry(entry.data));
         }
         self.applied = self.applied.max(entry.index);

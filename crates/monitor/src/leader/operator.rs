@@ -176,6 +176,17 @@ impl Leader {
             _ => None,
         };
         if let Fate::Answered(answer) = state.answers.fate_of(key, given) {
+            // The operator will stop that monitor next, so the quorum must first do without it.
+            if matches!(order, Order::RemoveMonitor { .. }) && answer.is_ok() {
+                if world.consensus.has_retired_member() {
+                    return None;
+                }
+                if !world.consensus.is_change_known() {
+                    // It does nothing the second time, but any entry will do.
+                    commands.push(Command::Order(key, given.clone()));
+                    return None;
+                }
+            }
             volume.into_iter().for_each(|id| self.gateways.volume_changed(id));
             if let (Some(id), Order::Volume { order, .. }) = (volume, order) {
                 let snapshots = state.snapshots_changed_by(id, order);

@@ -358,6 +358,15 @@ impl State {
         Ok(())
     }
 
+    pub(super) fn name_monitor(&mut self, id: MonitorId, name: String) -> Result<(), Error> {
+        if self.find_monitor(&name).is_ok() {
+            return Err(Error::Exists(format!("monitor {name}")));
+        }
+        let missing = || Error::NotFound(format!("monitor: {id}"));
+        self.monitors.get_mut(&id).ok_or_else(missing)?.name = name;
+        Ok(())
+    }
+
     /// The monitors that have been removed. Their numbers are never used again.
     pub fn retired_monitors(&self) -> &BTreeSet<MonitorId> {
         &self.members.retired_monitors

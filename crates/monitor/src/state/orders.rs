@@ -68,6 +68,7 @@ impl State {
                 self.add_monitor(id, monitor)?;
                 self.record(EventKind::Ordered, name, "added");
             }
+            Order::NameMonitor { id, name } => self.name_monitor(id, name)?,
             Order::RemoveMonitor { name, .. } => {
                 self.remove_monitor(&name)?;
                 self.record(EventKind::Ordered, name, "removed");

@@ -44,15 +44,24 @@ impl State {
                 Rewrite::Flattened(clone) if self.forest.ancestors(clone).next().is_some() => {
                     self.finish_flattening(clone);
                 }
-                Rewrite::Deleted(id) => match self.catalogue.get(id).map(|it| it.owner) {
-                    Some(Some(owner)) => self.delete_snapshot(owner, id),
-                    Some(None) => self.delete_volume(id),
-                    None => {}
-                },
+                Rewrite::Deleted(id) if self.catalogue.get(id).is_some() => self.delete_volume(id),
                 Rewrite::Resized { volume, size, .. } => {
                     self.catalogue.get_mut(volume).into_iter().for_each(|it| it.size = size);
                 }
                 _ => {}
+            }
+        }
+    }
+
+    /// To follow the rollbacks, which go by the snapshots that the backup knows.
+    pub(super) fn delete_snapshots(&mut self, is_gone: impl Fn(VolumeId) -> bool) {
+        for volume in self.catalogue.volume_ids().collect::<Vec<_>>() {
+            let all = self.snapshots_of(volume).map(|(id, ..)| id);
+            let gone: Vec<_> = all.filter(|id| is_gone(*id)).collect();
+            for id in gone {
+                // The same backup may be restored again, and must not bring it back.
+                self.note_rewrite(Rewrite::SnapshotDeleted(id));
+                self.delete_snapshot(volume, id);
             }
         }
     }

@@ -51,6 +51,8 @@ pub struct RestoreOptions {
     pub forget_missing: bool,
     /// It goes on though it cannot know what every volume's layers have become.
     pub risk_wrong_data: bool,
+    /// If it cannot know which snapshots have been deleted, it deletes them all.
+    pub forget_snapshots: bool,
 }
 
 /// Why the monitors cannot be restored.
@@ -75,6 +77,12 @@ pub enum RestoreError {
          backup, or else --risk-wrong-data"
     )]
     TooOld,
+    /// The nodes have forgotten which snapshots have been deleted since the backup.
+    #[error(
+        "so many scattered snapshots have been deleted since this backup that the nodes cannot say \
+         which; use a later backup, or else --forget-snapshots, which keeps only the volumes"
+    )]
+    SnapshotsUnknown,
     /// The cluster has run without knowing of this backup's snapshots, and may have written to them.
     #[error(
         "the cluster has run from an earlier backup since this one was made, so its snapshots could \
@@ -99,12 +107,18 @@ impl State {
         }
         let (backup, rewrites) = (self.map.epoch, &mut Arc::make_mut(&mut self.map).rewrites);
         inventories.iter().for_each(|inventory| rewrites.merge(&inventory.rewrites));
+        let are_snapshots_known = rewrites.snapshots().reaches(backup);
         if !options.risk_wrong_data {
             replay::check_reach(rewrites, backup)?;
+            if !are_snapshots_known && !options.forget_snapshots {
+                return Err(RestoreError::SnapshotsUnknown);
+            }
         }
         let missed = rewrites.after(backup);
         self.leap(config, inventories);
         self.replay(&missed);
+        let forgets_all = options.forget_snapshots && !are_snapshots_known;
+        self.delete_snapshots(|id| forgets_all || missed.snapshots().contains(id));
         let renamed = self.set_renamed_aside(&missed);
         let formats = inventories.iter().map(|it| it.format);
         self.change_settings(|settings| settings.format = formats.fold(settings.format, Ord::max));
@@ -257,6 +271,14 @@ mod tests {
 
     /// With the inventories of nodes that have followed the cluster as far as `last`.
     fn restore(backup: State, last: &State) -> Result<(State, Vec<String>), RestoreError> {
+        restore_with(backup, last, RestoreOptions::default())
+    }
+
+    fn restore_with(
+        backup: State,
+        last: &State,
+        options: RestoreOptions,
+    ) -> Result<(State, Vec<String>), RestoreError> {
         let inventory = |&node| Inventory {
             cluster: ClusterId(1),
             node,
@@ -275,7 +297,7 @@ mod tests {
             founding: Default::default(),
         };
         let inventories: Vec<_> = last.nodes.keys().map(inventory).collect();
-        backup.restored(&config, &inventories, RestoreOptions::default())
+        backup.restored(&config, &inventories, options)
     }
 
     #[test]
@@ -308,6 +330,38 @@ mod tests {
         let format = Format(Format::NEWEST.0 + 1);
         give(&mut state, [Order::RaiseFormat { format, without: Vec::new() }]);
         assert_eq!(restore(backup, &state).unwrap().0.map.settings.format, format);
+    }
+
+    /// A backup of 10,000 volumes with two snapshots each, and the state once every `step`th volume
+    /// has lost its older one.
+    fn after_rotation(step: usize) -> (State, State) {
+        let mut state = cluster();
+        let names: Vec<_> = (0..10_000).map(|number| format!("v{number}")).collect();
+        let new = |name: &String| NewVolume { name: name.clone(), size: 1 << 20, shared: false };
+        give(&mut state, [Order::CreateVolumes(names.iter().map(new).collect())]);
+        for day in ["monday", "tuesday"] {
+            give(&mut state, names.iter().map(|name| snapshot(name, day, SnapshotOrder::Create)));
+        }
+        let (backup, rotated) = (state.clone(), names.iter().step_by(step));
+        give(&mut state, rotated.map(|name| snapshot(name, "monday", SnapshotOrder::Delete)));
+        (backup, state)
+    }
+
+    #[test]
+    fn a_backup_outlasts_a_night_of_deleting_snapshots() {
+        let (backup, state) = after_rotation(1);
+        let (restored, _) = restore(backup, &state).unwrap();
+        assert_eq!(restored.catalogue.export_count(), 10_000);
+        assert!(restored.find_snapshot("v0", "tuesday").is_ok());
+    }
+
+    #[test]
+    fn the_volumes_outlast_deletions_that_are_too_scattered_to_remember() {
+        let (backup, state) = after_rotation(2);
+        assert!(matches!(restore(backup.clone(), &state), Err(RestoreError::SnapshotsUnknown)));
+        let options = RestoreOptions { forget_snapshots: true, ..RestoreOptions::default() };
+        let (restored, _) = restore_with(backup, &state, options).unwrap();
+        assert_eq!((restored.catalogue.count(), restored.catalogue.export_count()), (10_002, 0));
     }
 
     fn choose(holders: &[(u64, u64, u32)]) -> Option<[Vec<u32>; 2]> {

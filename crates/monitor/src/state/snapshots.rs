@@ -124,7 +124,7 @@ impl State {
         match order {
             SnapshotOrder::Create => unreachable!("it is answered later, so it takes another path"),
             SnapshotOrder::Delete => {
-                self.note_rewrite(Rewrite::Deleted(id));
+                self.note_rewrite(Rewrite::SnapshotDeleted(id));
                 self.delete_snapshot(owner, id);
             }
             SnapshotOrder::Rollback if layers.ranges().len() >= MAX_RANGES => {

@@ -131,6 +131,18 @@ fn removals_that_pile_up_do_not_leave_a_lone_monitor() {
     assert_eq!(quorum.ask(1, Request::Order(knowingly)), Ok(Reply::Done));
 }
 
+#[test]
+fn a_removed_monitor_can_be_stopped_as_soon_as_the_order_is_answered() {
+    for (seed, leaving) in (0..8).zip([1, 2].into_iter().cycle()) {
+        let (mut quorum, staying) = (Quorum::new(2, seed << 32), 3 - leaving);
+        let order = Order::RemoveMonitor { name: info(leaving).name, leave_one: true };
+        quorum.ask(staying, Request::Order(order)).unwrap();
+        quorum.kill(leaving);
+        quorum.restart(staying);
+        assert_eq!(quorum.ask(staying, create("a")), Ok(Reply::Done), "seed {seed}");
+    }
+}
+
 /// One monitor saves both of two removals, and another the first, and each is killed before it has
 /// saved that they were committed. With a third that heard nothing, they are a majority of the old five.
 #[test]

@@ -70,3 +70,13 @@ fn an_order_with_a_number_spares_a_later_holder_of_the_name() {
         late.iter().for_each(|order| assert_eq!(quorum.ask(1, order.clone()), Ok(Reply::Done)));
     }
 }
+
+#[test]
+fn events_are_dated_by_the_wall_clock_as_it_is_now() {
+    let (mut quorum, stepped) = (Quorum::new(1, 33), 1 << 40);
+    quorum.seat(1).monitor.as_mut().unwrap().handle_wall_clock(stepped);
+    quorum.ask(1, create("a")).unwrap();
+    let events = quorum.ask(1, Request::Query(Query::Events { after: 0 }));
+    let Ok(Reply::Events(events)) = events else { panic!() };
+    assert!(events.last().unwrap().unix_ms > stepped);
+}

@@ -1,11 +1,12 @@
 //! Founding a cluster, backing it up, and what is left when every monitor has lost its state.
 
-use ballast_monitor::admin::{Error, Query, Reply, Request};
+use ballast_map::MonitorId;
+use ballast_monitor::admin::{Error, Order, Query, Renewal, Reply, Request, Role};
 use ballast_monitor::{BetterBackup, Stored, check_replacement};
 use bytes::Bytes;
 
 use crate::consensus::volumes;
-use crate::harness::Quorum;
+use crate::harness::{Quorum, info};
 use crate::old_disks::show_later_map;
 use crate::{BACKUP, create, seconds};
 
@@ -57,4 +58,19 @@ fn a_backup_replaces_no_better_one() {
         start_all_on(&mut quorum, disks);
         assert_eq!(check_replacement(&good, &back_up(&mut quorum, BACKUP).unwrap()), Err(why));
     }
+}
+
+#[test]
+fn a_monitor_that_was_added_after_the_backup_gets_its_name_back() {
+    let mut quorum = Quorum::new(2, 43);
+    let backup = back_up(&mut quorum, BACKUP).unwrap();
+    quorum.founders = 3;
+    let mut config = quorum.config(1);
+    config.monitors.get_mut(&MonitorId(3)).unwrap().name = "made-up".into();
+    let restored = Stored::restore(&backup, &config, &[], Default::default()).unwrap();
+    start_all_on(&mut quorum, [restored.disk, Stored::default(), Stored::default()]);
+    quorum.run(seconds(3));
+    let (role, name) = (Role::Monitor, info(3).name);
+    let renewal = Renewal { role, name, number: 3, old_serial: 1, serial: 2, moves_to: None };
+    assert_eq!(quorum.ask(1, Request::Order(Order::Renew(renewal))), Ok(Reply::Done));
 }

@@ -93,6 +93,11 @@ impl Authority {
         second.map_or(&self.certificate_pem, |(at, _)| &self.certificate_pem[..at])
     }
 
+    /// [`Self::has_signed`], for the certificate of a credential.
+    pub fn has_issued(&self, credential: &Credential) -> bool {
+        self.has_signed(&credential.certificate)
+    }
+
     /// The cluster that it signs for.
     pub fn cluster(&self) -> ClusterId {
         self.cluster
