@@ -7,11 +7,12 @@ volume open before a snapshot could do the same with its old pass (the second ha
 
 **Fix.** A grant with a view has no plain pass. The map has the highest layer of each volume's latest snapshot, and a primary refuses a write whose stack goes no
 higher. A snapshot is published only when every holder has the answers to such writes, so no honest one is refused. A flattening's pass names its export, and ends with it.
+When a volume is no longer granted to a gateway that has had it, the map bars that gateway's lanes from it.
 A primary may hear of the snapshot late, so its readers fence each group first, as they do after a takeover.
 
-**Tests.** `liars::a_grant_with_a_view_has_no_pass…` and `liars::a_pass_does_not_alter_a_snapshot…`, with `nor_under_its_readers…`, in the simulator. The first reproducer,
+**Tests.** `liars::a_grant_with_a_view_has_no_pass…` and `liars::a_pass_does_not_alter_a_snapshot…`, with `nor_under_its_readers…` and `a_pass_ends_with_its_grant`, in the simulator. The first reproducer,
 `turncoat::a_gateway_cannot_alter_a_clone…`, now passes.
 
 **Cost.** The map has a few bytes for each volume that has had a snapshot. Stacks and the map have changed. A lane's first read of a new snapshot in each group waits for one empty entry.
 
-**What is left.** A pass for the volume's present layers, and for reading, still outlives its grant.
+**What is left.** A gateway can go on reading a snapshot that it once had open. While a volume is granted to it, it can use the volume without attaching it.

@@ -49,6 +49,8 @@ pub enum Change {
     Layers(VolumeId),
     /// The volume has a new snapshot, whose highest layer is this.
     Frozen(VolumeId, u32),
+    /// The lane's passes for the volume are refused until its incarnation ends, or are good again.
+    Barred(GatewayId, VolumeId, bool),
     /// It names its own epoch, since a summary spans many.
     Rewrite(Epoch, Rewrite),
 }
@@ -99,8 +101,13 @@ impl Map {
             Change::Node(id, None) => drop(self.nodes.remove(id)),
             Change::Lagging(id, true) => drop(self.lagging.insert(*id)),
             Change::Lagging(id, false) => drop(self.lagging.remove(id)),
-            Change::Gateway(id, Some(incarnation)) => drop(self.gateways.insert(*id, *incarnation)),
-            Change::Gateway(id, None) => drop(self.gateways.remove(id)),
+            Change::Gateway(id, incarnation) => {
+                self.gateways.remove(id);
+                self.gateways.extend(incarnation.map(|incarnation| (*id, incarnation)));
+                self.barred.retain(|(gateway, _)| gateway != id);
+            }
+            Change::Barred(id, volume, true) => drop(self.barred.insert((*id, *volume))),
+            Change::Barred(id, volume, false) => drop(self.barred.remove(&(*id, *volume))),
             Change::Found(groups) => self.groups.clone_from(groups),
             Change::Group(id, group) => self.groups[id.0 as usize].clone_from(group),
             Change::Split => {
@@ -110,6 +117,7 @@ impl Map {
             Change::DeleteVolume(volume) => {
                 self.deleted.insert(*volume);
                 self.frozen.remove(volume);
+                self.barred.retain(|(_, barred)| barred != volume);
             }
             Change::Frozen(volume, layer) => drop(self.frozen.insert(*volume, *layer)),
             Change::Reclaim(reclaim) => self.reclaim.clone_from(reclaim),

@@ -249,7 +249,7 @@ impl Node {
     fn start(&mut self, gateway: GatewayId, turn: Turn, request: Request) {
         let cx = &mut self.cx;
         let (id, receipt) = (cx.map().group_of(request.key), Receipt::new(gateway, &request, turn));
-        if cx.map().deleted.contains(request.key.volume) {
+        if cx.map().deleted.contains(request.key.volume) || request.is_barred(cx.map(), gateway) {
             cx.refuse(receipt, Refusal::Denied);
         } else if cx.has_ended(receipt) {
             cx.refuse(receipt, Refusal::Ended);

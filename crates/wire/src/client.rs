@@ -3,7 +3,7 @@
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, Map, Span, VolumeId};
+use ballast_map::{ChunkKey, Epoch, GatewayId, GroupId, Incarnation, Map, Span, VolumeId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -261,6 +261,13 @@ impl Write {
 }
 
 impl Request {
+    /// Whether its pass has outlived the grant. One for a snapshot has not, since a clone that is
+    /// granted to the gateway may need it.
+    pub fn is_barred(&self, map: &Map, gateway: GatewayId) -> bool {
+        map.barred.contains(&(gateway, self.key.volume))
+            && self.stack.as_ref().is_none_or(|it| it.floor.is_some() && it.flattening.is_none())
+    }
+
     /// The memory that its checksums and its stack take.
     pub fn list_bytes(&self) -> usize {
         let sums = match &self.action {
@@ -298,6 +305,19 @@ mod tests {
     use ballast_map::LayerSet;
 
     use super::*;
+
+    #[test]
+    fn a_flattening_writes_beneath_snapshots_until_it_is_over() {
+        let (clone, export) = (VolumeId(2), VolumeId(3));
+        let mut map = Map { frozen: [(clone, 1)].into(), ..Map::default() };
+        let stack =
+            Stack { layers: LayerSet::up_to(0), flattening: Some(export), ..Stack::default() };
+        let is_outdated =
+            |map: &Map| Write::Zero(Span::WHOLE).is_outdated(map, clone, Some(&stack));
+        assert!(!is_outdated(&map));
+        map.deleted.insert(export);
+        assert!(is_outdated(&map));
+    }
 
     #[test]
     fn a_pass_is_good_for_one_stack_of_one_volume() {

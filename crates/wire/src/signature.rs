@@ -181,6 +181,7 @@ impl Pages {
             nodes,
             lagging,
             gateways,
+            barred,
             groups: _,
             frozen: _,
             deleted,
@@ -188,7 +189,7 @@ impl Pages {
             rewrites,
             settings,
         } = map;
-        let members = (monitors, nodes, lagging, gateways);
+        let members = (monitors, nodes, lagging, gateways, barred);
         let pages = (&self.groups, &self.frozen);
         Digest::of(&(epoch, public_key, members, pages, deleted, reclaim, rewrites, settings))
     }

@@ -151,6 +151,7 @@ impl State {
             self.record(EventKind::Ordered, name.into(), format!("volume resized to {size} bytes"));
         }
         self.pass_on_grant(id);
+        self.review_passes(id);
         snapshots.into_iter().for_each(|snapshot| self.revise(snapshot));
         Ok(())
     }

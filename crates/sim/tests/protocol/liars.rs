@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use ballast_map::{Change, ChunkKey, Delta, Epoch, GroupId, Map, NodeId, Peer, Span, VolumeId};
-use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder};
+use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Route, gateway, kind_of, micros, millis, seconds};
+use ballast_sim::world::{Route, gateway, kind_of, micros, millis, name_of, seconds};
 use ballast_wire::client::{Action, Outcome, Read, Refusal, Request, Write};
 use ballast_wire::control::{FromNode, ToGateway};
 use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
@@ -217,6 +217,25 @@ fn only_its_primary_can_say_that_a_group_has_won_its_space_back() {
         s.map().reclaim.plans.is_empty()
     });
     assert_eq!(is_over, [false, true]);
+}
+
+#[test]
+fn a_pass_ends_with_its_grant() {
+    let mut s = Script::exclusive();
+    let (guest, tap) = (s.guest, Tap::new(&mut s));
+    s.write(block(0, 0));
+    s.hang_up(guest);
+    let grant = |s: &mut Script, names| {
+        s.run_for(millis(100));
+        s.order(Order::Volume { name: VOLUME.into(), order: VolumeOrder::Grant(names) });
+        s.run_for(millis(100));
+    };
+    grant(&mut s, Some(vec![name_of(gateway(1))]));
+    assert_eq!(tap.trim(&mut s, tap.last_write()), DENIED);
+    grant(&mut s, None);
+    s.guest = s.open(gateway(0), VOLUME);
+    s.read(block(0, 0));
+    s.end();
 }
 
 /// A clone has no snapshot, and so only its pass keeps a gateway from the layer beneath it.
