@@ -15,5 +15,5 @@ Waiting longer before believing a node would not have done, since a liar can wai
 **Tests.** `liars::a_node_cannot_forge_a_step_of_the_map` and `…the_whole_map` in the simulator, with every monitor down. The first reproducer is
 `turncoat::a_node_is_not_believed_about_the_map…`, on real processes. It passes, and its node is no longer removed first, since that now revokes it.
 
-**Cost.** Each monitor signs once in each epoch. Each piece of news and each check-in is about 130 bytes longer. Messages and the monitors' state have changed.
+**Cost.** Each monitor signs once in each epoch, and the simulator's seeds take about 15% longer. Each piece of news and each check-in is about 130 bytes longer. Messages and the monitors' state have changed.
 A monitor that is compromised knows the key for good, as it does the key for passes.

@@ -16,3 +16,4 @@ A primary may hear of the snapshot late, so its readers fence each group first, 
 **Cost.** The map has a few bytes for each volume that has had a snapshot. Stacks and the map have changed. A lane's first read of a new snapshot in each group waits for one empty entry.
 
 **What is left.** A gateway can go on reading a snapshot that it once had open. While a volume is granted to it, it can use the volume without attaching it.
+`liars::a_snapshot_s_pass_ends_with_its_grant_too` shows the first, and is expected to fail.

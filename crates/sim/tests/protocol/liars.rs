@@ -8,7 +8,7 @@ use ballast_map::{Change, ChunkKey, Delta, Epoch, GroupId, Map, NodeId, Peer, Sp
 use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Route, gateway, kind_of, micros, millis, name_of, seconds};
-use ballast_wire::client::{Action, Outcome, Read, Refusal, Request, Write};
+use ballast_wire::client::{Action, Outcome, Read, Refusal, Reply, Request, Write};
 use ballast_wire::control::{FromNode, ToGateway};
 use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
 use ballast_wire::{MapMessage, Message, Position, Signature};
@@ -236,6 +236,29 @@ fn a_pass_ends_with_its_grant() {
     s.guest = s.open(gateway(0), VOLUME);
     s.read(block(0, 0));
     s.end();
+}
+
+#[test]
+#[should_panic = "known issue own-5"]
+fn a_snapshot_s_pass_ends_with_its_grant_too() {
+    let mut s = Script::exclusive();
+    let ([a, ..], tap) = (s.cast, Tap::new(&mut s));
+    s.write(block(0, 0));
+    take_snapshot(&mut s);
+    let reader = s.open(gateway(1), &format!("{VOLUME}@s"));
+    s.perform(reader, Intent::Read, block(0, 0));
+    s.hang_up(reader);
+    s.run_for(millis(100));
+    let order = VolumeOrder::Grant(Some(vec![name_of(gateway(0))]));
+    s.order(Order::Volume { name: VOLUME.into(), order });
+    s.run_for(millis(100));
+    let read = tap.last(|_, it| if let Message::Request(it) = it { Some(it) } else { None });
+    s.inject(gateway(1), a, Message::Request(Request { number: 1 << 60, ..read.unwrap() }));
+    s.run_for(millis(100));
+    let is_served =
+        |reply: &Reply| reply.number == 1 << 60 && matches!(reply.outcome, Outcome::Layered { .. });
+    let served = tap.last(|_, it| matches!(it, Message::Reply(it) if is_served(&it)).then_some(()));
+    assert!(served.is_none(), "known issue own-5: the snapshot can still be read");
 }
 
 /// A clone has no snapshot, and so only its pass keeps a gateway from the layer beneath it.
