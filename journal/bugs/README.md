@@ -58,3 +58,7 @@ Those that are still open are in the [known issues](../../README.md).
 - [layers-1, layers-11d](layers-1-sectors-beneath-snapshots.md): small writes beneath many snapshots stopped the cluster, and reads there had no bound on memory
 - [quorum-4, quorum-6, quorum-R](quorum-4-replacing-monitors.md): replacing monitors, and the wall clock
 - [operator-11, operator-21, monitor-R4](operator-11-restores-that-failed.md): restores that were refused, or left the monitors unfit
+- [quorum-2](quorum-2-retired-gateways.md): gateways that had gone were never forgotten
+- [node-3, quorum-R](node-3-refused-after-a-salvage.md): a gateway that stayed up was refused for ever after a salvage
+- [node-10](node-10-a-joiner-on-slow-disks.md): where all disks were slow, a busy group never got its third member back
+- [layers-4](layers-4-a-large-diff.md): a large snapshot could not be exported or compared

@@ -10,7 +10,7 @@ A read asked every layer that was in doubt at once.
 
 **Fix.** A partial write takes one layered read (`primary/stack_merge.rs`), and costs next to nothing while that is under way. A group has at most 32 such reads.
 A layered read goes down sixteen doubtful layers at a time, and stops once every block has a supplier (`node/src/layers.rs`).
-In one turn a group looks through at most 4,096 layers for its writes, and as many for its reads, and then lets the node get on (`node/src/effort.rs`).
+In one turn a group looks through at most 4,096 layers for its writes, and as many for its reads, and then lets the node get on. Chunks with few layers go ahead (`node/src/effort.rs`).
 
 **Tests.** Both in `sim/tests/protocol/deep.rs`, and both seen to fail without the fix. The simulator has no clock for work, so nothing there tests the bound on a turn.
 

@@ -286,8 +286,8 @@ impl Gateway {
 
     fn handle_map(&mut self, now: Time, from: Peer, message: MapMessage) {
         let term = self.lane.feed.term();
-        if let Some(news) = self.lane.feed.handle(now, from, message, &mut self.lane.out) {
-            self.in_flight.handle_map(&news, self.lane.feed.map());
+        if self.lane.feed.handle(now, from, message, &mut self.lane.out).is_some() {
+            self.in_flight.handle_map(self.lane.feed.map());
             self.lane.volumes.due = now;
         }
         if self.lane.feed.term() > term {

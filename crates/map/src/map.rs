@@ -156,6 +156,8 @@ pub struct Settings {
     pub summaries: bool,
     /// Raised to ask for every copy to be verified now.
     pub scrub_round: u64,
+    /// When an operator last gave an order that may have given up acknowledged writes.
+    pub given_up: Epoch,
     /// The serial numbers of certificates that every daemon refuses.
     pub revoked: BTreeSet<u64>,
     /// Daemons renew any credential that was signed before this, in milliseconds since 1970.
@@ -170,6 +172,7 @@ impl Default for Settings {
             isolation: true,
             summaries: false,
             scrub_round: 0,
+            given_up: Epoch(0),
             revoked: BTreeSet::new(),
             renew_before_ms: 0,
             format: Format::OLDEST,

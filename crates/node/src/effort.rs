@@ -10,6 +10,8 @@ use ballast_map::{ChunkKey, GroupId, Time};
 use crate::context::Context;
 
 const LAYERS_EACH_TURN: usize = 4096;
+/// A chunk with no more than this many never waits behind those that have more.
+const FEW_LAYERS: usize = 16;
 const NEXT_TURN: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
@@ -22,6 +24,9 @@ pub(crate) struct Effort {
 impl Effort {
     /// Whether the chunk's layers may be looked through now. If not, the group will be stirred soon.
     pub fn spend(&mut self, cx: &mut Context, group: GroupId, key: ChunkKey) -> bool {
+        if cx.store.layers(key).nth(FEW_LAYERS).is_none() {
+            return true;
+        }
         if self.turn != cx.now {
             *self = Self { turn: cx.now, layers: 0 };
         }

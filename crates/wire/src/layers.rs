@@ -100,8 +100,16 @@ pub struct CensusAnswer {
     pub groups: Vec<GroupCount>,
 }
 
-/// A group, with the pairs that the [`CensusTopic`] describes.
-pub type GroupCount = (GroupId, Vec<(u32, u64)>);
+/// What one group has found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupCount {
+    /// Which group.
+    pub group: GroupId,
+    /// The pairs that the [`CensusTopic`] describes.
+    pub found: Vec<(u32, u64)>,
+    /// If it ran out of time: the first chunk that it has not looked at.
+    pub stopped_at: Option<u32>,
+}
 
 /// Where a stack has nothing at all, in and around a read. A clone's gateway need not ask there again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

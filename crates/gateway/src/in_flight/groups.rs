@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 #[derive(Default)]
 pub struct Groups {
     bits: u8,
+    given_up: Epoch,
     notes: FxHashMap<GroupId, Notes>,
 }
 
@@ -74,10 +75,12 @@ impl Groups {
         self.notes.get(&key.group(self.bits)).map_or(Epoch(0), |notes| notes.fenced)
     }
 
-    /// An operator has given up on a node, and so perhaps on writes that it alone still held. A
-    /// member that lacks those is no longer to be doubted for it.
-    pub fn forget_acknowledged(&mut self) {
-        self.notes.values_mut().for_each(|notes| notes.acknowledged = Position::ZERO);
+    /// Whenever this changes, an operator has given up on a node or gone on from a stale copy, and so
+    /// perhaps given up writes. A member that lacks those is no longer to be doubted for it.
+    pub fn follow_given_up(&mut self, epoch: Epoch) {
+        if std::mem::replace(&mut self.given_up, epoch) != epoch {
+            self.notes.values_mut().for_each(|notes| notes.acknowledged = Position::ZERO);
+        }
     }
 
     /// Follows a split. Each group's log goes on from its parent's, and `writes`, which are all

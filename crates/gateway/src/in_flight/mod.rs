@@ -21,11 +21,11 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use ballast_map::{Change, Epoch, Map, NodeId, NodeState, Peer, Time};
+use ballast_map::{Epoch, Map, NodeId, Peer, Time};
 use ballast_wire::client::{Outcome, Pass, Refusal, Reply, Request, Write};
 use ballast_wire::control::FromGateway;
 use ballast_wire::share::SMALL_COST;
-use ballast_wire::{Blocks, MapNews, Message, Position};
+use ballast_wire::{Blocks, Message, Position};
 use rustc_hash::FxHashMap;
 
 use self::groups::Groups;
@@ -326,10 +326,8 @@ impl InFlight {
         }
     }
 
-    pub fn handle_map(&mut self, news: &MapNews, map: &Map) {
-        if loses_a_node(news, map) {
-            self.groups.forget_acknowledged();
-        }
+    pub fn handle_map(&mut self, map: &Map) {
+        self.groups.follow_given_up(map.settings.given_up);
         let writes = self.pieces.iter().filter(|(_, piece)| !piece.is_read());
         self.groups.split(map.group_bits(), writes.map(|(number, piece)| (*number, piece.key)));
         self.has_new_map = true;
@@ -407,16 +405,6 @@ impl InFlight {
         let complaints = self.liveness.advance(now, lane.feed.map(), &mut lane.out);
         if !complaints.is_empty() {
             lane.tell_monitor(FromGateway::Complaints(complaints));
-        }
-    }
-}
-
-fn loses_a_node(news: &MapNews, map: &Map) -> bool {
-    let is_lost = |node: &NodeId| map.state_of(*node) == NodeState::Lost;
-    match news {
-        MapNews::Everything => map.nodes.keys().any(is_lost),
-        MapNews::Delta(delta) => {
-            delta.changes.iter().any(|it| matches!(it, Change::Node(node, _) if is_lost(node)))
         }
     }
 }

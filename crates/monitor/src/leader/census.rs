@@ -10,7 +10,7 @@ use ballast_map::{
     CHUNK_SIZE, ChunkKey, Epoch, GatewayId, GroupId, LayerSet, NodeId, Peer, Time, VolumeId,
 };
 use ballast_wire::control::{AttachError, ToGateway, ToNode};
-use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusAnswer, CensusTopic};
+use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusAnswer, CensusTopic, GroupCount};
 
 use super::World;
 use crate::admin::{Diff, Error, Extent, Key, NO_SNAPSHOT, Query, Reply, Usage, VolumeUsage};
@@ -19,7 +19,7 @@ use crate::state::State;
 const ASK_AGAIN: Duration = Duration::from_millis(300);
 /// Less than a client waits.
 const PATIENCE: Duration = Duration::from_secs(6);
-/// How many chunks one page of a diff covers: 256 GiB.
+/// How many chunks one page of a diff covers, unless some group runs out of time: 256 GiB.
 const PAGE_CHUNKS: u32 = 1 << 16;
 /// A page ends early once it has this many extents.
 const MAX_EXTENTS: usize = 1 << 16;
@@ -41,7 +41,7 @@ struct UnderWay {
     question: Census,
     group_bits: u8,
     /// The groups that have answered, and those that have yet to.
-    answers: BTreeMap<GroupId, Option<Vec<(u32, u64)>>>,
+    answers: BTreeMap<GroupId, Option<GroupCount>>,
     began: Time,
     due: Time,
 }
@@ -164,9 +164,10 @@ impl Censuses {
         let asked =
             all.find(|it| (it.question.token, it.group_bits) == (answer.token, answer.group_bits));
         let Some(census) = asked else { return false };
-        for (id, found) in answer.groups {
+        for count in answer.groups {
+            let id = count.group;
             if world.state.map.group(id).is_some_and(|group| group.acting.contains(&from)) {
-                census.answers.entry(id).and_modify(|answer| *answer = Some(found));
+                census.answers.entry(id).and_modify(|answer| *answer = Some(count));
             }
         }
         true
@@ -194,10 +195,16 @@ fn topic_of(state: &State, query: &Query) -> Result<(VolumeId, CensusTopic), Err
 }
 
 fn conclude(state: &State, query: &Query, census: UnderWay) -> Result<Reply, Error> {
-    let mut found: Vec<_> = census.answers.into_values().flatten().flatten().collect();
+    let stopped_at = census.answers.values().flatten().filter_map(|it| it.stopped_at).min();
+    let mut found: Vec<_> =
+        census.answers.into_values().flatten().flat_map(|it| it.found).collect();
     Ok(match (query, census.question.topic) {
         (Query::Diff { volume, new, .. }, CensusTopic::Changes { first, last, .. }) => {
-            let next = found.iter().map(|(index, _)| *index).filter(|index| *index > last).min();
+            // Every group looks at one chunk at least, so each page gets further than the last.
+            let stopped_at = stopped_at.map(|index| index.max(first + 1));
+            let last = stopped_at.map_or(last, |index| last.min(index - 1));
+            let later = found.iter().map(|(index, _)| *index).filter(|index| *index > last);
+            let next = later.chain(stopped_at).min();
             found.retain(|(index, _)| (first..=last).contains(index));
             found.sort_unstable();
             Reply::Diff(diff(&found, next, state.find_snapshot(volume, new)?.2.size))

@@ -22,6 +22,10 @@ const LEASE: Duration = Duration::from_secs(3);
 const LEASE_WITH_MARGIN: Duration = Duration::from_secs(5);
 /// How long a holder has to say that it has just closed the volume, before that counts as in use.
 const CLOSING: Duration = Duration::from_millis(700);
+/// A lane that holds nothing is ended after this long a silence, so that groups can forget its requests.
+const RETIRE_AFTER: Duration = Duration::from_secs(15);
+/// How many of those are ended at once.
+const MAX_RETIRED: usize = 256;
 const REMIND_EVERY: Duration = Duration::from_millis(200);
 /// How long a newcomer to a shared volume waits for a live holder's writes: less than its gateway does.
 const MAX_DRAIN: Duration = Duration::from_secs(20);
@@ -377,6 +381,20 @@ impl Gateways {
             }
         }
         user
+    }
+
+    /// Ends the lanes that seem to have gone for good. One that has not only has to boot again.
+    pub fn retire_idle(&mut self, world: &World, commands: &mut Vec<Command>) {
+        let lives = world.state.map.gateways.iter().map(|(id, life)| (*id, *life));
+        let silent = lives.filter(|life| self.silence(world.now, *life) >= RETIRE_AFTER);
+        let idle = silent.filter(|(id, life)| {
+            let mut volumes = world.state.gateways[id].volumes.iter();
+            volumes.all(|volume| world.state.holder(*id, *life, *volume).is_none())
+        });
+        for (id, life) in idle.take(MAX_RETIRED).collect::<Vec<_>>() {
+            self.ending.insert((id, life));
+            commands.push(Command::Gateway(id, life, GatewayCommand::Retire));
+        }
     }
 
     pub fn volume_changed(&mut self, volume: VolumeId) {

@@ -417,6 +417,9 @@ impl Leader {
         self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
         self.health.decide_lagging(world.now, world.state, &mut commands);
         self.gateways.decide(world, &mut commands);
+        if has_ticked {
+            self.gateways.retire_idle(world, &mut commands);
+        }
         self.migrations.decide(world, &mut self.gateways, &mut commands);
         self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
         self.serve_operator(world, &mut commands);

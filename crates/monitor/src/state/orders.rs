@@ -212,6 +212,7 @@ impl State {
             }
             NodeOrder::DeclareLost => {
                 self.node_mut(id).presence = Presence::Lost;
+                self.give_up_writes();
                 self.touch(id, EventKind::Ordered, "declared lost");
                 self.rebuild(id);
             }
@@ -262,7 +263,14 @@ impl State {
         }
         self.touch(id, EventKind::Ordered, format!("{} groups go on from it", orders.len()));
         self.step.groups.extend(orders);
+        self.give_up_writes();
         Ok(())
+    }
+
+    /// Tells the gateways not to hold what they have seen acknowledged against the copies that are left.
+    fn give_up_writes(&mut self) {
+        let epoch = self.step.epoch;
+        self.change_settings(|settings| settings.given_up = epoch);
     }
 
     fn remove_node(&mut self, id: NodeId) -> Result<(), String> {

@@ -59,6 +59,13 @@ pub(crate) fn message(
     Some(())
 }
 
+impl Cluster {
+    /// For a story in which an operator gives up writes: no copy need hold those acknowledged so far.
+    pub fn give_up_writes(&mut self) {
+        self.ledger.acknowledged.clear();
+    }
+}
+
 pub(super) fn after_map(cluster: &Cluster, old: &Map) {
     for (key, position) in &cluster.ledger.acknowledged {
         if old.group(old.group_of(*key)) != cluster.map().group(cluster.map().group_of(*key)) {

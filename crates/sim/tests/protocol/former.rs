@@ -188,3 +188,23 @@ fn it_resumes_without_cutting_the_write_that_the_two_will_forget() {
     let read = return_old(&mut s, images);
     salvage(&mut s, read);
 }
+
+#[test]
+fn a_gateway_that_stayed_up_is_served_after_a_salvage_gives_up_its_write() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.kill(c);
+    s.until_active(&[a, b]);
+    s.write(block(0, 1));
+    [a, b].into_iter().for_each(|node| s.replace_disk(node, None));
+    s.give_up_writes();
+    [a, b, c].into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(10));
+    s.order_node(c, NodeOrder::Salvage);
+    s.run_for(seconds(5));
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.await_answer(read);
+    s.write(block(0, 2));
+}

@@ -1,6 +1,6 @@
 //! No write of an earlier client lands behind the back of a later one.
 
-use ballast_map::Peer;
+use ballast_map::{GroupId, Peer};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{ConnectionState, Route, gateway, millis, seconds};
 
@@ -132,4 +132,31 @@ fn a_silent_holder_of_a_shared_volume_is_ended_before_a_newcomer_is_served() {
     s.run_for(seconds(2));
     s.read(block(0, 0));
     the_end!(s);
+}
+
+#[test]
+fn groups_forget_a_lane_that_has_closed_its_volumes_and_gone() {
+    let mut s = Script::exclusive();
+    s.create_volume("other", 1 << 20, false);
+    let guest = s.open(gateway(1), "other");
+    s.perform(guest, Intent::Write, block(0, 0));
+    s.hang_up(guest);
+    // The lane that stays is the later one.
+    s.restart(gateway(0));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.write(block(0, 0));
+    s.run_for(seconds(5));
+    [0, 1].into_iter().for_each(|number| s.pause(gateway(number)));
+    s.run_for(seconds(20));
+    for member in s.group().acting.clone() {
+        let requests = &s.node(member).unwrap().store().log(GroupId(0)).unwrap().requests;
+        assert!(requests.has_lane(gateway(0)), "a lane that holds a volume has been ended");
+        assert!(!requests.has_lane(gateway(1)));
+    }
+
+    // It had not gone after all, and is none the worse.
+    s.resume(gateway(1));
+    s.run_for(seconds(1));
+    let guest = s.open(gateway(1), "other");
+    assert!(s.perform(guest, Intent::Write, block(0, 0)).done().is_some());
 }

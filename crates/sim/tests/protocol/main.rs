@@ -23,6 +23,7 @@ mod returns;
 mod rot;
 mod script;
 mod scrubs;
+mod slow_disks;
 mod summaries;
 mod tails;
 mod waiting;

@@ -135,7 +135,7 @@ impl Primary {
     /// Requests that are outstanding together have no order, so one may pass another that waits.
     /// That one keeps its place.
     pub(super) fn admit_waiting(&mut self, cx: &mut Context, replica: &mut Replica) {
-        let mut passed = Vec::new();
+        let (mut passed, mut put_off) = (Vec::new(), Vec::new());
         while let Some(next) = self.admission.waiting.front()
             && self.has_room_in_tail(cx, replica, next.entry_bytes())
             && let Some(waiting) = self.admission.waiting.pop_front()
@@ -144,16 +144,19 @@ impl Primary {
             if waiting.is_pending(stack_merges) {
                 passed.push(waiting);
             } else if waiting.stack.is_some() && !effort.spend(cx, replica.id, waiting.key) {
-                // Those that have been tried go last, or they might use up every turn.
-                self.admission.waiting.push_front(waiting);
-                return self.admission.waiting.extend(passed);
+                put_off.push(waiting);
             } else if self.admit(cx, replica, &waiting) {
                 cx.waiting.release(waiting.bytes());
             } else {
                 passed.push(waiting);
             }
         }
-        passed.into_iter().rev().for_each(|waiting| self.admission.waiting.push_front(waiting));
+        // Those that were put off go first, or the others might use up every turn.
+        put_off
+            .into_iter()
+            .chain(passed)
+            .rev()
+            .for_each(|waiting| self.admission.waiting.push_front(waiting));
     }
 
     /// Whether an entry with so many bytes of blocks may be made. See [`tails`].

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_SIZE, Span, VolumeId};
+use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_SIZE, Span, Time, VolumeId};
 use ballast_store::{Segment, Want};
-use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusTopic, Stack};
+use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusTopic, GroupCount, Stack};
 use ballast_wire::{Blocks, Checksum};
 
 use crate::context::Context;
@@ -15,8 +16,12 @@ use crate::reads::Reader;
 
 /// For each count.
 const MAX_READING: usize = 4;
+/// With more reads of the store than this under way, a count has one, so that all can stop soon.
+const FEW_READS: usize = 128;
 /// The monitor asks again for any that is turned away.
 const MAX_COUNTS: usize = 16;
+/// No more reads are begun after this long, and the monitor ends its page where they stopped.
+const MAX_READING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(in crate::group) struct Counts(Vec<Count>);
@@ -29,8 +34,8 @@ struct Count {
     topic: CensusTopic,
     /// It begins once this entry is applied: a write of an ended gateway may still be in the tail.
     after: u64,
-    /// The chunks whose checksums are still to be read, once it has begun.
-    unread: Option<(Arc<Stack>, Vec<u32>)>,
+    /// The chunks whose checksums are still to be read, last first, and when it began.
+    unread: Option<(Arc<Stack>, Vec<u32>, Time)>,
     reading: usize,
     found: Vec<(u32, u64)>,
 }
@@ -61,7 +66,10 @@ impl Counts {
                 return true;
             }
             let groups = cx.news.censuses.entry((count.token, cx.map().group_bits())).or_default();
-            groups.push((replica.id, std::mem::take(&mut count.found)));
+            let stopped_at =
+                count.unread.as_ref().and_then(|(_, unread, _)| unread.last().copied());
+            let found = std::mem::take(&mut count.found);
+            groups.push(GroupCount { group: replica.id, found, stopped_at });
             false
         });
     }
@@ -84,17 +92,20 @@ impl Count {
             self.found.extend(bytes);
             return true;
         };
-        let (stack, unread) = self.unread.get_or_insert_with(|| {
+        let (stack, unread, began) = self.unread.get_or_insert_with(|| {
             let keys = chunks_from(first).filter(|key| layers.contains(key.layer));
             let mut changed = keys.map(|key| key.index).peekable();
             let mut touched: Vec<_> =
                 std::iter::from_fn(|| changed.next_if(|it| *it <= last)).collect();
             touched.dedup();
+            touched.reverse();
             // The next page need not begin before the first change that some group has in it.
             self.found.extend(changed.next().map(|index| (index, 0)));
-            (Arc::new(Stack { layers: layers.clone(), ..Stack::default() }), touched)
+            (Arc::new(Stack { layers: layers.clone(), ..Stack::default() }), touched, cx.now)
         });
-        while self.reading < MAX_READING
+        let most = |cx: &Context| if cx.reads.len() < FEW_READS { MAX_READING } else { 1 };
+        while self.reading < most(cx)
+            && cx.now - *began < MAX_READING_TIME
             && let Some(index) = unread.pop()
         {
             self.reading += 1;

@@ -19,7 +19,9 @@ use crate::group::Replica;
 /// How long commits wait for a joiner at first. This doubles each time that one is let go, so it
 /// comes to suit any disk and network.
 const JOIN_PATIENCE: Duration = Duration::from_millis(2);
-const MAX_DOUBLINGS: u8 = 6;
+/// It stops at this, or at so many times what the members take, if that is longer.
+const MAX_JOIN_PATIENCE: Duration = Duration::from_millis(128);
+const ROUND_TRIPS: u32 = 4;
 /// Commits then run freely for this many times as long.
 const RESPITE: u32 = 4;
 /// A learner that cannot outrun the log joins all the same after this long, which slows the group
@@ -37,6 +39,8 @@ pub(super) struct Learners {
     ready_since: Option<Time>,
     /// How many joiners have been let go in this interval.
     let_go: u8,
+    /// How long the slowest backup last took to acknowledge an entry.
+    members_take: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -169,7 +173,8 @@ impl Learners {
     }
 
     fn patience(&self) -> Duration {
-        JOIN_PATIENCE * (1 << self.let_go.min(MAX_DOUBLINGS))
+        let longest = MAX_JOIN_PATIENCE.max(self.members_take * ROUND_TRIPS);
+        (JOIN_PATIENCE * (1 << self.let_go.min(16))).min(longest)
     }
 
     fn let_joiner_go(&mut self, cx: &mut Context, replica: &Replica) {
@@ -233,6 +238,8 @@ impl Primary {
         }
         let due = self.due_to_be_fed(cx, replica);
         self.learners.review(cx, replica, &due);
+        let round_trips = self.backups.iter().map(|backup| backup.stream.round_trip);
+        self.learners.members_take = round_trips.max().unwrap_or_default();
         self.learners.advance_joining(cx, replica);
     }
 

@@ -44,6 +44,8 @@ pub(super) struct Stream {
     others_hold: [u64; 2],
     /// See [`Ack::max_ids`].
     pub max_ids: usize,
+    /// How long the last entry that was timed took.
+    pub round_trip: Duration,
     told_commit: u64,
     /// What it could let go if it were told the commit point.
     untold_bytes: usize,
@@ -89,6 +91,7 @@ impl Stream {
             is_bystander: false,
             others_hold: [0; 2],
             max_ids: usize::MAX,
+            round_trip: Duration::ZERO,
             told_commit: 0,
             untold_bytes: 0,
             wants_commit: 0,
@@ -152,6 +155,7 @@ impl Stream {
         }
         self.owed_since = (self.durable < self.sent).then_some(cx.now);
         if let Some((_, debt)) = self.timed.take_if(|(timed, _)| *timed <= durable) {
+            self.round_trip = cx.now - debt.since;
             cx.health.handle_ack(cx.now, debt);
             self.time(cx, replica, self.sent);
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_monitor::admin::{
-    Answer, Error, Key, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
+    Answer, Error, Extent, Key, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
 };
 
 use super::{Volume, Workload};
@@ -256,7 +256,9 @@ impl Workload {
         };
         self.archive.done.push(deed);
         match (request, reply) {
-            (Request::Query(Query::Diff { volume, old, .. }), Reply::Diff(diff)) => {
+            (Request::Query(Query::Diff { volume, old, .. }), Reply::Diff(mut diff)) => {
+                // A page that slow disks have cut short says nothing of the rest.
+                diff.extents.extend(diff.next.map(|offset| Extent { offset, length: 1 << 40 }));
                 cluster.history.check_diff(&format!("{volume}@{old}"), &snapshot, &diff.extents);
             }
             (Request::Order(Order::Snapshot { order, .. }), _) => match order {
