@@ -111,7 +111,7 @@ class Vhost:
     AVAILABLE, USED, DATA = 0x1000, 0x2000, 0x4000
     KINDS = {"read": 0, "write": 1, "trim": 11, "zero": 13}
     FEATURES = 1 << 32 | 1 << 30 | 1 << 14 | 1 << 13  # version 1, protocol features, zeroes, discard
-    PROTOCOL_FEATURES = 1 << 12 | 1 << 3  # in-flight tracking, replies
+    TRACKING, REPLIES = 1 << 12, 1 << 3
 
     def __init__(self, path):
         self.path, self.size = path, self.DATA + self.SLOTS * self.SLOT_SIZE
@@ -138,13 +138,14 @@ class Vhost:
         self.socket = socket.socket(socket.AF_UNIX)
         self.socket.connect(self.path)
         self.ask(1, is_query=True)
-        self.ask(15, is_query=True)
-        self.ask(16, struct.pack("<Q", self.PROTOCOL_FEATURES))
+        offered = int.from_bytes(self.ask(15, is_query=True)[0], "little")
+        self.ask(16, struct.pack("<Q", offered & self.TRACKING | self.REPLIES))
         self.ask(3)
         self.ask(2, struct.pack("<Q", self.FEATURES))
-        if not self.tracking:
-            self.tracking = self.ask(31, struct.pack("<QQHH4x", 0, 0, 1, self.RING), is_query=True)
-        self.ask(32, *self.tracking)
+        if offered & self.TRACKING:
+            if not self.tracking:
+                self.tracking = self.ask(31, struct.pack("<QQHH4x", 0, 0, 1, self.RING), is_query=True)
+            self.ask(32, *self.tracking)
         self.ask(5, struct.pack("<IIQQQQ", 1, 0, 0, self.size, 0, 0), [self.file])
         self.ask(8, struct.pack("<II", 0, self.RING))
         self.ask(10, struct.pack("<II", 0, self.words[self.USED // 2 + 1]))
