@@ -62,3 +62,4 @@ Those that are still open are in the [known issues](../../README.md).
 - [node-3, quorum-R](node-3-refused-after-a-salvage.md): a gateway that stayed up was refused for ever after a salvage
 - [node-10](node-10-a-joiner-on-slow-disks.md): where all disks were slow, a busy group never got its third member back
 - [layers-4](layers-4-a-large-diff.md): a large snapshot could not be exported or compared
+- [promises-8](promises-8-one-read-stopped-its-volume.md): under overload, one read that rightly waited stopped its whole volume

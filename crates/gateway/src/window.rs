@@ -5,6 +5,8 @@
 //!
 //! A group may stall, and its pieces would then fill the window for ever. So those that take far
 //! longer than the queue explains stop counting, and their group's other commands are set aside until it answers.
+//! But a piece may wait for its own sake, as for a block whose only good copy is down. So in each
+//! round trip one command goes all the same, and its answer frees the rest.
 
 use std::time::Duration;
 
@@ -36,6 +38,7 @@ pub struct Window {
 struct Debtor {
     pieces: u32,
     silent_since: Stamp,
+    last_sent: Stamp,
     set_aside: Vec<Next>,
 }
 
@@ -69,7 +72,10 @@ impl Window {
     }
 
     pub fn is_stalled(&self, flow: Flow) -> bool {
-        self.debtors.get(&flow).is_some_and(|it| !self.outstanding.counts(it.silent_since))
+        let is_recent = |stamp| self.outstanding.counts(stamp);
+        self.debtors
+            .get(&flow)
+            .is_some_and(|it| !is_recent(it.silent_since) && is_recent(it.last_sent))
     }
 
     /// The group that owes every answer, if one does.
@@ -86,8 +92,10 @@ impl Window {
     pub fn take(&mut self, cost: u32, flow: Option<Flow>) -> Room {
         let stamp = self.outstanding.add(cost);
         if let Some(flow) = flow {
-            let debtor = Debtor { pieces: 0, silent_since: stamp, set_aside: Vec::new() };
-            self.debtors.entry(flow).or_insert(debtor).pieces += 1;
+            let debtor =
+                Debtor { pieces: 0, silent_since: stamp, last_sent: stamp, set_aside: Vec::new() };
+            let debtor = self.debtors.entry(flow).or_insert(debtor);
+            (debtor.pieces, debtor.last_sent) = (debtor.pieces + 1, stamp);
         }
         Room { stamp, cost, flow }
     }
@@ -144,6 +152,23 @@ mod tests {
         assert_eq!(fill(&mut window, Time(0)).len(), 4);
         (0..1000).for_each(|_| window.hear(3, MS, None));
         assert_eq!(fill(&mut window, Time(0)).len(), 1000);
+    }
+
+    #[test]
+    fn a_piece_that_waits_for_its_own_sake_holds_up_no_other_of_its_group() {
+        let (mut window, flow, mut now) =
+            (Window::default(), Flow::Reads(ballast_map::GroupId(0)), Time(0));
+        window.hear(3, MS, Some(12));
+        window.take(3, Some(flow));
+        for _ in 0..3 {
+            now = now + PATIENCE.0 * 2;
+            assert!(window.has_room(now));
+        }
+        assert!(!window.is_stalled(flow), "nothing else has been tried");
+        let trial = window.take(3, Some(flow));
+        assert!(window.is_stalled(flow), "one trial is enough");
+        window.release(trial);
+        assert!(!window.is_stalled(flow));
     }
 
     #[test]
