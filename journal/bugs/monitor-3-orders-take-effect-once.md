@@ -14,7 +14,8 @@ volume of that name. Another order under a known key got that key's answer, and 
 - An order may say `NAME#ID`. The command line does so to delete a volume or a snapshot, and to roll back. So an order that was given up for lost,
   and arrives late for the first time, spares a later holder of the name.
 
-A restore forgets the keys that were taken after its backup.
+**Still open.** A restore forgets the keys that were taken after its backup, so an order that is retried across it is obeyed again. Refusing all that are
+dated before the restore would mend that, but one fast clock at a restore would then shut every order out. A test shows it, and is expected to fail.
 
 **Tests.** `tests/quorum/orders.rs`, and the test in `answers.rs`. Each failed with its part of the fix taken out.
 

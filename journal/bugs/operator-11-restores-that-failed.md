@@ -14,7 +14,7 @@ and address. And each deleted snapshot took one of the 4,096 places that the nod
 - Deleted snapshots are kept apart, as up to 4,096 runs of numbers (`map/src/deleted_snapshots.rs`). A night's snapshots are one run once all are gone.
 
 The last has a limit. Deletions that leave more than 4,096 separate runs at any moment, as a large rotation in random order does, still outrun the nodes' memory.
-The restore then refuses, and offers `--forget-snapshots`, which keeps every volume right and deletes the snapshots.
+The restore then refuses, and offers `--forget-snapshots`, which keeps every volume right and deletes the snapshots. That part is still open, and has a test that is expected to fail.
 
 **Tests.** One in `daemon/src/monitor/credential.rs`, one in `tests/quorum/restores.rs`, and two in `state/restore.rs`. Each failed with its part of the fix taken out.
 

@@ -17,5 +17,6 @@ so `upgrade status` offered a way back that the disks had closed (operator-22).
 the old size, which was the bug. It now requires the new one, and reads what lies past the old end with no second resize.
 
 **Reproducers.** `restore-undoes-renames.sh`: the name serves nothing. `restore-hides-growth.py`: the snapshot, its backup and the clone agree.
+`restore-undoes-finish.sh`: the format has not gone back.
 
 **Cost.** A resize or a rename begins an epoch, and counts among the rewrites that the nodes remember.

@@ -364,6 +364,13 @@ mod tests {
         assert_eq!((restored.catalogue.count(), restored.catalogue.export_count()), (10_002, 0));
     }
 
+    #[test]
+    #[should_panic = "known issue monitor-R4"]
+    fn so_do_the_other_snapshots() {
+        let (backup, state) = after_rotation(2);
+        assert!(restore(backup, &state).is_ok(), "known issue monitor-R4");
+    }
+
     fn choose(holders: &[(u64, u64, u32)]) -> Option<[Vec<u32>; 2]> {
         let holder = |&(interval, sequence, node)| {
             (Reverse(Position { interval: Epoch(interval), sequence }), NodeId(node))

@@ -1,7 +1,7 @@
 //! Founding a cluster, backing it up, and what is left when every monitor has lost its state.
 
 use ballast_map::MonitorId;
-use ballast_monitor::admin::{Error, Order, Query, Renewal, Reply, Request, Role};
+use ballast_monitor::admin::{Error, Key, Order, Query, Renewal, Reply, Request, Role};
 use ballast_monitor::{BetterBackup, Stored, check_replacement};
 use bytes::Bytes;
 
@@ -73,4 +73,20 @@ fn a_monitor_that_was_added_after_the_backup_gets_its_name_back() {
     let (role, name) = (Role::Monitor, info(3).name);
     let renewal = Renewal { role, name, number: 3, old_serial: 1, serial: 2, moves_to: None };
     assert_eq!(quorum.ask(1, Request::Order(Order::Renew(renewal))), Ok(Reply::Done));
+}
+
+#[test]
+#[should_panic = "known issue monitor-3"]
+fn an_order_that_is_retried_across_a_restore_is_not_obeyed_again() {
+    let (mut quorum, key) = (Quorum::new(3, 44), Key::dated(1, 7));
+    let backup = back_up(&mut quorum, BACKUP).unwrap();
+    let send = |quorum: &mut Quorum| {
+        quorum.submit(1, key, create("a"));
+        quorum.run(seconds(3));
+        quorum.answer(key).unwrap()
+    };
+    send(&mut quorum).unwrap();
+    let restored = Stored::restore(&backup, &quorum.config(1), &[], Default::default()).unwrap();
+    start_all_on(&mut quorum, [restored.disk, Stored::default(), Stored::default()]);
+    assert!(send(&mut quorum).is_err(), "known issue monitor-3");
 }
