@@ -38,6 +38,7 @@ Those that are still open are in the [known issues](../../README.md).
 - [operator-3, own-3](operator-3-empty-monitors-and-backups.md): empty monitors founded a second cluster, and its backup replaced the good one
 - [operator-12, layers-8, operator-22](operator-12-what-a-restore-undid.md): a restore undid renames, resizes and a finished upgrade
 - [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2
+- [guests2-1, guests2-2, part of vms-9](guests2-1-a-guest-waited-for-a-volume-that-had-moved-on.md): a vhost guest waited for a volume that had moved on, and a reload cancelled a stop
 - [guests-9a](guests-9a-flushes-were-free.md): a vhost guest's flushes slowed its whole lane
 - [store-2, node-1, node-2, store-R1](store-2-full-tails.md): full tails made groups wait for each other for ever
 - [trust-4, trust-8, trust-9, trust-10b](trust-4-stuck-peers-and-replays.md): what stuck peers, silent ones, a replay or a revoked monitor could cost a pair that was well

@@ -23,5 +23,5 @@ A unit test stops after each store.
 
 **What is left** is vms-9, which is older than this fix. A source's QEMU that is left running after its migration still has the requests in its copy of the ring. If it reconnects to a gateway that can open
 the volume, it starts that ring, and an old write lands on the target's later one. `a_source_that_is_left_running_does_not_repeat_that_write` shows it, and is expected to fail. Nothing in vhost-user tells that from a restart. libvirt ends the source at once, and the page on QEMU asks for the same.
-Since [vms-3](vms-3-qemu-gave-up-on-a-gateway.md), such a source also waits for a volume that is no longer shared, as QEMU 10 always did, and gets it when the target closes it.
+A source that finds the volume private and open elsewhere [is held back](guests2-1-a-guest-waited-for-a-volume-that-had-moved-on.md). One that finds it shared, or closed, is not.
 A full fix needs the cluster to record which copy of a ring is the live one.

@@ -148,6 +148,10 @@ impl Request {
         if is_within { Ok(self) } else { Err(Status::Failed) }
     }
 
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Zero { .. } | Self::Fill { .. })
+    }
+
     /// Bytes of the gateway's memory that it will need.
     pub fn cost(self) -> usize {
         match self {

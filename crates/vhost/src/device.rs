@@ -176,6 +176,18 @@ impl Device {
         self.pending.is_empty()
     }
 
+    /// Whether the rings of an unopened device hold a write, and nothing shows that their guest still
+    /// runs here. They look so when QEMU reconnects for a guest that has migrated.
+    pub fn may_be_deserted(&self) -> bool {
+        let memory = &self.memory;
+        let is_write = |mut chain: Chain| {
+            Request::parse(&mut chain.readable, 0, memory).is_ok_and(Request::is_write)
+        };
+        let mut rings = self.queues.iter().filter_map(|queue| queue.ring.as_ref());
+        !self.queues.iter().any(|queue| queue.shows_life(memory))
+            && rings.any(|ring| ring.left_over(memory).any(is_write))
+    }
+
     fn take_from(
         &mut self,
         index: usize,

@@ -20,6 +20,8 @@ pub struct Queue {
     pub ring: Option<Ring>,
     /// The guest has broken the ring, and is not served from it until it resets the device.
     pub broken: bool,
+    /// The front end has stopped it before, as it does when the guest is paused or reset.
+    has_stopped: bool,
     /// Requests that the gateway has yet to answer.
     pub outstanding: usize,
 }
@@ -46,9 +48,14 @@ impl Queue {
         assert!(self.is_drained());
         self.announce(memory);
         if let Some(ring) = self.ring.take() {
-            self.base = ring.base();
+            (self.base, self.has_stopped) = (ring.base(), true);
         }
         self.base
+    }
+
+    /// Whether the guest has run since the front end connected.
+    pub fn shows_life(&self, memory: &Memory) -> bool {
+        self.ring.as_ref().is_some_and(|ring| self.has_stopped || ring.has_new_offer(memory))
     }
 
     /// Interrupts the guest if it is waiting for something that has been handed back.

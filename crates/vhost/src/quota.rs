@@ -109,3 +109,23 @@ impl Drop for Share {
 fn ledger() -> MutexGuard<'static, Ledger> {
     LEDGER.lock().expect("nothing panics while it holds the ledger")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic = "known issue guests2-3"]
+    fn whoever_holds_many_volumes_leaves_a_connected_guest_room_to_migrate() {
+        let (mut guest, memory) = (Share::new("guest"), Usage::NONE.with_mapping(4 << 30));
+        guest.set(memory).unwrap();
+        let grab = |volume: u32| {
+            let mut share = Share::new(&volume.to_string());
+            (12..46).rev().any(|bits| share.set(Usage::NONE.with_mapping(1 << bits)).is_ok());
+            share
+        };
+        let _greedy = Vec::from_iter((0..32).map(grab));
+        let with_log = guest.set(memory.with_mapping(128 << 10));
+        assert!(with_log.is_ok(), "known issue guests2-3: the guest is disconnected");
+    }
+}

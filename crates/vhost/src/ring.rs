@@ -54,6 +54,8 @@ pub struct Ring {
     announced: u16,
     /// Chains that a previous life took and did not return, and this one has yet to take.
     inherited: VecDeque<u16>,
+    /// The guest's available index when the ring was started.
+    first_offered: u16,
 }
 
 impl Ring {
@@ -65,12 +67,27 @@ impl Ring {
         let offered = memory.load(layout.available + 2)?;
         let used = UsedRing::recover(layout.used, layout.size, offered, memory)?;
         let (announced, inherited) = (used.index(), used.owed().collect());
-        Ok(Self { layout, by_index, used, announced, inherited })
+        Ok(Self { layout, by_index, used, announced, inherited, first_offered: offered })
     }
 
     /// Where a successor should go on from. It finds what is owed beyond that in the used ring.
     pub fn base(&self) -> u16 {
         self.used.index()
+    }
+
+    /// Whether the guest has offered a request since the ring was started.
+    pub fn has_new_offer(&self, memory: &Memory) -> bool {
+        memory.load(self.layout.available + 2).is_ok_and(|offered| offered != self.first_offered)
+    }
+
+    /// The chains that were waiting when the ring was started, so long as none has been taken.
+    pub fn left_over(&self, memory: &Memory) -> impl Iterator<Item = Chain> {
+        let Layout { size, available, .. } = self.layout;
+        let next = self.used.taken();
+        let places = (0..self.first_offered.wrapping_sub(next).min(size))
+            .map(move |ahead| next.wrapping_add(ahead) % size);
+        let untaken = places.flat_map(move |at| memory.load(available + 4 + 2 * u64::from(at)));
+        self.inherited.iter().copied().chain(untaken).flat_map(|head| self.chain(head, memory))
     }
 
     /// The head of the next chain. If there is none, the guest has been asked to kick.

@@ -217,3 +217,20 @@ fn behind_a_proxy_only_the_newest_client_writes() {
     assert!(old.completion().is_err() && oldest.receive(16).is_err());
     new.assert_holds(0, b"new");
 }
+
+/// The gateway cannot tell this from a live client's second connection, unless it is told of the proxy.
+#[test]
+#[should_panic = "known issue guests-8b"]
+fn a_proxy_that_nobody_has_declared_lands_no_dead_clients_write_on_its_successors() {
+    let cluster = start();
+    let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
+    // This is the proxy's end. It has yet to pass on the last write of a client that has died.
+    let mut proxy = Raw::open(&uri).unwrap();
+    let mut new = Raw::open(&uri).unwrap();
+    assert_eq!(new.write(0, b"new"), 0);
+    proxy.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
+    let _reply_or_end = proxy.receive(16);
+    assert_eq!(new.ask(raw::READ, 0, 0, 3), 0);
+    let is_kept = new.receive(3).unwrap() == b"new";
+    assert!(is_kept, "known issue guests-8b: the old write has landed on a later one");
+}

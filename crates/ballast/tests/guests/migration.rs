@@ -3,13 +3,16 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::thread;
+use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_verify::cluster::{Cluster, Options};
 use rustix::process::Signal;
 
-use crate::machine::{Machine, NO_ERRORS, runs_after};
+use crate::machine::{AWAIT_REQUEST, Machine, NO_ERRORS, runs_after};
 use crate::qemu::vhost_device;
+use crate::raw::Raw;
 use crate::vhost::export;
 use crate::{MIB, eventually, options, path_of};
 
@@ -18,7 +21,6 @@ const FILLER: u8 = 0xb7;
 const CARD: &str = "-object memory-backend-file,id=card,mem-path=card,size=32M \
     -device ivshmem-plain,memdev=card,master=on";
 const READ_DIRECTLY: &str = "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct";
-const AWAIT_REQUEST: &str = "until grep -q '[1-9]' /sys/block/vda/inflight; do sleep 0.1; done";
 const COMPARE: &str = "cmp -s -n 1048576 /dev/vda /bin/busybox";
 
 /// A migration that the test carries, so that it goes no further than the test allows.
@@ -119,6 +121,19 @@ fn a_source_that_is_left_running_does_not_repeat_that_write() {
 }
 
 #[test]
+fn nor_does_it_wait_for_a_private_volume_and_repeat_the_write_when_the_target_has_gone() {
+    let (cluster, _source, mut target) = migrate_with_a_write_owed();
+    target.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct");
+    cluster.run("volume unshare disk").unwrap();
+    cluster.restart("gateway-0").unwrap();
+    let is_held = || cluster.log("gateway-0").contains("may have migrated");
+    eventually("the source to be held back", || is_held().then_some(()));
+    drop(target);
+    thread::sleep(Duration::from_secs(3));
+    Raw::open(&cluster.uri(1, "disk")).unwrap().assert_holds(0, &[0; 4096]);
+}
+
+#[test]
 fn pages_that_a_gateway_filled_before_it_restarted_reach_the_target() {
     let (cluster, mut source, migration) = read_during_a_migration();
     cluster.restart("gateway-0").unwrap();
@@ -132,6 +147,16 @@ fn a_gateway_that_is_told_to_stop_lets_a_migration_end_first() {
     cluster.signal("gateway-0", Signal::TERM).unwrap();
     let has_heard = |log: String| log.contains("live migration") || log.contains("stopping");
     eventually("the signal", || has_heard(cluster.log("gateway-0")).then_some(()));
+    migration.finish(&cluster).run(COMPARE);
+    eventually("the stop", || (!cluster.is_alive("gateway-0").unwrap()).then_some(()));
+}
+
+#[test]
+fn a_reload_during_that_wait_does_not_cancel_the_stop() {
+    let (cluster, _source, migration) = read_during_a_migration();
+    cluster.signal("gateway-0", Signal::TERM).unwrap();
+    eventually("the signal", || cluster.log("gateway-0").contains("live migration").then_some(()));
+    cluster.signal("gateway-0", Signal::USR2).unwrap();
     migration.finish(&cluster).run(COMPARE);
     eventually("the stop", || (!cluster.is_alive("gateway-0").unwrap()).then_some(()));
 }

@@ -1,5 +1,6 @@
 //! A gateway that reloads keeps its guests, even clients that cannot reconnect.
 
+use std::io::Write;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
@@ -51,12 +52,17 @@ fn install_slow_program(cluster: &Cluster) {
 
 /// Reloads, and acts once the old program has gone and before the new one begins.
 fn between_programs(cluster: &Cluster, act: impl FnOnce()) {
+    begin_reload_with(cluster, act);
+    cluster.run("vhost list").unwrap();
+}
+
+/// The same, with no wait for the new program.
+fn begin_reload_with(cluster: &Cluster, act: impl FnOnce()) {
     fs::write(cluster.scratch("hold"), "").unwrap();
     cluster.reload("gateway-0").unwrap();
     eventually("the old program to go", || cluster.scratch("held").exists().then_some(()));
     act();
     fs::remove_file(cluster.scratch("hold")).unwrap();
-    cluster.run("vhost list").unwrap();
 }
 
 #[test]
@@ -134,6 +140,18 @@ fn a_reload_widens_an_address_and_outlives_a_wrong_secret_and_a_port_that_is_tak
     between_programs(&cluster, || taken = Some(TcpListener::bind(metrics).unwrap()));
     assert_eq!(client.write(0, b"kept"), 0);
     assert!(host.connect(0).is_ok());
+}
+
+#[test]
+#[should_panic = "known issue guests-3"]
+fn a_configuration_that_is_spoilt_after_the_last_check_costs_no_guest() {
+    let cluster = start();
+    install_slow_program(&cluster);
+    let mut client = Raw::open(&cluster.create_volume("disk", MIB).unwrap()).unwrap();
+    begin_reload_with(&cluster, || fs::write(config_of(&cluster, "gateway-0"), "oops").unwrap());
+    let asked = client.0.write_all(&header(raw::READ, 0, 0, 512));
+    let is_served = asked.and_then(|()| client.receive(16)).is_ok();
+    assert!(is_served, "known issue guests-3: the next program has died of the file");
 }
 
 #[test]

@@ -117,18 +117,21 @@ async fn serve(
     let nvme = lobby.nvme();
     reload::restore(guests.unwrap_or_default(), &lanes, nvme.as_ref(), config.nbd_tls.is_some())
         .await;
-    let told_to_stop = async {
+    let reload_or_stop = async {
         tokio::select! {
+            listeners = invocation.wait_for_reload(&mut reload, &lanes) => return Some(listeners),
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
+        // The next program would not know of the stop, so a reload that has paused the lanes is off.
+        lanes.ask_all(|lane, _| lane.resume()).await;
         lanes.await_migrations().await;
+        None
     };
     let listeners = tokio::select! {
         () = lobby.serve(&lanes) => None,
         () = Exports::serve_if_any(exports.as_mut(), &lanes) => None,
-        listeners = invocation.wait_for_reload(&mut reload, &lanes) => Some(listeners),
-        () = told_to_stop => None,
+        listeners = reload_or_stop => listeners,
     };
     if let Some(exports) = exports {
         exports.close().await;

@@ -307,3 +307,23 @@ fn deleting_a_snapshot_waits_for_a_holder_that_is_cut_off_and_does_not_end_it() 
     s.write(block(0, 0));
     s.end();
 }
+
+#[test]
+#[should_panic = "known issue layers-10"]
+fn nor_does_a_flattening_end_a_gateway_that_is_cut_off() {
+    let mut s = Script::exclusive();
+    move_to_a_clone(&mut s);
+    // The flattening goes to the guest's gateway, which is cut off before it can finish.
+    s.kill(gateway(1));
+    s.run_for(seconds(10));
+    let copies = s.hold(Route::out_of(gateway(0)).only("Blocks"));
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    s.until_sent(copies);
+    let monitors: Vec<_> = s.monitors().map(Peer::from).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    s.mend(copies);
+    s.restart(gateway(1));
+    s.run_for(seconds(30));
+    let has_lasted = s.map().gateways.contains_key(&gateway(0));
+    assert!(has_lasted, "known issue layers-10: its guests have been dropped");
+}
