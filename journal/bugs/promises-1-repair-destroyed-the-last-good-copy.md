@@ -20,6 +20,9 @@ Every seed checks that no block is called lost while a disk has it. The audit fo
 
 **The reproducers** now read 15 of 15 blocks (promises-1), 16 of 16 (promises-2), 128 of 128 (copies-2) and 32 of 32 (copies-3). No block is called lost in copies-4, and all 16 writes succeed in promises-5.
 
+**checker-1** came with the first form of this fix: any try in which a holder was silent began the 30 s again, so ordinary lags kept a group with a lost block degraded for minutes.
+The time is now added up. The test is `damage::nor_do_hiccups_keep_its_group_degraded`.
+
 **Cost.** The map, acknowledgements and the journal have new fields. Each move of a copy takes one more change of the map. A read of a block that no live node has now waits for a dead
 former holder even after its rebuild, until that is declared lost. A block that is good nowhere holds up a drain for 30 s. A copy that restarts with damage is scrubbed.
 

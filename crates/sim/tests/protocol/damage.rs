@@ -143,6 +143,23 @@ fn a_block_that_is_good_nowhere_does_not_hold_up_a_drain_for_ever() {
     s.order_node(c, NodeOrder::Remove);
 }
 
+#[test]
+fn nor_do_hiccups_keep_its_group_degraded() {
+    let mut s = Script::retaining(1 << 20).with_rot_on(3);
+    let [_, _, c, ..] = s.cast;
+    s.order(Order::Scrub);
+    for _ in 0..6 {
+        s.run_for(seconds(10));
+        let questions = s.lose(Route::towards(c).only("AskData"));
+        s.lag(c);
+        s.run_for(seconds(3));
+        s.mend(questions);
+        s.take_back(c);
+    }
+    s.run_for(seconds(2));
+    assert_eq!(s.seen().groups.degraded, 0);
+}
+
 /// The third node is away, and misses a write, while the second is refilled from the rotten first.
 fn refilled_from_rot() -> Script {
     let mut s = Script::exclusive().with_rot_on(1).without_spares();

@@ -11,10 +11,11 @@ use ballast_wire::{Blocks, Checksum};
 
 use super::block_set::BlockSet;
 
-/// A read error may pass, so every disk is tried this often in a row before a guest gets EIO.
+/// A read error may pass, so every disk is tried this often before a guest gets EIO.
 const TRIES: u8 = 5;
 /// And for this long afterwards, before the group lets go of any copy.
 const PROBATION: Duration = Duration::from_secs(30);
+const PAUSE_ON_PROBATION: Duration = Duration::from_secs(5);
 /// The pause between tries doubles from the first of these to the second.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -33,10 +34,10 @@ struct Damaged {
     lost: BlockSet,
     /// Those that verify, but of which another member has other bytes that verify too.
     disputed: BlockSet,
-    /// How many mends in a row have heard from every holder in vain, and when the first of them ended.
+    /// How many mends have heard from every holder in vain, and when the last of them ended.
     misses: Option<(u8, Time)>,
-    /// The blocks have been sought for the whole probation.
-    is_hopeless: bool,
+    /// For how long they have gone on, not counting the times when some holder could not be asked.
+    sought: Duration,
     /// A mend has failed.
     has_missed: bool,
     pause: Duration,
@@ -59,7 +60,8 @@ impl Damage {
         }
         let new = || Damaged { due: Some(now), ..Damaged::default() };
         let chunk = self.chunks.entry(key).or_insert_with(new);
-        (chunk.blocks, chunk.misses, chunk.is_hopeless) = (chunk.blocks.with(blocks), None, false);
+        (chunk.blocks, chunk.misses, chunk.sought) =
+            (chunk.blocks.with(blocks), None, Duration::ZERO);
         self.hurry(now, key);
     }
 
@@ -155,17 +157,17 @@ impl Damage {
 
     /// Whether some other disk might yet supply a block.
     pub(super) fn may_be_mended(&self) -> bool {
-        self.chunks.values().any(|chunk| !chunk.is_hopeless)
+        self.chunks.values().any(|chunk| !chunk.is_hopeless())
     }
 
     /// The same, where a mend has been tried and has not found it.
     pub(super) fn is_held_up(&self) -> bool {
-        self.chunks.values().any(|chunk| chunk.has_missed && !chunk.is_hopeless)
+        self.chunks.values().any(|chunk| chunk.has_missed && !chunk.is_hopeless())
     }
 
     /// Whether the damaged `blocks` have all been given up, and sought for the whole probation.
     pub fn are_hopeless(&self, key: ChunkKey, blocks: &Blocks) -> bool {
-        let chunk = self.chunks.get(&key).filter(|chunk| chunk.is_hopeless);
+        let chunk = self.chunks.get(&key).filter(|chunk| chunk.is_hopeless());
         chunk.is_some_and(|chunk| BlockSet::damaged_in(blocks).without(chunk.lost).is_empty())
     }
 
@@ -206,25 +208,28 @@ impl Damage {
 }
 
 impl Damaged {
+    fn is_hopeless(&self) -> bool {
+        self.sought >= PROBATION
+    }
+
     fn hurry(&mut self, now: Time) {
         (self.due, self.pause) = (self.due.map(|due| due.min(now)), Duration::ZERO);
     }
 
     /// A mend has failed. Returns how long to wait before the next.
     fn miss(&mut self, now: Time, key: ChunkKey, is_nowhere: bool) -> Duration {
-        let (misses, since) = self.misses.unwrap_or((0, now));
         self.has_missed = true;
-        self.misses = is_nowhere.then_some((misses.saturating_add(1), since));
-        match self.misses {
-            Some((..TRIES, _)) => return Duration::ZERO,
-            Some(_) => {
-                self.give_up(key);
-                self.is_hopeless |= now - since >= PROBATION;
+        if is_nowhere {
+            let (misses, last) = self.misses.unwrap_or((0, now));
+            self.misses = Some((misses.saturating_add(1), now));
+            self.sought += (now - last).min(PAUSE_ON_PROBATION);
+            if misses < TRIES - 1 {
+                return Duration::ZERO;
             }
-            None => {}
+            self.give_up(key);
         }
-        let is_on_probation = is_nowhere && !self.is_hopeless;
-        let longest = if is_on_probation { PROBATION / 6 } else { LONGEST_PAUSE };
+        let is_on_probation = is_nowhere && !self.is_hopeless();
+        let longest = if is_on_probation { PAUSE_ON_PROBATION } else { LONGEST_PAUSE };
         self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, longest);
         self.pause
     }
