@@ -15,5 +15,7 @@ In one turn a group looks through at most 4,096 layers for its writes, and as ma
 **Tests.** Both in `sim/tests/protocol/deep.rs`, and both seen to fail without the fix. The simulator has no clock for work, so nothing there tests the bound on a turn.
 
 **The reproducers afterwards.** Beneath 400 snapshots, the 63 writes were answered in 0.1 s, and no node was marked down. Beneath 1,000, the 256 reads took a node from 27 to 46 MiB, and another volume waited up to 0.6 s, with a debug build on a busy machine.
+At the extreme, 1,000 writes beneath 1,000 snapshots were all answered in 3 to 6 s, but another volume waited up to 1.4 s, and in two runs of four some nodes were briefly marked down.
+That machine had four times as much work as cores. In the simulator, 252 such writes never kept a node for more than 3 ms.
 
 **Cost.** A cold read beneath many layers takes one round trip to the disk for every sixteen, where it took one for all. A partial write waits for the tail if a gateway has just written its block in a lower layer.

@@ -11,6 +11,6 @@ One that died with volumes open is ended, as before, when one of them is wanted 
 
 **Test.** `gateways::groups_forget_a_lane_that_has_closed_its_volumes_and_gone` in the simulator, seen to fail without the fix.
 
-**The reproducer afterwards.** Not yet run to its end.
+**The reproducer afterwards.** After all 7,650 lanes, no disk had failed and every write had its answer.
 
 **Cost.** One epoch for each batch of lanes that are ended. The monitors still keep each gateway's name, so that `status` can list it.
