@@ -25,7 +25,7 @@ meets. We take the failure for chance, since nothing but the timing of later eve
 
 ## Five groups that took no writes for two minutes
 
-This came once, in `starved-hosts`, and **its cause is not known.** It is not the one above: the starved rack had been sidelined, and all 2,043 other groups had
+This came once, in `starved-hosts`, and its cause was long unknown. It is not the one above: the starved rack had been sidelined, and all 2,043 other groups had
 been rebuilt. Each of the five had two live members, no cut was recorded, and no learner was copying. Five is about the number of groups that one pair of nodes
 shares, so we suspect one pair's stream.
 It did not come back in a run of that play, nor in three rounds of just those faults. If it does, the logs will say what each group waits for.
@@ -38,6 +38,13 @@ The reading found one way for a pair to stay deaf. A sender gave a peer up only 
 sender never began another. A peer is now given up when it has acknowledged nothing for 20 s. We doubt that this was the cause: it needs a bad frame, which is logged, and the pair would have been reported as a cut.
 
 Two members in the starved rack would also fit, since they count as alive, cannot feed a learner, and report no cut. The logs do not say where the members were. That can no longer happen.
+
+**It came back, and that kind of stall is now mended.** On 48 nodes with two processors and a heavy load, 60 to 360 groups stood still for over 45 s, with the same signature: two live members, no cut, and no learner.
+This time the logs named the member that was awaited, and it was in the starved rack. It lagged only for moments, since its probes passed its jammed datagrams, and load excused it from every other verdict.
+So the long lag that was chosen above never came. We cannot prove that the first five groups had this cause, as their logs say too little.
+
+We stopped looking for a verdict that misses no case. A group that commits nothing for 2 s now [does without the node that it waits for](bugs/quorum-3-groups-waited-for-a-verdict.md), whatever the reason.
+That covers a deaf pair as well.
 
 ## Catch-up on full disks
 

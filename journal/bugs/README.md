@@ -64,3 +64,4 @@ Those that are still open are in the [known issues](../../README.md).
 - [node-10](node-10-a-joiner-on-slow-disks.md): where all disks were slow, a busy group never got its third member back
 - [layers-4](layers-4-a-large-diff.md): a large snapshot could not be exported or compared
 - [promises-8](promises-8-one-read-stopped-its-volume.md): under overload, one read that rightly waited stopped its whole volume
+- [quorum-3, promises-4, promises-6, promises-7, promises-11a](quorum-3-groups-waited-for-a-verdict.md): groups that made no progress waited for a verdict that never came

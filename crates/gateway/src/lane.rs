@@ -37,6 +37,9 @@ impl Lane {
     }
 
     pub fn tell_monitor(&mut self, message: FromGateway) {
+        if let Some(relay) = self.feed.relay().filter(|_| message.is_relayed()) {
+            self.out.push_back((relay, Message::FromGateway(message.clone())));
+        }
         self.out.push_back((self.feed.monitor(), Message::FromGateway(message)));
     }
 }

@@ -41,6 +41,8 @@ pub struct Piece {
     pub tries: u8,
     /// When a timer will look at it. Timers set for other times are out of date.
     pub alarm: Option<Alarm>,
+    /// When it had its first try.
+    pub launched: Time,
     pub first_epoch: Epoch,
     pub latest_epoch: Epoch,
 }
@@ -87,6 +89,7 @@ impl Piece {
             interval: Epoch(0),
             tries: 0,
             alarm: None,
+            launched: Time(0),
             first_epoch: Epoch(0),
             latest_epoch: Epoch(0),
         }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ballast_map::{MonitorId, Time};
+use ballast_map::{GatewayId, MonitorId, Time};
+use ballast_wire::control::FromGateway;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{Answer, Error, Key, Request};
@@ -20,6 +21,8 @@ pub enum AdminMessage {
     /// The leader has a quorum, but the answer must wait, as for a gateway's lease to run out.
     Working(Key),
     Answer(Key, Answer),
+    /// From a gateway that cannot reach the leader. It gets no answer.
+    Relayed(GatewayId, FromGateway),
 }
 
 #[derive(Default)]

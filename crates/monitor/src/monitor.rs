@@ -316,6 +316,10 @@ impl Monitor {
             }
             AdminMessage::Working(key) => self.forwarder.extend(now, key),
             AdminMessage::Answer(key, answer) => self.forwarder.answer(key, answer),
+            AdminMessage::Relayed(gateway, message) if self.leader.is_some() => {
+                self.handle_message(now, gateway.into(), Message::FromGateway(message));
+            }
+            AdminMessage::Relayed(..) => {}
         }
     }
 }
@@ -336,6 +340,12 @@ impl Machine for Monitor {
             (Peer::Monitor(_), _) => {}
             (_, message) if leader == Some(self.id) => {
                 self.lead(now, |leader, world| leader.handle_message(world, from, message));
+            }
+            (Peer::Gateway(gateway), Message::FromGateway(message))
+                if let Some(leader) = leader.filter(|_| message.is_relayed()) =>
+            {
+                self.send_admin_message(now, leader, AdminMessage::Relayed(gateway, message));
+                self.outbox.push_back((from, self.redirect()));
             }
             _ => {
                 if let Peer::Node(node) = from {

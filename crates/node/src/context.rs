@@ -140,14 +140,16 @@ impl Context {
         // Among so many epochs a gateway always lacks the latest, and would ask the leader for it.
         let group = map.group(id).filter(|_| map.settings.summaries);
         let needed = group.map_or(map.epoch, |group| group.interval);
-        self.tell_roles(Peer::Gateway(receipt.gateway), id);
+        self.tell_roles(Peer::Gateway(receipt.gateway), [id]);
         self.refuse(receipt, Refusal::Stale(needed));
     }
 
-    /// `to` has shown that it is behind about `group`, and the monitor may never tell it.
-    pub fn tell_roles(&mut self, to: Peer, group: GroupId) {
-        if let Some(roles) = self.map().roles(group).filter(|_| self.map().settings.summaries) {
-            self.out.push_back((to, Message::Map(MapMessage::Roles(vec![roles]))));
+    /// `to` has shown that it is behind about these groups, and the monitor may never tell it.
+    pub fn tell_roles(&mut self, to: Peer, groups: impl IntoIterator<Item = GroupId>) {
+        let groups = groups.into_iter().take_while(|_| self.map().settings.summaries);
+        let roles: Vec<_> = groups.filter_map(|id| self.map().roles(id)).collect();
+        if !roles.is_empty() {
+            self.out.push_back((to, Message::Map(MapMessage::Roles(roles))));
         }
     }
 

@@ -42,7 +42,7 @@ use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
 use ballast_wire::control::Rejection;
 use ballast_wire::replica::{Body, Envelope, Follow, Lead};
-use ballast_wire::{Machine, Marker, Message, Tempo};
+use ballast_wire::{Machine, MapMessage, Marker, Message, Tempo};
 
 pub use crate::config::{Config, MAX_RETAINED_BYTES};
 use crate::context::Context;
@@ -205,6 +205,10 @@ impl Node {
             }
             (_, Message::Map(message)) => {
                 let cx = &mut self.cx;
+                if let (Peer::Gateway(_), MapMessage::Subscribe { .. }) = (from, &message) {
+                    // It has no leader, and no later map would tell it of these.
+                    cx.tell_roles(from, self.groups.iter().map(|group| group.replica.id));
+                }
                 if let Some(news) = cx.feed.handle(cx.now, from, message, &mut cx.out) {
                     self.follow_map(&news);
                 }
@@ -229,7 +233,7 @@ impl Node {
         if !self.session.is_serving() || request.epoch > cx.map().epoch {
             if !self.session.is_serving() {
                 // The gateway may not know that others have taken over meanwhile.
-                cx.tell_roles(Peer::Gateway(gateway), cx.map().group_of(request.key));
+                cx.tell_roles(Peer::Gateway(gateway), [cx.map().group_of(request.key)]);
             }
             return self.held.push(
                 cx,
@@ -286,7 +290,7 @@ impl Node {
             self.groups.ensure(cx, envelope.group);
         }
         if matches!(envelope.body, Body::Follow(Follow::Stray)) {
-            cx.tell_roles(Peer::Node(from), envelope.group);
+            cx.tell_roles(Peer::Node(from), [envelope.group]);
         }
         match self.groups.stir(envelope.group) {
             Some(group) if group.replica.interval == envelope.interval => {

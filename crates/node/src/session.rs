@@ -9,7 +9,7 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{Epoch, GroupId, Lineage, Time, Version};
 use ballast_store::{OtherKey, Ticket};
-use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, ToNode};
+use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, Stall, ToNode};
 use ballast_wire::layers::CensusAnswer;
 use ballast_wire::{ChecksumKey, CopyState, Position, Requests};
 
@@ -34,6 +34,7 @@ pub(crate) struct Session {
     last_told: (Option<u64>, bool),
     next_heartbeat: Time,
     next_report: Time,
+    next_stalls: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +62,7 @@ impl Session {
             last_told: (None, false),
             next_heartbeat: Time(0),
             next_report: Time(0),
+            next_stalls: Time(0),
         }
     }
 
@@ -201,6 +203,7 @@ impl Session {
                     let heartbeat = self.heartbeat(cx, groups);
                     cx.tell_monitor(FromNode::Heartbeat(heartbeat));
                     report_reclaimed(cx, groups);
+                    self.report_stalls(cx, groups);
                 }
             }
         }
@@ -213,6 +216,15 @@ impl Session {
         }
         if cx.now >= cx.news.due() {
             tell_news(cx);
+        }
+    }
+
+    fn report_stalls(&mut self, cx: &mut Context, groups: &Groups) {
+        if cx.now >= self.next_stalls {
+            self.next_stalls = cx.now + Stall::REPEAT;
+            let stalls = groups.iter().flat_map(|group| group.stalls(cx));
+            let stalls = stalls.take(Stall::MAX_IN_REPORT).collect();
+            tell_any(cx, FromNode::Stalls, stalls);
         }
     }
 

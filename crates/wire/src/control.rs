@@ -50,6 +50,8 @@ pub enum FromNode {
     },
     /// Answers [`ToNode::Census`].
     Census(CensusAnswer),
+    /// From a primary whose groups commit nothing. Repeated while that lasts.
+    Stalls(Vec<Stall>),
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.
@@ -202,6 +204,40 @@ pub struct Complaint {
     pub incarnation: Incarnation,
     /// What has gone wrong.
     pub trouble: Trouble,
+}
+
+/// A group has made no progress for seconds, and waits for this node. That is no accusation: the
+/// fault may lie with whoever says so, or with nobody.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stall {
+    /// The group.
+    pub group: GroupId,
+    /// The interval that this is true of.
+    pub interval: Epoch,
+    /// A member or a learner. A primary may name itself.
+    pub node: NodeId,
+}
+
+impl Stall {
+    /// How long a wait must last to be reported.
+    pub const AFTER: Duration = Duration::from_secs(2);
+    /// How often it is reported from then on.
+    pub const REPEAT: Duration = Duration::from_millis(500);
+    /// The leader reads no more of one message.
+    pub const MAX_IN_REPORT: usize = 1024;
+}
+
+/// A gateway's request that has not been answered.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wait {
+    /// Its group, and the node that has its latest try.
+    pub stall: Stall,
+    /// Since its first try.
+    pub lasted: Duration,
+    /// Only the primary can answer it.
+    pub is_write: bool,
+    /// The node does not answer pings either.
+    pub is_silent: bool,
 }
 
 /// What a [`Complaint`] is of.
@@ -421,6 +457,16 @@ pub enum FromGateway {
     Flattening(FlattenProgress),
     /// It cannot get answers from these nodes.
     Complaints(Vec<Complaint>),
+    /// One for each group in which a request has waited for seconds, the longest first. Repeated
+    /// while that lasts, and sent empty at the end.
+    Waits(Vec<Wait>),
+}
+
+impl FromGateway {
+    /// Whether a monitor that does not lead passes it on. Open volumes depend on nothing else.
+    pub fn is_relayed(&self) -> bool {
+        matches!(self, Self::Complaints(_) | Self::Waits(_))
+    }
 }
 
 /// What the leading monitor tells a gateway's lane.

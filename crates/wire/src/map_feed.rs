@@ -128,6 +128,8 @@ pub struct MapFeed {
     /// The last that was known to lead. One that is only slow is still told everything, or it would
     /// take the whole fleet for dead while the fleet looked for its successor.
     leader: Option<MonitorId>,
+    /// The last that has named another as the leader, and so is in touch with both.
+    relay: Option<MonitorId>,
     /// The term in which `monitor` said that it leads.
     term: Option<u64>,
     /// How long to wait for the next try, while no leader answers.
@@ -168,6 +170,7 @@ impl MapFeed {
             seeds,
             monitor,
             leader: None,
+            relay: None,
             allowance: Allowance::default(),
             term: None,
             retry: RETRY,
@@ -208,6 +211,13 @@ impl MapFeed {
     /// The best guess at the leader.
     pub fn monitor(&self) -> Peer {
         Peer::Monitor(self.leader.unwrap_or(self.monitor))
+    }
+
+    /// While the leader does not answer, a monitor that can pass a message on to it.
+    pub fn relay(&self) -> Option<Peer> {
+        self.relay
+            .map(Peer::Monitor)
+            .filter(|relay| self.term.is_none() && *relay != self.monitor())
     }
 
     /// The leader's term, while it answers. When this changes, the leader may know nothing of what
@@ -304,12 +314,12 @@ impl MapFeed {
                 if Some(term) >= self.term =>
             {
                 (self.monitor, self.term, self.asked) = (id, Some(term), None);
-                (self.retry, self.unled_since) = (FIRST_RETRY, None);
+                (self.retry, self.unled_since, self.relay) = (FIRST_RETRY, None, None);
                 (self.leader, self.common) = (Some(id), self.common.max(common));
                 (self.wanted.0, self.sent) = (epoch.max(self.named), epoch);
             }
             (Peer::Monitor(id), MapMessage::Redirect { leader }) => {
-                self.follow_redirect(id, leader)
+                self.follow_redirect(now, id, leader)
             }
             _ => {}
         }
@@ -576,7 +586,12 @@ impl MapFeed {
         })
     }
 
-    fn follow_redirect(&mut self, from: MonitorId, leader: Option<(MonitorId, SocketAddr)>) {
+    fn follow_redirect(
+        &mut self,
+        now: Time,
+        from: MonitorId,
+        leader: Option<(MonitorId, SocketAddr)>,
+    ) {
         self.leader.take_if(|believed| *believed == from);
         let leader = leader.filter(|(leader, _)| *leader != from);
         let is_successor = self.asked.is_some()
@@ -586,6 +601,9 @@ impl MapFeed {
             _ if from != self.monitor && !is_successor => {}
             Some((leader, address)) => {
                 self.seeds.insert(leader, address);
+                // An election is over sooner, and has no use for more messages.
+                let is_cut_off = self.unled_since.is_some_and(|since| now - since >= PATIENCE * 2);
+                self.relay = is_cut_off.then_some(from);
                 (self.monitor, self.leader) = (leader, Some(leader));
                 (self.term, self.asked, self.last_poll) = (None, None, None);
             }

@@ -16,6 +16,7 @@ mod overdue;
 mod retry;
 mod steer;
 mod transit;
+mod waits;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -60,6 +61,8 @@ pub struct InFlight {
     /// When to look at the piece with each number.
     timers: BinaryHeap<Reverse<(Time, u64)>>,
     sweep_due: Option<Time>,
+    /// When long waits were last reported, unless the monitor has been told that they are over.
+    waits_reported: Option<Time>,
     has_new_map: bool,
 }
 
@@ -94,7 +97,7 @@ impl InFlight {
         }
         self.retry_budget.earn();
         self.send_try(lane, now, number, &mut piece);
-        piece.first_epoch = piece.latest_epoch;
+        (piece.launched, piece.first_epoch) = (now, piece.latest_epoch);
         if piece.is_read() {
             self.plan_hedge(lane, now, number, &mut piece);
         }
@@ -394,6 +397,7 @@ impl InFlight {
             }
             abandoned = self.sweep(lane, now, has_failed);
             self.complain(lane, now);
+            self.report_waits(lane, now);
         }
         if !self.pieces.is_empty() || self.liveness.is_watching() {
             self.sweep_by(now + retry::SWEEP);

@@ -46,7 +46,7 @@ struct Heard {
 }
 
 /// The group, if `node` is its primary and `interval` stands.
-fn led_by(state: &State, node: NodeId, id: GroupId, interval: Epoch) -> Option<&Group> {
+pub fn led_by(state: &State, node: NodeId, id: GroupId, interval: Epoch) -> Option<&Group> {
     state.map.group(id).filter(|group| group.interval == interval && group.primary() == node)
 }
 

@@ -190,8 +190,12 @@ impl Liveness {
     }
 
     pub fn heard_lately(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        let is_recent = move |watch: &Watch| watch.heard.is_some_and(|at| now - at <= UNACCUSED.0);
-        self.watches.iter().filter(move |(_, watch)| is_recent(watch)).map(|(node, _)| *node)
+        let recent = self.watches.iter().filter(move |(_, watch)| watch.is_heard_lately(now));
+        recent.map(|(node, _)| *node)
+    }
+
+    pub fn is_heard_lately(&self, now: Time, node: NodeId) -> bool {
+        self.watches.get(&node).is_some_and(|watch| watch.is_heard_lately(now))
     }
 
     /// Whether a verdict was waiting for an answer that may have come. A roll call that drags on is
@@ -324,6 +328,10 @@ impl Watch {
             self.inquired = Some(now);
             world.tell_node(node, ToNode::Inquire { inquiry: inquiry.number });
         }
+    }
+
+    fn is_heard_lately(&self, now: Time) -> bool {
+        self.heard.is_some_and(|at| now - at <= UNACCUSED.0)
     }
 
     fn is_steady(&self, now: Time) -> bool {

@@ -27,10 +27,12 @@ mod publish;
 mod queries;
 mod rebuild;
 mod roll_call;
+mod stalls;
 mod status;
 mod steps;
 mod strain;
 mod upgrade;
+mod waits;
 
 #[cfg(test)]
 pub use roll_call::absentees;
@@ -120,8 +122,10 @@ pub struct Leader {
     progress: progress::Progress,
     publisher: publish::Publisher,
     rebuild: rebuild::Rebuild,
+    stalls: stalls::Stalls,
     steps: steps::Steps,
     tenants: activity::Tenants,
+    waits: waits::Waits,
 }
 
 impl Leader {
@@ -153,8 +157,10 @@ impl Leader {
             progress: Default::default(),
             publisher: Default::default(),
             rebuild: Default::default(),
+            stalls: Default::default(),
             steps: Default::default(),
             tenants: Default::default(),
+            waits: Default::default(),
         }
     }
 
@@ -192,6 +198,13 @@ impl Leader {
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
                 self.hear_complaints(world, from, complaints);
             }
+            (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Waits(waits)))
+                if world.state.map.gateways.contains_key(&gateway) =>
+            {
+                self.stalls.hear_gateway(world, &self.groups, &waits);
+                self.waits.hear(world, gateway, &waits);
+            }
+            (_, Message::FromGateway(FromGateway::Waits(_))) => {}
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Delays(delays))) => {
                 for delay in delays.iter().take(Delay::MAX_IN_REPORT) {
                     self.publisher.handle_waiting(world, from, delay.node);
@@ -241,6 +254,7 @@ impl Leader {
                 self.health.handle_probed(world.now, world.state, (node, answer), world.outbox);
             }
             FromNode::Groups(statuses) => self.groups.hear(world, node, statuses),
+            FromNode::Stalls(stalls) => self.stalls.hear_primary(world, node, &stalls),
             FromNode::Reclaimed { round, groups } => {
                 self.layers.hear_reclaimed(world.state, node, round, groups);
             }
@@ -447,6 +461,7 @@ impl Leader {
             commands.extend(self.long_lags.decide(world.now, world.state));
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
             self.groups.decide(commands);
+            self.stalls.decide(world, &self.liveness, self.steps.is_behind(), commands);
         }
         self.health.decide_verdicts(commands);
     }

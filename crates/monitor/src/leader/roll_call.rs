@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{Group, Members, NodeId, Peer, Time};
+use ballast_map::{Group, GroupId, Members, NodeId, Peer, Time};
 use ballast_wire::Message;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -91,6 +91,17 @@ pub fn absentees(
     absentees.sort_unstable();
     absentees.dedup();
     absentees
+}
+
+/// Whether the group would have a witness that `is_heard`, if it dropped `node`.
+pub fn can_spare(
+    state: &State,
+    id: GroupId,
+    node: NodeId,
+    is_heard: impl Fn(NodeId) -> bool,
+) -> bool {
+    let (group, doubts) = (&state.map.groups[id.0 as usize], &state.doubts[id.0 as usize]);
+    missing(state, group, doubts, |it| it == node, is_heard).is_empty()
 }
 
 /// Takes out whatever would drop a live node in favour of members that may well be dead. It is

@@ -68,7 +68,8 @@ impl Leader {
             disks_to_keep: names(state, disks_to_keep(state, &alive)),
             salvageable: names(state, salvageable(state)),
             lost_blocks: self.lost_blocks(state),
-            warnings: warnings(state)
+            warnings: (self.waits.warnings(world, &self.stalls))
+                .chain(warnings(state))
                 .chain(self.roomless(state))
                 .chain(self.rebuild.warning.clone())
                 .collect(),

@@ -129,6 +129,12 @@ pub enum GroupCommand {
     Full(NodeId),
     /// Three members have no need of these former holders.
     Spare(Vec<NodeId>),
+    /// The primary has waited seconds for this node, or for its own disk.
+    Slow(NodeId),
+    /// A gateway has waited seconds for the primary.
+    PassOver(NodeId),
+    /// Nobody has waited for this node in a while.
+    Forgive(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -148,6 +148,10 @@ impl State {
             GroupCommand::Full(node) if group.acting.contains(&node) => doubts.note_full(node),
             GroupCommand::Full(_) => {}
             GroupCommand::Spare(nodes) => group.former_holders.retain(|it| !nodes.contains(it)),
+            GroupCommand::Slow(node) => doubts.note_slow(node, group),
+            GroupCommand::PassOver(node) if group.acting.contains(&node) => doubts.pass_over(node),
+            GroupCommand::PassOver(_) => {}
+            GroupCommand::Forgive(node) => doubts.forgive(node),
             GroupCommand::Sound(nodes) => {
                 if self.is_sound(group.primary(), doubts) {
                     doubts.stale.retain(|node| !nodes.contains(node));
@@ -273,24 +277,21 @@ impl State {
     fn fleet(&self) -> Fleet {
         let mut fleet = Fleet { trust_disks: self.policy.trust_disks, ..Fleet::default() };
         fleet.detours.clone_from(&self.detours);
-        let mut accused = BTreeMap::<Peer, Vec<NodeId>>::new();
+        let mut shunned = FxHashMap::<NodeId, BTreeSet<u32>>::default();
         for &(from, to) in self.cuts.iter().filter(|cut| self.map.is_alive(cut.1)) {
             match from {
                 Peer::Node(from) if self.map.is_alive(from) => {
                     fleet.cuts.extend([(from, to), (to, from)]);
                 }
-                Peer::Gateway(_) => accused.entry(from).or_default().push(to),
+                Peer::Gateway(lane) => _ = shunned.entry(to).or_default().insert(lane.number),
                 _ => {}
             }
         }
-        // A gateway that can reach hardly anyone is not helped by moving primaries.
-        accused.retain(|_, nodes| nodes.len() <= (self.nodes.len() / 3).max(2));
-        let (isolated, shunned) =
-            (isolated(&fleet.cuts), FxHashSet::from_iter(accused.into_values().flatten()));
+        let isolated = isolated(&fleet.cuts);
         let blackout = self.is_blackout();
         for (id, node, domain) in self.domains() {
             let fitness = fitness(node, isolated.contains(&id));
-            let shunned = shunned.contains(&id);
+            let shunned_by = shunned.get(&id).map_or(0, BTreeSet::len);
             let has_room = u64::from(node.progress.used_segments) * 100
                 < u64::from(node.capacity_segments) * FULLEST;
             let lagging = self.map.is_lagging(id);
@@ -301,12 +302,13 @@ impl State {
                 waits_to_lead,
                 lagged_long,
                 domain,
-                shunned,
+                shunned_by,
                 has_room,
             };
             fleet.standings.insert(id, standing);
-            if fitness == Fitness::Good && node.takes_data() && has_room && !blackout {
-                fleet.substitutes.push(id);
+            if fitness == Fitness::Good && node.takes_data() && !blackout {
+                let pool = if has_room { &mut fleet.substitutes } else { &mut fleet.last_resorts };
+                pool.push(id);
             }
         }
         fleet

@@ -12,7 +12,8 @@
 //!
 //! Within that, a group leaves out its worst member. Lagging makes a node worse for the moment, and
 //! decides who acts and who leads. It moves no data, unless it has gone on for seconds and leaves a
-//! group without two prompt copies.
+//! group without two prompt copies. A node that a group has [waited for](Doubts::slow) counts there as
+//! one that has lagged for so long.
 
 use std::collections::BTreeSet;
 
@@ -53,8 +54,8 @@ pub struct Standing {
     pub waits_to_lead: bool,
     pub lagged_long: bool,
     pub domain: u32,
-    /// Some gateway cannot reach it.
-    pub shunned: bool,
+    /// How many gateways cannot reach it.
+    pub shunned_by: usize,
     pub has_room: bool,
 }
 
@@ -67,6 +68,8 @@ pub struct Fleet {
     pub detours: BTreeSet<(Peer, NodeId)>,
     /// The nodes that may stand in for a member away from its home.
     pub substitutes: Vec<NodeId>,
+    /// Those that could, but are nearly full. Only a group that takes no writes turns to them.
+    pub last_resorts: Vec<NodeId>,
     /// Two members are as good as a witness.
     pub trust_disks: bool,
 }
@@ -165,6 +168,21 @@ impl Draft<'_> {
         self.group.acting.iter().copied()
     }
 
+    fn is_slow(&self, node: NodeId) -> bool {
+        self.doubts.slow.contains(&node)
+    }
+
+    fn grade(&self, node: NodeId) -> Grade {
+        match self.fleet.grade(node) {
+            Grade::Prompt(fitness) if self.is_slow(node) => Grade::Lagging(fitness),
+            grade => grade,
+        }
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.members().filter(|&node| self.is_usable(node)).count() < 2
+    }
+
     fn is_sound(&self, node: NodeId) -> bool {
         self.fleet.is_alive(node) && !self.doubts.stale.contains(&node)
     }
@@ -178,9 +196,8 @@ impl Draft<'_> {
     /// of three.
     fn displaced_by(&self, learner: NodeId) -> Option<NodeId> {
         let (group, fleet) = (&self.group, self.fleet);
-        let badness = |node: &NodeId| {
-            (!self.is_usable(*node), fleet.grade(*node), !group.home.contains(node))
-        };
+        let badness =
+            |node: &NodeId| (!self.is_usable(*node), self.grade(*node), !group.home.contains(node));
         let rival =
             self.members().filter(|&it| fleet.clash(group, it, learner)).max_by_key(badness);
         rival.or_else(|| self.members().max_by_key(badness).filter(|_| group.acting.is_full()))
@@ -188,25 +205,29 @@ impl Draft<'_> {
 
     /// Whether a member would make way for a healthy learner. The only sound one does not.
     fn may_go(&self, node: NodeId) -> bool {
-        let is_unwanted = self.fleet.grade(node) != BEST || !self.group.home.contains(&node);
+        let is_unwanted = self.grade(node) != BEST || !self.group.home.contains(&node);
         let has_company = self.members().any(|other| other != node && self.is_sound(other));
         !self.is_usable(node) || is_unwanted && has_company
     }
 
     /// Only the primary must reach the others, so a cut between two members is cured by making the
     /// third the primary, and all three copies stay. So is a slow path. A node that has lagged
-    /// lately may well lag again, so it does not take the lead back from another.
+    /// lately may well lag again, so it does not take the lead back from another. Where no
+    /// member suits every gateway, they take turns.
     fn choose_primary(&mut self) {
         let cost = |&(_, node): &(usize, NodeId)| {
-            let cuts =
-                self.members().filter(|&to| self.is_sound(to) && !self.fleet.reaches(node, to));
-            let Standing { shunned, waits_to_lead, .. } = self.fleet.standing(node);
-            let grade = self.fleet.grade(node);
+            let others = || self.members().filter(|&to| to != node && self.is_sound(to));
+            let cuts = others().filter(|&to| !self.fleet.reaches(node, to)).count();
+            let is_cut_off = cuts > 0 && cuts == others().count();
+            let turn = self.doubts.passed_over.iter().position(|other| *other == node);
+            let Standing { shunned_by, waits_to_lead, .. } = self.fleet.standing(node);
+            let grade = self.grade(node);
             let is_too_soon = waits_to_lead && node != self.group.primary();
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
             let slow_paths = self.fleet.slow_paths(node, &self.group.acting);
             let doubt = (!self.is_sound(node), self.doubts.is_behind(node));
-            (doubt, cuts.count(), shunned, grade, slow_paths, is_too_soon, rank)
+            let waits = (is_cut_off, self.is_slow(node), turn);
+            (doubt, waits, cuts, shunned_by, grade, slow_paths, is_too_soon, rank)
         };
         let live = self.members().enumerate().filter(|&(_, node)| self.fleet.is_alive(node));
         if let Some((best, _)) = live.min_by_key(cost) {
@@ -215,7 +236,7 @@ impl Draft<'_> {
     }
 
     fn member_to_drop(&self, is_witnessed: bool) -> Option<NodeId> {
-        let badness = |&node: &NodeId| (!self.is_usable(node), self.fleet.grade(node));
+        let badness = |&node: &NodeId| (!self.is_usable(node), self.grade(node));
         let spare = self.members().skip(1).filter(|&node| !self.is_last_apart(node));
         let worst = spare.max_by_key(badness)?;
         let rest = || self.members().filter(|&node| node != worst && self.is_usable(node));
@@ -244,7 +265,8 @@ impl Draft<'_> {
             nodes.take(COPIES).map(|node| self.learner(node)).collect();
         // A node that has lagged for seconds may go on for ever without a verdict, but it is better
         // than none.
-        self.recruit(id, &mut learners, |node| !fleet.standing(node).lagged_long);
+        let is_prompt = |node| !fleet.standing(node).lagged_long && !self.is_slow(node);
+        self.recruit(id, &mut learners, is_prompt);
         self.recruit(id, &mut learners, |_| true);
         learners
     }
@@ -281,14 +303,13 @@ impl Draft<'_> {
     /// Slow beats stalled: a group that needs a sick node for its second copy gets it. So does one
     /// that could then do without a member that lags.
     fn learner(&self, node: NodeId) -> Learner {
-        let stalled = self.members().filter(|&node| self.is_usable(node)).count() < 2;
-        let lags = |member| matches!(self.fleet.grade(member), Grade::Lagging(_));
+        let lags = |member| matches!(self.grade(member), Grade::Lagging(_));
         let displaced = self.displaced_by(node);
         // Otherwise its promotion would be refused, and asked for again, in one interval after another.
         let has_place = displaced.is_none_or(|member| self.may_go(member));
-        let is_needed = stalled && displaced.is_none_or(|member| !self.is_usable(member));
+        let is_needed = self.is_stalled() && displaced.is_none_or(|member| !self.is_usable(member));
         let wanted = has_place
-            && match self.fleet.grade(node) {
+            && match self.grade(node) {
                 BEST => true,
                 Grade::Prompt(_) if !self.group.acting.is_full() => {
                     is_needed || displaced.map_or_else(|| self.members().any(lags), lags)
@@ -334,15 +355,17 @@ impl Draft<'_> {
         beside: &[NodeId],
         counts: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let pool = &self.fleet.substitutes;
-        let (before, after) =
-            pool.split_at(mix(id.0.into()).checked_rem(pool.len() as u64)?.exact::<usize>());
-        let begun = self.group.learners.iter().map(|learner| &learner.node);
-        let begun = begun.filter(|node| pool.binary_search(node).is_ok());
-        begun.chain(after).chain(before).copied().filter(|node| counts(*node)).find(|&node| {
-            self.may_learn(node)
-                && beside.iter().all(|&other| !self.fleet.share_domain(node, other))
-        })
+        let is_apart = |node| beside.iter().all(|&other| !self.fleet.share_domain(node, other));
+        let choose = |pool: &[NodeId]| {
+            let (before, after) =
+                pool.split_at(mix(id.0.into()).checked_rem(pool.len() as u64)?.exact::<usize>());
+            let begun = self.group.learners.iter().map(|learner| &learner.node);
+            let begun = begun.filter(|node| pool.binary_search(node).is_ok());
+            let mut candidates = begun.chain(after).chain(before).copied();
+            candidates.find(|&node| counts(node) && self.may_learn(node) && is_apart(node))
+        };
+        let last_resort = || self.is_stalled().then(|| choose(&self.fleet.last_resorts))?;
+        choose(&self.fleet.substitutes).or_else(last_resort)
     }
 }
 

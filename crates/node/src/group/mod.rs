@@ -15,7 +15,7 @@ mod table;
 
 use ballast_map::{GroupId, NodeId, VolumeId};
 use ballast_wire::client::{Action, Refusal, Request};
-use ballast_wire::control::GroupStatus;
+use ballast_wire::control::{GroupStatus, Stall};
 use ballast_wire::layers::Census;
 use ballast_wire::replica::Body;
 use ballast_wire::{Blocks, CopyState, Debt, Position, Requests};
@@ -185,6 +185,12 @@ impl Group {
     pub fn status(&self) -> Option<GroupStatus> {
         let Role::Primary(primary) = &self.role else { return None };
         primary.status().cloned()
+    }
+
+    /// Whom the group has long been waiting for, if this node is its primary.
+    pub fn stalls(&self, cx: &Context) -> Vec<Stall> {
+        let Role::Primary(primary) = &self.role else { return Vec::new() };
+        primary.stalls(cx, &self.replica)
     }
 
     /// The acknowledgements that this node is timing, if it is the primary.

@@ -24,6 +24,7 @@ mod rot;
 mod script;
 mod scrubs;
 mod slow_disks;
+mod stalls;
 mod summaries;
 mod tails;
 mod waiting;

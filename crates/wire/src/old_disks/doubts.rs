@@ -1,6 +1,6 @@
 //! What the monitors hold against a group's members, and the member that it last dropped.
 
-use ballast_map::{Epoch, Members, NodeId};
+use ballast_map::{Epoch, Group, Members, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Continuity;
@@ -19,6 +19,11 @@ pub struct Doubts {
     pub salvage_in: Epoch,
     /// Remembered for as long as the group has only two members.
     pub former: Option<Former>,
+    /// The primary has lately waited seconds for these members and learners. That says nothing
+    /// against their copies, and counts in this group alone.
+    pub slow: Vec<NodeId>,
+    /// A gateway has lately waited seconds for these members while they led, the latest last.
+    pub passed_over: Members,
 }
 
 /// The member that a group of two last dropped.
@@ -65,6 +70,25 @@ impl Doubts {
         }
     }
 
+    /// The `group` has waited for `node`. If that is its primary, the other members get a fresh start.
+    pub fn note_slow(&mut self, node: NodeId, group: &Group) {
+        let is_cleared = |other: &NodeId| node == group.primary() && group.acting.contains(other);
+        self.slow.retain(|other| *other != node && !is_cleared(other));
+        self.slow.push(node);
+    }
+
+    /// A gateway has waited for this member, which goes to the back of the queue for the lead.
+    pub fn pass_over(&mut self, node: NodeId) {
+        self.passed_over.retain(|other| *other != node);
+        self.passed_over.push(node);
+    }
+
+    /// Nobody has waited for `node` in a while.
+    pub fn forgive(&mut self, node: NodeId) {
+        self.slow.retain(|other| *other != node);
+        self.passed_over.retain(|other| *other != node);
+    }
+
     /// Whether the member's copy is known to be old or blank. One that was only full can still lead.
     pub fn is_behind(&self, node: NodeId) -> bool {
         self.stale.contains(&node) && !self.only_full.contains(&node)
@@ -82,12 +106,14 @@ impl Doubts {
         self.stale.retain(|node| acting.contains(node));
         self.only_full.retain(|node| self.stale.contains(node));
         self.unproved.retain(|node| acting.contains(node));
+        self.passed_over.retain(|node| acting.contains(node));
     }
 
     /// What is left of them once the group has been active.
     pub fn settled(&self) -> Self {
         let former = self.former.map(|former| Former { may_be_needed: false, ..former });
-        Self { former, ..Self::default() }
+        let (slow, passed_over) = (self.slow.clone(), self.passed_over.clone());
+        Self { former, slow, passed_over, ..Self::default() }
     }
 
     /// The former member, if it may hold writes that no member of `acting` does.

@@ -35,6 +35,8 @@ pub(super) struct Feed {
     pub state: State,
     /// All that its node has copied in this incarnation.
     pub bytes_copied: u64,
+    /// When its node last came nearer to joining, in this feed or one before it.
+    pub progressed: Time,
     in_flight: VecDeque<Sent>,
     bytes_in_flight: usize,
     window: usize,
@@ -82,7 +84,8 @@ impl Feed {
             incarnation,
             id,
             state: State::Offered,
-            bytes_copied: 0,
+            bytes_copied: previous.as_ref().map_or(0, |feed| feed.bytes_copied),
+            progressed: previous.as_ref().map_or(cx.now, |feed| feed.progressed),
             in_flight: VecDeque::new(),
             bytes_in_flight: 0,
             window: if is_bystander && previous.is_some() { 1 } else { MAX_WINDOW },
@@ -169,8 +172,16 @@ impl Feed {
         if self.has_ended() || ack.durable > replica.last(cx).sequence {
             return;
         }
-        (self.prompted, self.bytes_copied) = (cx.now, self.bytes_copied.max(ack.bytes_copied));
         let is_later = ack.durable > self.stream.durable;
+        // A node takes its catch-ups in turn, so whatever it copies brings this one nearer.
+        let has_progressed = match ack.complete {
+            true => is_later || self.state != State::Complete,
+            false => ack.bytes_copied > self.bytes_copied,
+        };
+        if has_progressed {
+            self.progressed = cx.now;
+        }
+        (self.prompted, self.bytes_copied) = (cx.now, self.bytes_copied.max(ack.bytes_copied));
         self.state = match self.state {
             _ if ack.complete => State::Complete,
             // It has found its copy to be wrong after all.

@@ -5,7 +5,7 @@
 //!   and `ids` for what must be remembered of them;
 //! - `replicate` sends entries to the members and commits them;
 //! - `feed` sends the log to a learner, and `promote` asks to make it a member, which ends the interval;
-//! - `stall` says in the log what any of them has long been waiting for.
+//! - `stall` says what any of them has long been waiting for.
 //!
 //! For volumes with snapshots, `layers` chooses where a write goes, `stack_merge` completes its
 //! partial blocks, `reclaim` merges the layers of
@@ -37,7 +37,7 @@ use self::peer::Peering;
 use self::promote::Learners;
 use self::reclaim::Reclaimer;
 use self::replicate::{Backup, InFlight};
-use self::stall::Stall;
+use self::stall::Standstill;
 use super::Replica;
 use crate::context::Context;
 
@@ -55,7 +55,7 @@ pub(super) struct Primary {
     status: Option<GroupStatus>,
     /// How many members were down when the status was last told, if that held the group up.
     told_down: usize,
-    stall: Option<Stall>,
+    stall: Option<Standstill>,
 }
 
 impl Primary {

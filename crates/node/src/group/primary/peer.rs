@@ -90,6 +90,17 @@ impl Peering {
         format!("{:?}, with reports from {:?}", self.stage, self.reporters())
     }
 
+    /// The members from whom it must hear before it can go on.
+    pub fn awaited(&self, cx: &Context, replica: &Replica) -> Vec<NodeId> {
+        let mut nodes = match self.stage {
+            Stage::Gathering | Stage::Settled => self.absentees(cx, replica),
+            Stage::Pulling { from, .. } => vec![from],
+            Stage::Done => Vec::new(),
+        };
+        nodes.retain(|node| replica.acting.contains(node));
+        nodes
+    }
+
     /// Ever less often. In a cold start most groups have a member that is waiting for the map, and
     /// their questions would crowd it out.
     fn is_time_to_ask(&self, now: Time) -> bool {

@@ -1,10 +1,12 @@
-//! Saying in the log what a group is waiting for, once it has committed nothing for seconds.
+//! Telling the monitor, and the log, what a group is waiting for, once it has committed nothing for seconds.
 
 use std::time::Duration;
 
-use ballast_map::Time;
+use ballast_map::{NodeId, Time};
+use ballast_wire::control::Stall;
 
 use super::Primary;
+use super::feed::Feed;
 use crate::context::Context;
 use crate::group::Replica;
 
@@ -13,13 +15,52 @@ const FIRST_REPORT: Duration = Duration::from_secs(4);
 
 /// A commit point that has stood still while something was waiting for it.
 #[derive(Clone, Copy)]
-pub(super) struct Stall {
+pub(super) struct Standstill {
     commit: u64,
     since: Time,
     next_report: Duration,
 }
 
 impl Primary {
+    /// What the monitor is to be told, if the group has stood still for long enough.
+    pub fn stalls(&self, cx: &Context, replica: &Replica) -> Vec<Stall> {
+        let commit = || replica.log(cx).commit.sequence;
+        if !self.stall.is_some_and(|it| cx.now - it.since >= Stall::AFTER && it.commit == commit())
+        {
+            return Vec::new();
+        }
+        let mut nodes = self.awaited(cx, replica);
+        // One that gets nowhere with two others is the likelier cause.
+        if nodes.len() > 1 && !nodes.contains(&cx.id) {
+            nodes.push(cx.id);
+        }
+        let stall = |node| Stall { group: replica.id, interval: replica.interval, node };
+        nodes.into_iter().map(stall).collect()
+    }
+
+    /// The live nodes that the next commit waits for, and the learners that are wanted in their place
+    /// and come no nearer. A copy that takes long is not among them.
+    fn awaited(&self, cx: &Context, replica: &Replica) -> Vec<NodeId> {
+        let next = self.in_flight.front().map_or(0, |entry| entry.position.sequence);
+        if replica.durable < next {
+            return vec![cx.id];
+        }
+        let streams = self.backups.iter().map(|it| &it.stream).chain(self.learners.awaited());
+        let behind = streams.filter(|stream| stream.durable < next).map(|stream| stream.node);
+        let layout = cx.layout(replica.id);
+        let idle = self.learners.feeds.iter().filter(|feed| {
+            cx.now - feed.progressed >= Stall::AFTER
+                && layout.learner(feed.node()).is_none_or(|learner| learner.wanted)
+                && self.nominee() != Some(feed.node())
+        });
+        let mut nodes = self.peering.awaited(cx, replica);
+        nodes.extend(behind.chain(idle.map(Feed::node)));
+        nodes.retain(|node| cx.map().is_alive(*node));
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+
     pub(super) fn report_stall(&mut self, cx: &Context, replica: &Replica) {
         let log = replica.log(cx);
         let commit = log.commit.sequence;
@@ -28,8 +69,11 @@ impl Primary {
         if !is_waiting {
             return;
         }
-        let stall =
-            self.stall.get_or_insert(Stall { commit, since: cx.now, next_report: FIRST_REPORT });
+        let stall = self.stall.get_or_insert(Standstill {
+            commit,
+            since: cx.now,
+            next_report: FIRST_REPORT,
+        });
         let lasted = cx.now - stall.since;
         if lasted < stall.next_report {
             return;

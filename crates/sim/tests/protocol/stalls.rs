@@ -1,0 +1,197 @@
+//! A group that makes no progress is changed, though nobody is blamed.
+
+use std::time::Duration;
+
+use ballast_map::{CHUNK_SIZE, NodeId, Peer};
+use ballast_sim::check::{CHUNK_SECTORS, Intent};
+use ballast_sim::world::{
+    Cluster, Connection, Cut, DiskFault, Route, Spec, gateway, millis, seconds,
+};
+
+use crate::script::block;
+
+const CHUNKS: u64 = 48;
+
+/// With a written volume open on each gateway.
+fn serving(spec: Spec) -> (Cluster, Vec<Connection>) {
+    let (gateways, mut cluster) = (spec.gateways, Cluster::serving(spec));
+    let open = |number| {
+        let name = format!("disk-{number}");
+        cluster.create_volume(&name, CHUNKS * CHUNK_SIZE, false);
+        cluster.open(gateway(number), &name)
+    };
+    let guests: Vec<_> = (0..gateways).map(open).collect();
+    assert_served(&mut cluster, &guests, seconds(1));
+    (cluster, guests)
+}
+
+#[track_caller]
+fn assert_served(cluster: &mut Cluster, guests: &[Connection], within: Duration) {
+    for (guest, chunk) in guests.iter().flat_map(|it| (0..CHUNKS).map(move |chunk| (it, chunk))) {
+        cluster.submit(*guest, Intent::Write, block(chunk, 0));
+    }
+    let is_served = cluster.run_until(within, |it| it.waiting().next().is_none());
+    assert!(is_served, "{} wait: {:?}", cluster.waiting().count(), warnings(cluster));
+    cluster.history.check();
+}
+
+fn warnings(cluster: &mut Cluster) -> Vec<String> {
+    cluster.status().expect("there is a quorum").warnings
+}
+
+fn sever(cluster: &mut Cluster, one: impl Into<Peer> + Copy, other: impl Into<Peer> + Copy) {
+    cluster.cut(Route::between(one, other), Cut::Drops);
+    cluster.cut(Route::between(other, one), Cut::Drops);
+}
+
+/// There are three racks.
+fn sever_from_rack(cluster: &mut Cluster, number: u32, far: u32) {
+    let rack: Vec<_> = cluster.nodes().filter(|node| node.0 % 3 == far).collect();
+    rack.into_iter().for_each(|node| sever(cluster, gateway(number), node));
+}
+
+/// The node answers every ping and probe, and no entry reaches it.
+fn starve(cluster: &mut Cluster, node: NodeId) {
+    cluster.cut(Route::towards(node).only("Append"), Cut::Drops);
+}
+
+/// As overload does, this leaves the leader with nothing to hold against any node.
+fn excuse_everyone(cluster: &mut Cluster) {
+    for kind in ["Delays", "ProbeDisk"] {
+        cluster.cut(Route::default().only(kind), Cut::Drops);
+    }
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_the_largest_rack_is_served() {
+    let (mut cluster, guests) = serving(Spec { nodes: 10, racks: 3, ..Spec::default() });
+    sever_from_rack(&mut cluster, 0, 0);
+    assert_served(&mut cluster, &guests, seconds(5));
+}
+
+#[test]
+fn so_is_one_that_reaches_a_single_rack() {
+    let (mut cluster, guests) = serving(Spec { racks: 3, ..Spec::default() });
+    [0, 1].into_iter().for_each(|far| sever_from_rack(&mut cluster, 0, far));
+    assert_served(&mut cluster, &guests, seconds(5));
+}
+
+#[test]
+fn so_is_one_that_is_cut_off_from_the_leader_and_a_node() {
+    for max_broadcast in [0, 256] {
+        let (mut cluster, guests) = serving(Spec { max_broadcast, ..Spec::default() });
+        let leader = cluster.leader().expect("there is one");
+        cluster.order_lag(NodeId(5), true);
+        cluster.run_for(millis(100));
+        cluster.order_lag(NodeId(5), false);
+        sever(&mut cluster, gateway(0), leader);
+        sever(&mut cluster, gateway(0), NodeId(0));
+        assert_served(&mut cluster, &guests, seconds(5));
+    }
+}
+
+#[test]
+fn gateways_that_each_miss_another_rack_take_turns() {
+    let (mut cluster, guests) = serving(Spec { racks: 3, gateways: 3, ..Spec::default() });
+    (0..3).for_each(|number| sever_from_rack(&mut cluster, number, number));
+    (0..4).for_each(|_| assert_served(&mut cluster, &guests, seconds(8)));
+}
+
+#[test]
+fn a_gateway_that_reaches_no_node_moves_no_data_and_shows_in_status() {
+    let (mut cluster, guests) = serving(Spec { racks: 3, ..Spec::default() });
+    (0..3).for_each(|far| sever_from_rack(&mut cluster, 0, far));
+    (0..CHUNKS).for_each(|chunk| _ = cluster.submit(guests[0], Intent::Write, block(chunk, 0)));
+    let is_short = |it: &Cluster| it.map().groups.iter().any(|group| !group.acting.is_full());
+    assert!(!cluster.run_until(seconds(30), is_short));
+    let said = warnings(&mut cluster).remove(0);
+    assert!(said.starts_with("a write on gateway-0 has waited"), "{said}");
+    assert!(said.contains("the gateway cannot reach node-"), "{said}");
+
+    cluster.mend_all();
+    assert_served(&mut cluster, &guests, seconds(5));
+    cluster.run_for(millis(50));
+    assert!(!warnings(&mut cluster).iter().any(|it| it.contains("has waited")));
+}
+
+#[test]
+fn a_starved_rack_beside_a_lost_one_is_done_without() {
+    let (mut cluster, guests) = serving(Spec { nodes: 12, racks: 6, ..Spec::default() });
+    excuse_everyone(&mut cluster);
+    let [starved, lost] = [[5, 11], [3, 9]].map(|rack| rack.map(NodeId));
+    starved.into_iter().for_each(|node| starve(&mut cluster, node));
+    lost.into_iter().for_each(|node| cluster.pause(node));
+    (0..3).for_each(|_| assert_served(&mut cluster, &guests, seconds(15)));
+
+    cluster.mend_all();
+    lost.into_iter().for_each(|node| cluster.resume(node));
+    assert!(cluster.becomes_clean(seconds(45)), "{}", cluster.describe());
+}
+
+#[test]
+fn so_is_a_primary_that_hears_no_acknowledgement_or_whose_disk_hangs() {
+    let faults: [fn(&mut Cluster); 2] = [
+        |it| it.cut(Route::towards(NodeId(0)).only("Ack"), Cut::Drops),
+        |it| it.afflict(NodeId(0), Some(DiskFault::Hang)),
+    ];
+    for fault in faults {
+        let (mut cluster, guests) = serving(Spec::default());
+        excuse_everyone(&mut cluster);
+        fault(&mut cluster);
+        cluster.kill(NodeId(1));
+        assert_served(&mut cluster, &guests, seconds(20));
+    }
+}
+
+#[test]
+fn status_names_the_node_that_a_write_waits_for() {
+    let (mut cluster, guests) = serving(Spec { nodes: 3, ..Spec::default() });
+    excuse_everyone(&mut cluster);
+    cluster.kill(NodeId(0));
+    [1, 2].into_iter().for_each(|node| starve(&mut cluster, NodeId(node)));
+    cluster.submit(guests[0], Intent::Write, block(0, 0));
+    cluster.run_for(seconds(6));
+    let said = warnings(&mut cluster).remove(0);
+    assert!(said.starts_with("a write on gateway-0 has waited 5 s"), "{said}");
+    assert!(said.ends_with("for node-1") || said.ends_with("for node-2"), "{said}");
+}
+
+#[test]
+fn a_copy_that_takes_long_is_not_given_up() {
+    let (mut cluster, guests) = serving(Spec { max_copies_per_node: 1, ..Spec::default() });
+    for chunk in 0..CHUNKS {
+        cluster.perform(guests[0], Intent::Write, chunk * CHUNK_SECTORS..block(chunk, 63).end);
+    }
+    excuse_everyone(&mut cluster);
+    cluster.run_for(seconds(3));
+    let acting = cluster.map().groups[0].acting.clone();
+    cluster.afflict(acting[0], Some(DiskFault::SlowReads(millis(200))));
+    acting[1..].iter().for_each(|node| cluster.kill(*node));
+    assert!(cluster.run_until(seconds(5), |it| !it.map().groups[0].learners.is_empty()));
+    let (began, learners) = (cluster.now(), cluster.map().groups[0].learners.clone());
+    assert!(cluster.run_until(seconds(120), |it| it.map().groups[0].learners != learners));
+    assert!(cluster.map().groups[0].acting.contains(&learners[0].node));
+    assert!(cluster.now() - began > seconds(6), "the copy was too quick to show anything");
+}
+
+/// All the groups with one copy are given to the one node that has room, and they do not fit.
+#[test]
+fn a_substitute_that_has_no_room_makes_way_for_another() {
+    let store = ballast_store::Config::tiny();
+    let disk_bytes = store.disk_bytes_for(1024);
+    let mut cluster = Cluster::serving(Spec { disk_bytes, store, ..Spec::default() });
+    cluster.create_volume("disk", 4096 * CHUNK_SIZE, false);
+    let guest = cluster.open(gateway(0), "disk");
+    let mut chunks = 0;
+    while cluster.nodes().all(|it| cluster.node(it).unwrap().store().used_segments() < 930) {
+        assert!(cluster.perform(guest, Intent::Write, block(chunks, 0)).done().is_some());
+        chunks += 1;
+    }
+    cluster.run_for(seconds(3));
+    [0, 1].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    cluster.run_for(seconds(40));
+    let status = cluster.status().expect("there is a quorum");
+    let used: Vec<_> =
+        status.nodes.iter().map(|it| it.used_bytes * 100 / it.capacity_bytes).collect();
+    assert_eq!(status.groups.stalled, 0, "{used:?} {:?}", status.warnings);
+}

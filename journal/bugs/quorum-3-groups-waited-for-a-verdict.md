@@ -1,0 +1,22 @@
+# quorum-3, promises-4, promises-6, promises-7, promises-11a: groups waited for a verdict that never came
+
+**How it showed.** Writes waited for as long as one fault lasted, and `status` often called every group clean.
+
+| id | the fault | the cause |
+| --- | --- | --- |
+| quorum-3, promises-7 | a gateway was cut off from the largest rack, or from two | all of a lane's cuts were thrown away once they were over a third of the nodes |
+| promises-4 | it was cut off from the leader and a node | only the leader took complaints |
+| promises-6 | one rack was starved and another lost | a substitute needed a lag, a sidelining or a cut, and load excused all three |
+| promises-11a | a substitute had no room | it counted as a healthy copy, and no node over 90% full could take its place |
+
+**Fix.** A group that makes no progress is changed, with no verdict on any node ([monitor.md](../../docs/internals/monitor.md#groups-that-make-no-progress)).
+A primary that has committed nothing for 2 s names whom it waits for, and that node counts as lagging in that group alone. A gateway names the primary, and the members take turns to lead.
+Followers pass on what a gateway cannot tell the leader, and nodes tell such a gateway their groups' roles. The planner counts the gateways that cannot reach each candidate, and discards no cuts.
+A group that takes no writes may recruit a node that is over 90% full. `status` names each gateway's longest wait, and its cause.
+
+**Tests.** `protocol/stalls.rs` in the simulator has each case. `cuts.rs` tries all 966 cuts between two sets of seven roles, on racks of three, two and two nodes.
+REPRO
+
+**Cost.** There are new messages, and each group's doubts have two more fields. A stall of 2 s under overload can now start a copy, in at most 64 groups a second, or one in 32.
+A gateway that lies can now move the lead of any group among its members, at that rate or by naming cuts. Its word still moves no data.
+So a gateway that reaches none of a group's members, or only one that reaches no other, waits until the cut ends, and `status` says so.
