@@ -54,6 +54,22 @@ impl LayerSet {
         self.combine(other, |own, others| own && !others)
     }
 
+    /// The lowest layer that is not in `other`, where both are views of one volume. Those share all
+    /// their layers up to a fork and none after it, so the fork is found by halving.
+    pub fn lowest_without(&self, other: &Self) -> Option<u32> {
+        let (mut shared, mut end) = (0, self.0.len().min(other.0.len()));
+        while shared < end {
+            let middle = shared.midpoint(end);
+            (shared, end) = if self.0[middle] == other.0[middle] {
+                (middle + 1, end)
+            } else {
+                (shared, middle)
+            };
+        }
+        let at_fork = |set: &Self| Self(set.0[shared..].iter().copied().take(2).collect());
+        at_fork(self).without(&at_fork(other)).bottom()
+    }
+
     /// The layers that are in one set and not in both.
     pub fn differing(&self, other: &Self) -> Self {
         self.combine(other, |own, others| own != others)

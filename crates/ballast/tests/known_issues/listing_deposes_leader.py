@@ -1,4 +1,4 @@
-"""With many snapshots, and no fault, listing the volumes or backing up the monitors deposes their leader."""
+"""With many snapshots, and no fault, backing up the monitors deposes their leader. So did listing the volumes."""
 
 import time
 

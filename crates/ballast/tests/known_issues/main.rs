@@ -13,11 +13,9 @@ use crate::script::Outcome;
 
 /// Each bug's id, its script with any arguments, and how surely that shows it.
 const OPEN_BUGS: &[(&str, &str, Expected)] = &[
-    ("monitor-4a", "discovery_deposes_leader.py", Sometimes),
     ("monitor-4b", "listing_deposes_leader.py", Sometimes),
     ("vms-6", "nvme_refusal_hangs_host.py", Always("was still hung")),
     ("vms-7", "nvme_stall_without_multipath.py", Always("only the host without multipath")),
-    ("layers-11e", "rollbacks_slow_grants.py", Sometimes),
     ("monitor-5", "slow_path_to_leader.py", Sometimes),
     ("promises-9", "large_floods.py", Sometimes),
     ("promises-10", "sick_disk_returns.py", Sometimes),

@@ -25,7 +25,11 @@ impl Detours {
     pub fn blame(&mut self, now: Time, state: &State, (from, to): Path) -> Option<Command> {
         let back = if let Peer::Node(from) = from { Some((Peer::Node(to), from)) } else { None };
         let is_known = |path: &Path| *path == (from, to) || Some(*path) == back;
-        let own = state.detours.iter().filter(|(other, _)| *other == from).count();
+        let is_own = |(other, _): &&Path| match (*other, from) {
+            (Peer::Gateway(lane), Peer::Gateway(own)) => lane.number == own.number,
+            (other, own) => other == own,
+        };
+        let own = state.detours.iter().filter(is_own).count();
         if state.detours.iter().any(is_known)
             || own >= MAX_FOR_EACH_ACCUSER
             || state.detours.len() >= MAX_IN_ALL

@@ -15,6 +15,7 @@ use ballast_wire::control::{
 };
 
 use super::World;
+use super::reminders::{REMIND_EVERY, Reminders};
 use crate::admin::MAX_NAME;
 use crate::state::{Command, GatewayCommand, State, Volume};
 
@@ -26,7 +27,6 @@ const CLOSING: Duration = Duration::from_millis(700);
 const RETIRE_AFTER: Duration = Duration::from_secs(15);
 /// How many of those are ended at once.
 const MAX_RETIRED: usize = 256;
-const REMIND_EVERY: Duration = Duration::from_millis(200);
 /// How long a newcomer to a shared volume waits for a live holder's writes: less than its gateway does.
 const MAX_DRAIN: Duration = Duration::from_secs(20);
 /// How many volumes one answer lists.
@@ -52,7 +52,7 @@ pub struct Gateways {
     /// Steps that have been asked for, and not yet taken.
     migrations: BTreeMap<VolumeId, Migration>,
     /// Volumes whose holders may not have heeded a change. At first, any.
-    changed: Option<BTreeSet<VolumeId>>,
+    changed: Option<Reminders>,
     last_reminder: Time,
     /// The revisions that have been sent out of turn since then.
     announced: BTreeSet<(VolumeId, u64)>,
@@ -302,7 +302,7 @@ impl Gateways {
             return Some(ToGateway::Done { incarnation, token });
         }
         if state.holder(gateway, incarnation, id).is_some_and(|holder| holder.token >= token) {
-            self.changed.iter_mut().for_each(|changed| _ = changed.insert(id));
+            self.changed.iter_mut().for_each(|changed| changed.add(id));
             return answer(Ok(state.grant(gateway, incarnation, id, volume)));
         }
         let resumes = resumes.map(|tenure| tenure.incarnation);
@@ -398,7 +398,7 @@ impl Gateways {
     }
 
     pub fn volume_changed(&mut self, volume: VolumeId) {
-        self.changed.iter_mut().for_each(|changed| _ = changed.insert(volume));
+        self.changed.iter_mut().for_each(|changed| changed.add(volume));
         self.last_reminder = Time(0);
     }
 
@@ -406,7 +406,7 @@ impl Gateways {
     pub fn announce(&mut self, world: &mut World, id: VolumeId) {
         let revision = world.state.catalogue.get(id).map_or(0, |volume| volume.revision);
         if self.announced.insert((id, revision)) {
-            self.changed.iter_mut().for_each(|changed| _ = changed.insert(id));
+            self.changed.iter_mut().for_each(|changed| changed.add(id));
             remind_holders(world, id);
         }
     }
@@ -421,9 +421,12 @@ impl Gateways {
         self.announced.clear();
         self.renewed
             .retain(|life, at| now - *at < LEASE_WITH_MARGIN || state.is_current(life.0, life.1));
-        let all =
-            || state.gateways.values().flat_map(|gateway| &gateway.volumes).copied().collect();
-        self.changed.get_or_insert_with(all).retain(|&id| remind_holders(world, id));
+        let all = || {
+            let (held, mut all) = (state.gateways.values(), Reminders::default());
+            held.flat_map(|gateway| &gateway.volumes).for_each(|id| all.add(*id));
+            all
+        };
+        self.changed.get_or_insert_with(all).send_round(now, |id| remind_holders(world, id));
     }
 }
 

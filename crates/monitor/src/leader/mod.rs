@@ -26,6 +26,7 @@ mod progress;
 mod publish;
 mod queries;
 mod rebuild;
+mod reminders;
 mod roll_call;
 mod stalls;
 mod status;

@@ -22,6 +22,8 @@ const MIN_RACK: usize = 4;
 pub struct Rebuild {
     /// A new leader starts every wait afresh.
     away_since: BTreeMap<NodeId, Time>,
+    /// When each was last found to have no room elsewhere. Those go to the back of the queue.
+    refused: BTreeMap<NodeId, Time>,
     last_check: Time,
     /// What is holding a rebuild back, in plain words.
     pub warning: Option<String>,
@@ -44,12 +46,15 @@ impl Rebuild {
         if self.away_since.is_empty() {
             return;
         }
-        let overdue = self.overdue(now, state);
+        self.refused.retain(|node, _| self.away_since.contains_key(node));
+        let mut overdue = self.overdue(now, state);
+        overdue.sort_by_key(|node| self.refused.get(node));
         let mut room = None;
         for node in overdue.into_iter().take(max_at_once(state)) {
             if let Err(why) = state.check_room(Some(node)) {
                 self.warning =
                     Some(format!("{} cannot be rebuilt: {why}", state.nodes[&node].name));
+                self.refused.insert(node, now);
                 continue;
             }
             let room =

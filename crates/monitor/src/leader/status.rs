@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ballast_cast::Cast;
 use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE, Version};
 use ballast_wire::control::DiskAge;
 use ballast_wire::share::DiskUser;
@@ -173,10 +174,6 @@ impl Leader {
     /// One for each process, however many lanes it has.
     fn gateway_statuses(&self, world: &World) -> Vec<GatewayStatus> {
         let (state, mut processes) = (world.state, BTreeMap::new());
-        let mut open = FxHashMap::<_, u32>::default();
-        for (&id, holder) in state.catalogue.all().flat_map(|volume| &volume.holders) {
-            *open.entry((id, holder.incarnation)).or_default() += 1;
-        }
         for (&id, lane) in &state.gateways {
             let fresh = || GatewayStatus {
                 name: lane.name.clone(),
@@ -186,7 +183,8 @@ impl Leader {
             };
             let process = processes.entry(id.number).or_insert_with(fresh);
             let Some(&life) = state.map.gateways.get(&id) else { continue };
-            process.open_volumes += open.get(&(id, life)).copied().unwrap_or(0);
+            let open = lane.volumes.iter().filter(|it| state.holder(id, life, **it).is_some());
+            process.open_volumes += open.count().clamped::<u32>();
             process.up |= self.gateways.is_up(world.now, (id, life));
         }
         processes.into_values().collect()

@@ -21,9 +21,10 @@ const LOST_IDS: u32 = 1 << 24;
 pub struct Catalogue {
     volumes: BTreeMap<VolumeId, Volume>,
     ids: BTreeMap<String, VolumeId>,
+    /// Of the entries that have an [owner](Volume::owner). They may be millions, so they are kept apart
+    /// from the volumes, and no listing has to pass over them.
+    export_ids: BTreeMap<String, VolumeId>,
     last_id: VolumeId,
-    /// How many of the entries have an [owner](Volume::owner).
-    exports: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -70,23 +71,23 @@ impl Volume {
 
 impl Catalogue {
     pub fn count(&self) -> usize {
-        self.volumes.len() - self.exports
+        self.ids.len()
     }
 
     /// Of snapshots and flattenings.
     pub fn export_count(&self) -> usize {
-        self.exports
+        self.export_ids.len()
     }
 
     /// Every volume and export, in no useful order.
+    #[cfg(test)]
     pub fn all(&self) -> impl Iterator<Item = &Volume> {
         self.volumes.values()
     }
 
     /// The sum of the volumes' sizes.
     pub fn provisioned_bytes(&self) -> u64 {
-        let volumes = self.volumes.values().filter(|volume| volume.owner.is_none());
-        volumes.fold(0, |sum, volume| sum.saturating_add(volume.size))
+        self.after(None).fold(0, |sum, volume| sum.saturating_add(volume.size))
     }
 
     pub fn last_id(&self) -> VolumeId {
@@ -113,7 +114,8 @@ impl Catalogue {
 
     /// Anything that a gateway can open.
     pub fn find_export(&self, name: &str) -> Option<(VolumeId, &Volume)> {
-        self.ids.get(name).map(|id| (*id, &self.volumes[id]))
+        let id = self.ids.get(name).or_else(|| self.export_ids.get(name))?;
+        Some((*id, &self.volumes[id]))
     }
 
     pub(super) fn volume_ids(&self) -> impl Iterator<Item = VolumeId> {
@@ -124,9 +126,8 @@ impl Catalogue {
     pub(super) fn add_export(&mut self, owner: VolumeId, new: Volume) -> Result<VolumeId, Error> {
         self.last_id.0 = self.last_id.0.checked_add(1).ok_or_else(out_of_numbers)?;
         let granted_to = self.volumes[&owner].granted_to.clone();
-        self.ids.insert(new.name.clone(), self.last_id);
+        self.export_ids.insert(new.name.clone(), self.last_id);
         self.volumes.insert(self.last_id, Volume { owner: Some(owner), granted_to, ..new });
-        self.exports += 1;
         Ok(self.last_id)
     }
 
@@ -134,7 +135,7 @@ impl Catalogue {
     pub fn after(&self, name: Option<&str>) -> impl Iterator<Item = &Volume> {
         let start = name.map_or(Bound::Unbounded, Bound::Excluded);
         let all = self.ids.range::<str, _>((start, Bound::Unbounded));
-        all.map(|(_, id)| &self.volumes[id]).filter(|volume| volume.owner.is_none())
+        all.map(|(_, id)| &self.volumes[id])
     }
 
     pub(super) fn create(&mut self, volumes: Vec<NewVolume>) -> Result<(), Error> {
@@ -167,12 +168,13 @@ impl Catalogue {
         }
         let old = self.volumes[&id].name.clone();
         let first_snapshot = format!("{old}@");
-        let later = self.ids.range(first_snapshot.clone()..).map(|(name, _)| name);
+        let later = self.export_ids.range(first_snapshot.clone()..).map(|(name, _)| name);
         let snapshots = later.take_while(|name| name.starts_with(&first_snapshot));
         for name in snapshots.chain([&old]).cloned().collect::<Vec<_>>() {
-            let id = self.ids.remove(&name).expect("it is listed");
+            let ids = if name == old { &mut self.ids } else { &mut self.export_ids };
+            let id = ids.remove(&name).expect("it is listed");
             let renamed = format!("{new}{}", &name[old.len()..]);
-            self.ids.insert(renamed.clone(), id);
+            ids.insert(renamed.clone(), id);
             self.volumes.get_mut(&id).expect("it is listed").name = renamed;
         }
         Ok(())
@@ -180,8 +182,8 @@ impl Catalogue {
 
     pub(super) fn remove(&mut self, id: VolumeId) {
         if let Some(volume) = self.volumes.remove(&id) {
-            self.ids.remove(&volume.name);
-            self.exports -= usize::from(volume.owner.is_some());
+            let ids = if volume.owner.is_none() { &mut self.ids } else { &mut self.export_ids };
+            ids.remove(&volume.name);
         }
     }
 
@@ -202,4 +204,34 @@ pub(super) fn check_size(size: u64) -> Result<(), Error> {
     Err(Error::Invalid(format!(
         "a volume's size must be a multiple of {SECTOR} bytes, above zero and at most 1 PiB"
     )))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    /// The best of many tries, and a ratio, so that a busy machine makes no difference.
+    #[test]
+    fn snapshots_hardly_add_to_the_cost_of_a_listing() {
+        let cost = |snapshots| {
+            let mut catalogue = Catalogue::default();
+            let new = |number| NewVolume { name: format!("v{number}"), size: 512, shared: false };
+            catalogue.create((1..=100).map(new).collect()).unwrap();
+            for (owner, number) in (1..=100).flat_map(|it| (0..snapshots).map(move |at| (it, at))) {
+                let export = Volume { name: format!("v{owner}@{number}"), ..Volume::default() };
+                catalogue.add_export(VolumeId(owner), export).unwrap();
+            }
+            let time = |_| {
+                let began = Instant::now();
+                let sizes = catalogue.after(None).map(|volume| volume.size);
+                assert_eq!(sizes.sum::<u64>(), catalogue.provisioned_bytes());
+                began.elapsed()
+            };
+            (0..100).map(time).min().unwrap()
+        };
+        let (without, with) = (cost(0), cost(1000));
+        assert!(with < without * 30, "{with:?}, against {without:?}");
+    }
 }

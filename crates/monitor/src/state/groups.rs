@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{Change, Epoch, Group, GroupId, Members, NodeId, NodeState, Peer};
+use ballast_cast::Cast;
+use ballast_map::{COPIES, Change, Epoch, Group, GroupId, Members, NodeId, NodeState, Peer};
 use ballast_wire::control::Promotion;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -13,6 +14,8 @@ use super::{Doubts, GroupCommand, Node, Presence, State};
 
 /// A node that cannot talk with this many others is itself the problem.
 const ISOLATED: usize = 2;
+/// The percentage of a disk that repair can fill.
+const USABLE: i64 = 98;
 
 impl State {
     /// So many nodes have just gone silent that the cause is surely one that will pass, and that
@@ -45,10 +48,12 @@ impl State {
         if ids.is_empty() && self.fleet.is_none() {
             return;
         }
-        let fleet = self.take_fleet();
+        let mut fleet = self.take_fleet();
         for id in ids {
             let home = homes.as_ref().map(|homes| homes[id.0 as usize].clone());
+            fleet.credit_substitutes(&self.map.groups[id.0 as usize], 1);
             self.plan_group(id, home, commands.remove(&id).unwrap_or_default(), &fleet);
+            fleet.credit_substitutes(&self.map.groups[id.0 as usize], -1);
         }
         self.fleet = Some(fleet);
     }
@@ -289,11 +294,15 @@ impl State {
         }
         let isolated = isolated(&fleet.cuts);
         let blackout = self.is_blackout();
+        let used: i64 = self.nodes.values().map(|it| i64::from(it.progress.used_segments)).sum();
+        let copy_size = (used / (self.map.groups.len() * COPIES).max(1).exact::<i64>()).max(1);
         for (id, node, domain) in self.domains() {
             let fitness = fitness(node, isolated.contains(&id));
             let shunned_by = shunned.get(&id).map_or(0, BTreeSet::len);
             let has_room = u64::from(node.progress.used_segments) * 100
                 < u64::from(node.capacity_segments) * FULLEST;
+            let free = i64::from(node.capacity_segments) * USABLE / 100
+                - i64::from(node.progress.used_segments);
             let lagging = self.map.is_lagging(id);
             let (waits_to_lead, lagged_long) = (node.waits_to_lead, node.lagged_long);
             let standing = Standing {
@@ -304,6 +313,7 @@ impl State {
                 domain,
                 shunned_by,
                 has_room,
+                spare_copies: free / copy_size,
             };
             fleet.standings.insert(id, standing);
             if fitness == Fitness::Good && node.takes_data() && !blackout {
@@ -311,6 +321,7 @@ impl State {
                 pool.push(id);
             }
         }
+        self.map.groups.iter().for_each(|group| fleet.credit_substitutes(group, -1));
         fleet
     }
 }

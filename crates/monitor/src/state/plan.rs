@@ -57,6 +57,8 @@ pub struct Standing {
     /// How many gateways cannot reach it.
     pub shunned_by: usize,
     pub has_room: bool,
+    /// How many more copies of the average size would fit, besides those that it is making as a substitute.
+    pub spare_copies: i64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -88,6 +90,13 @@ impl Fleet {
             Standing { fitness, .. } if fitness >= Fitness::Leaving => Grade::Going(fitness),
             Standing { fitness, lagging: true, .. } => Grade::Lagging(fitness),
             Standing { fitness, .. } => Grade::Prompt(fitness),
+        }
+    }
+
+    /// Adds to the room of each substitute that `group` has.
+    pub fn credit_substitutes(&mut self, group: &Group, copies: i64) {
+        for learner in group.learners.iter().filter(|it| !group.home.contains(&it.node)) {
+            self.standings.entry(learner.node).and_modify(|it| it.spare_copies += copies);
         }
     }
 
@@ -348,7 +357,8 @@ impl Draft<'_> {
             && self.fleet.fitness(node) != Fitness::Leaving
     }
 
-    /// One that has already begun if possible, and otherwise a different one for each group.
+    /// One that has already begun if possible, and otherwise a different one for each group, of those
+    /// on which it is likely to fit.
     fn substitute(
         &self,
         id: GroupId,
@@ -356,16 +366,18 @@ impl Draft<'_> {
         counts: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let is_apart = |node| beside.iter().all(|&other| !self.fleet.share_domain(node, other));
-        let choose = |pool: &[NodeId]| {
-            let (before, after) =
-                pool.split_at(mix(id.0.into()).checked_rem(pool.len() as u64)?.exact::<usize>());
-            let begun = self.group.learners.iter().map(|learner| &learner.node);
-            let begun = begun.filter(|node| pool.binary_search(node).is_ok());
-            let mut candidates = begun.chain(after).chain(before).copied();
-            candidates.find(|&node| counts(node) && self.may_learn(node) && is_apart(node))
-        };
-        let last_resort = || self.is_stalled().then(|| choose(&self.fleet.last_resorts))?;
-        choose(&self.fleet.substitutes).or_else(last_resort)
+        let is_fit = |node: &NodeId| counts(*node) && self.may_learn(*node) && is_apart(*node);
+        let last_resorts = if self.is_stalled() { &self.fleet.last_resorts[..] } else { &[] };
+        let pools = [&self.fleet.substitutes[..], last_resorts];
+        let begun = self.group.learners.iter().map(|learner| learner.node);
+        let begun = begun.filter(|node| pools.iter().any(|pool| pool.binary_search(node).is_ok()));
+        let all = pools.into_iter().flat_map(|pool| {
+            let first = mix(id.0.into()).checked_rem(pool.len() as u64).unwrap_or(0);
+            let (before, after) = pool.split_at(first.exact::<usize>());
+            after.iter().chain(before).copied()
+        });
+        let roomy = all.clone().filter(|node| self.fleet.standing(*node).spare_copies > 0);
+        begun.chain(roomy).chain(all).find(is_fit)
     }
 }
 

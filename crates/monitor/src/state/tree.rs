@@ -6,6 +6,7 @@
 //! A snapshot is opened as a volume is, so each that has a name is also an *export*: an entry in
 //! the catalogue with a number and holders of its own. So is the work of flattening a clone.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -131,21 +132,22 @@ impl Tree {
     }
 
     /// Every set of layers that is read, but for the head.
-    fn frozen_views(&self) -> Vec<LayerSet> {
-        let snapshots = self.snapshots.values().map(|snapshot| snapshot.layers.clone());
-        let pending = self.pending.as_ref().map(|pending| pending.layers.clone());
-        snapshots.chain(pending).chain(self.parent.map(|_| LayerSet::up_to(PARENTS_COPY))).collect()
+    fn frozen_views(&self) -> impl Iterator<Item = Cow<'_, LayerSet>> {
+        let snapshots = self.snapshots.values().map(|snapshot| &snapshot.layers);
+        let own = snapshots.chain(self.pending.as_ref().map(|pending| &pending.layers));
+        own.map(Cow::Borrowed).chain(self.parent.map(|_| Cow::Owned(LayerSet::up_to(PARENTS_COPY))))
     }
 
     /// The lowest layer that only the volume itself reads.
     fn floor(&self, head: &LayerSet) -> u32 {
-        let lowest_unshared = self.frozen_views().into_iter().map(|it| head.without(&it).bottom());
+        let lowest_unshared = self.frozen_views().map(|view| head.lowest_without(&view));
         lowest_unshared.map(|it| it.expect("only the head has its top layer")).max().unwrap_or(0)
     }
 
     pub(super) fn plan(&self) -> ReclaimPlan {
-        let frozen = self.frozen_views();
-        ReclaimPlan::new(self.last_layer, &frozen.iter().chain(&self.head).collect::<Vec<_>>())
+        let frozen: Vec<_> = self.frozen_views().collect();
+        let views: Vec<_> = frozen.iter().map(Cow::as_ref).chain(&self.head).collect();
+        ReclaimPlan::new(self.last_layer, &views)
     }
 }
 
@@ -249,4 +251,60 @@ impl State {
 /// No guest can open a name that begins like this, and no volume is flattened twice.
 pub(super) fn flattening_name(volume: VolumeId) -> String {
     format!("@flatten-{volume}")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use ballast_map::mix;
+
+    use super::*;
+
+    /// Takes a snapshot, and rolls back to the one that is so many places from the latest.
+    fn branch(tree: &mut Tree, back: Option<usize>) {
+        let layers = tree.head.clone().unwrap();
+        tree.branch_from(layers.clone());
+        let (size, fence, unix_ms, clones) = Default::default();
+        let snapshot = Snapshot { layers, size, fence, unix_ms, clones };
+        tree.snapshots.insert(VolumeId(tree.last_layer), snapshot);
+        if let Some(target) = back.and_then(|back| tree.snapshots.values().nth_back(back)) {
+            tree.branch_from(target.layers.clone());
+        }
+    }
+
+    fn floor_by_definition(tree: &Tree) -> u32 {
+        let head = tree.head.as_ref().unwrap();
+        tree.frozen_views().filter_map(|view| head.without(&view).bottom()).max().unwrap_or(0)
+    }
+
+    #[test]
+    fn the_floor_is_the_lowest_layer_that_no_snapshot_reads() {
+        for seed in 0..200 {
+            let mut tree = Tree::plain();
+            for step in 0..40 {
+                let dice = mix(seed * 100 + step).to_le_bytes().map(usize::from);
+                branch(&mut tree, Some(dice[0] % 8).filter(|_| dice[1] < 128));
+                tree.snapshots.retain(|id, _| id.0 as usize % 16 != dice[2] % 64);
+                assert_eq!(tree.floor(tree.head.as_ref().unwrap()), floor_by_definition(&tree));
+            }
+        }
+    }
+
+    /// The best of many tries, and a ratio, so that a busy machine makes no difference.
+    #[test]
+    fn rollbacks_hardly_add_to_the_cost_of_a_grant() {
+        let cost = |back| {
+            let mut tree = Tree::plain();
+            (0..1000).for_each(|_| branch(&mut tree, back));
+            let time = |_| {
+                let began = Instant::now();
+                std::hint::black_box(tree.floor(tree.head.as_ref().unwrap()));
+                began.elapsed()
+            };
+            (0..100).map(time).min().unwrap()
+        };
+        let (straight, branched) = (cost(None), cost(Some(0)));
+        assert!(branched < straight * 20, "{branched:?}, against {straight:?}");
+    }
 }

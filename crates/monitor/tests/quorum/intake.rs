@@ -76,7 +76,6 @@ fn all_the_lanes_of_a_gateway_have_one_share_and_a_flood_leaves_room_for_others(
 }
 
 #[test]
-#[should_panic = "known issue monitor-R1"]
 fn a_gateway_that_never_heeds_its_grants_is_reminded_ever_less() {
     const VOLUMES: usize = 50;
     let mut quorum = Quorum::new(3, 0);
@@ -93,7 +92,7 @@ fn a_gateway_that_never_heeds_its_grants_is_reminded_ever_less() {
     }
     let is_reminder = |it: &&(_, _)| matches!(it.1, Message::ToGateway(ToGateway::Changed { .. }));
     let reminders = quorum.sent.iter().filter(is_reminder).count();
-    assert!(reminders <= VOLUMES, "known issue monitor-R1: {reminders} a second, a minute later");
+    assert!(reminders <= VOLUMES, "{reminders} a second, a minute later");
 }
 
 #[test]

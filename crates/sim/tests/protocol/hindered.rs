@@ -85,3 +85,22 @@ fn a_source_that_never_answers_holds_up_no_other() {
         assert!(group.acting.is_full() && group.acting.iter().all(|node| cluster.is_up(*node)));
     }
 }
+
+#[test]
+fn nodes_whose_copies_would_not_fit_elsewhere_hold_up_no_other_rebuild() {
+    let store = ballast_store::Config::tiny();
+    let disk_bytes = store.disk_bytes_for(1024);
+    let mut cluster =
+        Cluster::serving(Spec { nodes: 13, racks: 3, disk_bytes, store, ..Spec::default() });
+    cluster.create_volume("disk", 4096 * CHUNK_SIZE, false);
+    let guest = cluster.open(gateway(0), "disk");
+    allocate(&mut cluster, guest, 0..3000);
+    cluster.run_for(seconds(3));
+
+    // The last is in the one rack of five nodes, and a rack of four can spare none.
+    cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+    [1, 2, 4, 12].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    cluster.run_for(seconds(10));
+    let is_a_home = |node| cluster.map().groups.iter().any(|it| it.home.contains(&NodeId(node)));
+    assert_eq!([1, 2, 4, 12].map(is_a_home), [true, true, true, false]);
+}

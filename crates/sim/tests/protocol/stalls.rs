@@ -174,24 +174,25 @@ fn a_copy_that_takes_long_is_not_given_up() {
     assert!(cluster.now() - began > seconds(6), "the copy was too quick to show anything");
 }
 
-/// All the groups with one copy are given to the one node that has room, and they do not fit.
+/// One node is under 90% full. The groups that are left with one copy fit on the cluster, but not on it.
 #[test]
 fn a_substitute_that_has_no_room_makes_way_for_another() {
     let store = ballast_store::Config::tiny();
     let disk_bytes = store.disk_bytes_for(1024);
-    let mut cluster = Cluster::serving(Spec { disk_bytes, store, ..Spec::default() });
+    let spec = Spec { nodes: 9, max_copies_per_node: 128, disk_bytes, store, ..Spec::default() };
+    let mut cluster = Cluster::serving(spec);
     cluster.create_volume("disk", 4096 * CHUNK_SIZE, false);
     let guest = cluster.open(gateway(0), "disk");
-    let mut chunks = 0;
-    while cluster.nodes().all(|it| cluster.node(it).unwrap().store().used_segments() < 930) {
-        assert!(cluster.perform(guest, Intent::Write, block(chunks, 0)).done().is_some());
-        chunks += 1;
+    let used = |cluster: &Cluster, node| cluster.node(node).unwrap().store().used_segments();
+    for chunk in 0.. {
+        cluster.perform(guest, Intent::Write, block(chunk, 0));
+        if cluster.nodes().skip(2).filter(|node| used(&cluster, *node) < 922).count() == 1 {
+            break;
+        }
     }
     cluster.run_for(seconds(3));
     [0, 1].into_iter().for_each(|node| cluster.kill(NodeId(node)));
     cluster.run_for(seconds(40));
     let status = cluster.status().expect("there is a quorum");
-    let used: Vec<_> =
-        status.nodes.iter().map(|it| it.used_bytes * 100 / it.capacity_bytes).collect();
-    assert_eq!(status.groups.stalled, 0, "{used:?} {:?}", status.warnings);
+    assert_eq!(status.groups.stalled, 0, "{:?}", status.warnings);
 }
