@@ -21,5 +21,6 @@ Both fail without the fix. The reproducers of quorum-3, promises-4 and promises-
 Tenants compete for the last few percent, and a substitute that is given up keeps its partial copy, since that may have the only good copy of a block.
 
 **Cost.** There are new messages, and each group's doubts have two more fields. A stall of 2 s under overload can now start a copy, in at most 64 groups a second, or one in 32.
+At first a gateway passed over a primary after 150 ms of silence, which cost a fifth of the throughput on full links. With 2 s, twelve seeds of `saturation.rs` serve as much as they do with no such changes.
 A gateway that lies can now move the lead of any group among its members, at that rate or by naming cuts. Its word still moves no data.
 So a gateway that reaches none of a group's members, or only one that reaches no other, waits until the cut ends, and `status` says so.

@@ -236,7 +236,7 @@ pub struct Wait {
     pub lasted: Duration,
     /// Only the primary can answer it.
     pub is_write: bool,
-    /// The node does not answer pings either.
+    /// Nothing at all has come from the node for seconds, not even the answer to a ping.
     pub is_silent: bool,
 }
 

@@ -82,7 +82,12 @@ impl Liveness {
     }
 
     pub fn is_answering(&self, now: Time, node: NodeId) -> bool {
-        self.watched.get(&node).is_none_or(|watch| now - watch.silent_since < SILENCE)
+        self.silence(now, node) < SILENCE
+    }
+
+    /// For how long nothing has come from `node`, though it owes an answer.
+    pub fn silence(&self, now: Time, node: NodeId) -> Duration {
+        self.watched.get(&node).map_or(Duration::ZERO, |watch| now - watch.silent_since)
     }
 
     pub fn is_watching(&self) -> bool {

@@ -31,7 +31,8 @@ impl InFlight {
             stall: Stall { group: map.group_of(piece.key), interval: piece.interval, node },
             lasted: now - piece.launched,
             is_write: !piece.is_read(),
-            is_silent: !self.liveness.is_answering(now, node),
+            // Behind a full link, a node is often silent for a moment.
+            is_silent: self.liveness.silence(now, node) >= Stall::AFTER,
         }
     }
 }
