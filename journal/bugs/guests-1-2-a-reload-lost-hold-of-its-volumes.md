@@ -17,3 +17,6 @@ that lasts. Otherwise the guest is disconnected. If the tenure is of a lane that
 **Afterwards.** The first reproducer deleted no volume in five. In the second, all three connections were cut off.
 
 **Cost.** Deleting or renaming a volume waits up to 5 s after its gateway was killed and restarted. `Attach` and the saved guests have a new field.
+
+**Attacked.** The rules of tenure were read against a takeover, sharing and unsharing between the programs, and a change of lane. Three gateways were reloaded 111 times under clients that came and went
+(see [guests-8a](guests-7-8-late-writes.md)). Nothing broke. A reload during a stop's wait did cancel the stop, which is [mended](guests2-1-a-guest-waited-for-a-volume-that-had-moved-on.md).

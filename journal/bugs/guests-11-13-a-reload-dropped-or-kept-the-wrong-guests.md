@@ -15,3 +15,5 @@ second reload follows the first. An NVMe queue records whether it was authentica
 **Afterwards.** The limited guests were kept, no pair of reloads killed the gateway, and the stranger was disconnected.
 
 **Cost.** A limited volume passes its limits for the length of the pause, with what had already been taken.
+
+**Attacked.** The change was read, and each reproducer was run again on a later build. Nothing was found.

@@ -12,3 +12,5 @@ several such queues keep each other out, the rule against hoarding disconnects t
 **Afterwards.** The reproducer had both writes answered.
 
 **Cost.** None.
+
+**Attacked.** Four queues each began eight writes of 1 MiB before finishing any. None hung: after 4 s three were disconnected, and the fourth had all its answers.

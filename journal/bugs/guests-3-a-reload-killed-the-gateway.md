@@ -15,3 +15,6 @@ listeners first, and if one still fails it logs that and keeps its guests. A wro
 **Afterwards.** The reproducer's guest was served through all four changes.
 
 **Cost.** None. The files can still be spoilt in the second between the last check and the start.
+
+**Attacked.** A configuration that is spoilt between the programs still ends the gateway, and every guest with it. That is open:
+`reload::a_configuration_that_is_spoilt_after_the_last_check_costs_no_guest` is expected to fail.

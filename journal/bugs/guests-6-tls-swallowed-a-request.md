@@ -12,3 +12,5 @@ announces it.
 **Afterwards.** The reproducer saw no hang.
 
 **Cost.** None.
+
+**Attacked.** The change was read, and each reproducer was run again on a later build. Nothing was found.

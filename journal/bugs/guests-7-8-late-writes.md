@@ -21,3 +21,9 @@ The announcement is not a revision of the volume. A holder that is paused for a 
 **Cost.** An NVMe queue's first write after another client's arrival waits a round trip, and holds up its queue until it is done.
 Each new client of a shared volume needs a quorum of monitors, and waits for the other holders' writes. If a holder is cut off from the monitors, the newcomer
 waits 5 s, and that lane loses all its guests. Behind a proxy, a writer must reconnect after anyone else has connected, and on a shared volume after a reload. There are three new messages.
+
+**Attacked.** On four shared volumes and three gateways, 927 clients died with slow writes on their way, and each had a successor on another gateway. Meanwhile there were 111 reloads,
+152 snapshots, 26 unsharings and 9 killed leaders. No late write landed; in a build without the announcement and the drain, one did. An NVMe host that waited to be asked for its data, with digests and up
+to 14 writes at once, saw no stray byte through 483 arrivals. A new client waited 5.0 s beside a dead or paused holder, 0.1 s for a new leader, and not at all beside a gateway that had restarted.
+With no monitors it was refused after 8 s, even on a gateway that had the volume open, whose other clients went on.
+Without `behind-proxy`, guests-8b is open: `a_proxy_that_nobody_has_declared_lands_no_dead_clients_write_on_its_successors` is expected to fail.

@@ -17,3 +17,5 @@ at again only when that ends. A payload of under 16 KiB is copied. A number that
 **Afterwards.** None of the five reproducers showed its bug.
 
 **Cost.** One more copy of each small write over NBD and NVMe, which has not been measured.
+
+**Attacked.** The change was read, and each reproducer was run again on a later build. Nothing was found.

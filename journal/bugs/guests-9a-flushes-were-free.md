@@ -11,3 +11,5 @@
 **Afterwards** the reproducer's guest was answered 12 times a second, and its neighbour's median read went from 0.15 to 0.21 ms.
 
 **Cost.** None for a guest that follows the features, since it sends no flush.
+
+**Attacked.** The change was read, and each reproducer was run again on a later build. Nothing was found.

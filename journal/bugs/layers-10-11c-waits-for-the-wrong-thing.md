@@ -16,3 +16,6 @@ once. A flattening is still handed to another gateway after 15 s of silence, whi
 **Afterwards.** The bystander worked throughout, and the other gateway opened the limited volume at once.
 
 **Cost.** If a volume's gateway is dead, its deleted snapshots keep their space until it is opened elsewhere, snapshotted or deleted.
+
+**Attacked.** A gateway that is cut off from the monitors while it flattens is still ended, with all the guests of that lane, once another gateway takes the work.
+`layers::nor_does_a_flattening_end_a_gateway_that_is_cut_off` shows it, and is expected to fail. The fix for layers-11c was only read.

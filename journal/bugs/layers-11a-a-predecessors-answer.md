@@ -11,3 +11,5 @@
 **Afterwards.** The reproducer got its own volume's changes.
 
 **Cost.** None.
+
+**Attacked.** The change was read, and each reproducer was run again on a later build. Nothing was found.

@@ -20,3 +20,5 @@ and `a_gateway_that_is_told_to_stop_lets_a_migration_end_first`.
 `pages_that_a_gateway_filled_before_it_died_for_good_reach_the_target` shows it, and is expected to fail. The gateway had marked them correctly; QEMU
 should read the log or fail the migration. The gateway could hold each answer until QEMU had collected its marks, but QEMU does that once in each pass over the memory, so every
 request of every migration would wait for seconds or minutes. The other way is a second process that keeps the socket open and answers for a dead gateway. Neither was built.
+
+**Attacked.** The change was read, and each reproducer was run again on a later build. Nothing was found.
