@@ -11,3 +11,7 @@ These are the first reproducers, and now pass. So do the two for trust-4 on real
 
 **Cost.** In a deep overload the peer with the longest queue is disconnected, where before only new messages for it were dropped. A process may send 100 more probes a second.
 With many silent peers, each is probed less often, and so is given up later. Revoking a monitor costs each process a round trip for tickets. Datagrams have a new kind.
+
+**Attacked.** trust-10b had a hole, trust2-3. A lane that had never heard from the revoked monitor, and had got a node's new ticket before any revocation,
+went on accepting the old one. It now remembers such nodes until there is a revocation. `neighbours::and_one_that_was_replaced…` fails without that, and it costs nothing.
+The ration of questions about tickets now has a test, in `directory.rs`, which passed. The fixes of trust-4, trust-8 and trust-9 were only read.

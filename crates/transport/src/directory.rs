@@ -124,3 +124,24 @@ impl Directory {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::GatewayId;
+
+    use super::*;
+
+    #[test]
+    fn a_gateway_s_lanes_share_one_ration_of_questions() {
+        let mut directory = Directory::default();
+        let mut answers = |now, number, lane| {
+            let from = Peer::Gateway(GatewayId { number, lane });
+            directory.hear(from, 1);
+            let ask = |_: &u32| directory.handle(now, from, KeyMessage::Want(Vec::new())).is_some();
+            (0..2000).filter(ask).count()
+        };
+        let (start, later) = (Time(0), Time(0) + MAX_SAVINGS);
+        assert_eq!([answers(start, 1, 0), answers(start, 1, 1)], [1000, 0]);
+        assert_eq!([answers(start, 2, 0), answers(later, 1, 1)], [1000, 1000]);
+    }
+}

@@ -43,8 +43,8 @@ pub(crate) struct Keys {
     /// When [`Keys::advance`] next has something to do.
     due: Time,
     pub handshakes: u64,
-    /// The nodes whose earlier tickets are to be used no longer.
-    pub withdrawn: Vec<NodeId>,
+    /// The nodes whose earlier tickets a revoked monitor may know.
+    withdrawn: BTreeSet<NodeId>,
     /// To be sent over links.
     pub out: Outbox,
 }
@@ -82,7 +82,7 @@ impl Keys {
             wanted: BTreeMap::new(),
             due: Time::NEVER,
             handshakes: 0,
-            withdrawn: Vec::new(),
+            withdrawn: BTreeSet::new(),
             out: Outbox::new(),
         }
     }
@@ -218,8 +218,8 @@ impl Keys {
         }
         // The node may have drawn another secret because a monitor was revoked.
         let old = self.tickets.insert(ticket.node, key);
-        if old.is_some_and(|old| old.id.secret != id.secret) && !self.revoked.is_empty() {
-            self.withdrawn.push(ticket.node);
+        if old.is_some_and(|old| old.id.secret != id.secret) {
+            self.withdrawn.insert(ticket.node);
         }
         self.wanted.remove(&ticket.node)?;
         // Its place in the step is free for the next.
@@ -242,13 +242,18 @@ impl Keys {
         self.tickets.retain(|_, ticket| !serials.contains(&ticket.peer_serial));
         if self.monitors.extract_if(.., |serial| serials.contains(serial)).count() > 0 {
             self.withdrawn.extend(self.tickets.drain().map(|(node, _)| node));
-            self.withdrawn.sort_unstable();
         }
         if !self.confidants.is_disjoint(serials) {
             (self.secret, self.first_deposit) = (Some(new_secret(random)), None);
             self.confidants.clear();
             self.deposited.clear();
         }
+    }
+
+    /// The nodes whose earlier tickets are to be used no longer. They are kept until there has been
+    /// a revocation, since a node's new ticket may come before the news of that.
+    pub fn take_withdrawn(&mut self) -> BTreeSet<NodeId> {
+        if self.revoked.is_empty() { BTreeSet::new() } else { std::mem::take(&mut self.withdrawn) }
     }
 
     /// Asks for what is wanted.

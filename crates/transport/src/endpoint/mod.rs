@@ -161,7 +161,7 @@ impl Endpoint {
 
     /// Whoever knows an old ticket could keep its session busy, and so keep that ticket in use.
     fn drop_old_tickets(&mut self, now: Time) {
-        for node in std::mem::take(&mut self.keys.withdrawn) {
+        for node in self.keys.take_withdrawn() {
             if let Some(index) = self.sessions.find(node.into()) {
                 self.sessions.touch(now, index, Session::drop_ticket);
             }

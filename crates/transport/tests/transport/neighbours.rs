@@ -78,6 +78,26 @@ fn a_lane_refuses_a_secret_that_a_revoked_monitor_knew() {
     assert_eq!(rig.received(LANE), []);
 }
 
+/// The node's earlier life plays a monitor that knew its secret, and that the lane has never heard from.
+#[test]
+fn and_one_that_was_replaced_before_the_lane_heard_of_the_revocation() {
+    let mut rig = Rig::new(1, &[LANE, A]);
+    rig.ping(LANE, A);
+    rig.received(LANE);
+    let impostor = rig.hosts.remove(&A).unwrap();
+    rig.start(A);
+    rig.run_for(millis(500));
+    // The new ticket comes with the answer to the lane's next check-in.
+    rig.send(MONITOR, LANE, Message::Ping { token: 1 });
+    rig.run_for(millis(10));
+    rig.received(LANE);
+    rig.hosts.insert(A, impostor);
+    rig.revoke(987_654);
+    rig.send(A, LANE, bulk(0x66, 4));
+    rig.run_for(millis(10));
+    assert_eq!(rig.received(LANE), []);
+}
+
 /// As when a rack has lost power, and then one packet to a healthy node is lost.
 #[test]
 fn silent_peers_do_not_take_the_probes_that_a_healthy_one_needs() {
