@@ -39,11 +39,27 @@ pub enum StoredError {
     #[error("the monitor's state is damaged")]
     Damaged,
     /// It was written in this format, by another version.
-    #[error("the monitor's state has format {0}, which this version does not know")]
+    #[error(
+        "the monitor's state has format {0}, which this version does not know. Nothing has been \
+         changed. {advice}",
+        advice = advice_for(Format(*.0))
+    )]
     Version(u8),
 }
 
+fn advice_for(format: Format) -> &'static str {
+    if format < Format::OLDEST { Format::IF_TOO_OLD } else { "Run the later program that wrote it" }
+}
+
 impl Stored {
+    /// Fails if a version with another format wrote this. Damage is left for the monitor to find.
+    pub fn check_format(&self) -> Result<(), StoredError> {
+        match decode_record::<()>(&self.promises) {
+            Err(StoredError::Damaged) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     /// What a disk does with a write.
     pub fn apply(&mut self, save: Save) {
         self.promises = save.promises;

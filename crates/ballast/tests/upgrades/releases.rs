@@ -61,3 +61,9 @@ fn this_build_opens_what_every_release_wrote() {
         }
     }
 }
+
+/// Format 4 had other checksums, and no release converts it.
+#[test]
+fn what_format_4_wrote_is_refused_and_left_as_it_is() {
+    run("refuse", &Path::new(REPOSITORY).join("crates/ballast/tests/upgrades/format-4.tar.xz"));
+}

@@ -1,4 +1,5 @@
 # `record FILE` fills a small cluster, kills it, and packs what it leaves. `open FILE` starts from that.
+# `refuse FILE` tries each way of using a record that is too old.
 set -o pipefail
 # It has a network of its own, as the monitors' state names their addresses.
 PATH=$PATH:/sbin
@@ -50,6 +51,31 @@ if [ $1 = record ]; then
     exit
 fi
 
+inventories() { for n in 0 1 2 3; do ballast node inventory cluster/config/node-$n.toml >node-$n; done; }
+
+if [ $1 = refuse ]; then
+    # A restore needs inventories, which only disks of the present format give.
+    start
+    stop
+    inventories
+    rm -r cluster/monitor-? cluster/node-?.disk
+    tar --extract --no-same-owner -f "$2"
+    sums() { cksum backup cluster/node-?.disk cluster/monitor-?/*; }
+    sums >before
+    refused() {
+        if ballast "$@" >said 2>&1; then false; fi
+        cat said >&2
+        grep 'format 4, .* Nothing has been changed.* copy the volumes to a new cluster' said
+        sums | diff before -
+    }
+    refused daemon node cluster/config/node-0.toml
+    refused daemon monitor cluster/config/monitor-0.toml
+    refused node inventory cluster/config/node-1.toml
+    refused monitor restore cluster/config/monitor-1.toml backup node-?
+    refused up --dir cluster --nodes 4 --disk-size 96M --sparse
+    exit
+fi
+
 check() {
     ballast status --wait
     contents $(cut -d' ' -f1 contents) | diff contents -
@@ -67,7 +93,7 @@ stop
 
 # The backup is as good as the state.
 rm -r cluster/monitor-?
-for n in 0 1 2 3; do ballast node inventory cluster/config/node-$n.toml >node-$n; done
+inventories
 ballast monitor restore cluster/config/monitor-0.toml backup node-?
 start
 check

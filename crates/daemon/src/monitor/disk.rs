@@ -10,7 +10,8 @@ use anyhow::Context;
 use ballast_monitor::{Save, Stored};
 use ballast_runtime::Sender;
 use bytes::Bytes;
-use redb::{Database, ReadableTable, TableDefinition};
+use redb::backends::InMemoryBackend;
+use redb::{Database, ReadableTable, StorageBackend, TableDefinition};
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
@@ -32,6 +33,21 @@ impl StateFile {
         fs::File::options().append(true).create(true).mode(0o600).open(path_in(dir))?;
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(path_in(dir))?;
         fs::File::open(dir)?.sync_all()?;
+        let stored = Self::read(&database)?;
+        Ok((Self(database), stored))
+    }
+
+    /// What the file holds, if that can be read. Opening the file itself would write to it, so this
+    /// opens a copy in memory.
+    pub fn peek(dir: &Path) -> Option<Stored> {
+        let (bytes, copy) = (fs::read(path_in(dir)).ok()?, InMemoryBackend::new());
+        copy.set_len(bytes.len() as u64).and_then(|()| copy.write(0, &bytes)).ok()?;
+        drop(bytes);
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(copy);
+        Self::read(&database.ok()?).ok()
+    }
+
+    fn read(database: &Database) -> Result<Stored, redb::Error> {
         let mut stored = Stored::default();
         // Only a transaction that writes can open a table that does not exist yet.
         let transaction = database.begin_write()?;
@@ -49,7 +65,7 @@ impl StateFile {
             }
         }
         transaction.abort()?;
-        Ok((Self(database), stored))
+        Ok(stored)
     }
 
     /// Keeps a damaged file for whoever wants to look, and leaves the directory as if empty.

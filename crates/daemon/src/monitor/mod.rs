@@ -132,6 +132,7 @@ fn unix_ms_at_zero() -> u64 {
 
 /// Damaged state is no worse than none: the monitor catches up before it votes in either case.
 fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, StateFile)> {
+    StateFile::peek(&config.state).map_or(Ok(()), |stored| stored.check_format())?;
     match StateFile::open(&config.state) {
         Ok((file, stored)) => match Monitor::new(machine.clone(), stored, now()) {
             Err(StoredError::Damaged) => {}

@@ -42,9 +42,9 @@ pub enum OpenError {
     /// It is in this earlier format.
     #[error(
         "the disk is in format {0}, which an older Ballast made, and this one knows none before \
-         format {oldest}. Nothing has been changed. Run the older program on it, and upgrade one \
-         release at a time. From a format before 4, copy the volumes to a new cluster",
-        oldest = Format::OLDEST
+         format {oldest}. Nothing has been changed. {advice}",
+        oldest = Format::OLDEST,
+        advice = Format::IF_TOO_OLD
     )]
     OlderVersion(u32),
     /// The disk's sectors are larger than those that the store was laid out for.
