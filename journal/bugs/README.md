@@ -67,3 +67,5 @@ Those that are still open are in the [known issues](../../README.md).
 - [quorum-3, promises-4, promises-6, promises-7, promises-11a](quorum-3-groups-waited-for-a-verdict.md): groups that made no progress waited for a verdict that never came
 - [monitor-4a, monitor-4b, layers-11e](monitor-4-work-that-grew-with-snapshots.md): the leader's work for a listing or a grant grew with the snapshots
 - [monitor-6, monitor-R1, monitor-R2](monitor-6-three-queues-of-the-leader.md): one party crowded out the others at the leader
+- [trust2-1](trust2-1-old-monitors-overtook-the-proof.md): old monitors went unnoticed once they had overtaken the proof
+- [trust2-2](trust2-2-refusing-format-4.md): a monitor wrote to the old state that it refused

@@ -17,4 +17,6 @@ epoch, so that there is a signature for it. Monitors that have come back empty h
 **Cost.** One record of about 130 bytes for each epoch in which a disk is written, within a write that happens anyway. A volume's first request may wait for one more map.
 If the whole cluster is put back from copies that were not made at one moment, one node that is ahead now stops the monitors.
 
-**What is left.** If every node that knows better is out of touch until the old monitors have made as many epochs again, nothing tells.
+**Attacked.** If every node that knew better was out of touch until the old monitors had made as many epochs again, nothing told. Two stories showed that,
+and it is [mended](trust2-1-old-monitors-overtook-the-proof.md). The two replaced tests were read: the one that now asserts the opposite asserted the bug, and
+what it guarded is held by `one_node_that_proves…`. The sabotage patch `outdated-monitors-stop` was applied, and its story fails.

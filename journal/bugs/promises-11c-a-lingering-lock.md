@@ -12,3 +12,5 @@ With that mended the reproducer still failed, for a second reason. A monitor too
 Each fails without its half. The reproducer now keeps the quorum through 150 double restarts.
 
 **Cost.** A second copy of a running daemon is refused two seconds later. A node that is killed while it opens its disk still counts as after a power cut, because opening does move a disk on.
+
+**Attacked.** The fix was read, and its test run again. Nothing was found.

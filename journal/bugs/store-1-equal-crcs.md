@@ -26,3 +26,6 @@ put back, `catch_up::a_returning_node_copies_only_what_changed` fails (store-1),
 A write is summed four times, at the gateway and on each node, and a read twice. So a core can sum at most 7.8 GB a second.
 
 **The reproducers** now give 0 of 64 writes read back old, 0 blocks of the deleted volume after 3 kills, 0 wrong writes after 12 power cuts, and 0 of 32 lost writes unnoticed.
+
+**Attacked.** The key was followed, by reading, from the founding through the journal, the root, a backup, a restore and a gateway's boot.
+No way was found to lose it or mix it up unnoticed, and no checksum reaches a guest. The simulator's sectors and the store's rig check as much as they did.

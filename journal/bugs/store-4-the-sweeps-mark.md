@@ -28,3 +28,5 @@ covers the check. Both fail without the fix.
 | layers of one volume | 2^32; a restore skips 2^20 | 136 years at a snapshot a second | snapshots of it are refused |
 | numbers of members | 2^32; a restore skips 2^20 | 4,096 restores | |
 | numbers of volumes and snapshots | 2^32; a restore skips 2^24 | 8 years of hourly snapshots of 60,000 volumes, or 256 restores | no more can be made. That is monitor-R3, in the row of monitor-R2 |
+
+**Attacked.** The fix was read, and its test run again. Nothing was found.

@@ -11,3 +11,5 @@ so that no good block is given up.
 **Test.** The report's own, now `damage::a_copy_that_was_verified_after_damage_to_the_image_stays_whole`. It fails without the fix.
 
 **Cost.** One read of a sector for each such extent, once, at the opening after the damage.
+
+**Attacked.** The fix was read, and its test run again. Nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** The report's own, now `damage::one_readable_sector_of_the_roots_is_enough`, fails without the fix. `a_disk_whose_roots_cannot_be_read_does_not_pass_for_a_blank_one` guards the other side.
 
 **Cost.** None.
+
+**Attacked.** The fix was read, and its test run again. Nothing was found.

@@ -11,3 +11,5 @@ on a file system that refuses `O_DIRECT` would recover from those pages, flush n
 We did not stage the failed write itself on a file system without direct I/O.
 
 **Cost.** None.
+
+**Attacked.** The fix was read, and its test run again. Nothing was found.

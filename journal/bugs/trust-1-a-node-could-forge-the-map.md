@@ -17,3 +17,6 @@ Waiting longer before believing a node would not have done, since a liar can wai
 
 **Cost.** Each monitor signs once in each epoch, and the simulator's seeds take about 15% longer. Each piece of news and each check-in is about 130 bytes longer. Messages and the monitors' state have changed.
 A monitor that is compromised knows the key for good, as it does the key for passes.
+
+**Attacked.** The digest, the paths by which a map is taken, and the numbers after one and two restores were read, and no way in was found.
+`keep_foreign_roles` now has a test of its own, with forged roles, an interval from the future and a split. It passed.

@@ -17,3 +17,5 @@ so that the daemon still exits with status 0.
 On real processes, in `turncoat`: `removing_a_node_revokes…`, and the first reproducers, `a_node_cannot_read_groups…` and `a_gateway_with_no_pass…`, which now pass.
 
 **Cost.** Each request and reply is eight bytes longer. A new learner's first question to a member that has yet to hear of it is dropped, and asked again. Each removal adds to the map's list of revoked certificates.
+
+**Attacked.** Each rule in `senders.rs` and the accounts in `held.rs` were read against the page of senders, and the tests were run again. Nothing was found.

@@ -17,3 +17,5 @@ that one renewal, or cannot write it down, must be issued a credential by hand.
 
 **What is left.** Until the last step the thief is an admin in every other way, and can fetch a backup. A daemon that it has enrolled beforehand, or the name of one that
 is down throughout, moves over like any other, and shows in `credential list`.
+
+**Attacked.** `trust::nor_one_in_the_name_of_a_daemon_that_never_asks` shows the remainder, and is expected to fail. No other way over was found by reading.

@@ -655,6 +655,27 @@ mod tests {
     }
 
     #[test]
+    fn a_whole_map_from_a_node_changes_the_roles_only_in_that_node_s_groups() {
+        let group = |acting: &[u32], home: [u32; 3], interval| {
+            let home: ballast_map::Members = home.map(NodeId).into();
+            let whole = Group { acting: home.clone(), home, ..Group::default() };
+            whole.with_roles(acting.iter().copied().map(NodeId).collect(), Epoch(interval))
+        };
+        let (own, foreign) = (group(&[1, 2, 3], [1, 2, 3], 4), group(&[4, 5, 6], [4, 5, 6], 4));
+        let known = Map { groups: vec![own.clone(), foreign.clone()], ..Map::default() };
+        // The groups have split since, and the last has moved.
+        let offered = [
+            group(&[2, 1], [1, 2, 3], 9),
+            group(&[6, 5], [4, 5, 6], 9),
+            group(&[2, 1], [1, 2, 3], u64::MAX),
+            group(&[7, 5], [7, 5, 6], 9),
+        ];
+        let mut map = Map { epoch: Epoch(9), groups: offered.to_vec(), ..Map::default() };
+        keep_foreign_roles(&mut map, &known, NodeId(1));
+        assert_eq!(map.groups, [offered[0].clone(), foreign, own, group(&[7, 5], [7, 5, 6], 4)]);
+    }
+
+    #[test]
     fn an_epoch_that_is_needed_while_the_leader_is_being_asked_is_asked_for_next() {
         let (leader, node, now) = (MonitorId(1), Peer::Node(NodeId(1)), Time(1));
         let mut feed = MapFeed::new([(leader, ([0; 4], 1).into())].into());

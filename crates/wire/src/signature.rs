@@ -20,7 +20,7 @@ const VOLUMES_IN_PAGE: u32 = 256;
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct MapKey([u8; 32]);
 
-/// How far the monitors' state has come. None of these numbers ever falls.
+/// How far the monitors' state has come. None of the first three ever falls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     /// The map's.
@@ -29,6 +29,8 @@ pub struct Reach {
     pub incarnation: Incarnation,
     /// The last number that has been given to a volume or a snapshot.
     pub volume: VolumeId,
+    /// Tells this epoch from one of the same number in another history.
+    pub era: u64,
 }
 
 /// The monitors' word for one epoch. The default is nobody's word for anything.

@@ -250,6 +250,30 @@ fn a_thief_of_the_old_key_keeps_no_credential_of_the_new() {
     assert!(listed.lines().any(|it| it.contains(&serial.to_string()) && it.contains("revoked")));
 }
 
+/// The thief asks in the name of a gateway that has not. One that it had enrolled would do as well.
+#[test]
+#[should_panic = "known issue trust-7"]
+fn nor_one_in_the_name_of_a_daemon_that_never_asks() {
+    let cluster = start();
+    let authority =
+        || Authority::from_pem(&sh(&cluster, "cat cluster/credentials/authority.pem")).unwrap();
+    let (old, admin) = (authority(), credential(&cluster, "admin"));
+    cluster.run("credential replace-authority begin").unwrap();
+    cluster.run(&format!("credential renew {admin}")).unwrap();
+    cluster.run("credential renew-daemons").unwrap();
+    cluster.run("credential replace-authority switch").unwrap();
+
+    let number = Credential::load(credential(&cluster, "gateway-0")).unwrap().identity().number;
+    let old = old.also_trusting(Some(&authority()));
+    let forged = old.issue(Role::Gateway, number, "gateway-0", LIMIT * 10).unwrap();
+    fs::write(credential(&cluster, "twin"), forged.to_pem()).unwrap();
+    let (file, key) = (cluster.scratch("body.json"), KeyRequest::generate().unwrap());
+    fs::write(&file, json!({ "public_key": key.public_key_pem() }).to_string()).unwrap();
+    let options = format!("--json @{}", file.display());
+    let (code, _) = curl(&cluster, Some("twin"), &options, "/v1/renewal");
+    assert!(code != 200, "known issue trust-7: the thief has a credential of the new authority");
+}
+
 #[test]
 fn a_revoked_member_is_cut_off_and_stays_out() {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();

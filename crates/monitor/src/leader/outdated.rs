@@ -3,7 +3,8 @@
 //! Monitors that are all old agree with each other, so only the nodes can tell: no node ever has an
 //! epoch, incarnation or volume that the log has yet to reach. Acting sets in such a state may name
 //! copies that are long out of date, and a new volume would get another's number and bytes. So from
-//! the first sign the leader does nothing more, which also keeps it from overtaking the evidence.
+//! the first sign the leader does nothing more. If it has overtaken the evidence by then, the era
+//! of that epoch still tells.
 //!
 //! But a node may be lying, or have another cluster's disk, and must not be able to stop the rest. So
 //! the sign is the monitors' own signature of a state that they have forgotten. One is enough, and
@@ -36,10 +37,10 @@ fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
     }
 }
 
-/// Whether the message proves that the monitors have been further than `state`.
+/// Whether the message proves that the monitors have had a state that did not lead to this one.
 fn is_proof(state: &State, message: &Message) -> bool {
     matches!(message, Message::Map(MapMessage::Subscribe { seen, .. })
-        if seen.reach().exceeds(state.reach()) && seen.is_genuine(&state.map))
+        if state.has_forgotten(seen.reach()) && seen.is_genuine(&state.map))
 }
 
 /// What the nodes have told this leader about the age of its state.

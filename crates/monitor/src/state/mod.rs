@@ -8,6 +8,7 @@ mod answers;
 mod attach;
 mod catalogue;
 mod command;
+mod eras;
 mod groups;
 mod homes;
 mod hosts;
@@ -83,6 +84,7 @@ pub struct State {
     pub bytes_copied_before: u64,
     /// A node has shown that this state lacks part of the true history.
     pub outdated_by: Option<NodeId>,
+    pub eras: eras::Eras,
     /// How many entries have been applied.
     entries: u64,
     pub answers: answers::Answers,
@@ -197,7 +199,13 @@ impl State {
 
     pub fn reach(&self) -> Reach {
         let (incarnation, volume) = (self.last_incarnation, self.catalogue.last_id());
-        Reach { epoch: self.map.epoch, incarnation, volume }
+        let era = self.eras.of(self.map.epoch).unwrap_or(0);
+        Reach { epoch: self.map.epoch, incarnation, volume, era }
+    }
+
+    /// Whether the history that led here never passed through `reach`.
+    pub fn has_forgotten(&self, reach: Reach) -> bool {
+        reach.exceeds(self.reach()) || self.eras.of(reach.epoch).is_some_and(|era| era != reach.era)
     }
 
     /// Whether the last entry changed nothing about `group` but which of its nodes act.
@@ -226,6 +234,7 @@ impl State {
             Command::Cut { from, to, healed } => self.cut(from, to, healed),
             Command::Detour { from, to, reason } => self.detour(from, to, reason),
             Command::Outdated(by) => self.outdated_by = by,
+            Command::BeginEra { term } => self.eras.begin(term, self.step.epoch, self.step.unix_ms),
             Command::Found => self.found(),
             Command::Split { groups } => self.split(groups),
             Command::BootGateway { gateway, nonce, name, version } => {

@@ -165,7 +165,7 @@ impl State {
         for (id, monitor) in known.iter().filter(|(id, _)| !config.monitors.contains_key(id)) {
             self.retire_monitor(*id, &monitor.name);
         }
-        self.outdated_by = None;
+        (self.outdated_by, self.eras) = Default::default();
         self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
         self.step.homes_outdated = true;
         (0..leaps.min(u8::MAX.into())).for_each(|_| self.adopt_lost_layers());

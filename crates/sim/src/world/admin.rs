@@ -51,6 +51,11 @@ impl Cluster {
         self.ask(Request::Order(order)).expect("the order is obeyed")
     }
 
+    /// Every monitor has gone back, so their next maps may differ from the earlier ones of those epochs.
+    pub fn expect_another_history(&mut self) {
+        self.ledger.forget_epochs();
+    }
+
     /// Has only hosts count as failure domains, in the check of maps too. The nodes keep their racks.
     pub fn ignore_racks(&mut self) {
         self.spec.racks = 0;

@@ -261,6 +261,21 @@ fn a_snapshot_s_pass_ends_with_its_grant_too() {
     assert!(served.is_none(), "known issue own-5: the snapshot can still be read");
 }
 
+#[test]
+#[should_panic = "known issue own-5"]
+fn a_pass_ends_when_another_gateway_opens_the_volume() {
+    let mut s = Script::exclusive();
+    let (guest, tap) = (s.guest, Tap::new(&mut s));
+    s.write(block(0, 0));
+    let old = tap.last_write();
+    s.hang_up(guest);
+    s.run_for(millis(100));
+    s.guest = s.open(gateway(1), VOLUME);
+    s.write(block(0, 0));
+    let outcome = tap.trim(&mut s, old).expect("the primary answers");
+    assert!(Some(outcome) == DENIED, "known issue own-5: it wrote without attaching");
+}
+
 /// A clone has no snapshot, and so only its pass keeps a gateway from the layer beneath it.
 #[test]
 fn a_grant_with_a_view_has_no_pass_for_the_bottom_layer() {

@@ -303,6 +303,37 @@ fn one_node_that_proves_a_later_map_stops_them_though_all_the_others_agree_with_
     assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
 }
 
+/// The node returns once the old monitors are past all that it has seen. It has kept running, or not.
+fn overtake_what_one_node_has_seen(stop: fn(&mut Script, NodeId), go_on: fn(&mut Script, NodeId)) {
+    let mut s = Script::exclusive();
+    let [.., other, spare] = s.cast;
+    forget_what_one_node_has_seen(&mut s, |s| {
+        s.restart(spare);
+        s.run_for(seconds(1));
+        stop(s, spare);
+        s.expect_another_history();
+    });
+    s.run_for(seconds(5));
+    for _ in 0..5 {
+        s.restart(other);
+        s.run_for(seconds(1));
+    }
+    s.create_volume("new", 1 << 30, false);
+    go_on(&mut s, spare);
+    s.run_for(seconds(5));
+    assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));
+}
+
+#[test]
+fn it_stops_them_even_if_they_have_overtaken_it_while_it_was_off() {
+    overtake_what_one_node_has_seen(|s, node| s.power_off(node), |s, node| s.start(node));
+}
+
+#[test]
+fn or_while_it_was_paused() {
+    overtake_what_one_node_has_seen(|s, node| s.pause(node), |s, node| s.resume(node));
+}
+
 #[test]
 fn a_leader_that_a_node_has_stopped_goes_on_once_that_is_revoked() {
     let mut s = Script::exclusive();
