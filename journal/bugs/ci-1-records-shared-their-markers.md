@@ -11,3 +11,5 @@ took their own disks for old copies.
 **Test.** The two tests themselves, started 0 to 2 s apart.
 
 **Cost.** None.
+
+**Attacked.** With a temporary record, the two tests were started 0, 0.5, 1 and 2 s apart, in both orders. All sixteen runs passed.
