@@ -69,3 +69,5 @@ Those that are still open are in the [known issues](../../README.md).
 - [monitor-6, monitor-R1, monitor-R2](monitor-6-three-queues-of-the-leader.md): one party crowded out the others at the leader
 - [trust2-1](trust2-1-old-monitors-overtook-the-proof.md): old monitors went unnoticed once they had overtaken the proof
 - [trust2-2](trust2-2-refusing-format-4.md): a monitor wrote to the old state that it refused
+- [own-2](own-2-a-gateways-evidence.md): a gateway's evidence stopped only that gateway
+- [layers-9](layers-9-a-merge-in-a-full-cluster.md): in a full cluster, deleting overwritten snapshots could free nothing

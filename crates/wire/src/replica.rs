@@ -4,6 +4,7 @@ use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, Span};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::client::Pass;
 use crate::share::Pressure;
 use crate::{Blocks, CopyState, Entry, Op, Position, Requests};
 
@@ -39,6 +40,13 @@ pub enum Body {
     Ask(Ask),
     /// Answers [`Body::Ask`].
     Answer(Answer),
+    /// From a member to the others: a gateway has proved that this was acknowledged, and it lacks it.
+    Forgotten {
+        /// As in the gateway's request.
+        acknowledged: Position,
+        /// The same.
+        proof: Pass,
+    },
 }
 
 /// What a primary tells a backup or a learner.

@@ -13,6 +13,8 @@ use crate::script::Outcome;
 
 /// Each bug's id, its script with any arguments, and how surely that shows it.
 const OPEN_BUGS: &[(&str, &str, Expected)] = &[
+    ("store-5", "trim_fills_index.py", Always("a neighbour gets ENOSPC")),
+    ("store-6", "sparse_disks_stay_full.py", Sometimes),
     ("monitor-4b", "listing_deposes_leader.py", Sometimes),
     ("vms-6", "nvme_refusal_hangs_host.py", Always("was still hung")),
     ("vms-7", "nvme_stall_without_multipath.py", Always("only the host without multipath")),

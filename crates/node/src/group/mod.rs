@@ -83,7 +83,18 @@ impl Group {
         if receipt.epoch < replica.interval || !replica.is_member(cx) {
             return cx.refuse_as_stale(receipt);
         }
-        if cx.store.is_faulty() || replica.has_missed(cx, acknowledged) {
+        if cx.store.is_faulty() {
+            return cx.refuse(receipt, Refusal::Busy);
+        }
+        if replica.has_missed(cx, acknowledged) {
+            // A request from before an operator gave writes up may still speak of them.
+            if receipt.epoch >= cx.map().settings.given_up
+                && replica.heed_proof(cx, acknowledged, proof)
+            {
+                for member in replica.other_members(cx) {
+                    replica.send(cx, member, Body::Forgotten { acknowledged, proof });
+                }
+            }
             return cx.refuse(receipt, Refusal::Busy);
         }
         match (action, &mut self.role) {
@@ -119,6 +130,9 @@ impl Group {
             }
             (Body::Confirmed { round }, _) => {
                 self.reads.confirmations.handle_answer(replica, nominee, from, round)
+            }
+            (Body::Forgotten { acknowledged, proof }, _) => {
+                replica.heed_proof(cx, acknowledged, proof);
             }
             (Body::Ask(ask), _) => repair::handle_ask(cx, replica, from, ask),
             (Body::Answer(answer), _) => repair::handle_answer(cx, replica, answer),

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
 use ballast_store::{Log, NoSpace, Ticket, tail_weight};
+use ballast_wire::client::Pass;
 use ballast_wire::old_disks::is_witness;
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Outline, Report};
 use ballast_wire::{
@@ -231,6 +232,8 @@ impl Replica {
         if entry.position.interval == self.interval {
             self.note_resumption(cx);
         }
+        // A longer tail of an earlier interval has won after all, so nothing was skipped.
+        self.resumed.take_if(|(from, at)| *from < entry.position && entry.position.interval < *at);
         cx.space.taken(&entry);
         let ticket = cx.store.append(self.id, entry)?;
         cx.upkeep.note_append(cx.now);
@@ -250,6 +253,19 @@ impl Replica {
     pub fn has_missed(&self, cx: &Context, acknowledged: Position) -> bool {
         let skipped = |(from, interval)| from < acknowledged && acknowledged.interval < interval;
         acknowledged > self.last(cx) || self.resumed.is_some_and(skipped)
+    }
+
+    /// Gives the copy up if it is proved to lack an acknowledged write, so that it serves nobody's
+    /// reads and takes no write on top. Says whether it is so proved.
+    pub fn heed_proof(&mut self, cx: &mut Context, acknowledged: Position, proof: Pass) -> bool {
+        let is_proved = self.is_member(cx)
+            && acknowledged.interval <= self.interval
+            && self.has_missed(cx, acknowledged)
+            && proof == cx.pass_key.proof_of_commit(self.id, acknowledged);
+        if is_proved {
+            self.distrust(cx);
+        }
+        is_proved
     }
 
     /// Once `ticket` is durable, so is the log up to `sequence`.

@@ -289,8 +289,9 @@ fn snapshot(s: &mut Script, volume: &str, name: &str, order: SnapshotOrder) {
     s.order(Order::Snapshot { volume: volume.into(), name: name.into(), order });
 }
 
-/// The first block has been written in three layers, and has rotted in the second on so many members.
-fn with_rot_between_snapshots(members: usize) -> Script {
+/// The first block has been written in two layers, and has rotted in the second on so many members.
+/// The block `last` is written in a third.
+fn with_rot_between_snapshots(members: usize, last: u64) -> Script {
     let mut s = Script::exclusive();
     for name in ["one", "two"] {
         s.write(block(0, 0));
@@ -298,7 +299,7 @@ fn with_rot_between_snapshots(members: usize) -> Script {
     }
     s.run_for(seconds(2));
     s.cast.into_iter().take(members).for_each(|node| s.rot(node, 2));
-    s.write(block(0, 0));
+    s.write(block(0, last));
     s
 }
 
@@ -308,7 +309,7 @@ fn used_segments(s: &Script) -> u32 {
 
 #[test]
 fn a_lost_block_that_has_been_overwritten_goes_with_its_snapshot() {
-    let mut s = with_rot_between_snapshots(3);
+    let mut s = with_rot_between_snapshots(3, 0);
     ["one", "two"].into_iter().for_each(|it| snapshot(&mut s, VOLUME, it, SnapshotOrder::Delete));
     s.run_for(seconds(60));
     s.read(block(0, 0));
@@ -319,7 +320,7 @@ fn a_lost_block_that_has_been_overwritten_goes_with_its_snapshot() {
 
 #[test]
 fn a_merge_that_waits_for_a_block_keeps_no_other_volume_waiting() {
-    let mut s = with_rot_between_snapshots(2);
+    let mut s = with_rot_between_snapshots(2, 1);
     let [a, b, c, ..] = s.cast;
     s.kill(c);
     s.until_active(&[a, b]);
@@ -345,7 +346,7 @@ fn a_merge_that_waits_for_a_block_keeps_no_other_volume_waiting() {
 
 #[test]
 fn clones_that_a_lost_block_keeps_from_being_flattened_keep_no_other_waiting() {
-    let mut s = with_rot_between_snapshots(3);
+    let mut s = with_rot_between_snapshots(3, 0);
     s.kill(gateway(1));
     s.run_for(seconds(10));
     for (name, parent) in [("a", "two"), ("b", "two"), ("c", "two"), ("d", "two"), ("e", "one")] {

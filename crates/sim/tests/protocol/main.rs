@@ -7,6 +7,7 @@ mod cut_leader;
 mod damage;
 mod deep;
 mod domains;
+mod forgotten;
 mod former;
 mod gateways;
 mod hindered;

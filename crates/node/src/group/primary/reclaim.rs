@@ -36,7 +36,7 @@ const MAX_MOVE: Duration = Duration::from_millis(200);
 pub(in crate::group) struct Reclaimer {
     round: Epoch,
     /// The chunk that this pass has come to, and the segments of it that it has had to leave.
-    cursor: (ChunkKey, u16),
+    cursor: (ChunkKey, Skipped),
     /// The volumes in which this pass has left something.
     left: BTreeSet<VolumeId>,
     /// The same of the last whole pass in this round.
@@ -47,6 +47,9 @@ pub(in crate::group) struct Reclaimer {
     /// From when a step begins until its entries have been applied.
     is_moving: bool,
 }
+
+/// Segments of one chunk, each with its layer.
+type Skipped = BTreeSet<(u32, u8)>;
 
 /// The move of one segment down a layer.
 struct Step {
@@ -70,20 +73,24 @@ enum Task {
 }
 
 /// The next thing to do to a chunk with these `layers`, lowest first, without touching `left` segments.
-fn next_chore(plan: &ReclaimPlan, layers: &[Layer], left: u16) -> Option<Task> {
+fn next_chore(plan: &ReclaimPlan, layers: &[Layer], left: &Skipped) -> Option<Task> {
     if let Some(dead) = layers.iter().find(|layer| plan.dead.contains(layer.key.layer)) {
         return Some(Task::Free(dead.key));
     }
     let mut task = None;
-    for run in &plan.runs {
-        let mut own = layers.iter().filter(|layer| run.contains(layer.key.layer));
-        let (Some(lower), Some(upper)) = (own.next(), own.next()) else { continue };
+    // Not only the lowest pair of a run: that one may need the room which the next would free.
+    let pairs = plan.runs.iter().flat_map(|run| {
+        let own = layers.iter().filter(|layer| run.contains(layer.key.layer));
+        own.clone().zip(own.skip(1))
+    });
+    for (lower, upper) in pairs {
         let present = (0..).zip(upper.segments).filter(|(_, it)| *it != Segment::Absent);
         let mut present = present.map(|(segment, _): (u8, _)| segment).peekable();
         if present.peek().is_none() {
             return Some(Task::Free(upper.key));
         }
-        if let Some(segment) = present.find(|segment| left >> segment & 1 == 0) {
+        if let Some(segment) = present.find(|segment| !left.contains(&(upper.key.layer, *segment)))
+        {
             return Some(Task::Move { upper: upper.key, lower: lower.key, segment });
         }
         task = Some(Task::Later);
@@ -152,7 +159,7 @@ impl Reclaimer {
     }
 
     fn leave_step(&mut self) {
-        self.cursor.1 |= self.step.take().map_or(0, |step| 1 << step.segment);
+        self.cursor.1.extend(self.step.take().map(|step| (step.upper.layer, step.segment)));
     }
 
     /// Moves the cursor on to the next chunk that has something to do, if one is near.
@@ -171,19 +178,20 @@ impl Reclaimer {
             let Some(key) =
                 first.filter(|it| it.volume == volume && !cx.map().deleted.contains(volume))
             else {
-                self.cursor = (ChunkKey { volume, index: u32::MAX, layer: 0 }.following(), 0);
+                self.cursor =
+                    (ChunkKey { volume, index: u32::MAX, layer: 0 }.following(), Skipped::new());
                 continue;
             };
             if key != self.cursor.0 {
-                self.cursor = (key, 0);
+                self.cursor = (key, Skipped::new());
             }
             let layers: Vec<_> = cx.store.layers(key).collect();
-            match next_chore(plan, &layers, self.cursor.1) {
+            match next_chore(plan, &layers, &self.cursor.1) {
                 Some(Task::Later) => _ = self.left.insert(volume),
                 Some(task) => return Some(task),
                 None => {}
             }
-            self.cursor = (key.following(), 0);
+            self.cursor = (key.following(), Skipped::new());
         }
         None
     }
@@ -234,7 +242,7 @@ impl Primary {
         let is_busy = replica.log(cx).tail.iter().any(|entry| entry.touches(key, Span::WHOLE));
         if is_busy || self.propose_in_background(cx, replica, key, Op::Zero(Span::WHOLE)).is_err() {
             self.reclaimer.left.insert(key.volume);
-            self.reclaimer.cursor = (key.following(), 0);
+            self.reclaimer.cursor = (key.following(), Skipped::new());
         }
         cx.charge_reclaim(1);
     }
@@ -297,5 +305,36 @@ impl Primary {
         self.propose(cx, replica, None, key, op).map_err(|_| Obstacle::NoSpace)?;
         self.reclaimer.after.0 = replica.last(cx).sequence;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::LayerSet;
+
+    use super::*;
+
+    #[test]
+    fn a_pair_that_is_stuck_does_not_hold_up_the_pair_above() {
+        let layer = |number, segment| Layer {
+            key: ChunkKey::default().in_layer(number),
+            version: Default::default(),
+            segments: std::array::from_fn(|at| {
+                if at == segment { Segment::Stored } else { Segment::Absent }
+            }),
+        };
+        let layers = [layer(0, 0), layer(1, 4), layer(2, 4)];
+        let plan = ReclaimPlan { dead: LayerSet::default(), runs: vec![LayerSet::up_to(2)] };
+        let next = |left: &[(u32, u8)]| match next_chore(
+            &plan,
+            &layers,
+            &left.iter().copied().collect(),
+        ) {
+            Some(Task::Move { upper, lower, .. }) => Some((upper.layer, lower.layer)),
+            _ => None,
+        };
+        assert_eq!(next(&[]), Some((1, 0)));
+        assert_eq!(next(&[(1, 4)]), Some((2, 1)));
+        assert_eq!(next(&[(1, 4), (2, 4)]), None);
     }
 }

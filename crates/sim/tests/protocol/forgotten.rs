@@ -1,0 +1,69 @@
+//! Every member loses power and forgets its last write, of which only the gateway may know.
+
+use ballast_map::NodeId;
+use ballast_monitor::admin::NodeOrder;
+use ballast_sim::check::Intent;
+use ballast_sim::world::{gateway, seconds};
+
+use crate::script::{Script, VOLUME, block};
+
+fn forget_a_write() -> (Script, [NodeId; 3]) {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let images = [a, b, c].map(|node| (node, s.image(node)));
+    s.write(block(0, 1));
+    [a, b, c].into_iter().for_each(|node| s.power_off(node));
+    s.give_up_writes();
+    for (node, image) in images {
+        s.replace_disk(node, Some(image));
+    }
+    [a, b, c].into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(5));
+    (s, [a, b, c])
+}
+
+/// Whether a request is answered. It is for a block that was not forgotten, so that any answer is right.
+fn is_served(s: &mut Script, intent: Intent) -> bool {
+    let request = s.attempt(s.guest, intent, block(0, 0));
+    s.run_for(seconds(10));
+    s.is_answered(request)
+}
+
+fn change_gateways(s: &mut Script) {
+    s.kill(gateway(0));
+    s.guest = s.open(gateway(1), VOLUME);
+}
+
+#[test]
+fn what_one_gateway_proves_stops_the_group_for_all_until_an_operator_acts() {
+    for intent in [Intent::Read, Intent::Write] {
+        let (mut s, members) = forget_a_write();
+        assert!(!is_served(&mut s, intent));
+        change_gateways(&mut s);
+        members.into_iter().for_each(|node| s.restart(node));
+        assert!(!is_served(&mut s, Intent::Read), "the group has gone on from old disks");
+        assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
+        s.order_node(members[0], NodeOrder::Salvage);
+        assert!(is_served(&mut s, Intent::Write));
+    }
+}
+
+#[test]
+#[should_panic = "known issue own-2"]
+fn the_proof_counts_though_the_members_restart_again_before_it_comes() {
+    let (mut s, members) = forget_a_write();
+    members.into_iter().for_each(|node| s.restart(node));
+    s.run_for(seconds(5));
+    assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
+}
+
+/// No fix is possible: this is just how things would stand had the write never been sent.
+#[test]
+#[should_panic = "known issue own-2"]
+fn the_loss_is_noticed_though_the_gateway_has_forgotten_too() {
+    let (mut s, _) = forget_a_write();
+    change_gateways(&mut s);
+    assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
+}
