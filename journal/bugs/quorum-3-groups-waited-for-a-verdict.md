@@ -15,9 +15,9 @@ Followers pass on what a gateway cannot tell the leader, and nodes tell such a g
 A group that takes no writes may recruit a node that is over 90% full, and prefers one on which it is likely to fit. `status` names each gateway's longest wait, and its cause.
 
 **Tests.** `protocol/stalls.rs` in the simulator has each case. `cuts.rs` tries all 966 cuts between two sets of seven roles, on racks of three, two and two nodes.
-Both fail without the fix. The reproducers of quorum-3, promises-4 and promises-7 now wait 0.7 s at most. That of promises-6 waited 19.5 s on two busy processors, where it had given up at 45 s.
+Both fail without the fix. The reproducers of quorum-3, promises-4 and promises-7 now pass, with waits of 0.2 to 5.3 s on a busy machine. That of promises-6 waited 20 s and 27 s in two runs on two busy processors, where it had given up at 45 s.
 
-**What is left of promises-11a.** Its reproducer passed in one run of two, with a wait of 4.5 s. In the other, one group of 22 still waited, as the disks filled up.
+**What is left of promises-11a.** Its reproducer passed in one run of three, with a wait of 4.5 s. In the others some groups still waited, as the disks filled up.
 Tenants compete for the last few percent, and a substitute that is given up keeps its partial copy, since that may have the only good copy of a block.
 
 **Cost.** There are new messages, and each group's doubts have two more fields. A stall of 2 s under overload can now start a copy, in at most 64 groups a second, or one in 32.
