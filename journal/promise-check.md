@@ -5,6 +5,44 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
 and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
 
+## The seventh check: the fixes for the bugs of `165251f`
+
+This one is against [the list of promises](../docs/reference/promises.md), by someone who wrote none of the code. The list gained P91 to P111 and X25 to X29. Every daemon was its own process,
+in debug builds on a very busy machine, so waits are not timings and no row about latency was judged. The seeds are new.
+
+Tenants send every kind of request, from one byte to 32 MiB, and each block's history is judged byte for byte. Half of them write blocks that end in their own CRC. From `580957a` on, a late write is wrong on a shared volume too.
+Beside them run two byte models of snapshots, clones and backups, and Linux guests on NBD, NVMe and vhost-user-blk whose gateways restart, and which migrate on the first and the last. The faults are kills, pauses, power cuts that tear sectors,
+old and blank disks and monitors, rot beside drains and sidelining, cuts around the leader and a gateway, a starved rack beside a lost one, overload, full disks, reloads, restores, revoked credentials and replayed datagrams.
+
+**No tenant, model or guest read wrong bytes, in about 5 million answers.** No limit or seed was changed.
+
+| commit | plays that passed | what failed |
+| --- | --- | --- |
+| `e83e132`, before most fixes | 15 of 25 | **Repair lost blocks** in two plays (promises-1, promises-2). Also monitor-1, promises-4, promises-8, operator-12 with layers-8, vms-4, and two deaths on full disks. Under overload a 32 MiB tenant waited 62 s, past the play's 60, as at `165251f`. The last was QEMU's own fault: see below |
+| `c212ea0` to `49124a9`, some plays only | 10 of 17 | promises-4, vms-4 twice, checker-1 twice, and two restores in which the play had not followed the runbook |
+| `6d463ab` | 24 of 27 | vms-4, checker-1, and two deaths on full disks |
+| `7283133`, the plays nearest to what had changed | 7 of 8 | two deaths on full disks |
+
+Each row's result is that of the last two lines. A row with an open bug counts as broken, whether or not a play met it.
+
+| result | rows |
+| --- | --- |
+| held | P1 to P7, P9, P11, P13 to P18, P20 to P24, P26, P27, P29 to P33, P35 to P40, P42, P44, P46, P47, P49, P51, P54 to P59, P62, P63, P65 to P71, P74, P75, P85, P87, P91, P101 |
+| held, as far as it was tried | P19: one monitor at a time. P45: not the 400 ms. P50: drains and splits. P73: 731 snapshots, and clones 16 deep. P82: volumes only. P88: revocation and renewal. P105: restarts only |
+| **broken** in these plays | P25 (promises-11d). P34 (vms-4: with QEMU 7.2, a restart under a paused or arriving guest hangs its disk at the next). P41 and P53 (X10, promises-11a: with two nodes dead and every disk 96% full, 27 groups took no writes, and `status` said why) |
+| **broken,** by tests that are expected to fail | P8, P12, P28, P52, P60, P61, P64, P76, P79, P81, P83, P84, P86, P90, P95, P104, P110. The list names their bugs. The plays met no breach of P28, P52, P76, P79, P83 or P86 |
+| not checked here | P10, P43, P48, P72, P77, P78, P80, P89, P92 to P94, P96 to P100, P102, P103, P106 to P109, P111 |
+
+No credential here spoke the daemons' protocol in order to lie: only the test suite does that.
+
+### What it found
+
+- **checker-1, which a fix had caused.** Under a light load, groups with a block that was truly lost stayed degraded far past their 30 s of probation: 17 of 20 after 135 s. `4b62acd` mends it, and the play then passed.
+- **QEMU 7.2's emulator can spoil a guest's memory in a slow migration.** With a plain file for a disk, the guest panicked after one migration and after three. With 8 KiB more memory, so that its size is no multiple of 256 KiB,
+  ten migrations passed. The plays and `tests/guests/machine.rs` now use that size. The libvirt test's guest still has 256 MiB.
+
+Two plays were corrected. The restore's now follows the runbook, and renames what the restore tells it to. The vhost guest's restarts under a paused or arriving guest became a play of their own, which fails, so that the other can reach its end.
+
 ## The sixth check: windows and failure domains
 
 The list was made afresh, by someone who wrote none of the code. It gained one promise: no two members share a failure domain, even while a copy moves.
