@@ -13,3 +13,6 @@ in vain for 30 s is moved down as a damaged block, where a later layer may repla
 **Cost.** The report and the monitors' command have new fields. A lane may have more than four flattenings open.
 
 **What is left.** A clone cannot be flattened while its parent has a lost block, even one that the clone has overwritten. `flatten --wait` says so, and the clone reads as before.
+`damage::a_clone_that_has_overwritten_its_parents_lost_block_can_be_flattened` shows it, and is expected to fail.
+
+**Attacked.** A merge took a block for lost, and freed its one good copy, while that disk failed every read for a time. That is mended as [node2-1](node2-1-a-disk-that-read-nothing.md).

@@ -10,10 +10,12 @@ A salvage made the log leap past it only if the copy was incomplete.
 
 **Fix.** Both orders put their epoch in the map, as `Settings::given_up`. A gateway forgets what it has seen acknowledged whenever that changes, however the map reached it.
 
-**What is left.** A member's refusal is still not shown in `status`. An acknowledgement that is delayed until after the order would be remembered again.
+**What is left.** A member's refusal is still not shown in `status`.
 
 **Test.** `former::a_gateway_that_stayed_up_is_served_after_a_salvage_gives_up_its_write` in the simulator, seen to fail without the fix. No test misses a `declare-lost`, which now takes the same path.
 
 **The reproducer afterwards.** `salvage-hang.sh`: the guest is served after the salvage.
 
 **Cost.** The map has one more number. A salvage makes gateways forget their evidence for every group until its next write, as `declare-lost` always did.
+
+**Attacked.** An acknowledgement that was delayed until after the order brought the bug back. That is mended as [node2-3](node2-3-a-late-acknowledgement.md).

@@ -13,3 +13,5 @@ A group ignores damage in another's chunk, and a scrub does not wait for mends.
 **Tests.** `sim/tests/protocol/scrubs.rs` has the three stories that first showed these, and one each for a node that is down and one that is sidelined. All failed before, and pass now.
 
 **Cost.** The monitors' state, the welcome and the heartbeat have new fields. A node that restarts begins its part from the start. `scrub --wait` now exits with an error while a node that holds copies is out.
+
+**Attacked.** One of 18,000 new seeds found a scrub that waited without end for a lagging node. That is mended as [node2-4](node2-4-a-scrub-and-a-lagging-node.md).

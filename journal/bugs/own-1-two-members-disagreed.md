@@ -12,4 +12,7 @@ Its mend asks the others for checksums, which has them compare the chunk too. Re
 
 **Cost.** Such a block cannot be read, though one copy may be right.
 
-**What it cannot do.** Only a scrub finds a dispute. After a restart the copy is scrubbed again at once, but answers for the block until the scrub reaches it.
+**What it cannot do.** Only a scrub finds a dispute. The disk keeps sixteen runs of disputed blocks for each group. After a restart, the copy answers for any others until its scrub reaches them.
+`scrubs::so_do_more_disputes_than_the_disk_keeps` shows that, and is expected to fail.
+
+**Attacked.** At first the disk kept none, and a member that restarted gave out its false bytes. `scrubs::a_dispute_outlives_a_restart` failed so, and now passes. The journal has one more kind of record.

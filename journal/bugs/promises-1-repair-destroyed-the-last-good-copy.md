@@ -27,4 +27,7 @@ The time is now added up. The test is `damage::nor_do_hiccups_keep_its_group_deg
 former holder even after its rebuild, until that is declared lost. A block that is good nowhere holds up a drain for 30 s. A copy that restarts with damage is scrubbed.
 
 **What it cannot do.** If no member has even the checksum, and the chunk was written while the holder was away, nothing tells its bytes from old ones, and they are not used.
-A disk that fails every read for over 30 s while it is drained is let go.
+
+**Attacked.** A disk that failed every read for minutes, and a restore, each still lost the last good copy: see [node2-1](node2-1-a-disk-that-read-nothing.md). A former holder that hears only summaries kept it,
+and no group splits while one needs mending. Checksums without their bytes outlived power cuts and checkpoints (`store/tests/store/notes.rs`).
+The audit's new allowance covered a whole copy. It now covers only the blocks that the node has asked others for.

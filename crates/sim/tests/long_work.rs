@@ -37,7 +37,7 @@ impl Job {
         let status = cluster.status().expect("there is a quorum");
         match self {
             Self::Rebuild => status.nodes[0].homes == 0 && status.groups.moving == 0,
-            Self::Scrub => status.scrub.nodes_left == 0,
+            Self::Scrub => status.scrub.nodes_left + status.scrub.nodes_skipped == 0,
         }
     }
 

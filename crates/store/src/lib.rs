@@ -40,7 +40,7 @@ pub mod testing;
 
 use std::collections::VecDeque;
 
-use ballast_map::{ChunkKey, ClusterId, DiskId, NodeId};
+use ballast_map::{ChunkKey, ClusterId, DiskId, NodeId, Span};
 use ballast_wire::{CopyState, Entry, Position, Requests};
 use serde::{Deserialize, Serialize};
 
@@ -158,6 +158,8 @@ pub struct Log {
     pub is_suspect: bool,
     /// The node knows of blocks in this copy that it has yet to mend.
     pub has_damage: bool,
+    /// Those of them that verify, but of which another member has other bytes.
+    pub disputes: Vec<(ChunkKey, Span)>,
 }
 
 impl Log {
@@ -170,6 +172,7 @@ impl Log {
             requests,
             is_suspect: false,
             has_damage: false,
+            disputes: Vec::new(),
         }
     }
 

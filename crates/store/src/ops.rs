@@ -22,6 +22,8 @@ pub enum Purpose {
     ReadData(u64, usize),
     /// A read, and where the page is.
     ReadPage(u64, u64),
+    /// A read has failed, and this one shows whether the disk can read anything.
+    ReadLabel(u64),
     Direct(Place),
     Drain(Place),
     FoldRead(Page),
@@ -40,6 +42,7 @@ impl Purpose {
             self,
             Self::ReadData(..)
                 | Self::ReadPage(..)
+                | Self::ReadLabel(_)
                 | Self::FoldRead(_)
                 | Self::Scrub
                 | Self::Reclaim(..)

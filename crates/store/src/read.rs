@@ -46,6 +46,8 @@ pub struct Reads {
     waiting: BTreeMap<u64, Read>,
     begun: u64,
     done: VecDeque<(ReadId, Blocks)>,
+    /// Not even the label could be read, and nothing has been since.
+    pub is_disk_unreadable: bool,
 }
 
 #[derive(Debug)]
@@ -56,6 +58,7 @@ struct Read {
     unknown: SmallVec<[Unknown; 1]>,
     pieces: SmallVec<[Piece; 1]>,
     in_flight: usize,
+    has_failed: bool,
 }
 
 /// Some of a read's blocks, all in one extent, whose checksums are in the page at `offset`.
@@ -117,7 +120,7 @@ impl Reads {
     /// `bytes` is empty after an error. A longer piece is then read again block by block, so that
     /// a bad sector costs only the block that it held.
     pub fn handle_data(&mut self, number: u64, piece: usize, bytes: Bytes, core: &mut Core) {
-        self.advance(number, core, |read, core| {
+        self.advance(number, bytes.is_empty(), core, |read, core| {
             let Piece { blocks, offset, data } = &mut read.pieces[piece];
             if !bytes.is_empty() || blocks.len() == 1 {
                 return *data = bytes;
@@ -133,7 +136,7 @@ impl Reads {
 
     /// `page` is empty after an error.
     pub fn handle_page(&mut self, number: u64, offset: u64, page: &[u8], core: &mut Core) {
-        self.advance(number, core, |read, core| {
+        self.advance(number, page.is_empty(), core, |read, core| {
             for unknown in read.unknown.iter().filter(|unknown| unknown.offset == offset) {
                 let Unknown { ref blocks, first, digest, .. } = *unknown;
                 let sums = core.layout.sums_in(page, first.extent());
@@ -145,8 +148,24 @@ impl Reads {
         });
     }
 
-    fn advance(&mut self, number: u64, core: &mut Core, step: impl FnOnce(&mut Read, &mut Core)) {
+    /// `label` is empty after an error.
+    pub fn handle_label(&mut self, number: u64, label: &[u8], core: &mut Core) {
+        self.is_disk_unreadable = label.is_empty();
+        self.advance(number, label.is_empty(), core, |_, _| {});
+    }
+
+    fn advance(
+        &mut self,
+        number: u64,
+        has_failed: bool,
+        core: &mut Core,
+        step: impl FnOnce(&mut Read, &mut Core),
+    ) {
         let read = self.waiting.get_mut(&number).expect("it is waiting");
+        self.is_disk_unreadable &= has_failed;
+        if has_failed {
+            read.note_failure(number, core);
+        }
         step(read, core);
         read.in_flight -= 1;
         if read.in_flight == 0 {
@@ -195,7 +214,17 @@ fn bytes_in(blocks: &Range<usize>) -> usize {
 impl Read {
     fn new(request: Request) -> Self {
         let blocks = smallvec![None; usize::from(request.span.count)];
-        Self { request, blocks, unknown: smallvec![], pieces: smallvec![], in_flight: 0 }
+        let (unknown, pieces) = Default::default();
+        Self { request, blocks, unknown, pieces, in_flight: 0, has_failed: false }
+    }
+
+    /// The label tells a bad sector from a disk that fails every read.
+    fn note_failure(&mut self, number: u64, core: &mut Core) {
+        if !std::mem::replace(&mut self.has_failed, true) {
+            let len = core.layout.shape.sector_size;
+            core.ops.read(Purpose::ReadLabel(number), self.request.class, 0, len);
+            self.in_flight += 1;
+        }
     }
 
     /// Deals with the blocks that lie in one extent, from `first` on.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, GroupId, Incarnation, Rewrites};
+use ballast_map::{ChunkKey, GroupId, Incarnation, Rewrites, Span};
 use ballast_wire::{Blocks, ChecksumKey, CopyState, Entry, Op, Position, Requests, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,11 @@ pub enum Record {
     Damaged,
     Sync,
     CleanStop,
+    /// They outlive a reset.
+    SetDisputes {
+        group: GroupId,
+        disputes: Vec<(ChunkKey, Span)>,
+    },
 }
 
 impl Item for Record {

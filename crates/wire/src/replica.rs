@@ -295,6 +295,13 @@ pub enum Finding {
         /// The checksums, and the bytes if those were asked for.
         blocks: Blocks,
     },
+    /// The same from a disk that fails every read, whose damaged blocks may therefore be sound.
+    Unreadable {
+        /// As in [`Finding::Blocks`].
+        version: Position,
+        /// What the source had in memory.
+        blocks: Blocks,
+    },
 }
 
 impl Body {
@@ -306,9 +313,10 @@ impl Body {
                     Op::Zero(_) | Op::Mask(_) | Op::Noop => None,
                 }
             }
-            Self::Answer(Answer { finding: Finding::Blocks { blocks, .. }, .. }) => {
-                Some(&mut blocks.data)
-            }
+            Self::Answer(Answer {
+                finding: Finding::Blocks { blocks, .. } | Finding::Unreadable { blocks, .. },
+                ..
+            }) => Some(&mut blocks.data),
             _ => None,
         }
     }

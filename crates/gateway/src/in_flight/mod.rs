@@ -215,6 +215,12 @@ impl InFlight {
             lane.feed.need(now, position.interval, Peer::Node(from));
             return None;
         }
+        let map = lane.feed.map();
+        let group = map.group(map.group_of(self.pieces[&number].key));
+        if group.is_some_and(|it| position.interval < it.interval.min(map.settings.given_up)) {
+            // An operator may have given this write up since. The retry will find it, or make it again.
+            return None;
+        }
         let mut piece = self.take_piece(number);
         // Zeroing what is not there need not pass through the log, and so fences nothing.
         let is_zero = matches!(piece.work, Work::Write(Write::Zero(_)));

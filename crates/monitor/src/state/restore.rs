@@ -199,13 +199,17 @@ impl State {
         for (id, holders) in (0..).map(GroupId).zip(holders) {
             let everyone = inventories.iter().map(|it| it.node);
             let domain = |node| self.nodes.get(&node).map(|node| self.domain_of(node));
+            // A copy that is behind may have the only good bytes of some block. Planning strikes
+            // off those for which the group has another place.
+            let former_holders = holders.iter().map(|(_, node)| *node).collect();
             let (acting, stale) =
                 choose_members(holders, everyone, domain).ok_or(RestoreError::NoCopy(id))?;
             self.doubts[id.0 as usize] =
                 Doubts { stale, unproved: acting.clone(), ..Doubts::default() };
             let home = self.map.groups[id.0 as usize].home.clone();
             let interval = self.step.epoch;
-            self.change(Change::Group(id, Group { home, acting, interval, ..Group::default() }));
+            let group = Group { home, acting, former_holders, interval, ..Group::default() };
+            self.change(Change::Group(id, group));
         }
         Ok(())
     }
@@ -279,6 +283,10 @@ mod tests {
         last: &State,
         options: RestoreOptions,
     ) -> Result<(State, Vec<String>), RestoreError> {
+        restore_from(backup, &inventories(last), options)
+    }
+
+    fn inventories(last: &State) -> Vec<Inventory> {
         let inventory = |&node| Inventory {
             cluster: ClusterId(1),
             node,
@@ -288,6 +296,14 @@ mod tests {
             copies: last.map.all_groups().map(|(id, _)| (id, Position::default())).collect(),
             rewrites: last.map.rewrites.clone(),
         };
+        last.nodes.keys().map(inventory).collect()
+    }
+
+    fn restore_from(
+        backup: State,
+        inventories: &[Inventory],
+        options: RestoreOptions,
+    ) -> Result<(State, Vec<String>), RestoreError> {
         let config = Config {
             id: MonitorId(1),
             monitors: Default::default(),
@@ -296,8 +312,7 @@ mod tests {
             unix_ms_at_zero: 0,
             founding: Default::default(),
         };
-        let inventories: Vec<_> = last.nodes.keys().map(inventory).collect();
-        backup.restored(&config, &inventories, options)
+        backup.restored(&config, inventories, options)
     }
 
     #[test]
@@ -322,6 +337,25 @@ mod tests {
         let (restored, _) = restore(backup, &state).unwrap();
         let sizes = ["a", "b"].map(|name| restored.catalogue.find(name).unwrap().1.size);
         assert_eq!(sizes, [3 << 20, 1 << 20]);
+    }
+
+    #[test]
+    fn a_node_whose_copy_is_behind_stays_a_holder_though_the_backup_knows_of_none() {
+        let mut backup = cluster();
+        let boot = Command::Boot(NodeId(3), Box::new(boot_of(NodeId(3), Mark::default(), 1)));
+        backup.apply(Proposal { unix_ms: 0, commands: vec![boot] });
+        let behind = |inventory: &mut Inventory| {
+            for (group, last) in &mut inventory.copies {
+                let home = &backup.map.groups[group.0 as usize].home;
+                last.sequence = u64::from(home.contains(&inventory.node));
+            }
+        };
+        let mut inventories = inventories(&backup);
+        inventories.iter_mut().for_each(behind);
+        let (restored, _) = restore_from(backup, &inventories, RestoreOptions::default()).unwrap();
+        for (id, group) in restored.map.all_groups() {
+            assert!((0..4).all(|node| group.informs(NodeId(node))), "group {id} is {group:?}");
+        }
     }
 
     #[test]

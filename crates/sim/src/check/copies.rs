@@ -7,6 +7,7 @@ use ballast_map::{ChunkKey, Map, NodeId, Peer};
 use ballast_store::Store;
 use ballast_wire::client::{Action, Outcome, Write};
 use ballast_wire::control::{FromGateway, Rejection, ToGateway, ToNode};
+use ballast_wire::replica::{Body, Envelope, Question};
 use ballast_wire::{CopyState, Message, Position};
 
 use crate::world::{Cluster, name_of, terse};
@@ -39,6 +40,10 @@ pub(crate) fn message(
             let highest = ledger.acknowledged.entry(key).or_default();
             *highest = position.max(*highest);
             check_members(cluster, key, position);
+        }
+        Message::Replica(Envelope { body: Body::Ask(ask), .. }) if ledger.may_have_lost_blocks => {
+            let Question::Data { key, span } = ask.question else { return None };
+            ledger.asked_for.extend(span.blocks().map(|block| (from, key, block)));
         }
         // A node that is admitted and removed in one epoch is on no map.
         Message::ToNode(ToNode::Rejected { reason: Rejection::Removed, .. }) => {

@@ -156,10 +156,13 @@ impl Cluster {
             let log = autopsy.store.log(key.group(autopsy.store.group_bits()));
             let is_complete = log.is_some_and(|log| log.state == CopyState::Complete);
             // A block that a catch-up could get from nobody has its checksum alone, and the log says so.
-            let owns_up = self.ledger.may_have_lost_blocks && log.is_some_and(|log| log.has_damage);
+            let at = (block % u64::from(CHUNK_BLOCKS)).exact::<u16>();
+            let owns_up = self.ledger.may_have_lost_blocks
+                && self.ledger.asked_for.contains(&(node.into(), key, at))
+                && log.is_some_and(|log| log.has_damage);
             if is_complete && !owns_up && !self.map().deleted.contains(id) {
                 assert!(
-                    !autopsy.hides_damage(key, (block % u64::from(CHUNK_BLOCKS)).exact::<u16>()),
+                    !autopsy.hides_damage(key, at),
                     "a complete copy hides damage: block {block} of {volume} on node {node}"
                 );
             }

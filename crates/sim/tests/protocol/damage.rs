@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
-use ballast_map::{CHUNK_SIZE, NodeId};
+use ballast_map::{CHUNK_SIZE, NodeId, Span};
 use ballast_monitor::admin::{
     NodeOrder, Order, Query, Reply, Request, SnapshotOrder, Status, VolumeOrder,
 };
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Cluster, DiskFault, Route, gateway, millis, name_of, seconds};
+use ballast_wire::{Blocks, Checksum};
 
 use crate::script::{Script, VOLUME, block};
 
@@ -246,6 +247,79 @@ fn a_block_that_was_given_up_is_mended_when_a_disk_can_read_it_again() {
     s.assert_mended();
 }
 
+/// For longer than a block that is good nowhere holds anything up.
+fn fail_every_read(s: &mut Script, node: NodeId, meanwhile: impl FnOnce(&mut Script)) {
+    s.tamper(node);
+    s.afflict(node, Some(DiskFault::Errors { reads: 1.0, writes: 0.0 }));
+    meanwhile(s);
+    s.run_for(seconds(120));
+    s.afflict(node, None);
+    s.run_for(seconds(10));
+}
+
+#[test]
+fn a_drain_keeps_the_one_good_copy_on_a_disk_that_fails_every_read_for_minutes() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    fail_every_read(&mut s, c, |s| s.order_node(c, NodeOrder::Drain));
+    s.assert_read_without(c);
+}
+
+#[test]
+fn such_a_disk_is_let_go_once_it_is_declared_lost() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    s.tamper(c);
+    s.afflict(c, Some(DiskFault::Errors { reads: 1.0, writes: 0.0 }));
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(120));
+    let status = s.seen();
+    assert_eq!((status.groups.degraded, status.lost_blocks.len()), (1, 8));
+    s.kill(c);
+    s.run_for(seconds(10));
+    s.order_node(c, NodeOrder::DeclareLost);
+    s.run_for(seconds(60));
+    assert_eq!(s.seen().groups.clean, 1);
+    s.order_node(c, NodeOrder::Remove);
+}
+
+#[test]
+fn a_former_holder_that_hears_only_summaries_keeps_the_one_good_copy() {
+    let mut s = Script::with_summaries().with_rot_on(2);
+    let [a, _, c, ..] = s.cast;
+    s.lag(a);
+    s.take_back(a);
+    assert!(s.map().settings.summaries);
+    s.kill(c);
+    s.order_node(c, NodeOrder::Drain);
+    s.until("it is a former holder", |it| it.map().groups[0].former_holders == [c]);
+    s.write(block(0, 1));
+    s.run_for(seconds(60));
+    s.start(c);
+    s.assert_read_without(c);
+}
+
+/// The holder's bytes are right, but would be old if the write had been to their block.
+#[test]
+#[should_panic = "known issue node2-5"]
+fn a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has() {
+    let mut s = Script::exclusive().with_rot_on(0).without_spares();
+    let [a, b, c, ..] = s.cast;
+    s.kill(c);
+    s.until_active(&[a, b]);
+    s.write(block(0, 1));
+    s.run_for(seconds(2));
+    for node in [a, b] {
+        s.patch_disk(node, |_| Blocks::filled(Span::block(0), Checksum::DAMAGED));
+        s.until_active(&[a, b]);
+    }
+    s.start(c);
+    s.until_active(&[a, b, c]);
+    s.order(Order::Scrub);
+    s.run_for(seconds(10));
+    assert!(s.seen().lost_blocks.is_empty(), "known issue node2-5: the block is given up");
+}
+
 #[test]
 fn partial_writes_that_wait_for_the_one_good_copy_do_not_fail_as_it_returns() {
     let mut s = Script::exclusive().with_rot_on(2);
@@ -319,6 +393,20 @@ fn a_lost_block_that_has_been_overwritten_goes_with_its_snapshot() {
 }
 
 #[test]
+fn a_merge_keeps_the_one_good_copy_on_a_disk_that_fails_every_read_for_minutes() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    snapshot(&mut s, VOLUME, "one", SnapshotOrder::Create);
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    [a, b].into_iter().for_each(|node| s.rot(node, 2));
+    fail_every_read(&mut s, c, |s| snapshot(s, VOLUME, "one", SnapshotOrder::Delete));
+    s.read(block(0, 0));
+    s.history.check();
+}
+
+#[test]
 fn a_merge_that_waits_for_a_block_keeps_no_other_volume_waiting() {
     let mut s = with_rot_between_snapshots(2, 1);
     let [a, b, c, ..] = s.cast;
@@ -357,4 +445,18 @@ fn clones_that_a_lost_block_keeps_from_being_flattened_keep_no_other_waiting() {
     let answer = s.ask(Request::Query(Query::Volume { name: "e".into() }));
     let Ok(Reply::Volume(sound)) = answer else { panic!("{answer:?}") };
     assert_eq!(sound.flattening, None);
+}
+
+#[test]
+#[should_panic = "known issue layers-11b"]
+fn a_clone_that_has_overwritten_its_parents_lost_block_can_be_flattened() {
+    let mut s = with_rot_between_snapshots(3, 0);
+    snapshot(&mut s, VOLUME, "two", SnapshotOrder::Clone(vec!["clone".into()]));
+    let guest = s.open(gateway(0), "clone");
+    assert!(s.perform(guest, Intent::Write, block(0, 0)).done().is_some());
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    s.run_for(seconds(60));
+    let answer = s.ask(Request::Query(Query::Volume { name: "clone".into() }));
+    let Ok(Reply::Volume(clone)) = answer else { panic!("{answer:?}") };
+    assert!(clone.flattening.is_none(), "known issue layers-11b: {:?}", clone.flattening);
 }

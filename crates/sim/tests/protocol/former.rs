@@ -208,3 +208,30 @@ fn a_gateway_that_stayed_up_is_served_after_a_salvage_gives_up_its_write() {
     s.await_answer(read);
     s.write(block(0, 2));
 }
+
+#[test]
+fn so_is_one_whose_acknowledgement_of_that_write_comes_after_the_salvage() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.kill(c);
+    s.until_active(&[a, b]);
+    let late = s.hold(Route::between(a, gateway(0)).only("Written"));
+    let write = s.begin_write(block(0, 1));
+    assert!(!s.is_answered(write));
+    let retries = s.lose(Route::out_of(gateway(0)).only("Blocks"));
+    [a, b].into_iter().for_each(|node| s.replace_disk(node, None));
+    s.give_up_writes();
+    [a, b, c].into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(10));
+    s.order_node(c, NodeOrder::Salvage);
+    s.run_for(seconds(5));
+    s.mend(late);
+    s.run_for(millis(10));
+    s.mend(retries);
+    s.await_answer(write);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 1));
+    s.await_answer(read);
+    s.history.check();
+}

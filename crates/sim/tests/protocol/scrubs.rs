@@ -5,7 +5,7 @@ use ballast_monitor::admin::{NodeOrder, Order, ScrubProgress, SnapshotOrder};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, millis, seconds};
 use ballast_store::Store;
-use ballast_wire::Blocks;
+use ballast_wire::{Blocks, ChecksumKey};
 
 use crate::script::{Script, VOLUME, block};
 
@@ -70,6 +70,20 @@ fn so_does_one_that_is_sidelined() {
 }
 
 #[test]
+fn and_so_does_one_that_lags() {
+    let (mut s, a) = with_rot();
+    s.lag(a);
+    s.order(Order::Scrub);
+    s.run_for(seconds(5));
+    let scrub = progress(&mut s);
+    assert_eq!((scrub.nodes_left, scrub.nodes_skipped), (0, 1));
+    s.take_back(a);
+    s.run_for(seconds(5));
+    let scrub = progress(&mut s);
+    assert_eq!((scrub.nodes_left, scrub.nodes_skipped, scrub.repaired), (0, 0, 1));
+}
+
+#[test]
 fn the_weekly_scrub_does_not_reopen_an_operators() {
     let mut cluster =
         Cluster::serving(Spec { nodes: 3, max_copies_per_node: 180, ..Spec::default() });
@@ -113,22 +127,33 @@ fn a_damaged_read_across_a_split_does_not_hold_up_scrubs() {
     assert_eq!(progress(&mut s).nodes_left, 0);
 }
 
-/// The node's copy of the first block gets other bytes and their checksum, as a bug might leave it.
-fn falsify(s: &mut Script, node: NodeId) {
-    s.kill(node);
-    let config = ballast_store::Config::tiny();
-    let disk = s.tamper(node);
-    let mut store = Store::open(disk, &config).expect("the disk is sound");
-    let key = ChunkKey::new(VolumeId(1), 0);
-    let blocks = Blocks::checksummed(store.checksum_key(), key, 0, vec![7; BLOCK_SIZE].into());
-    store.patch(key, blocks).expect("it takes no space");
-    store.sync();
-    while let Some(io) = store.poll_io() {
-        let id = io.id;
-        disk.submit(io);
-        store.handle_io(id, disk.complete(id));
+impl Script {
+    /// Changes blocks of the first chunk behind the node's back.
+    pub fn patch_disk(&mut self, node: NodeId, blocks: impl Fn(&ChecksumKey) -> Blocks) {
+        self.kill(node);
+        let config = ballast_store::Config::tiny();
+        let disk = self.tamper(node);
+        let mut store = Store::open(disk, &config).expect("the disk is sound");
+        let blocks = blocks(store.checksum_key());
+        store.patch(first_chunk(), blocks).expect("it takes no space");
+        store.sync();
+        while let Some(io) = store.poll_io() {
+            let id = io.id;
+            disk.submit(io);
+            store.handle_io(id, disk.complete(id));
+        }
+        self.start(node);
     }
-    s.start(node);
+}
+
+fn first_chunk() -> ChunkKey {
+    ChunkKey::new(VolumeId(1), 0)
+}
+
+/// The node's copy of the block gets other bytes and their checksum, as a bug might leave it.
+fn falsify(s: &mut Script, node: NodeId, at: u16) {
+    let bytes = || vec![7; BLOCK_SIZE].into();
+    s.patch_disk(node, |secret| Blocks::checksummed(secret, first_chunk(), at, bytes()));
 }
 
 #[test]
@@ -139,7 +164,7 @@ fn where_two_members_disagree_neither_is_believed_until_a_third_decides() {
         s.write(block(0, 0));
         s.run_for(seconds(2));
         s.down_to_two();
-        falsify(&mut s, [a, b][liar]);
+        falsify(&mut s, [a, b][liar], 0);
         s.until_active(&[a, b]);
         // The one that finds it out must tell the other.
         let listing = s.lose(Route::out_of(b).only("AskChunks"));
@@ -163,4 +188,48 @@ fn where_two_members_disagree_neither_is_believed_until_a_third_decides() {
         s.history.check();
         s.check_replicas();
     }
+}
+
+/// Two members dispute so many blocks, apart from each other, and then one restarts. Returns whether
+/// it gives out the last of them before its scrub has come to that.
+fn is_served_after_a_restart(disputed: u16, liar: usize) -> bool {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    let blocks = (0..disputed).map(|at| 2 * at);
+    blocks.clone().for_each(|at| s.write(block(0, at.into())));
+    s.run_for(seconds(2));
+    s.down_to_two();
+    for at in blocks {
+        falsify(&mut s, [a, b][liar], at);
+        s.until_active(&[a, b]);
+    }
+    s.order(Order::Scrub);
+    s.run_for(seconds(2));
+    // This stands for the hours that a scrub takes.
+    s.lose(Route::default().only("AskChunks"));
+    s.lose(Route::default().only("AskSums"));
+    s.restart(a);
+    s.until_active(&[a, b]);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 2 * u64::from(disputed - 1)));
+    s.run_for(seconds(2));
+    if s.is_answered(read) {
+        return true;
+    }
+    s.mend_all();
+    s.start(c);
+    s.await_answer(read);
+    assert!(s.history.request(read).done().is_some());
+    s.history.check();
+    false
+}
+
+#[test]
+fn a_dispute_outlives_a_restart() {
+    assert!((0..2).all(|liar| !is_served_after_a_restart(1, liar)));
+}
+
+#[test]
+#[should_panic = "known issue own-1"]
+fn so_do_more_disputes_than_the_disk_keeps() {
+    assert!(!is_served_after_a_restart(17, 1), "known issue own-1: a disputed block is served");
 }

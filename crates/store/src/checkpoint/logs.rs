@@ -46,8 +46,8 @@ pub struct LogWriter {
     claims: Claims,
     /// How many records of the last log are written.
     records: usize,
-    /// What the disk keeps of the map, until it is written.
-    of_map: Vec<Record>,
+    /// Written before any more of the logs. At first, what the disk keeps of the map.
+    next: Vec<Record>,
 }
 
 impl LogWriter {
@@ -58,7 +58,7 @@ impl LogWriter {
             Some(std::mem::take(&mut boundary.rewrites)).filter(|it| it.latest() > Epoch(0));
         let rewrites = rewrites.map(|it| Record::Rewrites(Box::new(Arc::unwrap_or_clone(it))));
         let of_map = boundary.signature.take().map(Record::Signature).into_iter().chain(rewrites);
-        Self { root: LogsRoot::default(), logs, claims, records: 0, of_map: of_map.collect() }
+        Self { root: LogsRoot::default(), logs, claims, records: 0, next: of_map.collect() }
     }
 
     /// Writes one frame, for the checkpoint with this number.
@@ -85,13 +85,16 @@ impl LogWriter {
     }
 
     fn next_record(&mut self) -> Option<Record> {
-        if let Some(record) = self.of_map.pop() {
+        if let Some(record) = self.next.pop() {
             return Some(record);
         }
         let &(group, ref log) = self.logs.last()?;
         let record = match self.records.checked_sub(1).map(|at| log.tail[at].clone()) {
             None => {
                 let Log { state, commit, ref requests, is_suspect, has_damage, .. } = **log;
+                if !log.disputes.is_empty() {
+                    self.next.push(Record::SetDisputes { group, disputes: log.disputes.clone() });
+                }
                 Record::Reset {
                     group,
                     state,

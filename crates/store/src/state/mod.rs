@@ -93,6 +93,7 @@ impl State {
                     && fills_a_segment(&entry.op)
                     && self.extents.is_unused(*extent)
             }
+            Record::SetDisputes { disputes, .. } => disputes.iter().all(|it| it.1.is_valid()),
             Record::Patch { key, blocks, grants }
             | Record::Direct { key, blocks, grants }
             | Record::Expect { key, blocks, grants } => {
@@ -139,8 +140,9 @@ impl State {
             Record::Truncate { group, sequence } => self.truncate(group, Some(sequence)),
             Record::Reset { group, state, commit, requests, is_suspect, has_damage } => {
                 self.truncate(group, None);
-                let log =
-                    Log { state, commit, tail: VecDeque::new(), requests, is_suspect, has_damage };
+                let disputes = self.logs.get(&group).map(|it| it.disputes.clone());
+                let (tail, disputes) = (VecDeque::new(), disputes.unwrap_or_default());
+                let log = Log { state, commit, tail, requests, is_suspect, has_damage, disputes };
                 self.logs.insert(group, Arc::new(log));
             }
             Record::SetState { group, state } => {
@@ -151,6 +153,11 @@ impl State {
             }
             Record::SetHasDamage { group, has_damage } => {
                 self.log_mut(group).into_iter().for_each(|log| log.has_damage = has_damage);
+            }
+            Record::SetDisputes { group, disputes } => {
+                if let Some(log) = self.log_mut(group) {
+                    log.disputes = disputes;
+                }
             }
             Record::Remove { group } => self.remove(group),
             Record::Split { group_bits } => self.split(group_bits),

@@ -13,6 +13,9 @@ use crate::layout::{BLOCK, Extent};
 use crate::record::Record;
 use crate::{NoSpace, OtherKey, Store, Ticket};
 
+/// For each group, since every checkpoint holds them all.
+const MAX_DISPUTES: usize = 16;
+
 /// The numbers of some of a chunk's segments.
 type Segments = smallvec::SmallVec<[u8; 2]>;
 
@@ -92,6 +95,14 @@ impl Store {
     pub fn set_has_damage(&mut self, group: GroupId, has_damage: bool) {
         if self.log(group).is_some_and(|log| log.has_damage != has_damage) {
             self.record(Record::SetHasDamage { group, has_damage });
+        }
+    }
+
+    /// Records the first few of [`Log::disputes`](crate::Log::disputes), if that changes them.
+    pub fn set_disputes(&mut self, group: GroupId, all: impl Iterator<Item = (ChunkKey, Span)>) {
+        let disputes: Vec<_> = all.take(MAX_DISPUTES).collect();
+        if self.log(group).is_some_and(|log| log.disputes != disputes) {
+            self.record(Record::SetDisputes { group, disputes });
         }
     }
 

@@ -115,6 +115,11 @@ impl Store {
         self.is_faulty
     }
 
+    /// The disk fails every read just now, so a block that reads as damaged may be sound.
+    pub fn is_unreadable(&self) -> bool {
+        self.reads.is_disk_unreadable
+    }
+
     /// The store is faulty because the file system or pool beneath its disk is full.
     pub fn lacks_space(&self) -> bool {
         self.lacks_space

@@ -264,7 +264,9 @@ fn a_read_error_is_damage_and_a_write_error_is_final() {
     };
     rig.store.read(ReadId(1), KEY, ONE, Want::Data);
     fail_next(&mut rig);
-    assert!(rig.store.poll_read().unwrap().1.is_damaged());
+    // It then tries the label.
+    rig.settle();
+    assert!(rig.store.poll_read().unwrap().1.is_damaged() && !rig.store.is_unreadable());
     assert!(rig.store.stats().read_errors == 1 && !rig.store.is_faulty());
 
     let ticket = rig.store.sync();

@@ -203,6 +203,7 @@ impl Workload {
             requests: requests.clone(),
             is_suspect: false,
             has_damage: false,
+            disputes: Vec::new(),
         };
         self.model.logs.insert(group, log);
         self.model.set_state(group, state);

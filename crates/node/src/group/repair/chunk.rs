@@ -87,6 +87,8 @@ pub(super) struct ChunkRepair {
     lacks: Vec<(NodeId, BlockSet)>,
     /// One of them was silent, or may be able to later.
     is_unsure: bool,
+    /// Its disk, or ours, fails every read.
+    pub is_unread: bool,
     /// While we wait for a member that is down, stale or failing: when the others are asked again.
     stuck: Option<Time>,
     pending: Vec<Pending>,
@@ -136,6 +138,7 @@ impl ChunkRepair {
             needed: BlockSet::default(),
             lacks: Vec::new(),
             is_unsure: false,
+            is_unread: false,
             stuck: None,
             pending: Vec::new(),
             tally: Tally::default(),
@@ -346,7 +349,7 @@ impl ChunkRepair {
         }
         let is_nowhere = holders.is_active && !holders.is_any_away && !self.is_unsure;
         let blocks = nowhere.with(self.disputed).without(self.fresh);
-        self.finish(cx, damage, Left { blocks, is_nowhere })
+        self.finish(cx, damage, Left { blocks, is_nowhere, is_unread: self.is_unread })
     }
 
     pub fn is_stuck(&self) -> bool {

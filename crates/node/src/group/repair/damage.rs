@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{BLOCK_SIZE, ChunkKey, Span, Time, VolumeSet};
+use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, ChunkKey, Span, Time, VolumeSet};
 use ballast_wire::{Blocks, Checksum};
 
 use super::block_set::BlockSet;
@@ -36,7 +36,7 @@ struct Damaged {
     disputed: BlockSet,
     /// How many mends have heard from every holder in vain, and when the last of them ended.
     misses: Option<(u8, Time)>,
-    /// For how long they have gone on, not counting the times when some holder could not be asked.
+    /// For how long they have gone on, not counting the times when some holder could not be asked, or could read nothing.
     sought: Duration,
     /// A mend has failed.
     has_missed: bool,
@@ -51,6 +51,8 @@ pub(super) struct Left {
     pub blocks: BlockSet,
     /// Every node that may hold them has said that it does not.
     pub is_nowhere: bool,
+    /// One of those can read nothing. Guests do not wait for it, but its copy must be kept.
+    pub is_unread: bool,
 }
 
 impl Damage {
@@ -75,6 +77,11 @@ impl Damage {
 
     pub(super) fn disputed(&self, key: ChunkKey) -> BlockSet {
         self.chunks.get(&key).map(|chunk| chunk.disputed).unwrap_or_default()
+    }
+
+    pub(super) fn disputes(&self) -> impl Iterator<Item = (ChunkKey, Span)> {
+        let chunks = self.chunks.iter().filter(|(_, chunk)| !chunk.disputed.is_empty());
+        chunks.flat_map(|(key, chunk)| chunk.disputed.runs(CHUNK_BLOCKS).map(|run| (*key, run)))
     }
 
     /// What the store has read, with the blocks that are in dispute marked damaged.
@@ -145,8 +152,7 @@ impl Damage {
         self.forget(key, tried.without(left.blocks));
         let Some(chunk) = self.chunks.get_mut(&key) else { return };
         let is_all_tried = chunk.blocks == left.blocks;
-        let pause =
-            if is_all_tried { chunk.miss(now, key, left.is_nowhere) } else { Duration::ZERO };
+        let pause = if is_all_tried { chunk.miss(now, key, left) } else { Duration::ZERO };
         chunk.due = Some(now + pause);
         self.next_due = self.next_due.min(now + pause);
     }
@@ -217,12 +223,15 @@ impl Damaged {
     }
 
     /// A mend has failed. Returns how long to wait before the next.
-    fn miss(&mut self, now: Time, key: ChunkKey, is_nowhere: bool) -> Duration {
+    fn miss(&mut self, now: Time, key: ChunkKey, left: Left) -> Duration {
+        let Left { is_nowhere, is_unread, .. } = left;
         self.has_missed = true;
         if is_nowhere {
             let (misses, last) = self.misses.unwrap_or((0, now));
             self.misses = Some((misses.saturating_add(1), now));
-            self.sought += (now - last).min(PAUSE_ON_PROBATION);
+            if !is_unread {
+                self.sought += (now - last).min(PAUSE_ON_PROBATION);
+            }
             if misses < TRIES - 1 {
                 return Duration::ZERO;
             }

@@ -251,6 +251,7 @@ impl Replica {
 pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, blocks: Blocks) {
     let is_suspect = replica.log(cx).is_suspect;
     if let Some(chunk) = replica.work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) {
+        chunk.is_unread |= blocks.is_damaged() && cx.store.is_unreadable();
         chunk.handle_read(token, blocks, is_suspect);
         cx.repairs.wake();
     }
@@ -264,7 +265,7 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Ans
     if replica.is_complete(cx) && replica.log(cx).commit < commit {
         return;
     }
-    let work = &mut replica.work;
+    let (work, is_unread) = (&mut replica.work, matches!(finding, Finding::Unreadable { .. }));
     match finding {
         Finding::Chunks { versions, more } => {
             let asked =
@@ -272,11 +273,12 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Ans
             let Some(survey) = work.survey.as_mut().filter(asked) else { return };
             survey.compare(cx, replica.id, versions, more);
         }
-        Finding::Blocks { version, blocks } => {
+        Finding::Blocks { version, blocks } | Finding::Unreadable { version, blocks } => {
             let Some(chunk) = work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) else {
                 return;
             };
             let spent = Duration::from_micros(spent_us.into());
+            chunk.is_unread |= is_unread;
             chunk.handle_answer(cx, token, spent, (commit, version, blocks));
         }
     }

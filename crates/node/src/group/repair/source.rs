@@ -143,7 +143,7 @@ impl SourceRead {
             // A learner's blocks may be as old as its version was, or as new as anything it has fetched.
             let commit = replica.log(cx).commit.max(replica.work.horizon());
             let version = if version == Position::UNSYNCED { version } else { self.version };
-            let finding = Finding::Blocks { version, blocks };
+            let finding = found(cx, version, blocks);
             return self.asker.answer(cx, replica, commit, finding);
         }
         if version == Position::UNSYNCED {
@@ -152,7 +152,15 @@ impl SourceRead {
             replica.mend(cx, self.key, &blocks);
         }
         // A complete copy is right as of its commit point, whether or not the group is active.
-        self.asker.answer(cx, replica, replica.log(cx).commit, Finding::Blocks { version, blocks });
+        self.asker.answer(cx, replica, replica.log(cx).commit, found(cx, version, blocks));
+    }
+}
+
+fn found(cx: &Context, version: Position, blocks: Blocks) -> Finding {
+    if blocks.is_damaged() && cx.store.is_unreadable() {
+        Finding::Unreadable { version, blocks }
+    } else {
+        Finding::Blocks { version, blocks }
     }
 }
 

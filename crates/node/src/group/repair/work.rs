@@ -60,10 +60,16 @@ impl Work {
         let stagger = ChunkKey::new(VolumeId(group.0), 1).hash() % SCRUB_EVERY.as_secs();
         let next_scrub = cx.now + Duration::from_secs(stagger);
         let seeks_damage = cx.store.log(group).is_some_and(|log| log.has_damage);
+        let mut damage = Damage::default();
+        let disputes = cx.store.log(group).into_iter().flat_map(|log| &log.disputes);
+        // After a split, some are the sibling's.
+        for (key, span) in disputes.filter(|(key, _)| cx.map().group_of(*key) == group) {
+            damage.dispute(cx.now, *key, BlockSet::from(*span));
+        }
         Self {
             survey: None,
             chunks: Vec::new(),
-            damage: Damage::default(),
+            damage,
             seeks_damage,
             horizon: Position::ZERO,
             slow_source: None,
@@ -219,6 +225,7 @@ impl Work {
     /// Keeps the disk's word on whether there is damage, so that a restart does not forget it.
     pub(super) fn record_damage(&self, cx: &mut Context, group: GroupId) {
         cx.store.set_has_damage(group, self.seeks_damage || !self.damage.is_empty());
+        cx.store.set_disputes(group, self.damage.disputes());
     }
 
     /// Ends a scrub that has been through every chunk, and returns whether there was one.

@@ -1,0 +1,54 @@
+//! What a node notes about damage outlives a crash, whether the journal or a checkpoint holds it.
+
+use ballast_map::Span;
+use ballast_store::{Config, Want};
+use ballast_wire::Blocks;
+
+use crate::rig::{DISK_SIZE, GROUP, KEY, Rig, blocks};
+
+/// Makes the `change`, and `check`s after a power cut that follows it, a checkpoint, and another.
+fn across_crashes(change: impl Fn(&mut Rig), check: impl Fn(&mut Rig)) {
+    for loose_checksums in [0, 1000] {
+        let config = Config { loose_checksums, ..Config::tiny() };
+        let mut rig = Rig::format(DISK_SIZE, config).with_group();
+        change(&mut rig);
+        rig.store.sync();
+        rig.settle();
+        for seed in 0..3 {
+            check(&mut rig);
+            rig = rig.after_power_cut(seed);
+            check(&mut rig);
+            rig.checkpoint();
+        }
+    }
+}
+
+#[test]
+fn a_checksum_without_its_bytes_stays_and_passes_only_the_right_ones() {
+    let [right, old, never_written] = [0, 1, 100].map(Span::block);
+    let expected = [(right, 1), (old, 2), (never_written, 2)];
+    let alone = |span, tag| Blocks { data: Default::default(), ..blocks(KEY, span, tag) };
+    let change = |rig: &mut Rig| {
+        rig.write(KEY, right, 1);
+        rig.checkpoint();
+        rig.write(KEY, old, 1);
+        expected
+            .iter()
+            .for_each(|&(span, tag)| _ = rig.store.patch(KEY, alone(span, tag)).unwrap());
+    };
+    across_crashes(change, |rig| {
+        for (span, tag) in expected {
+            assert_eq!(rig.read(KEY, span, Want::Sums), alone(span, tag));
+            assert_eq!(rig.read(KEY, span, Want::Data).is_damaged(), span != right);
+        }
+    });
+}
+
+#[test]
+fn disputes_stay() {
+    let disputes = [(KEY, Span::block(3)), (KEY, Span::block(5))];
+    across_crashes(
+        |rig| rig.store.set_disputes(GROUP, disputes.into_iter()),
+        |rig| assert_eq!(rig.store.log(GROUP).unwrap().disputes, disputes),
+    );
+}
