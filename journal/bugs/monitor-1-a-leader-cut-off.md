@@ -13,3 +13,7 @@ Each such successor hears more than the last leader did, so the lead comes to re
 The reproducer now has all 64 writes answered, under another leader.
 
 **Cost.** Messages between monitors have one more field. A leader that is cut off from half the nodes or fewer stays, and those nodes count as down.
+
+**Attacked.** Over 20 seeds, a leader that was cut off from every node handed over exactly once. But a slow monitor that alone heard the nodes gave the lead straight
+back to those that heard none, and never led (monitor2-6). A monitor that hands over for its reach is now not offered the lead for slowness within a minute.
+`a_slow_monitor_that_alone_hears_the_nodes_keeps_the_lead` shows that. The lead still makes one short round each minute in that case.

@@ -14,8 +14,13 @@ volume of that name. Another order under a known key got that key's answer, and 
 - An order may say `NAME#ID`. The command line does so to delete a volume or a snapshot, and to roll back. So an order that was given up for lost,
   and arrives late for the first time, spares a later holder of the name.
 
-**Still open.** A restore forgets the keys that were taken after its backup, so an order that is retried across it is obeyed again. Refusing all that are
-dated before the restore would mend that, but one fast clock at a restore would then shut every order out. A test shows it, and is expected to fail.
+**Across a restore.** A restore forgets the keys that were taken after its backup, so a retried rollback destroyed the writes since its first try.
+The monitors now refuse every unknown key that is dated before the restore. Should the restore's date lie in the future, they refuse only those that are
+over a minute old, so a fast clock shuts nobody out once it is put right. The restore used to be dated by its machine's boot, which is mended too.
+This takes a sender's clock that is not ahead by more than the time from its first try to the restore. One that is slow is refused for that long afterwards.
+
+**Still open.** A key with no date cannot be told from a new one after a restore, and is obeyed again. The only cure is to refuse all such keys from then on.
+The command line and the Cinder driver date theirs. A test shows it, and is expected to fail.
 
 **Tests.** `tests/quorum/orders.rs`, and the test in `answers.rs`. Each failed with its part of the fix taken out.
 
@@ -23,3 +28,9 @@ dated before the restore would mend that, but one fast clock at a restore would 
 
 **Cost.** About 25 bytes of state for each order of the last day, and more if it failed. One more question before each deletion. In a cluster that
 takes over 1,024 orders a day, a client whose clock is over a day slow is refused.
+
+**Attacked.** With a slow sender's clock, a key could be forgotten in the step that took it, so its order was obeyed and answered with a refusal (monitor2-3).
+Old keys now go first. That, and the retry across a restore in `tests/quorum/restores.rs`, each have a test that failed before. `deploy.rs` retries a rollback on real processes.
+A rollback was left in a paused monitor's socket, while a second one was obeyed and the volume written. With its connection closed, it did nothing in five tries of five.
+With the connection still open it was obeyed, as an order that is awaited may be. By reading, one case remains: if the leader's and the senders' clocks are all
+ahead for more than a day and 1,024 orders, orders are refused until that date.

@@ -20,3 +20,5 @@ the old size, which was the bug. It now requires the new one, and reads what lie
 `restore-undoes-finish.sh`: the format has not gone back.
 
 **Cost.** A resize or a rename begins an epoch, and counts among the rewrites that the nodes remember.
+
+**Attacked.** By reading only, which found nothing. The changed scenario is stricter than it was: it reads past the old end with no second resize.

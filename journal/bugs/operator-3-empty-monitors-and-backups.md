@@ -13,8 +13,9 @@ was served from any state, and written over any file.
 - A state that a node has shown to be outdated is backed up only with `--outdated`, and only to a new file.
 - A backup never replaces one that is later, of another cluster or founding, or in another format (`backup.rs`).
 
-A copy of `client.toml` that was made before the first command, and has never been used, can still found a cluster on monitors that are all empty.
-The first node to reach them stops them, as before.
+A copy of `client.toml` that was made before the first command, and has never been used, still sends the order. It is ignored once a node or
+gateway that has had a map has reached the monitor (monitor2-4). Until then nothing differs from a new cluster, so it founds one, which the first node to arrive stops.
+That part is open, and has a test that is expected to fail.
 
 **Tests.** `tests/quorum/restores.rs`, and `monitors_that_have_all_lost_their_state_found_nothing_and_spoil_no_backup` on real processes. Each failed with
 its part of the fix taken out.
@@ -22,3 +23,6 @@ its part of the fix taken out.
 **Reproducer.** `backup-of-blank-monitors.sh`: the second backup fails, and the file still restores the volume.
 
 **Cost.** A client that speaks only to the API must send `POST /v1/founding` to a new cluster. A backup reads the file that it replaces.
+
+**Attacked.** The unused copy founded a cluster even after a node had shown its map, which a test in `tests/quorum/restores.rs` showed and is now mended.
+The tests of `init` with the steps of `deploy.md`, of `up`, and of restores were run again on real processes, and passed.

@@ -20,3 +20,7 @@ the monitors in it. The wall clock was read once.
 **Reproducers.** `remove-then-revoke.py lone`: orders work after every try. `away-while-monitors-change.py`: the node is back, and a volume opens.
 
 **Cost.** A removal takes a few more trips through Raft. Each node and gateway has one more thread, which reads its file once a second.
+
+**Attacked.** Revoking a monitor that had not been removed could still end the quorum for good (monitor2-5). That is now refused, by name or by the serial number of
+its latest certificate, unless a majority of the voters are up and unrevoked without it. `a_monitor_that_the_quorum_needs_is_not_revoked` failed before.
+The cost is that a stolen monitor which the quorum needs must be removed first. Revoking an earlier certificate is not checked, even if the monitor has yet to change over.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
+use ballast_map::{Epoch, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
 use crate::admin::{Answer, Key, MonitorState, Order, Reply, Request};
@@ -37,6 +37,8 @@ pub struct Monitor {
     shares: Shares,
     next_tick: Time,
     next_claim: Time,
+    /// A node or gateway has had a map, so an order to found the cluster is a mistake.
+    has_heard_of_cluster: bool,
     /// An input has come since the last [`Machine::advance`].
     has_news: bool,
     /// The last turn only sent Raft's messages.
@@ -53,7 +55,7 @@ pub struct Restored {
 }
 
 impl Stored {
-    /// Starts a cluster again from a backup.
+    /// Starts a cluster again from a backup. The restore is dated [`Config::unix_ms_at_zero`].
     pub fn restore(
         backup: &[u8],
         config: &Config,
@@ -88,6 +90,7 @@ impl Monitor {
             shares: Shares::default(),
             next_tick: now,
             next_claim: now,
+            has_heard_of_cluster: false,
             has_news: false,
             has_yielded: false,
             outbox: Outbox::new(),
@@ -138,7 +141,7 @@ impl Monitor {
             }
             _ => None,
         };
-        if request == Request::Found {
+        if request == Request::Found && !self.has_heard_of_cluster {
             self.consensus.allow_founding();
         }
         self.forwarder.accept(now, key, request);
@@ -207,7 +210,7 @@ impl Monitor {
             self.consensus.learn_removed(self.state.retired_monitors());
         }
         self.consensus.review_soundness(self.state.policy.trust_disks);
-        self.consensus.note_outdated(self.state.outdated_by.is_some());
+        self.consensus.note_outdated(self.state.outdated_by.is_some(), &self.state.stops);
         self.consensus.compact(|| encode_record(&self.state));
         self.follow_role(now);
     }
@@ -334,6 +337,9 @@ impl Machine for Monitor {
             return;
         }
         self.has_news = true;
+        if let Message::Map(MapMessage::Subscribe { have, seen, .. }) = &message {
+            self.has_heard_of_cluster |= seen.reach().epoch.max(*have) > Epoch(0);
+        }
         let leader = self.consensus.leader();
         match (from, message) {
             (Peer::Monitor(from), Message::Consensus(bytes)) => {

@@ -1,11 +1,12 @@
 //! docs/operating/deploy.md, followed on five machines that are network namespaces; and the runbook's restore.
 
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
-use ballast_verify::cluster::Options;
+use ballast_verify::cluster::{Cluster, Options};
 
 use crate::{
-    LIMIT, MIB, PROGRAM, REPOSITORY, command, eventually, io, is_root, options, refused, sh,
+    LIMIT, MIB, PROGRAM, REPOSITORY, command, curl, eventually, io, is_root, options, refused, sh,
 };
 
 #[test]
@@ -61,6 +62,17 @@ fn an_old_backup_finds_data_that_has_since_been_split_and_moved_to_other_nodes()
     }
 }
 
+/// Stops a cluster of three nodes, and returns the command that restores its monitors.
+fn restore(cluster: &Cluster, backup: &str) -> Command {
+    cluster.down().unwrap();
+    let script = format!(
+        "rm -r cluster/monitor-?; for n in 0 1 2; do \
+         {PROGRAM} node inventory cluster/config/node-$n.toml > node-$n; done; \
+         {PROGRAM} monitor restore cluster/config/monitor-1.toml {backup} node-?"
+    );
+    command(cluster, &script)
+}
+
 #[test]
 fn a_restore_repeats_the_rollbacks_flattenings_and_deletions_that_its_backup_missed() {
     let cluster = Options { nodes: 3, ..options() }.start().unwrap();
@@ -97,17 +109,8 @@ fn a_restore_repeats_the_rollbacks_flattenings_and_deletions_that_its_backup_mis
     on("flat", "discard 0 4M");
     back_up("later");
 
-    let restore = |backup: &str| {
-        cluster.down().unwrap();
-        let script = format!(
-            "rm -r cluster/monitor-?; for n in 0 1 2; do \
-             {PROGRAM} node inventory cluster/config/node-$n.toml > node-$n; done; \
-             {PROGRAM} monitor restore cluster/config/monitor-1.toml {backup} node-?"
-        );
-        command(&cluster, &script)
-    };
     for _ in 0..2 {
-        assert!(restore("backup").status().unwrap().success());
+        assert!(restore(&cluster, "backup").status().unwrap().success());
         cluster.up().unwrap();
         let contents = [
             ("known", [3, 1, 1, 1, 1, 1, 1, 1]),
@@ -127,7 +130,27 @@ fn a_restore_repeats_the_rollbacks_flattenings_and_deletions_that_its_backup_mis
         assert!(!run("snapshot list merged").contains("old"));
         assert!(["gone", "parent"].iter().all(|name| !run("volume list").contains(name)));
     }
-    refused(&mut restore("later"), "has run from an earlier backup");
+    refused(&mut restore(&cluster, "later"), "has run from an earlier backup");
+}
+
+#[test]
+fn a_rollback_that_is_retried_across_a_restore_undoes_no_later_write() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    cluster.run("snapshot create disk@old").unwrap();
+    cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+    let first_try = UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let order = format!(r#"-H 'Idempotency-Key: 7@{first_try}' --json '"rollback"'"#);
+    let roll_back = || {
+        let send = || curl(&cluster, Some("admin"), &order, "/v1/snapshots/disk/old").0;
+        eventually("an answer", || Some(send()).filter(|status| *status != 503))
+    };
+    assert_eq!(roll_back(), 200);
+    io(&uri, "write -P 1 0 1M");
+    assert!(restore(&cluster, "backup").status().unwrap().success());
+    cluster.up().unwrap();
+    assert_eq!(roll_back(), 400);
+    io(&uri, "read -P 1 0 1M");
 }
 
 #[test]

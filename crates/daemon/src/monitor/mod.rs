@@ -94,8 +94,9 @@ pub fn restore(
     if let Some(stray) = inventories.iter().find(|it| it.cluster != keyring.identity().cluster) {
         bail!("{} belongs to another cluster", stray.boot.name);
     }
-    let restored =
-        Stored::restore(backup, &machine_config(config, &keyring)?, inventories, options);
+    let machine =
+        Config { unix_ms_at_zero: unix_ms_at(now()), ..machine_config(config, &keyring)? };
+    let restored = Stored::restore(backup, &machine, inventories, options);
     let Restored { disk: Stored { promises, snapshot, .. }, renamed } =
         restored.context("cannot restore the backup")?;
     let (file, present) = StateFile::open(&config.state)?;
@@ -115,7 +116,7 @@ fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<C
         monitors: config.monitors.iter().map(info).collect(),
         seed: rand::random(),
         marker: None,
-        unix_ms_at_zero: unix_ms_at_zero(),
+        unix_ms_at_zero: unix_ms_at(Time(0)),
         founding: Founding {
             awaits_order: true,
             expected_nodes: config.founding_nodes.try_into()?,
@@ -125,9 +126,9 @@ fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<C
     })
 }
 
-fn unix_ms_at_zero() -> u64 {
+fn unix_ms_at(time: Time) -> u64 {
     let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    unix.saturating_sub(now() - Time(0)).as_millis().clamped::<u64>()
+    unix.saturating_sub(now() - time).as_millis().clamped::<u64>()
 }
 
 /// Damaged state is no worse than none: the monitor catches up before it votes in either case.
@@ -187,7 +188,7 @@ impl MonitorDaemon {
         let epoch = self.monitor.map().epoch;
         let now = self.reactor.wait(&mut self.monitor, Time::NEVER)?;
         self.monitor.handle_cpu_time(self.reactor.working_time());
-        self.monitor.handle_wall_clock(unix_ms_at_zero());
+        self.monitor.handle_wall_clock(unix_ms_at(Time(0)));
         while let Some(outcome) = self.saved.take() {
             outcome.context("cannot write the monitor's state")?;
             self.monitor.handle_saved(now);

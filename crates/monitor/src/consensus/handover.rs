@@ -71,13 +71,14 @@ impl Consensus {
     }
 
     /// Hands over if a follower hears more nodes that miss this leader than the leader hears in all.
+    /// That follower is not to give the lead back merely for being slow.
     pub fn yield_to_wider_reach(&mut self, now: Time, own: impl FnOnce() -> Reach) {
         if self.handover.resigned.is_some_and(|(at, _)| now - at < RETRY) {
             return;
         }
         let own = LazyCell::new(own);
         let is_wider = |other: Fitness| other.seekers > Reach::default() && other.seekers > *own;
-        if let Some(to) = self.resign(now, Duration::ZERO, is_wider) {
+        if let Some(to) = self.resign(now, Duration::MAX, is_wider) {
             tracing::warn!(%to, "most nodes cannot reach this monitor, so it hands over");
         }
     }

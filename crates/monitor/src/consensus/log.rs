@@ -1,6 +1,6 @@
 //! The Raft log in memory: a snapshot, the entries after it, and what of them is yet to be saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_cast::Cast;
 use ballast_map::{Incarnation, Lineage, MonitorId};
@@ -37,6 +37,8 @@ pub struct Promises {
     pub trust_disks: bool,
     /// Likewise a copy, of whether the nodes have shown the state to be outdated.
     pub is_outdated: bool,
+    /// And of the dates on which they have.
+    pub stops: BTreeSet<u64>,
 }
 
 impl Promises {

@@ -58,6 +58,10 @@ impl Consensus {
         self.contacts.get(&id).is_some_and(|contact| now - contact.heard < SILENCE)
     }
 
+    pub fn count_voters(&self) -> usize {
+        self.raft.raft.prs().conf().voters().ids().iter().count()
+    }
+
     /// Whether a monitor that has been removed is still one of Raft's members.
     pub fn has_retired_member(&self) -> bool {
         self.retired.iter().any(|id| self.raft.raft.prs().get(id.0).is_some())

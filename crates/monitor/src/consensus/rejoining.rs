@@ -115,7 +115,7 @@ impl Consensus {
         let is_awaited = |id: &MonitorId| *id != self.id && !self.retired.contains(id);
         let mut silent = self.addresses.clone();
         silent.retain(|id, _| is_awaited(id) && !reports.contains_key(id));
-        if reports.values().any(|report| report.is_outdated) && !self.report().is_outdated {
+        if reports.values().any(|report| self.report().is_at_risk_from(report)) {
             tracing::warn!(
                 "waiting, because the nodes have shown other monitors' state to be outdated. If \
                  this one's is no better, move it away"
@@ -145,6 +145,7 @@ impl Consensus {
             retired: self.retired.clone(),
             is_sound: self.is_sound(),
             is_outdated: self.raft.store().promises.is_outdated,
+            stops: self.raft.store().promises.stops.clone(),
             lost: self.lost.clone(),
         }
     }

@@ -3,6 +3,8 @@
 //! It becomes so by rejoining and catching up, and writes that down with its lineage. It is still
 //! sound after a restart if its [`Marker`] has carried that lineage on.
 
+use std::collections::BTreeSet;
+
 use ballast_map::{MonitorId, Time};
 use ballast_wire::Marker;
 
@@ -43,10 +45,12 @@ impl Consensus {
     }
 
     /// Writes down what the state says of itself, once that is the present leader's word.
-    pub fn note_outdated(&mut self, is_outdated: bool) {
+    pub fn note_outdated(&mut self, is_outdated: bool, stops: &BTreeSet<u64>) {
         let is_current = self.leader().is_some() && self.raft.raft.apply_to_current_term();
-        if is_current && self.raft.store().promises.is_outdated != is_outdated {
-            self.raft.mut_store().promise(|promises| promises.is_outdated = is_outdated);
+        let noted = &self.raft.store().promises;
+        if is_current && (noted.is_outdated, &noted.stops) != (is_outdated, stops) {
+            let log = self.raft.mut_store();
+            log.promise(|it| (it.is_outdated, it.stops) = (is_outdated, stops.clone()));
         }
     }
 

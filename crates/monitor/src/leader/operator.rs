@@ -123,7 +123,7 @@ impl Leader {
             ) => Some(leader.answer(world, query)),
             Request::Order(order @ (Order::Revoke { .. } | Order::RevokeHolder { .. })) => leader
                 .pursue(world, key, order, since, &mut commands)
-                .inspect(|_| has_revoked = true),
+                .inspect(|answer| has_revoked |= answer.is_ok()),
             _ => Some(Err(outdated::complaint(&world.state.name_of(dissenter.into())))),
         });
         if has_revoked {
@@ -175,7 +175,7 @@ impl Leader {
             }
             _ => None,
         };
-        if let Fate::Answered(answer) = state.answers.fate_of(key, given) {
+        if let Fate::Answered(answer) = state.answers.fate_of(world.unix_ms, key, given) {
             // The operator will stop that monitor next, so the quorum must first do without it.
             if matches!(order, Order::RemoveMonitor { .. }) && answer.is_ok() {
                 if world.consensus.has_retired_member() {
@@ -232,6 +232,11 @@ impl Leader {
     fn check_order(&self, world: &World, order: &Order) -> Result<(), Error> {
         match order {
             Order::RemoveMonitor { name, leave_one } => check_removal(world, name, *leave_one),
+            Order::RevokeHolder { name } => check_revocation(world, name),
+            Order::Revoke { serial } => world
+                .state
+                .monitor_cut_off_by(*serial)
+                .map_or(Ok(()), |name| check_revocation(world, name)),
             Order::RaiseFormat { format, without } => self.check_raise(world, *format, without),
             Order::NoteUse { serial, .. } => world.state.find_unused(*serial).map(drop),
             Order::Renew(renewal) => world.state.check_renewal(world.unix_ms, renewal),
@@ -249,6 +254,10 @@ fn must_follow(order: &Order, command: &Command) -> bool {
     matches!(
         (order, command),
         (Order::RemoveMonitor { .. }, Command::Order(_, Order::RemoveMonitor { .. }))
+            | (
+                Order::Revoke { .. } | Order::RevokeHolder { .. },
+                Command::Order(_, Order::Revoke { .. } | Order::RevokeHolder { .. })
+            )
             | (Order::Hosts { .. }, Command::Order(_, Order::Hosts { .. }))
             | (Order::RaiseFormat { .. }, Command::Boot(..) | Command::BootGateway { .. })
     )
@@ -263,10 +272,28 @@ fn check_removal(world: &World, name: &str, leave_one: bool) -> Result<(), Error
              Add another first, or say --leave-one"
         )));
     }
-    let states = rest().map(|id| world.consensus.state_of(world.real_now, *id));
-    let up = states.filter(|state| matches!(state, MonitorState::Leader | MonitorState::Follower));
-    if up.count() * 2 > rest().count() {
+    if voting_without(world, leaving) * 2 > rest().count() {
         return Ok(());
     }
     Err(Error::Refused(format!("without {name}, too few monitors would be up for a quorum")))
+}
+
+/// Without a quorum nobody could issue the monitor another credential, or remove it.
+fn check_revocation(world: &World, name: &str) -> Result<(), Error> {
+    let Ok(id) = world.state.find_monitor(name) else { return Ok(()) };
+    if voting_without(world, id) * 2 > world.consensus.count_voters() {
+        return Ok(());
+    }
+    Err(Error::Refused(format!(
+        "without {name}, too few monitors would be up for a quorum. First start or remove those \
+         that are down, or remove {name}"
+    )))
+}
+
+/// How many other monitors are up and voting. One that has just been revoked only seems to be.
+fn voting_without(world: &World, leaving: MonitorId) -> usize {
+    let rest = world.state.monitors.iter().filter(|(id, _)| **id != leaving);
+    let rest = rest.filter(|(_, monitor)| !world.state.is_shut_out(&monitor.name));
+    let states = rest.map(|(id, _)| world.consensus.state_of(world.real_now, *id));
+    states.filter(|state| matches!(state, MonitorState::Leader | MonitorState::Follower)).count()
 }

@@ -3,6 +3,9 @@
 //!
 //! No clock has to be right for that. The horizon is the date of a key that was forgotten, so a
 //! wrong clock can only have a new order refused. A key with no date is remembered for good.
+//!
+//! A restore forgets the keys that were taken after its backup, so it refuses every unknown key that
+//! is dated before it. That does take clocks that agree to within the time that a restore takes.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +18,8 @@ use crate::admin::{Answer, Error, Key, Order};
 const KEPT_FOR_MS: u64 = 24 * 3600 * 1000;
 const MIN_KEPT: usize = 1 << 10;
 const MAX_KEPT: usize = 1 << 18;
+/// An order counts as new for so long, if the last restore's date is not to be believed.
+const NEW_FOR_MS: u64 = 60 * 1000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answers {
@@ -23,6 +28,8 @@ pub struct Answers {
     undated: BTreeMap<Key, Taken>,
     /// No key with a later date has been forgotten.
     horizon_ms: u64,
+    /// The date of the last restore.
+    restored_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +54,7 @@ fn digest(order: &Order) -> [u8; 8] {
 
 impl Answers {
     /// An order that cannot be taken under this key is answered with a refusal.
-    pub fn fate_of(&self, key: Key, order: &Order) -> Fate {
+    pub fn fate_of(&self, now_ms: u64, key: Key, order: &Order) -> Fate {
         let why = match (self.dated.get(&key).or(self.undated.get(&key)), key.unix_ms()) {
             (Some(taken), _) if taken.digest != digest(order) => {
                 return Fate::Answered(Box::new(Err(Error::key_reused())));
@@ -60,6 +67,10 @@ impl Answers {
                 "this order is so old that the monitors cannot tell whether they have carried it \
                  out. If it is new, put its sender's clock right"
             }
+            (None, Some(date)) if date < self.restored_by(now_ms) => {
+                "the monitors have been restored since this order was first sent, and cannot tell \
+                 whether they had carried it out. If it is new, put its sender's clock right"
+            }
             (None, None) if self.undated.len() >= MAX_KEPT => {
                 "the monitors have no room for another idempotency key without a date; send \
                  NUMBER@MILLISECONDS, with the time since 1970"
@@ -69,16 +80,30 @@ impl Answers {
         Fate::Answered(Box::new(Err(Error::Invalid(why.into()))))
     }
 
+    /// A restore by a fast clock must not shut every order out until its date has come.
+    fn restored_by(&self, now_ms: u64) -> u64 {
+        if self.restored_ms <= now_ms {
+            self.restored_ms
+        } else {
+            now_ms.saturating_sub(NEW_FOR_MS)
+        }
+    }
+
+    pub(super) fn note_restore(&mut self, now_ms: u64) {
+        self.restored_ms = now_ms;
+    }
+
     /// Notes that a [new](Fate::New) order is being carried out.
     pub(super) fn take(&mut self, now_ms: u64, key: Key, order: &Order) {
-        self.table_of(key).insert(key, Taken { digest: digest(order), answer: None });
-        while self.dated.len() > MIN_KEPT
+        while self.dated.len() >= MIN_KEPT
             && let Some(date) = self.dated.keys().next().and_then(|oldest| oldest.unix_ms())
-            && (self.dated.len() > MAX_KEPT || date < now_ms.saturating_sub(KEPT_FOR_MS))
+            && (self.dated.len() >= MAX_KEPT || date < now_ms.saturating_sub(KEPT_FOR_MS))
         {
             self.dated.pop_first();
-            self.horizon_ms = date;
+            self.horizon_ms = self.horizon_ms.max(date);
         }
+        // Only now, or a key from a slow clock would be forgotten before it had its answer.
+        self.table_of(key).insert(key, Taken { digest: digest(order), answer: None });
     }
 
     pub(super) fn give(&mut self, key: Key, answer: Answer) {
@@ -98,14 +123,22 @@ mod tests {
     use crate::admin::Reply;
 
     fn retry(answers: &Answers, key: Key) -> Answer {
-        let Fate::Answered(answer) = answers.fate_of(key, &Order::Scrub) else { panic!() };
+        let Fate::Answered(answer) = answers.fate_of(0, key, &Order::Scrub) else { panic!() };
         *answer
     }
 
     fn obey(answers: &mut Answers, now_ms: u64, key: Key) {
-        assert_eq!(answers.fate_of(key, &Order::Scrub), Fate::New);
+        assert_eq!(answers.fate_of(now_ms, key, &Order::Scrub), Fate::New);
         answers.take(now_ms, key, &Order::Scrub);
         answers.give(key, Ok(Reply::Done));
+    }
+
+    #[test]
+    fn an_order_from_a_slow_clock_is_not_both_obeyed_and_refused() {
+        let (mut answers, now, slow) = (Answers::default(), 2 * KEPT_FOR_MS, Key::dated(1, 7));
+        (0..MIN_KEPT as u64).for_each(|it| obey(&mut answers, now, Key::dated(now, it)));
+        obey(&mut answers, now, slow);
+        assert_eq!(retry(&answers, slow), Ok(Reply::Done));
     }
 
     #[test]

@@ -240,6 +240,22 @@ impl State {
         self.map.settings.revoked.contains(&serial)
     }
 
+    /// Whether `name` has certificates on record, and all of them are revoked.
+    pub fn is_shut_out(&self, name: &str) -> bool {
+        let held = self.certificates().into_iter().filter(|it| it.name == name);
+        held.map(|it| it.revoked).min().unwrap_or(false)
+    }
+
+    /// The monitor that shows this certificate, and has been given none since to change over to.
+    pub fn monitor_cut_off_by(&self, serial: u64) -> Option<&str> {
+        let all = self.certificates();
+        self.monitors.values().map(|monitor| monitor.name.as_str()).find(|name| {
+            let good: Vec<_> = all.iter().filter(|it| it.name == *name && !it.revoked).collect();
+            let is_shown = |it: &Certificate| it.used_with.is_some() || good.len() == 1;
+            good.last().is_some_and(|last| last.serial == serial && is_shown(last))
+        })
+    }
+
     pub(super) fn revoke(&mut self, serial: u64) {
         self.change_settings(|settings| _ = settings.revoked.insert(serial));
         self.record(EventKind::Ordered, String::new(), format!("certificate {serial} revoked"));

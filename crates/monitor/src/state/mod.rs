@@ -84,6 +84,8 @@ pub struct State {
     pub bytes_copied_before: u64,
     /// A node has shown that this state lacks part of the true history.
     pub outdated_by: Option<NodeId>,
+    /// When each such stop began, including those that have been lifted.
+    pub stops: BTreeSet<u64>,
     pub eras: eras::Eras,
     /// How many entries have been applied.
     entries: u64,
@@ -233,8 +235,11 @@ impl State {
             Command::Group(id, interval, command) => self.step.groups.push((id, interval, command)),
             Command::Cut { from, to, healed } => self.cut(from, to, healed),
             Command::Detour { from, to, reason } => self.detour(from, to, reason),
-            Command::Outdated(by) => self.outdated_by = by,
             Command::BeginEra { term } => self.eras.begin(term, self.step.epoch, self.step.unix_ms),
+            Command::Outdated(by) => {
+                self.outdated_by = by;
+                self.stops.extend(by.map(|_| self.step.unix_ms));
+            }
             Command::Found => self.found(),
             Command::Split { groups } => self.split(groups),
             Command::BootGateway { gateway, nonce, name, version } => {

@@ -19,7 +19,7 @@ impl State {
     pub(super) fn take_order(&mut self, key: Key, given: &Order) {
         let order = self.check_number(given);
         let must_wait = order.as_ref().is_ok_and(|order| self.must_wait(order));
-        if must_wait || self.answers.fate_of(key, given) != Fate::New {
+        if must_wait || self.answers.fate_of(self.step.unix_ms, key, given) != Fate::New {
             return;
         }
         self.answers.take(self.step.unix_ms, key, given);

@@ -166,6 +166,7 @@ impl State {
             self.retire_monitor(*id, &monitor.name);
         }
         (self.outdated_by, self.eras) = Default::default();
+        self.answers.note_restore(config.unix_ms_at_zero);
         self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
         self.step.homes_outdated = true;
         (0..leaps.min(u8::MAX.into())).for_each(|_| self.adopt_lost_layers());

@@ -3,7 +3,9 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::MonitorId;
-use ballast_monitor::admin::{Error, Key, MonitorState, NewVolume, Order, Query, Reply, Request};
+use ballast_monitor::admin::{
+    Error, Key, MonitorState, NewVolume, Order, Query, Reply, Request, first_serial,
+};
 use ballast_monitor::{Monitor, Stored, StoredError};
 
 use crate::harness::{Hang, Quorum, info};
@@ -140,6 +142,25 @@ fn a_removed_monitor_can_be_stopped_as_soon_as_the_order_is_answered() {
         quorum.kill(leaving);
         quorum.restart(staying);
         assert_eq!(quorum.ask(staying, create("a")), Ok(Reply::Done), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_monitor_that_the_quorum_needs_is_not_revoked() {
+    let by_name = |id| Request::Order(Order::RevokeHolder { name: info(id).name });
+    let by_serial = |id| Request::Order(Order::Revoke { serial: first_serial(&info(id).name) });
+    for revoke in [by_name, by_serial] {
+        let mut quorum = Quorum::new(3, 12);
+        (2..=3).for_each(|id| quorum.submit(1, Key(id.into()), revoke(id)));
+        quorum.run(seconds(1));
+        let answers = [2, 3].map(|id| quorum.answer(Key(id)).unwrap());
+        assert!(matches!(answers, [Ok(_), Err(Error::Refused(_))]), "{answers:?}");
+
+        let mut quorum = Quorum::new(3, 13);
+        quorum.kill(3);
+        quorum.run(seconds(2));
+        assert!(matches!(quorum.ask(1, revoke(2)), Err(Error::Refused(_))));
+        assert_eq!(quorum.ask(1, revoke(3)), Ok(Reply::Done));
     }
 }
 

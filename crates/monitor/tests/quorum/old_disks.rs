@@ -244,3 +244,25 @@ fn true_disks_that_are_put_back_one_at_a_time_are_not_overwritten() {
         assert!((1..=3).all(|id| quorum.state_of(id) != Some(MonitorState::CatchingUp)));
     }
 }
+
+/// Monitor 3 is down when the stop is lifted, so its disk still says that the state is outdated.
+#[test]
+fn a_stop_that_has_been_lifted_holds_up_no_cold_start() {
+    let mut quorum = Quorum::new(3, 24);
+    show_later_map(&mut quorum);
+    quorum.kill(3);
+    quorum.run(seconds(2));
+    quorum.ask(1, Request::Order(Order::Revoke { serial: 7 })).unwrap();
+    quorum.ask(1, create("kept")).unwrap();
+    quorum.run(seconds(1));
+    (1..=3).for_each(|id| quorum.start(id));
+    assert_eq!(volumes(&mut quorum, 3), names(&["kept"]));
+}
+
+#[test]
+fn a_revocation_that_fails_lifts_no_stop() {
+    let mut quorum = Quorum::new(3, 25);
+    show_later_map(&mut quorum);
+    quorum.ask(1, Request::Order(Order::RevokeHolder { name: "nobody".into() })).unwrap_err();
+    assert!(matches!(quorum.ask(1, create("ghost")), Err(Error::Refused(_))));
+}

@@ -1,8 +1,9 @@
 //! Founding a cluster, backing it up, and what is left when every monitor has lost its state.
 
-use ballast_map::MonitorId;
-use ballast_monitor::admin::{Error, Key, Order, Query, Renewal, Reply, Request, Role};
-use ballast_monitor::{BetterBackup, Stored, check_replacement};
+use ballast_map::{Epoch, MonitorId, NodeId, Peer};
+use ballast_monitor::admin::{Answer, Error, Key, Order, Query, Renewal, Reply, Request, Role};
+use ballast_monitor::{BetterBackup, Config, Stored, check_replacement};
+use ballast_wire::{MapMessage, Message};
 use bytes::Bytes;
 
 use crate::consensus::volumes;
@@ -75,18 +76,66 @@ fn a_monitor_that_was_added_after_the_backup_gets_its_name_back() {
     assert_eq!(quorum.ask(1, Request::Order(Order::Renew(renewal))), Ok(Reply::Done));
 }
 
+fn send(quorum: &mut Quorum, key: Key) -> Answer {
+    quorum.submit(1, key, create("a"));
+    quorum.run(seconds(3));
+    quorum.answer(key).unwrap()
+}
+
+fn wall_clock(quorum: &Quorum) -> u64 {
+    quorum.now.0 / 1_000_000
+}
+
+/// Has an order obeyed after a backup, and restores that by a clock that is so far ahead.
+fn restore_after_order(key: Key, ahead_ms: u64) -> Quorum {
+    let mut quorum = Quorum::new(3, 44);
+    let backup = back_up(&mut quorum, BACKUP).unwrap();
+    send(&mut quorum, key).unwrap();
+    let config = Config { unix_ms_at_zero: wall_clock(&quorum) + ahead_ms, ..quorum.config(1) };
+    let restored = Stored::restore(&backup, &config, &[], Default::default()).unwrap();
+    start_all_on(&mut quorum, [restored.disk, Stored::default(), Stored::default()]);
+    quorum
+}
+
+#[test]
+fn an_order_that_is_retried_across_a_restore_is_not_obeyed_again() {
+    for (ahead_ms, delay) in [(0, 0), (1 << 40, 60)] {
+        let key = Key::dated(1, 7);
+        let mut quorum = restore_after_order(key, ahead_ms);
+        quorum.run(seconds(delay));
+        assert!(matches!(send(&mut quorum, key), Err(Error::Invalid(_))), "{ahead_ms}");
+        let new = Key::dated(wall_clock(&quorum), 8);
+        assert_eq!(send(&mut quorum, new), Ok(Reply::Done), "{ahead_ms}");
+    }
+}
+
 #[test]
 #[should_panic = "known issue monitor-3"]
-fn an_order_that_is_retried_across_a_restore_is_not_obeyed_again() {
-    let (mut quorum, key) = (Quorum::new(3, 44), Key::dated(1, 7));
-    let backup = back_up(&mut quorum, BACKUP).unwrap();
-    let send = |quorum: &mut Quorum| {
-        quorum.submit(1, key, create("a"));
-        quorum.run(seconds(3));
-        quorum.answer(key).unwrap()
-    };
-    send(&mut quorum).unwrap();
-    let restored = Stored::restore(&backup, &quorum.config(1), &[], Default::default()).unwrap();
-    start_all_on(&mut quorum, [restored.disk, Stored::default(), Stored::default()]);
-    assert!(send(&mut quorum).is_err(), "known issue monitor-3");
+fn nor_is_one_whose_key_has_no_date() {
+    let mut quorum = restore_after_order(Key(7), 0);
+    assert!(send(&mut quorum, Key(7)).is_err(), "known issue monitor-3");
+}
+
+/// The monitors of a cluster in use have all lost their state.
+fn emptied() -> Quorum {
+    let mut quorum = Quorum::new(3, 45);
+    quorum.awaits_order = true;
+    start_all_on(&mut quorum, Default::default());
+    quorum
+}
+
+#[test]
+fn an_order_to_found_a_cluster_is_refused_once_a_node_has_shown_that_there_is_one() {
+    let mut quorum = emptied();
+    let poll = MapMessage::Subscribe { have: Epoch(9), lost: false, seen: Default::default() };
+    quorum.deliver(1, Peer::Node(NodeId(1)), Message::Map(poll));
+    assert_eq!(quorum.ask(1, Request::Found), Err(Error::NoQuorum));
+    assert_eq!(volumes(&mut quorum, 1), Err(Error::NoQuorum));
+}
+
+/// The order comes from a copy of `client.toml` that has never been used.
+#[test]
+#[should_panic = "known issue monitor2-4"]
+fn so_it_is_while_no_node_or_gateway_runs() {
+    assert!(emptied().ask(1, Request::Found).is_err(), "known issue monitor2-4");
 }

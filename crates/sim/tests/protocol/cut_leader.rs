@@ -1,8 +1,15 @@
 //! The lead goes to a monitor that hears the nodes.
 
-use ballast_map::{CHUNK_SIZE, NodeId};
+use std::time::Duration;
+
+use ballast_map::{CHUNK_SIZE, MonitorId, NodeId};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
-use ballast_sim::world::{Cluster, Cut, Route, Spec, gateway, seconds};
+use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, millis, seconds};
+
+fn part(cluster: &mut Cluster, monitor: MonitorId, node: NodeId, cut: Cut) {
+    cluster.cut(Route::between(monitor, node), cut);
+    cluster.cut(Route::between(node, monitor), cut);
+}
 
 /// Cuts the leader off from these nodes, and says whether it is still the leader 10 s later.
 /// By then the cluster must serve, and the lead must have come to rest.
@@ -13,8 +20,7 @@ fn stays(spec: Spec, cut_off: &[u32], cut: Cut) -> bool {
     cluster.run_for(seconds(12));
     let first = cluster.leader().expect("there is one");
     for &node in cut_off {
-        cluster.cut(Route::between(first, NodeId(node)), cut);
-        cluster.cut(Route::between(NodeId(node), first), cut);
+        part(&mut cluster, first, NodeId(node), cut);
     }
     cluster.run_for(seconds(10));
     let second = cluster.leader();
@@ -43,4 +49,42 @@ fn so_does_one_that_hears_only_the_largest_rack() {
 #[test]
 fn one_that_is_cut_off_from_a_few_stays() {
     assert!(stays(Spec { nodes: 6, racks: 3, ..Spec::default() }, &[0, 3], Cut::Drops));
+}
+
+/// How often the lead changes hands over this time.
+fn changes_of_leader(cluster: &mut Cluster, duration: Duration) -> usize {
+    let mut leaders = Vec::from_iter(cluster.leader());
+    let _ = cluster.run_until(duration, |it| {
+        leaders.extend(it.leader().filter(|id| leaders.last() != Some(id)));
+        false
+    });
+    leaders.len() - 1
+}
+
+/// The next leader has yet to hear the nodes, and must not pass the lead on for that.
+#[test]
+fn the_lead_moves_once() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::serving(Spec { seed, ..Spec::default() });
+        let first = cluster.leader().expect("there is one");
+        (0..6).for_each(|node| part(&mut cluster, first, NodeId(node), Cut::Drops));
+        assert_eq!(changes_of_leader(&mut cluster, seconds(20)), 1, "seed {seed}");
+    }
+}
+
+/// It would rather not lead, and offers the lead to the others again once a minute.
+#[test]
+fn a_slow_monitor_that_alone_hears_the_nodes_keeps_the_lead() {
+    let mut cluster = Cluster::serving(Spec::default());
+    let slow = cluster.leader().expect("there is one");
+    for other in cluster.monitors().filter(|id| *id != slow).collect::<Vec<_>>() {
+        (0..6).for_each(|node| part(&mut cluster, other, NodeId(node), Cut::Drops));
+    }
+    cluster.afflict_monitor(slow, Some(DiskFault::Slow(millis(200))));
+    let led = (0..120).filter(|_| {
+        cluster.run_for(seconds(1));
+        cluster.leader() == Some(slow)
+    });
+    let led = led.count();
+    assert!(led >= 90, "it led for {led} s of 120");
 }

@@ -59,6 +59,8 @@ pub struct Report {
     pub is_sound: bool,
     /// The nodes have shown that its log lacks part of the true history.
     pub is_outdated: bool,
+    /// The dates on which they have stopped its history, whether or not that has been lifted.
+    pub stops: BTreeSet<u64>,
     /// Those that an operator has told it not to wait for.
     pub lost: Monitors,
 }
@@ -66,6 +68,13 @@ pub struct Report {
 impl Report {
     pub fn is_blank(&self) -> bool {
         self.last == (0, 0)
+    }
+
+    /// Whether this log may be the true one, which `other` would overwrite, having reached a later
+    /// term. It is not, if it has itself been through the stop that `other` is in.
+    pub fn is_at_risk_from(&self, other: &Self) -> bool {
+        let is_apart = !self.is_outdated && !other.stops.is_subset(&self.stops);
+        !self.is_blank() && other.is_outdated && is_apart
     }
 
     /// Every set of voters that may be the present one, if this log is not old.
@@ -91,8 +100,7 @@ struct Hearing<'a> {
 /// The floor, once `reports` suffice.
 pub fn floor(me: MonitorId, own: &Report, reports: &BTreeMap<MonitorId, Report>) -> Option<Floor> {
     let hearing = Hearing { me, own, reports };
-    // Its own log may be the true one, which theirs would overwrite, having reached a later term.
-    if !own.is_blank() && !own.is_outdated && hearing.all().any(|report| report.is_outdated) {
+    if reports.values().any(|report| own.is_at_risk_from(report)) {
         return None;
     }
     let best = hearing.best();
