@@ -16,4 +16,5 @@ marks its copy incomplete, on its disk, and passes the proof to the other member
 
 - A member remembers only in memory where its log resumed. If all restart a second time before the gateway's next request to that group, the proof shows nothing.
   Nor does it after a split, which drops the proof. The fix is to keep each such break in the log, on disk and in catch-up. It has not been tried yet.
-- If the gateway has restarted too, no fix is possible: [nothing is left that could tell](../markers.md#what-cannot-be-told).
+- If the gateway has restarted too, [nothing is left that could tell](../markers.md#what-cannot-be-told) this from an ordinary power cut. No fix is possible that still recovers from those by itself,
+  unless each write also waits for some further disk that is trusted not to go back.

@@ -8,7 +8,7 @@ use ballast_store::{ReadId, Store, Want};
 use ballast_wire::client::{Outcome, Pass, PassKey, Refusal, Reply};
 use ballast_wire::control::{Complaint, FromNode, Trouble};
 use ballast_wire::replica::Urgency;
-use ballast_wire::{MapFeed, MapMessage, Message, Outbox};
+use ballast_wire::{MapFeed, MapMessage, Message, Outbox, Position};
 
 use crate::config::Config;
 use crate::health::Health;
@@ -115,6 +115,10 @@ impl Context {
         self.map().gateways.get(&receipt.gateway) != Some(&receipt.incarnation)
     }
 
+    pub fn proof_of_commit(&self, group: GroupId, position: Position) -> Pass {
+        self.pass_key.proof_of_commit(self.map().settings.given_up, group, position)
+    }
+
     pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {
         let Receipt { gateway, incarnation, number, epoch, turn, .. } = receipt;
         self.tempo.handle_reply(gateway, number);
@@ -122,9 +126,7 @@ impl Context {
         let (credit, spent) = self.scheduler.finish(self.now, turn, was_served);
         let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);
         let proof = match outcome {
-            Outcome::Written(at) => {
-                self.pass_key.proof_of_commit(self.map().group_of(receipt.key), at)
-            }
+            Outcome::Written(at) => self.proof_of_commit(self.map().group_of(receipt.key), at),
             _ => Pass::default(),
         };
         let reply = Reply { number, incarnation, epoch, credit, spent_us, proof, outcome };

@@ -221,10 +221,12 @@ impl PassKey {
     }
 
     /// A backup applies entries on a gateway's word, and some of them are other tenants'. So the
-    /// gateway must show that the word was the primary's.
-    pub fn proof_of_commit(&self, group: GroupId, position: Position) -> Pass {
+    /// gateway must show that the word was the primary's. A proof is void once an operator has
+    /// `given_up` writes again, since its own may be among them.
+    pub fn proof_of_commit(&self, given_up: Epoch, group: GroupId, position: Position) -> Pass {
         let mut hasher = SipHasher13::new_with_key(&self.0);
         hasher.write(b"a position has committed");
+        hasher.write(&given_up.0.to_le_bytes());
         hasher.write(&group.0.to_le_bytes());
         hasher.write(&position.interval.0.to_le_bytes());
         hasher.write(&position.sequence.to_le_bytes());

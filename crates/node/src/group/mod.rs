@@ -87,10 +87,7 @@ impl Group {
             return cx.refuse(receipt, Refusal::Busy);
         }
         if replica.has_missed(cx, acknowledged) {
-            // A request from before an operator gave writes up may still speak of them.
-            if receipt.epoch >= cx.map().settings.given_up
-                && replica.heed_proof(cx, acknowledged, proof)
-            {
+            if replica.heed_proof(cx, acknowledged, proof) {
                 for member in replica.other_members(cx) {
                     replica.send(cx, member, Body::Forgotten { acknowledged, proof });
                 }
@@ -102,7 +99,7 @@ impl Group {
                 if matches!(role, Role::Follower(_))
                     && replica.is_active(cx)
                     && acknowledged > replica.log(cx).commit
-                    && proof == cx.pass_key.proof_of_commit(replica.id, acknowledged)
+                    && proof == cx.proof_of_commit(replica.id, acknowledged)
                 {
                     replica.learn_commit(cx, acknowledged);
                 }

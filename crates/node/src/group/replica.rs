@@ -261,7 +261,7 @@ impl Replica {
         let is_proved = self.is_member(cx)
             && acknowledged.interval <= self.interval
             && self.has_missed(cx, acknowledged)
-            && proof == cx.pass_key.proof_of_commit(self.id, acknowledged);
+            && proof == cx.proof_of_commit(self.id, acknowledged);
         if is_proved {
             self.distrust(cx);
         }

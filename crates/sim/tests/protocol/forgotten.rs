@@ -1,9 +1,14 @@
 //! Every member loses power and forgets its last write, of which only the gateway may know.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use ballast_map::NodeId;
 use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::Intent;
-use ballast_sim::world::{gateway, seconds};
+use ballast_sim::world::{Line, Trace, gateway, seconds};
+use ballast_wire::Message;
+use ballast_wire::client::Request;
 
 use crate::script::{Script, VOLUME, block};
 
@@ -48,6 +53,45 @@ fn what_one_gateway_proves_stops_the_group_for_all_until_an_operator_acts() {
         s.order_node(members[0], NodeOrder::Salvage);
         assert!(is_served(&mut s, Intent::Write));
     }
+}
+
+/// Two members forget a write, and an operator gives up the third. Returns a request with its proof.
+fn give_up_a_write(s: &mut Script) -> Request {
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let images = [a, b].map(|node| (node, s.image(node)));
+    s.write(block(0, 1));
+    let seen = Rc::new(RefCell::new(None));
+    let note = seen.clone();
+    s.trace = Trace::to(move |_, line| {
+        if let Line::Message { message: Message::Request(request), .. } = line {
+            note.replace(Some(request.clone()));
+        }
+    });
+    s.read(block(0, 0));
+    [a, b, c].into_iter().for_each(|node| s.power_off(node));
+    s.give_up_writes();
+    for (node, image) in images {
+        s.replace_disk(node, Some(image));
+        s.start(node);
+    }
+    s.run_for(seconds(5));
+    s.order_node(c, NodeOrder::DeclareLost);
+    s.run_for(seconds(5));
+    seen.take().expect("the read was sent")
+}
+
+#[test]
+fn the_proof_of_a_write_that_was_given_up_stops_nobody() {
+    let mut s = Script::exclusive();
+    let request = give_up_a_write(&mut s);
+    let request = Request { epoch: s.map().epoch, ..request };
+    let primary = s.group().primary();
+    s.inject(gateway(0), primary, Message::Request(request));
+    s.create_volume("other", 1 << 20, false);
+    s.guest = s.open(gateway(1), "other");
+    assert!(is_served(&mut s, Intent::Write), "the group has stopped again");
 }
 
 #[test]
