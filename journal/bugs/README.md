@@ -75,3 +75,5 @@ Those that are still open are in the [known issues](../../README.md).
 - [node2-3](node2-3-a-late-acknowledgement.md): an acknowledgement that came after a salvage had its gateway refused for ever
 - [node2-4](node2-4-a-scrub-and-a-lagging-node.md): a scrub waited without end for a node that lagged
 - [monitor2-1, monitor2-2](monitor2-1-lifting-a-stop.md): a stop that had been lifted blocked a cold start, and a failed revocation lifted one
+- [stalls2-1](stalls2-1-a-proof-outlived-its-write.md): the proof of a write that had been given up stopped a healthy group
+- [stalls2-2, stalls2-3, stalls2-4](stalls2-2-a-gateways-claims-hindered-cures.md): one gateway's claims hindered the cure of real faults

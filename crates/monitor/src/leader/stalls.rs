@@ -38,6 +38,8 @@ pub struct Stalls {
     held: BTreeMap<(GroupId, NodeId), Time>,
     /// When each group was last changed, and how often it has been lately.
     changed: BTreeMap<GroupId, (Time, u32)>,
+    /// The same, on its primary's word alone, so that no gateway can put off the cure of a real stall.
+    cured: BTreeMap<GroupId, (Time, u32)>,
     last_round: Time,
 }
 
@@ -71,9 +73,11 @@ impl Stalls {
         for wait in waits.iter().take(Stall::MAX_IN_REPORT).filter(|wait| wait.is_write) {
             let Stall { group: id, interval, node } = wait.stall;
             let Some(group) = led_by(world.state, node, id, interval) else { continue };
-            if wait.is_silent {
+            let is_active = groups.is_active(id, group);
+            // Otherwise a gateway could end each interval before its primary has reported a stall.
+            if wait.is_silent && (is_active || !self.changed.contains_key(&id)) {
                 self.note(world.now, Waiter::CutOff, wait.stall);
-            } else if groups.is_active(id, group) && self.awaited(id).next().is_none() {
+            } else if is_active && self.awaited(id).next().is_none() {
                 self.note(world.now, Waiter::Gateway, wait.stall);
             }
         }
@@ -107,6 +111,7 @@ impl Stalls {
         }
         self.last_round = now;
         self.changed.retain(|_, (last, _)| now - *last < MEMORY);
+        self.cured.retain(|_, (last, _)| now - *last < MEMORY);
         self.claims.retain(|(id, ..), claim| {
             now - claim.last < FRESH && state.map.groups[id.0 as usize].interval == claim.interval
         });
@@ -132,22 +137,21 @@ impl Stalls {
             let own = GroupCommand::Slow(state.map.groups[id.0 as usize].primary());
             changes.sort_by_key(|change| *change == own);
             tracing::info!(group = %id, ?changes, "this group makes no progress, so it is changed");
-            self.changed.insert(id, (now, self.changes_of(id).saturating_add(1)));
+            self.changed.insert(id, (now, count(&self.changed, id).saturating_add(1)));
+            if changes.iter().any(|change| matches!(change, GroupCommand::Slow(_))) {
+                self.cured.insert(id, (now, count(&self.cured, id).saturating_add(1)));
+            }
             commands.extend(changes.into_iter().map(|change| Command::Group(id, interval, change)));
         }
     }
 
-    fn changes_of(&self, id: GroupId) -> u32 {
-        self.changed.get(&id).map_or(0, |(_, count)| *count)
-    }
-
     fn due(&self, id: GroupId, waiter: Waiter, claim: &Claim, is_busy: bool) -> Time {
-        let doubled = Stall::AFTER * (1 << self.changes_of(id).min(MAX_DOUBLINGS));
+        let doubled = |changes| Stall::AFTER * (1 << count(changes, id).min(MAX_DOUBLINGS));
         let patience = match waiter {
             // No work is lost by passing over a primary that the request never reached.
             Waiter::CutOff => Stall::AFTER,
-            Waiter::Primary => doubled,
-            Waiter::Gateway => doubled * BUSY,
+            Waiter::Primary => doubled(&self.cured),
+            Waiter::Gateway => doubled(&self.changed) * BUSY,
         };
         let patience = if is_busy { patience * BUSY } else { patience };
         let rested = self.changed.get(&id).map_or(Time(0), |(last, _)| *last + Stall::AFTER);
@@ -164,7 +168,8 @@ impl Stalls {
                 // A substitute that was given up is remembered, so that the next is another.
                 let hold = match group.involves(node) {
                     true => {
-                        HOLD.0 * (1 << self.changes_of(id).saturating_sub(1).min(MAX_DOUBLINGS))
+                        HOLD.0
+                            * (1 << count(&self.changed, id).saturating_sub(1).min(MAX_DOUBLINGS))
                     }
                     false => HOLD.1,
                 };
@@ -177,6 +182,10 @@ impl Stalls {
             }
         }
     }
+}
+
+fn count(changes: &BTreeMap<GroupId, (Time, u32)>, id: GroupId) -> u32 {
+    changes.get(&id).map_or(0, |(_, count)| *count)
 }
 
 /// What to do about a wait for `node`, unless that has been done or would be of no use.

@@ -224,12 +224,14 @@ impl Draft<'_> {
     /// lately may well lag again, so it does not take the lead back from another. Where no
     /// member suits every gateway, they take turns.
     fn choose_primary(&mut self) {
+        let heeds_gateways = !self.can_shed_the_sick();
         let cost = |&(_, node): &(usize, NodeId)| {
             let others = || self.members().filter(|&to| to != node && self.is_sound(to));
             let cuts = others().filter(|&to| !self.fleet.reaches(node, to)).count();
             let is_cut_off = cuts > 0 && cuts == others().count();
             let turn = self.doubts.passed_over.iter().position(|other| *other == node);
             let Standing { shunned_by, waits_to_lead, .. } = self.fleet.standing(node);
+            let (turn, shunned_by) = if heeds_gateways { (turn, shunned_by) } else { (None, 0) };
             let grade = self.grade(node);
             let is_too_soon = waits_to_lead && node != self.group.primary();
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
@@ -242,6 +244,15 @@ impl Draft<'_> {
         if let Some((best, _)) = live.min_by_key(cost) {
             self.group.acting[..=best].rotate_right(1);
         }
+    }
+
+    /// Whether one member is sick, and the other two can do without it. A primary is never dropped, so
+    /// a gateway that could then give it the lead would slow every tenant down.
+    fn can_shed_the_sick(&self) -> bool {
+        let is_well = |node: &NodeId| self.is_sound(*node) && self.grade(*node) == BEST;
+        let well: Members = self.members().filter(is_well).collect();
+        self.members().any(|node| self.fleet.fitness(node) == Fitness::Sick)
+            && matches!(well[..], [one, other] if self.fleet.reaches(one, other))
     }
 
     fn member_to_drop(&self, is_witnessed: bool) -> Option<NodeId> {

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use ballast_map::{CHUNK_SIZE, NodeId, Peer};
+use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{
     Cluster, Connection, Cut, DiskFault, Route, Spec, gateway, millis, seconds,
 };
+use ballast_wire::Message;
+use ballast_wire::control::{FromGateway, Stall, Wait};
 
 use crate::script::block;
 
@@ -195,4 +198,53 @@ fn a_substitute_that_has_no_room_makes_way_for_another() {
     cluster.run_for(seconds(40));
     let status = cluster.status().expect("there is a quorum");
     assert_eq!(status.groups.stalled, 0, "{:?}", status.warnings);
+}
+
+/// For so many seconds, a gateway says that no primary answers it, except the one that it `spares`.
+fn slander(cluster: &mut Cluster, spares: Option<NodeId>, lasts: u32) {
+    for _ in 0..2 * lasts {
+        let stalls = cluster.map().all_groups().map(|(id, group)| Stall {
+            group: id,
+            interval: group.interval,
+            node: group.primary(),
+        });
+        let waits = stalls.filter(|stall| Some(stall.node) != spares);
+        let waits =
+            waits.map(|stall| Wait { stall, lasted: seconds(3), is_write: true, is_silent: true });
+        let waits = Message::FromGateway(FromGateway::Waits(waits.collect()));
+        cluster.inject(gateway(0), cluster.leader().expect("there is one"), waits);
+        cluster.run_for(millis(500));
+    }
+}
+
+#[test]
+fn a_gateways_claims_do_not_put_off_the_cure_of_a_real_stall() {
+    let (mut cluster, guests) = serving(Spec::default());
+    slander(&mut cluster, None, 20);
+    assert!(cluster.map().groups.iter().all(|group| group.acting.is_full()));
+    excuse_everyone(&mut cluster);
+    starve(&mut cluster, NodeId(0));
+    assert_served(&mut cluster, &guests, seconds(15));
+}
+
+#[test]
+fn a_gateway_cannot_keep_the_lead_on_a_sick_node() {
+    let (mut cluster, _) = serving(Spec::default());
+    let sick = NodeId(0);
+    slander(&mut cluster, Some(sick), 4);
+    cluster.order_node(sick, NodeOrder::Sideline);
+    cluster.run_for(millis(500));
+    let led = cluster.map().groups.iter().filter(|group| group.primary() == sick);
+    assert_eq!(led.count(), 0);
+}
+
+#[test]
+fn nor_can_it_end_each_interval_before_the_primary_reports_a_stall() {
+    let (mut cluster, guests) = serving(Spec { gateways: 2, ..Spec::default() });
+    excuse_everyone(&mut cluster);
+    slander(&mut cluster, None, 1);
+    cluster.afflict(NodeId(0), Some(DiskFault::Hang));
+    (0..CHUNKS).for_each(|chunk| _ = cluster.submit(guests[1], Intent::Write, block(chunk, 0)));
+    slander(&mut cluster, None, 15);
+    assert_eq!(cluster.waiting().count(), 0);
 }
