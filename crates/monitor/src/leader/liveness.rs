@@ -235,9 +235,11 @@ impl Liveness {
             commands.extend(news.map(|command| world.about(node, command)));
             if record.state().is_alive() {
                 // A sidelined node is known to be slow, and nobody waits for it.
-                let strain = || match record.sideline {
-                    Some(_) => PATIENCE.1,
-                    None => self.strain.at(Place::of(world.state, Peer::Node(node))),
+                let is_known_slow = record.sideline.is_some()
+                    || watch.may_be_queueing(now, world.state.map.is_lagging(node));
+                let strain = || match is_known_slow {
+                    true => PATIENCE.1,
+                    false => self.strain.at(Place::of(world.state, Peer::Node(node))),
                 };
                 let cause = watch.cause_of_death(now, &climate);
                 let cause = cause.filter(|_| !watch.may_be_swamped(now, strain()));
@@ -334,9 +336,19 @@ impl Watch {
         self.heard.is_some_and(|at| now - at <= UNACCUSED.0)
     }
 
-    fn is_steady(&self, now: Time) -> bool {
+    fn is_beating(&self, now: Time) -> bool {
         self.heartbeat.is_some_and(|last| now - last <= SILENCE)
-            && now - self.steady_since >= STEADY
+    }
+
+    /// Its heartbeats still come, so it is neither dead nor paused, and an inquiry may only be waiting
+    /// in its link. It may also be deaf, so it is given time only if nobody waits for it, because it
+    /// lags, or if others have lately been answered after all.
+    fn may_be_queueing(&self, now: Time, lags: bool) -> bool {
+        self.is_beating(now) && (lags || self.vouched.is_some_and(|at| now - at < PATIENCE.1))
+    }
+
+    fn is_steady(&self, now: Time) -> bool {
+        self.is_beating(now) && now - self.steady_since >= STEADY
     }
 
     /// What the state should be told of the node, other than that it is down.
