@@ -22,6 +22,9 @@ const MIN_ABSENCE: Duration = Duration::from_millis(500);
 /// A busy node's lagging counts for so many times less. Lagging sheds load, so load cannot account
 /// for it without end.
 const BUSY_DISCOUNT: u32 = 16;
+/// A node that is dropped serves no reads, and so soon ceases to look busy. It keeps the discount
+/// for this long, in which it works off any queue that load has left.
+const BUSY_AFTERWARDS: Duration = Duration::from_secs(5);
 /// Short enough that a disk that has recovered is back within a minute, and long enough that one
 /// that comes and goes, at whatever period, is not sidelined a seventh time within an hour.
 const FIRST_PROBATION: Duration = Duration::from_secs(20);
@@ -54,8 +57,8 @@ struct Lag {
     felt: Duration,
     /// It has had an excuse, and so counts only for `length`.
     was_excused: bool,
-    /// It has been busy. A node that is dropped serves no reads, and so soon ceases to look it.
-    was_busy: bool,
+    /// For how much longer it counts as busy.
+    busy_for: Duration,
     /// How long it has been down or cut off, until it returns; and whether it has before.
     absence: Duration,
     has_been_absent: bool,
@@ -79,7 +82,7 @@ impl Lag {
         length: Duration::ZERO,
         felt: Duration::ZERO,
         was_excused: true,
-        was_busy: false,
+        busy_for: Duration::ZERO,
         absence: Duration::ZERO,
         has_been_absent: false,
     };
@@ -105,11 +108,14 @@ impl Conduct {
     /// never keeps up, and goes again, was not absent: it is that slow.
     pub fn count(&mut self, elapsed: Duration, circumstance: Circumstance) {
         let Some(lag) = &mut self.present else { return };
-        lag.was_busy |= circumstance == Circumstance::Busy;
+        lag.busy_for = match circumstance {
+            Circumstance::Busy => BUSY_AFTERWARDS,
+            _ => lag.busy_for.saturating_sub(elapsed),
+        };
         match circumstance {
             Circumstance::Absent if !lag.has_been_absent => lag.absence += elapsed,
             Circumstance::Unheard => {}
-            Circumstance::Busy | Circumstance::Plain if lag.was_busy => {
+            Circumstance::Busy | Circumstance::Plain if !lag.busy_for.is_zero() => {
                 lag.length += elapsed / BUSY_DISCOUNT
             }
             _ => lag.length += elapsed,
@@ -183,6 +189,23 @@ pub fn offences_after(offences: u32, good_for: Duration) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// What a lag of ten seconds counts for, if the node is busy for the first `busy` tenths of a second.
+    fn counted(busy: u32) -> Duration {
+        let mut conduct = Conduct::default();
+        conduct.follow(true);
+        for step in 0..100 {
+            let circumstance = if step < busy { Circumstance::Busy } else { Circumstance::Plain };
+            conduct.count(Duration::from_millis(100), circumstance);
+        }
+        conduct.total()
+    }
+
+    #[test]
+    fn one_busy_moment_does_not_excuse_a_lag_for_ever() {
+        assert!(counted(1) > LIMIT);
+        assert!(counted(60) < LIMIT / 2);
+    }
 
     #[test]
     fn a_disk_that_comes_and_goes_is_sidelined_at_most_six_times_in_an_hour() {
