@@ -278,6 +278,13 @@ impl Monitor {
         Message::Map(MapMessage::Redirect { leader })
     }
 
+    /// Until a node knows of a new leader, its answers to that one's probes go to the old one.
+    fn announce(&mut self, leader: MonitorId) {
+        for seeker in self.seekers.follow(leader) {
+            self.outbox.push_back((seeker, self.redirect()));
+        }
+    }
+
     fn tick(&mut self, now: Time) {
         self.consensus.tick(self.next_tick, now);
         self.next_tick = now + TICK;
@@ -358,9 +365,7 @@ impl Machine for Monitor {
                 self.outbox.push_back((from, self.redirect()));
             }
             _ => {
-                if let Peer::Node(node) = from {
-                    self.seekers.hear(now, node);
-                }
+                self.seekers.hear(now, from);
                 self.outbox.push_back((from, self.redirect()));
             }
         }
@@ -386,6 +391,7 @@ impl Machine for Monitor {
             self.tick(now);
         }
         let leader = self.consensus.leader().filter(|id| *id != self.id || self.leader.is_some());
+        leader.into_iter().for_each(|id| self.announce(id));
         for admin_message in self.forwarder.advance(now, leader) {
             self.send_admin_message(
                 now,

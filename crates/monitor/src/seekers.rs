@@ -1,14 +1,16 @@
-//! The nodes that keep asking this monitor who leads, because they cannot reach the one that does.
+//! Those who keep asking this monitor who leads, because they cannot reach the one that does.
 //!
 //! A leader cannot tell nodes that have died from nodes that it is cut off from, but a follower can.
 //! So the lead goes to a follower that hears more of them. Its next holder hears more than the last
 //! did, so it does not go round and round.
+//!
+//! Those who have been asking are also told of a new leader at once, since it cannot call them first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{MonitorId, NodeId, Time};
+use ballast_map::{MonitorId, NodeId, Peer, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::state::State;
@@ -41,23 +43,35 @@ impl Reach {
 
 #[derive(Default)]
 pub struct Seekers {
+    /// The last that was known.
     leader: Option<MonitorId>,
-    /// When each began to ask for that one, and when it last did.
-    asked: BTreeMap<NodeId, (Time, Time)>,
+    /// When each node or gateway began to ask for that one, and when it last did.
+    asked: BTreeMap<Peer, (Time, Time)>,
 }
 
 impl Seekers {
-    pub fn hear(&mut self, now: Time, node: NodeId) {
-        self.asked.entry(node).or_insert((now, now)).1 = now;
+    pub fn hear(&mut self, now: Time, peer: Peer) {
+        self.asked.entry(peer).or_insert((now, now)).1 = now;
     }
 
-    /// Of those that have not found `leader`.
-    pub fn reach(&mut self, now: Time, leader: Option<MonitorId>, state: &State) -> Reach {
-        if std::mem::replace(&mut self.leader, leader) != leader {
-            self.asked.clear();
+    /// If `leader` is a new one, returns those who were looking for it, and forgets them.
+    pub fn follow(&mut self, leader: MonitorId) -> Vec<Peer> {
+        if self.leader.replace(leader) == Some(leader) {
+            return Vec::new();
         }
+        std::mem::take(&mut self.asked).into_keys().collect()
+    }
+
+    /// Of the nodes that have not found `leader`. While there is none, no node has missed it.
+    pub fn reach(&mut self, now: Time, leader: Option<MonitorId>, state: &State) -> Reach {
         self.asked.retain(|_, (_, last)| now - *last < MAX_GAP);
-        let lost = self.asked.iter().filter(|(_, (first, last))| *last - *first >= PERSISTENCE);
-        Reach::of(state, lost.map(|(node, _)| *node))
+        if leader.is_none() {
+            self.asked.values_mut().for_each(|(first, last)| *first = *last);
+        }
+        let lost = self.asked.iter().filter_map(|(peer, (first, last))| match peer {
+            Peer::Node(node) if *last - *first >= PERSISTENCE => Some(*node),
+            _ => None,
+        });
+        Reach::of(state, lost)
     }
 }

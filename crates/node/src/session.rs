@@ -322,6 +322,9 @@ fn tell_news(cx: &mut Context) {
     allowance.spend(cx.now, cx.feed.map());
     let (complaints, statuses, promotions) =
         (complaints.take_digest(), take(statuses), take(promotions));
+    if !complaints.is_empty() {
+        cx.feed.check_leader(cx.now, &mut cx.out);
+    }
     tell_any(cx, FromNode::Complaints, complaints);
     tell_any(cx, FromNode::Groups, statuses);
     tell_any(cx, FromNode::Promote, promotions);

@@ -68,7 +68,8 @@ pub enum MapMessage {
         /// See [`MapFeed::common_epoch`].
         common: Epoch,
     },
-    /// From a monitor that does not lead, in answer to anything meant for the leader.
+    /// From a monitor that does not lead, in answer to anything meant for the leader. It sends another
+    /// when there is a new leader, which may be itself.
     Redirect {
         /// With its address, as it may have been added since the map that the asker holds.
         leader: Option<(MonitorId, SocketAddr)>,
@@ -593,7 +594,6 @@ impl MapFeed {
         leader: Option<(MonitorId, SocketAddr)>,
     ) {
         self.leader.take_if(|believed| *believed == from);
-        let leader = leader.filter(|(leader, _)| *leader != from);
         let is_successor = self.asked.is_some()
             && from == self.next_monitor()
             && leader.is_some_and(|(id, _)| id != self.monitor && Some(id) != self.leader);

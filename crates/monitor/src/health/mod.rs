@@ -84,6 +84,13 @@ struct Record {
 }
 
 impl Health {
+    /// It is ready to probe at once, since tenants may have waited through the election.
+    pub fn new(state: &State) -> Self {
+        let mut health = Self::default();
+        health.review(Time(0), state, Duration::ZERO);
+        health
+    }
+
     pub fn handle_heartbeat(&mut self, now: Time, node: NodeId, vitals: Option<Box<Vitals>>) {
         if let Some(record) = self.records.get_mut(&node) {
             record.heard = now;

@@ -146,7 +146,7 @@ impl Leader {
             gateways: Default::default(),
             migrations: Default::default(),
             groups: Default::default(),
-            health: Health::default(),
+            health: Health::new(state),
             lag: Default::default(),
             layers: Default::default(),
             censuses: census::Censuses::new(term),
