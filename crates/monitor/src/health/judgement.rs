@@ -44,6 +44,9 @@ pub struct Conduct {
     /// The lags that are over.
     past: Duration,
     present: Option<Lag>,
+    /// The time for which it has been busy, less that for which it has not. A hot node's queue comes
+    /// and goes, so a lag begins with this much of the discount.
+    busy_lately: Duration,
     /// While it is sidelined: when its probation last began.
     probation_since: Option<Time>,
 }
@@ -91,7 +94,7 @@ impl Lag {
 impl Conduct {
     pub fn follow(&mut self, lags: bool) {
         if lags {
-            self.present.get_or_insert_default();
+            self.present.get_or_insert(Lag { busy_for: self.busy_lately, ..Lag::default() });
         } else {
             (self.past, self.present) = (self.total(), None);
         }
@@ -107,6 +110,10 @@ impl Conduct {
     /// A crash, a pause or a cut is not slowness. But a node that is back at once, or that returns,
     /// never keeps up, and goes again, was not absent: it is that slow.
     pub fn count(&mut self, elapsed: Duration, circumstance: Circumstance) {
+        self.busy_lately = match circumstance {
+            Circumstance::Busy => (self.busy_lately + elapsed).min(BUSY_AFTERWARDS),
+            _ => self.busy_lately.saturating_sub(elapsed),
+        };
         let Some(lag) = &mut self.present else { return };
         lag.busy_for = match circumstance {
             Circumstance::Busy => BUSY_AFTERWARDS,
@@ -205,6 +212,15 @@ mod tests {
     fn one_busy_moment_does_not_excuse_a_lag_for_ever() {
         assert!(counted(1) > LIMIT);
         assert!(counted(60) < LIMIT / 2);
+    }
+
+    #[test]
+    fn a_node_that_has_long_been_busy_is_so_between_two_queues() {
+        let mut conduct = Conduct::default();
+        conduct.count(Duration::from_secs(8), Circumstance::Busy);
+        conduct.follow(true);
+        (0..30).for_each(|_| conduct.count(Duration::from_millis(100), Circumstance::Plain));
+        assert!(conduct.total() < LIMIT / 2);
     }
 
     #[test]
