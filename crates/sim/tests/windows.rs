@@ -12,8 +12,8 @@ use ballast_sim::repair::Hardware;
 use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, micros, millis, seconds};
 
 /// Nodes that can serve under 3,000 requests a second, and are offered 6,000.
-fn overloaded(skewed: bool) -> (Cluster, Load) {
-    let mut cluster = Cluster::serving(Spec { gateways: 2, ..Spec::default() });
+fn overloaded(seed: u64, skewed: bool) -> (Cluster, Load) {
+    let mut cluster = Cluster::serving(Spec { seed, gateways: 2, ..Spec::default() });
     let profile = Profile { requests_per_second: 100.0, skewed, ..Profile::default() };
     let mut load = Load::attach(&mut cluster, profile);
     load.prefill(&mut cluster);
@@ -25,20 +25,23 @@ fn overloaded(skewed: bool) -> (Cluster, Load) {
     (cluster, load)
 }
 
+/// Any one seed is spared about two times in five, so it takes many to show the bug surely.
 #[test]
 #[should_panic = "known issue own-8"]
 fn a_volume_that_asks_for_less_than_its_share_does_not_wait_for_the_backlog() {
-    let (mut cluster, mut load) = overloaded(true);
-    load.run(&mut cluster, seconds(3));
-    let samples = load.run(&mut cluster, seconds(2));
-    let median = |volume| samples.filter(|it| it.volume == volume).quantile(0.5);
-    assert!(median(0) > seconds(2), "there is no backlog: {:?}", median(0));
-    assert!(median(15) < millis(200), "known issue own-8: it waits {:?}", median(15));
+    for seed in 0..16 {
+        let (mut cluster, mut load) = overloaded(seed, true);
+        load.run(&mut cluster, seconds(3));
+        let samples = load.run(&mut cluster, seconds(2));
+        let median = |volume| samples.filter(|it| it.volume == volume).quantile(0.5);
+        assert!(median(0) > seconds(2), "there is no backlog: {:?}", median(0));
+        assert!(median(15) < millis(200), "known issue own-8: it waits {:?}", median(15));
+    }
 }
 
 #[test]
 fn a_stalled_group_does_not_fill_its_volumes_window() {
-    let (mut cluster, mut load) = overloaded(false);
+    let (mut cluster, mut load) = overloaded(0, false);
     cluster.create_volume("disk", 64 * CHUNK_SIZE, false);
     let guest = cluster.open(gateway(0), "disk");
     let block = |chunk: u32| u64::from(chunk) * CHUNK_SECTORS;
