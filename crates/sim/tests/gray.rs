@@ -8,7 +8,7 @@ use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{EventKind, NodeOrder};
 use ballast_sim::gray::{Hardware, Outcome, Rig, SHAPES};
 use ballast_sim::load::{Profile, Samples};
-use ballast_sim::world::{DiskFault, Latency, Port, gateway, millis, seconds};
+use ballast_sim::world::{Cut, DiskFault, Latency, Port, Route, gateway, millis, seconds};
 use rayon::prelude::*;
 
 const SLOW: DiskFault = DiskFault::Slow(millis(50));
@@ -223,6 +223,34 @@ fn a_link_whose_losses_cost_only_milliseconds_is_convicted_within_a_second_or_tw
             Port { packet_loss: 0.05, quick_recovery: Some(millis(4)), ..Port::default() };
         is_dropped_within(&mut rig, seconds(2));
     }
+}
+
+#[test]
+fn a_link_that_loses_one_packet_in_a_hundred_is_hidden_while_it_is_judged() {
+    let shape = SHAPES.iter().find(|shape| shape.name == "slightly lossy link").unwrap();
+    (2..6).into_par_iter().for_each(|seed| {
+        let profile = Profile { requests_per_second: 4000.0, ..Profile::default() };
+        let outcome = Rig::new(Hardware::Fast, seed, 9, profile).suffer(shape, seconds(10));
+        assert!(outcome.caught == 1 && outcome.p99_ratio < 2.0, "seed {seed}: {outcome:?}");
+    });
+}
+
+/// The delay is that of a full link: the round trip is longer than an inquiry is usually given.
+#[test]
+fn a_node_whose_answers_are_only_late_is_not_declared_down() {
+    let mut rig = rig(Hardware::Fast, 1000.0);
+    rig.cluster.network.port(rig.patient).delay = millis(120);
+    rig.run(seconds(2), |_, _| {});
+    assert_eq!(rig.events(EventKind::Down), []);
+}
+
+#[test]
+fn a_node_that_sends_and_hears_nothing_is_declared_down_and_not_sidelined() {
+    let mut rig = rig(Hardware::Fast, 1000.0);
+    rig.cluster.cut(Route::towards(rig.patient), Cut::Drops);
+    let samples = rig.run(seconds(5), |_, _| {});
+    assert!(samples.quantile(1.0) < millis(20));
+    assert_eq!((rig.events(EventKind::Down).len(), rig.verdicts().len()), (1, 0));
 }
 
 /// Whether any group that holds all of `members` is led by one of them.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ballast_map::Peer;
+use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::world::{Cluster, Spec, gateway, micros, seconds};
@@ -83,4 +83,27 @@ fn when_processors_are_the_limit() {
 #[test]
 fn when_the_network_is_the_limit() {
     overload(6000.0, |cluster, node| cluster.network.port(node).bytes_per_second = Some(2 << 20));
+}
+
+/// Each of its groups sends it all that it has missed at once, whatever its link can take.
+#[test]
+#[should_panic = "known issue health-5"]
+fn a_node_that_returns_behind_a_narrow_link_is_not_felt() {
+    for seed in 0..8 {
+        let spec = Spec { seed, nodes: 12, datagrams: Some(8972), ..Spec::default() };
+        let mut cluster = Cluster::serving(spec);
+        let profile = Profile { requests_per_second: 300.0, skewed: false, ..Profile::default() };
+        let mut load = Load::attach(&mut cluster, profile);
+        load.prefill(&mut cluster);
+        for node in cluster.nodes().collect::<Vec<_>>() {
+            cluster.network.port(node).bytes_per_second = Some(2 << 20);
+        }
+        load.run(&mut cluster, seconds(3));
+        let calm = load.run(&mut cluster, seconds(3)).quantile(0.99);
+        cluster.pause(NodeId(5));
+        load.run(&mut cluster, seconds(20));
+        cluster.resume(NodeId(5));
+        let after = load.run(&mut cluster, seconds(5)).quantile(0.99);
+        assert!(after <= 2 * calm, "known issue health-5: p99 went from {calm:?} to {after:?}");
+    }
 }

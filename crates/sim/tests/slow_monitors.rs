@@ -75,6 +75,15 @@ fn a_node_that_fails_under_a_sick_leader_is_dropped_in_half_a_second() {
     }
 }
 
+/// The election takes 400 ms of that, so what follows must not wait for anyone's next turn.
+#[test]
+fn a_new_leader_drops_a_node_at_once_whatever_the_seed() {
+    for seed in 0..12 {
+        let wait = longest_wait(seed, 3, PAUSED, Duration::ZERO);
+        assert!(wait < millis(500), "seed {seed}: {wait:?}");
+    }
+}
+
 #[test]
 fn a_slow_leader_hands_over_is_named_and_does_not_stand_again() {
     let faults = [
