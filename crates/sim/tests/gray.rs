@@ -28,8 +28,8 @@ fn time_until(rig: &mut Rig, sidelined: bool, patience: Duration) -> Duration {
 }
 
 /// Runs the load until no write waits for the patient. It must then be sidelined too, and only it.
-/// Meanwhile it may return, but tenants must be as well off as if it could not.
-fn is_dropped_within(rig: &mut Rig, patience: Duration) {
+/// Returns what tenants saw between the two, and afterwards.
+fn drop_and_sideline(rig: &mut Rig, patience: Duration) -> [Samples; 2] {
     let start = rig.cluster.now();
     while !rig.is_dropped(rig.patient) {
         assert!(rig.cluster.now() - start < patience, "not dropped from {:?}", rig.hardware);
@@ -42,9 +42,18 @@ fn is_dropped_within(rig: &mut Rig, patience: Duration) {
         meanwhile.0.extend(rig.run(millis(10), |_, _| {}).0);
     }
     let afterwards = rig.run(seconds(3), |_, _| {});
-    let [meanwhile, afterwards] = [meanwhile, afterwards].map(|it| it.quantile(0.99));
-    assert!(meanwhile < afterwards.mul_f64(1.5), "p99 was {meanwhile:?} on {:?}", rig.hardware);
     assert_eq!(rig.verdicts().len(), 1);
+    [meanwhile, afterwards]
+}
+
+/// Until it is sidelined a node may return, but tenants must be as well off as if it could not.
+fn assert_shielded(windows: [Samples; 2], hardware: Hardware) {
+    let [meanwhile, afterwards] = windows.map(|it| it.quantile(0.99));
+    assert!(meanwhile < afterwards.mul_f64(1.5), "p99 was {meanwhile:?} on {hardware:?}");
+}
+
+fn is_dropped_within(rig: &mut Rig, patience: Duration) {
+    assert_shielded(drop_and_sideline(rig, patience), rig.hardware);
 }
 
 #[test]
@@ -66,9 +75,19 @@ fn every_shape_is_blamed_on_the_right_node_or_on_none() {
 #[test]
 fn a_slow_disk_is_out_of_every_acting_set_within_50_ms_on_any_hardware() {
     for hardware in Hardware::ALL {
-        let mut rig = rig(hardware, 4000.0);
-        rig.sicken(SLOW);
-        is_dropped_within(&mut rig, millis(50));
+        // On noisy hardware about 1% of requests meet a hiccup, so one run's p99 is a toss of a coin.
+        let runs = if hardware == Hardware::Noisy { 12 } else { 1 };
+        let run = |seed| {
+            let profile = Profile { requests_per_second: 4000.0, ..Profile::default() };
+            let mut rig = Rig::new(hardware, seed, 9, profile);
+            rig.sicken(SLOW);
+            drop_and_sideline(&mut rig, millis(50))
+        };
+        let mut pooled = [Samples::default(), Samples::default()];
+        for windows in (1..=runs).into_par_iter().map(run).collect::<Vec<_>>() {
+            pooled.iter_mut().zip(windows).for_each(|(all, window)| all.0.extend(window.0));
+        }
+        assert_shielded(pooled, hardware);
     }
 }
 
