@@ -77,3 +77,9 @@ Those that are still open are in the [known issues](../../README.md).
 - [monitor2-1, monitor2-2](monitor2-1-lifting-a-stop.md): a stop that had been lifted blocked a cold start, and a failed revocation lifted one
 - [stalls2-1](stalls2-1-a-proof-outlived-its-write.md): the proof of a write that had been given up stopped a healthy group
 - [stalls2-2, stalls2-3, stalls2-4](stalls2-2-a-gateways-claims-hindered-cures.md): one gateway's claims hindered the cure of real faults
+- [health-1](health-1-down-behind-a-full-link.md): a live node behind a full link was declared down
+- [health-2](health-2-a-new-leaders-first-verdict.md): a new leader took up to 160 ms to drop a dead node
+- [health-3](health-3-a-slightly-lossy-link.md): a link that lost 1% was felt for up to 10 s and more
+- [health-4](health-4-how-long-load-excuses.md): load excused a sick disk for too long, and a hot node not long enough
+- [health-5](health-5-a-return-fills-a-narrow-link.md): open: a node that returns is sent all that it missed at once
+- [own-8, and the slow disk on noisy hardware](ci-two-tests-that-tossed-a-coin.md): two tests turned with any change of the dice
