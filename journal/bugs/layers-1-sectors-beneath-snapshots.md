@@ -19,3 +19,6 @@ At the extreme, 1,000 writes beneath 1,000 snapshots were all answered in 3 to 6
 That machine had four times as much work as cores. In the simulator, 252 such writes never kept a node for more than 3 ms.
 
 **Cost.** A cold read beneath many layers takes one round trip to the disk for every sixteen, where it took one for all. A partial write waits for the tail if a gateway has just written its block in a lower layer.
+
+**Attacked.** Partial writes and cold reads beneath sixty snapshots, which were deleted and merged meanwhile, gave no wrong byte: `deep::searches_through_many_layers_miss_no_block_that_a_merge_moves_meanwhile`.
+The sabotage patch `partial-sees-stack` is still caught.

@@ -6,6 +6,6 @@
 
 **Fix.** So does one that lags. `scrub --wait` gives it a minute after the others have finished, and then fails. It does its part when it is back.
 
-**Test.** `scrubs::and_so_does_one_that_lags`, which failed before. The seed stays as a test.
+**Test.** `scrubs::and_so_does_one_that_lags`, which failed before. On the commit where it failed, the seed passes with this change alone, and it stays as a test.
 
 **Cost.** A script that follows a scrub through `status` must wait for `nodes_skipped` as well as `nodes_left`, even when no node is down.

@@ -26,3 +26,6 @@ and a new range of seeds has the shipped limits on small disks. Four of its firs
 
 **Cost.** A group has at most 1.25 MiB of writes under way, where disks of 11 GiB and more allowed up to 2 MiB. On a disk that is small for its groups, large writes take turns, and
 come down to a hundred turns a second for each node while stalled groups hold a third of the room. `Append` has one more byte.
+
+**Attacked.** Twelve runs lost power on two of five small, loaded disks, eight times each, while others were peering or joining. None jammed, and four stay as `failures_that_interrupt_the_taking_of_whole_tails_leave_no_jam`.
+Nothing shows that they reached the state under "What is left".

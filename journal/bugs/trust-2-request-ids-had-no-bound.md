@@ -21,3 +21,5 @@ The first was seen to fail without the bound, and the second without the runs. `
 **The reproducer afterwards.** The test `a_gateway_that_never_settles_its_writes_cannot_fail_the_nodes_disks`, with gaps between its numbers so that no runs close up, passes on real processes: the liar is refused, and another tenant's write is answered.
 
 **Cost.** Each write and each acknowledgement has one more number. Disks of over 20 GiB give up to 192 MiB more to their logs. The store's tests and the liars' now fill in the new field.
+
+**Attacked.** The new rule was read, and the sabotage patch `watermark` is still caught. The cases under "What is left" were not run.

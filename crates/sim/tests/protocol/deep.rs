@@ -2,7 +2,7 @@
 
 use ballast_monitor::admin::{Order, SnapshotOrder};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{DiskFault, millis, seconds};
+use ballast_sim::world::{Dice, DiskFault, millis, seconds};
 
 use crate::script::{Script, VOLUME, block};
 
@@ -54,4 +54,36 @@ fn partial_writes_beneath_many_layers_do_not_each_go_through_them_one_by_one() {
     assert!(trips < 50, "they took as long as {trips} reads in a row");
     s.read(block(0, 0).start..block(0, 64).start);
     s.history.check();
+}
+
+#[test]
+fn searches_through_many_layers_miss_no_block_that_a_merge_moves_meanwhile() {
+    for seed in 0..4 {
+        let (mut s, mut dice) = (Script::exclusive(), Dice::new(seed));
+        let snapshot = |s: &mut Script, number: u64, order| {
+            s.order(Order::Snapshot { volume: VOLUME.into(), name: format!("s{number}"), order });
+        };
+        for number in 0..60 {
+            s.write(block(0, dice.below(40) as u64));
+            snapshot(&mut s, number, SnapshotOrder::Create);
+        }
+        s.run_for(seconds(2));
+        // With cold caches, every layer is in doubt.
+        for node in s.cast {
+            s.restart(node);
+            s.settle();
+            s.afflict(node, Some(DiskFault::SlowReads(millis(2))));
+        }
+        let guest = s.guest;
+        for number in (0..60).map(|it| it * 7 % 60) {
+            snapshot(&mut s, number, SnapshotOrder::Delete);
+            let sector = dice.below(40 * 8) as u64;
+            s.submit(guest, Intent::Write, sector..sector + 1);
+            s.submit(guest, Intent::Read, 0..block(0, 64).start);
+            watch(&mut s);
+        }
+        s.until("the merges end", |it| it.map().reclaim.plans.is_empty());
+        s.read(0..block(0, 64).start);
+        s.history.check();
+    }
 }

@@ -149,3 +149,32 @@ fn a_restarted_primary_pulls_no_more_than_its_disk_has_room_for() {
     cluster.start(others[0]);
     assert_served(&mut cluster, 60);
 }
+
+/// Nodes die in turn while others are peering or joining, and so hold the steps for whole tails.
+#[test]
+fn failures_that_interrupt_the_taking_of_whole_tails_leave_no_jam() {
+    for seed in 0..4 {
+        let mut dice = Dice::new(seed);
+        let mut cluster =
+            Cluster::serving(Spec { seed, gateways: 2, ..Spec::as_shipped(5, 64 << 20) });
+        cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+        let profile = Profile { chunks_per_volume: 1, ..large_writes(40, 64, 1000.0) };
+        let mut load = Load::attach(&mut cluster, profile);
+        for _ in 0..8 {
+            let victims = [(); 2].map(|()| NodeId(dice.below(5).exact::<u32>()));
+            for node in victims {
+                cluster.afflict(node, Some(DiskFault::Hang));
+                load.run(&mut cluster, dice.up_to(millis(30)));
+                cluster.power_off(node);
+            }
+            load.run(&mut cluster, dice.up_to(millis(100)));
+            cluster.run_for(dice.up_to(seconds(3)));
+            for node in victims {
+                cluster.afflict(node, None);
+                cluster.start(node);
+            }
+            load.run(&mut cluster, dice.up_to(millis(60)));
+        }
+        assert_served(&mut cluster, 60);
+    }
+}
