@@ -50,11 +50,13 @@ pub fn write_of(
 ) -> Write {
     let (span, len) = (span_of(piece), (piece.end - piece.start).exact::<usize>());
     if len < BLOCK_SIZE {
+        let is_trim = data.is_none();
         let data = data.unwrap_or_else(|| Bytes::from_static(&ZEROES[..len]));
         let (block, offset) = (span.first, (piece.start % BLOCK) as u16);
         return Write::Partial {
             block,
             offset,
+            is_trim,
             sum: Checksum::of(secret, key, block, &data),
             data,
         };

@@ -101,6 +101,8 @@ pub enum Write {
         block: u16,
         /// Where the part begins in the block.
         offset: u16,
+        /// It is the ragged end of a trim: all zeroes, for which a hole is not given space.
+        is_trim: bool,
         /// [`Checksum::of`] the part alone.
         sum: Checksum,
         /// The part's bytes.

@@ -8,11 +8,9 @@ use std::thread;
 use ballast_verify::cluster::{Injector, Options};
 
 use crate::initiator::{Entry, Host, READ, WRITE};
-use crate::raw::{self, Raw, header};
+use crate::raw::{self, NO_HOLE, Raw, header};
 use crate::reload::{configure, reload};
 use crate::{MIB, eventually, noise, nvme, options, sh, start};
-
-const NO_HOLE: u16 = 1 << 1;
 
 /// Makes the kernel send slowly, as a congested network would, even after the socket is closed.
 pub fn slow_down(socket: &TcpStream) {

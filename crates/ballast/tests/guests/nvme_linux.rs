@@ -6,7 +6,7 @@ use crate::machine::{GUEST, Machine, NETWORK, NO_ERRORS};
 use crate::nvme::{HOST, export, require_secrets};
 use crate::raw::Raw;
 use crate::reload::reload;
-use crate::{MIB, path_of, qemu, sh, start};
+use crate::{MIB, eventually, path_of, qemu, sh, start};
 
 const DISK: &str = "nqn.2027-01.local.ballast:disk";
 
@@ -98,5 +98,30 @@ fn linux_discovers_authenticates_zeroes_resizes_reads_a_snapshot_and_encrypts() 
     );
     machine.run("yes confidential | cmp -n 4194304 /dev/mapper/plain");
     sh(&cluster, &format!("nbdcopy {} copy; ! grep -q confidential copy", cluster.uri(0, "disk")));
+    machine.run(NO_ERRORS);
+}
+
+#[test]
+fn a_host_with_a_secret_that_is_refused_as_busy_waits_out_no_timeout() {
+    let cluster = start();
+    export(&cluster, MIB);
+    let secret = sh(&cluster, &format!("nvme gen-dhchap-key -m 1 -n {HOST}")).trim().to_owned();
+    require_secrets(&cluster, &format!("{HOST} {secret}\n"));
+    let mut machine = Machine::boot(&cluster, &format!("{NETWORK} -kernel {GUEST}/kernel-6.12"));
+    machine.run(&format!(
+        "/sbin/nvme connect {} -n {DISK} -S {secret} --reconnect-delay 1 --ctrl-loss-tmo -1 \
+         --keep-alive-tmo 60 && {}",
+        target(&cluster),
+        until("[ -e /dev/nvme0n1 ]")
+    ));
+
+    let majority = ["monitor-0", "monitor-1"];
+    cluster.strike(&majority).unwrap();
+    cluster.restart("gateway-0").unwrap();
+    let is_refused = || cluster.log("gateway-0").contains("cannot be opened just now");
+    eventually("the refusal", || is_refused().then_some(()));
+    majority.iter().for_each(|name| cluster.restart(name).unwrap());
+    machine.run("yes | dd of=/dev/nvme0n1 bs=4k count=1 iflag=fullblock oflag=direct");
+    machine.run("! dmesg | grep 'nvme.*timeout'");
     machine.run(NO_ERRORS);
 }

@@ -15,6 +15,8 @@ pub const TRIM: u16 = 4;
 pub const WRITE_ZEROES: u16 = 6;
 pub const BLOCK_STATUS: u16 = 7;
 
+pub const NO_HOLE: u16 = 1 << 1;
+
 pub const EINVAL: u32 = 22;
 pub const ENOSPC: u32 = 28;
 

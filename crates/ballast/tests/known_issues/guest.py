@@ -52,20 +52,17 @@ class Guest:
     def run(self, command):
         assert self.attempt(command), command
 
-    def connect(self, cluster, volume, options=""):
+    def connect(self, cluster, volume):
         """Makes a volume, and connects to it as docs/operating/nvme.md says."""
         cluster.run("volume", "create", volume, "--size", "64M")
         subsystem = cluster.run("nvme", "allow", volume, HOST).strip()
         address, port = cluster.processes["gateway-0"]["nvme"].split(":")
         target = f"-t tcp -a {address} -s {port} -n {subsystem} -q {HOST} -I {HOST_ID}"
-        self.run(f"/sbin/nvme connect {target} --reconnect-delay 1 --ctrl-loss-tmo -1 {options}")
+        self.run(f"/sbin/nvme connect {target} --reconnect-delay 1 --ctrl-loss-tmo -1")
         self.run(f"until [ -e /dev/nvme0n1 ]; do sleep 0.1; done; {WRITE}")
 
     def begin_write(self):
-        self.run(f"(if {WRITE}; then touch /written; else touch /failed; fi) &")
-
-    def has_written(self):
-        return self.attempt("[ -e /written ]")
+        self.run(f"({WRITE} || touch /failed) &")
 
     def has_failed(self):
         return self.attempt("[ -e /failed ]")

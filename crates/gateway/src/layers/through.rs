@@ -162,10 +162,11 @@ fn with_base(secret: &ChecksumKey, key: ChunkKey, partial: Write, base: &Blocks)
     Write::Overlay { offset, len, whole: Blocks::checksummed(secret, key, block, bytes.into()) }
 }
 
-/// Undoes [`with_base`].
+/// Undoes [`with_base`]. Like any overlay it takes space, even if it began as the end of a trim.
 pub(super) fn without_base(secret: &ChecksumKey, key: ChunkKey, overlay: &Write) -> Write {
     let &Write::Overlay { offset, len, ref whole } = overlay else { return overlay.clone() };
     let (block, data) =
         (whole.first, whole.data.slice(usize::from(offset)..usize::from(offset + len)));
-    Write::Partial { block, offset, sum: Checksum::of(secret, key, block, &data), data }
+    let sum = Checksum::of(secret, key, block, &data);
+    Write::Partial { block, offset, is_trim: false, sum, data }
 }

@@ -98,10 +98,22 @@ impl Link {
         result: anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         if let Err(error) = &result {
-            self.answer(ticket, Err(error.downcast_ref().copied().unwrap_or(Status::Busy)));
+            let status = error.downcast_ref().copied().unwrap_or(Status::Busy);
+            self.answer(ticket, Err(status));
             self.flush().await?;
+            if self.is_authenticated {
+                _ = timeout(STEP_LIMIT, self.refuse_all(status)).await;
+            }
         }
         result
+    }
+
+    /// Goes on until the host hangs up. Linux takes a refusal for a failure of authentication, and says
+    /// so in another command. If that gets no answer it waits for minutes, even on a closed socket.
+    async fn refuse_all(&mut self, status: Status) {
+        while let Ok(capsule) = self.wait().await {
+            self.answer(capsule.ticket(), Err(status));
+        }
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {

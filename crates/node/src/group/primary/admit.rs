@@ -267,8 +267,8 @@ impl Primary {
             Write::Blocks(blocks) => blocks.clone(),
             Write::Overlay { .. } => unreachable!("one without a stack is refused"),
             // The ragged end of a trim must not take space, least of all in a full cluster.
-            Write::Partial { block, data, .. }
-                if is_unwritten(cx, replica, key, *block) && data.iter().all(|&byte| byte == 0) =>
+            Write::Partial { block, is_trim: true, .. }
+                if is_unwritten(cx, replica, key, *block) =>
             {
                 return Ok(Op::Zero(Span::block(*block)));
             }
@@ -305,7 +305,7 @@ fn check(
 ) -> Result<(), Refusal> {
     let (makes_sense, intact) = match write {
         Write::Blocks(blocks) => (blocks.span().is_valid(), blocks.is_writable(secret, key)),
-        Write::Partial { block, offset, sum, data } => (
+        Write::Partial { block, offset, sum, data, .. } => (
             Span::block(*block).is_valid() && usize::from(*offset) + data.len() <= BLOCK_SIZE,
             *sum == Checksum::of(secret, key, *block, data),
         ),

@@ -73,9 +73,9 @@ impl Primary {
             Write::Fence => Op::Noop,
             Write::Zero(span) => zero(*span),
             Write::Blocks(blocks) => Op::Write(blocks.clone()),
-            Write::Partial { block, offset, data, .. } => {
+            Write::Partial { block, offset, is_trim, data, .. } => {
                 let base = merges.base(cx, replica, (key, stack), &numbers, *block)?;
-                if !base.sums[0].has_bytes() && data.iter().all(|&byte| byte == 0) {
+                if *is_trim && !base.sums[0].has_bytes() {
                     zero(Span::block(*block))
                 } else {
                     Op::Write(overwrite(cx, key, &base, (*offset).into(), data))

@@ -1,0 +1,13 @@
+# vms-6: one refusal stopped an NVMe host for two minutes
+
+**How it showed.** A Linux host with a secret reconnected while the monitors had no quorum, and was told that the controller was busy. It went on only 120 s after the cluster was well.
+
+**Cause.** The refusal is the answer to the last command of authentication, and the gateway then closed the socket. Linux reports the failure in another command, and waited out two timeouts of 60 s for an answer.
+
+**Fix.** A host that has authenticated gets the same refusal to every command until it hangs up, for at most 30 s.
+
+**Test.** `a_host_with_a_secret_that_is_refused_as_busy_waits_out_no_timeout` boots Linux 6.12, and fails without the fix. It replaces the script that was expected to fail, which now says that the host had gone on.
+
+**Cost.** A refused host that knows its secret can keep its place among the handshakes for 30 s more.
+
+**What is left.** A gateway that dies or reloads in the middle of a handshake still costs Linux a timeout of 60 s.
