@@ -65,6 +65,9 @@ Those that are still open are in the [known issues](../../README.md).
 - [layers-4](layers-4-a-large-diff.md): a large snapshot could not be exported or compared
 - [promises-8](promises-8-one-read-stopped-its-volume.md): under overload, one read that rightly waited stopped its whole volume
 - [quorum-3, promises-4, promises-6, promises-7, promises-11a](quorum-3-groups-waited-for-a-verdict.md): groups that made no progress waited for a verdict that never came
+- [stalls-1](stalls-1-one-party-can-change-many-groups.md), open: one party's word of a stall can change many groups
+- [promises-11d](promises-11d-zeroes-left-a-hole.md): write-zeroes with `NO_HOLE` left a hole in part of a block
+- [vms-6](vms-6-a-refusal-hung-an-nvme-host.md): one refusal stopped an NVMe host for two minutes
 - [monitor-4a, monitor-4b, layers-11e](monitor-4-work-that-grew-with-snapshots.md): the leader's work for a listing or a grant grew with the snapshots
 - [monitor-6, monitor-R1, monitor-R2](monitor-6-three-queues-of-the-leader.md): one party crowded out the others at the leader
 - [trust2-1](trust2-1-old-monitors-overtook-the-proof.md): old monitors went unnoticed once they had overtaken the proof

@@ -11,3 +11,4 @@ Each test fails without its fix. They were found by reading or by these tests, a
 **Cost.** A gateway that has been cut off may hear of a change to its volume up to 3.2 s after the cut ends.
 
 **Not mended (monitor-R3).** Volumes and snapshots still share 2^32 numbers, and none is used twice. Every chunk's key holds that number, and the defences against old disks rely on its only ever rising.
+Its test, `a_cluster_of_two_volumes_can_make_a_third…`, is expected to fail.

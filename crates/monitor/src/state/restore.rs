@@ -406,6 +406,16 @@ mod tests {
         assert!(restore(backup, &state).is_ok(), "known issue monitor-R4");
     }
 
+    /// Restores are the quickest way to spend numbers, and years of snapshots are another.
+    #[test]
+    #[should_panic = "known issue monitor-R3"]
+    fn a_cluster_of_two_volumes_can_make_a_third_whatever_its_past() {
+        let mut state = cluster();
+        (0..256).for_each(|_| state.catalogue.skip_lost_ids());
+        let new = NewVolume { name: "c".into(), size: 1 << 20, shared: false };
+        state.catalogue.create(vec![new]).expect("known issue monitor-R3");
+    }
+
     fn choose(holders: &[(u64, u64, u32)]) -> Option<[Vec<u32>; 2]> {
         let holder = |&(interval, sequence, node)| {
             (Reverse(Position { interval: Epoch(interval), sequence }), NodeId(node))

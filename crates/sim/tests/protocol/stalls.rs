@@ -1,15 +1,16 @@
 //! A group that makes no progress is changed, though nobody is blamed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ballast_map::{CHUNK_SIZE, NodeId, Peer};
+use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, Peer, VolumeId};
 use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{
     Cluster, Connection, Cut, DiskFault, Route, Spec, gateway, millis, seconds,
 };
 use ballast_wire::Message;
-use ballast_wire::control::{FromGateway, Stall, Wait};
+use ballast_wire::control::{FromGateway, FromNode, Stall, Wait};
 
 use crate::script::block;
 
@@ -177,27 +178,56 @@ fn a_copy_that_takes_long_is_not_given_up() {
     assert!(cluster.now() - began > seconds(6), "the copy was too quick to show anything");
 }
 
-/// One node is under 90% full. The groups that are left with one copy fit on the cluster, but not on it.
-#[test]
-fn a_substitute_that_has_no_room_makes_way_for_another() {
+/// Nodes 0 and 1 die once only one other has used under `segments` of its 1,024. Returns the first chunk
+/// that is unwritten, too.
+fn filled_and_two_dead(nodes: u32, segments: u32) -> (Cluster, Connection, u64) {
     let store = ballast_store::Config::tiny();
     let disk_bytes = store.disk_bytes_for(1024);
-    let spec = Spec { nodes: 9, max_copies_per_node: 128, disk_bytes, store, ..Spec::default() };
+    let spec = Spec { nodes, max_copies_per_node: 128, disk_bytes, store, ..Spec::default() };
     let mut cluster = Cluster::serving(spec);
     cluster.create_volume("disk", 4096 * CHUNK_SIZE, false);
     let guest = cluster.open(gateway(0), "disk");
     let used = |cluster: &Cluster, node| cluster.node(node).unwrap().store().used_segments();
-    for chunk in 0.. {
-        cluster.perform(guest, Intent::Write, block(chunk, 0));
-        if cluster.nodes().skip(2).filter(|node| used(&cluster, *node) < 922).count() == 1 {
-            break;
-        }
+    let mut written = 0;
+    while cluster.nodes().skip(2).filter(|node| used(&cluster, *node) < segments).count() != 1 {
+        cluster.perform(guest, Intent::Write, block(written, 0));
+        written += 1;
     }
     cluster.run_for(seconds(3));
     [0, 1].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    (cluster, guest, written)
+}
+
+/// One node is under 90% full. The groups that are left with one copy fit on the cluster, but not on it.
+#[test]
+fn a_substitute_that_has_no_room_makes_way_for_another() {
+    let (mut cluster, ..) = filled_and_two_dead(9, 922);
     cluster.run_for(seconds(40));
     let status = cluster.status().expect("there is a quorum");
     assert_eq!(status.groups.stalled, 0, "{:?}", status.warnings);
+}
+
+#[test]
+#[should_panic = "known issue promises-11a"]
+fn new_writes_to_other_groups_do_not_take_the_room_that_a_second_copy_needs() {
+    let stalled_beside = |new_chunks: u64| {
+        let (mut cluster, guest, written) = filled_and_two_dead(7, 820);
+        // Copying takes seconds, as it does with groups of a real size.
+        for node in cluster.nodes().skip(2).collect::<Vec<_>>() {
+            cluster.afflict(node, Some(DiskFault::SlowReads(millis(100))));
+        }
+        for chunk in written..written + new_chunks {
+            let (map, key) = (cluster.map(), ChunkKey::at(VolumeId(1), chunk * CHUNK_SIZE));
+            if map.group(map.group_of(key)).unwrap().home.iter().all(|node| node.0 >= 2) {
+                cluster.submit(guest, Intent::Write, block(chunk, 0));
+            }
+        }
+        cluster.run_for(seconds(60));
+        cluster.status().expect("there is a quorum").groups.stalled
+    };
+    assert_eq!(stalled_beside(0), 0, "there is room for every second copy");
+    let stalled = stalled_beside(1800);
+    assert!(stalled == 0, "known issue promises-11a: {stalled} groups take no writes");
 }
 
 /// For so many seconds, a gateway says that no primary answers it, except the one that it `spares`.
@@ -247,4 +277,35 @@ fn nor_can_it_end_each_interval_before_the_primary_reports_a_stall() {
     (0..CHUNKS).for_each(|chunk| _ = cluster.submit(guests[1], Intent::Write, block(chunk, 0)));
     slander(&mut cluster, None, 15);
     assert_eq!(cluster.waiting().count(), 0);
+}
+
+#[test]
+#[should_panic = "known issue stalls-1"]
+fn a_gateway_that_lies_about_its_waits_moves_only_a_few_primaries() {
+    let (mut cluster, _) = serving(Spec { nodes: 9, ..Spec::default() });
+    let (before, mut moved) = (cluster.map().groups.clone(), BTreeSet::new());
+    for _ in 0..10 {
+        slander(&mut cluster, None, 1);
+        let groups = cluster.map().all_groups().zip(&before);
+        let changed = groups.filter(|((_, now), old)| now.primary() != old.primary());
+        moved.extend(changed.map(|((id, _), _)| id));
+    }
+    let (moved, all) = (moved.len(), before.len());
+    assert!(moved <= all / 3, "known issue stalls-1: it moved {moved} of {all} primaries");
+}
+
+#[test]
+#[should_panic = "known issue stalls-1"]
+fn a_primary_that_lies_about_its_waits_costs_no_group_a_member() {
+    let ((mut cluster, _), liar) = (serving(Spec::default()), NodeId(0));
+    let is_short = |it: &Cluster| it.map().groups.iter().any(|group| !group.acting.is_full());
+    for _ in 0..20 {
+        let led = cluster.map().all_groups().filter(|(_, group)| group.primary() == liar);
+        let stalls =
+            led.map(|(id, it)| Stall { group: id, interval: it.interval, node: it.acting[1] });
+        let stalls = Message::FromNode(FromNode::Stalls(stalls.collect()));
+        cluster.inject(liar, cluster.leader().expect("there is one"), stalls);
+        let has_lost = cluster.run_until(Stall::REPEAT, is_short);
+        assert!(!has_lost, "known issue stalls-1: a healthy member was left out");
+    }
 }
