@@ -6,6 +6,8 @@
 
 **Fix.** The gateway says which it is, in `Write::Partial`.
 
-**Test.** `zeroing_part_of_a_block_takes_its_space_only_with_no_hole` fails without the fix. It replaces the script that was expected to fail, which now says that the block has its space.
+**Test.** `zeroing_part_of_a_block_takes_its_space_only_with_no_hole` fails without the fix. It replaces the script that was expected to fail. The first reproducer now finds the block allocated.
 
 **Cost.** A partial write has one more byte on the wire. An ordinary write of zeroes to part of a hole now takes space, as one to a whole block always did.
+
+**Not changed.** A trim of part of a hole, in a segment that already has its space, still writes a block of zeroes. That takes no more space, but block status then calls it data.

@@ -6,7 +6,7 @@
 
 **Fix.** A host that has authenticated gets the same refusal to every command until it hangs up, for at most 30 s.
 
-**Test.** `a_host_with_a_secret_that_is_refused_as_busy_waits_out_no_timeout` boots Linux 6.12, and fails without the fix. It replaces the script that was expected to fail, which now says that the host had gone on.
+**Test.** `a_host_with_a_secret_that_is_refused_as_busy_waits_out_no_timeout` boots Linux 6.12, and fails without the fix. It replaces the script that was expected to fail. In the first reproducer the host now goes on as soon as the cluster is well.
 
 **Cost.** A refused host that knows its secret can keep its place among the handshakes for 30 s more.
 

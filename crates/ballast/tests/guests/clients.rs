@@ -107,24 +107,25 @@ fn nbdinfo_lists_volumes_and_maps_their_holes() {
 #[test]
 fn zeroing_part_of_a_block_takes_its_space_only_with_no_hole() {
     let cluster = start();
-    let uri = cluster.create_volume("disk", MIB).unwrap();
+    let uri = cluster.create_volume("disk", 8 * MIB).unwrap();
+    // Space is taken by the segment, so each request has its own.
     let zero_at = |offset: u64| {
         let mut raw = Raw::open(&uri).unwrap();
         assert_eq!(raw.ask(WRITE_ZEROES, NO_HOLE, offset, 512), 0);
-        assert_eq!(raw.ask(WRITE_ZEROES, 0, offset + 4096, 512), 0);
-        assert_eq!(raw.ask(TRIM, 0, offset + 8192, 512), 0);
-        raw.assert_holds(offset, &[0; 3 * 4096]);
+        assert_eq!(raw.ask(WRITE_ZEROES, 0, offset + MIB, 512), 0);
+        assert_eq!(raw.ask(TRIM, 0, offset + 2 * MIB, 512), 0);
+        raw.assert_holds(offset, &[0; 4096]);
     };
     zero_at(0);
     // A volume that has layers takes another path.
     cluster.run("snapshot create disk@1").unwrap();
-    zero_at(MIB / 2);
+    zero_at(4 * MIB);
     let map: Value =
         serde_json::from_str(&sh(&cluster, &format!("nbdinfo --map --json {uri}"))).unwrap();
     let data = map.as_array().unwrap().iter().filter(|extent| extent["type"] == 0);
     let data: Vec<_> =
         data.map(|it| ["offset", "length"].map(|n| it[n].as_u64().unwrap())).collect();
-    assert_eq!(data, [[0, 4096], [MIB / 2, 4096]]);
+    assert_eq!(data, [[0, 4096], [4 * MIB, 4096]]);
 }
 
 #[test]
