@@ -22,4 +22,6 @@ monitor had started on an empty or old disk, the true disks were overwritten as 
 **Cost.** About 12 bytes in each message between monitors. A monitor that was down while the others were found outdated waits with them, unless its
 state is moved away. A backup must be restored on one monitor only, as the runbook says.
 
-**Attacked.** Stories of their own, around the lifting of a stop, found [two bugs](monitor2-1-lifting-a-stop.md). The choice between two origins was only read.
+**Attacked.** Stories of their own, around the lifting of a stop, found [two bugs](monitor2-1-lifting-a-stop.md).
+An empty monitor between the true state and a second founding, in 30 random orders of starting and with lost messages, made a majority with neither, and took
+the true state once the other was moved away. That story is now a test.

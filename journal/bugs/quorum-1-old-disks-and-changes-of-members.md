@@ -24,3 +24,6 @@ rules is taken out. In `tests/quorum/old_disks.rs`, two stories and the random h
 **Reproducer.** `stale-founders.py replaced cold`: no election while the third is away, and `after` comes back.
 
 **Cost.** After a power cut, a monitor that was added and never started is waited for too, as is one that a file names by mistake. Reports are longer.
+
+**Attacked.** The rule and `known_commit` were read, and nothing was found. The reproducer and 300 of the random histories passed again. Both sabotage patches
+of the rule were applied, and their scenarios still catch them.

@@ -266,3 +266,32 @@ fn a_revocation_that_fails_lifts_no_stop() {
     quorum.ask(1, Request::Order(Order::RevokeHolder { name: "nobody".into() })).unwrap_err();
     assert!(matches!(quorum.ask(1, create("ghost")), Err(Error::Refused(_))));
 }
+
+/// The monitors return in any order, over links that lose messages: one on the true state, one on
+/// that of a second founding, and one empty.
+#[test]
+fn an_empty_monitor_between_two_histories_makes_a_majority_with_neither() {
+    for seed in 0..30 {
+        let mut quorum = Quorum::new(3, seed << 32);
+        quorum.ask(1, create("kept")).unwrap();
+        quorum.run(seconds(1));
+        let [right, wrong, empty] = [0, 1, 2].map(|step| (seed + step) % 3 + 1);
+        let true_disk = quorum.seat(right).disk.clone();
+        (1..=3).for_each(|id| start_on(&mut quorum, id, &Stored::default()));
+        quorum.run(seconds(4));
+        let other_disk = quorum.seat(wrong).disk.clone();
+        (1..=3).for_each(|id| quorum.kill(id));
+        quorum.run(seconds(1));
+        quorum.mishaps = 20;
+        let mut starts = [(right, true_disk), (wrong, other_disk), (empty, Stored::default())];
+        starts.sort_by_cached_key(|_| quorum.random());
+        for (id, disk) in starts {
+            start_on(&mut quorum, id, &disk);
+            quorum.run(seconds(3));
+        }
+        assert_eq!(volumes(&mut quorum, empty), Err(Error::NoQuorum), "seed {seed}");
+        start_on(&mut quorum, wrong, &Stored::default());
+        quorum.run(seconds(10));
+        assert_eq!(volumes(&mut quorum, empty), names(&["kept"]), "seed {seed}");
+    }
+}
