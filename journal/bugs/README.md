@@ -21,6 +21,7 @@ Those that are still open are in the [known issues](../../README.md).
 - [trust-6, own-5](trust-6-a-pass-altered-snapshots.md): a pass could alter snapshots, and so other tenants' clones
 - [own-3, own-5](own-5-liars-stopped-the-monitors.md): one honest node could not stop old monitors, and two liars could stop good ones
 - [operator-2, operator-7, operator-8, operator-10, store-3](operator-7-disks-were-taken-by-name.md): disks were formatted, written to or given away on the strength of their names
+- [operator2-1, operator2-2](operator2-1-a-new-zeroed-device.md): a node of `up` refused a new zeroed device, and a fast clock's credential beat the operator's
 - [operator-19, operator-20](operator-19-join-could-not-be-repeated.md): a repeated `join` believed its own files, or had lost its key
 - [guests-1, guests-2, guests-13d](guests-1-2-a-reload-lost-hold-of-its-volumes.md): a reload lost hold of its guests' volumes
 - [guests-3](guests-3-a-reload-killed-the-gateway.md): a reload killed the gateway if it could not start on its configuration

@@ -12,7 +12,8 @@ They put it on record, let no other gateway in, wait out holders that are gone, 
 **Tests.** `a_migration_that_is_offline_or_fails_early…` and `the_end_of_a_migration_outlasts…` in `guests/libvirt.rs`, and the two tests of migrations in the monitor's
 `quorum/leases.rs`. All fail without the fix. Both reproducers now find nothing shared.
 
-**What remains (operator-9b, with a test that is expected to fail).** libvirt tells a hook nothing by which it could tell an ordinary start from an arrival. A start within 30 s of a migration that failed before `prepare`
-therefore has the volume from QEMU's launch until the `started` hook, which is the first moment of its firmware.
+**operator-9b.** That left a gap. A start within 30 s of a migration that had failed before `prepare` looked like an arrival, and had the volume until the `started` hook.
+But at `migrate` libvirt lets a hook edit the definition that has come. The hook now adds a random ticket to its `<metadata>`, and `prepare` shares only for a definition that shows it.
+The other checks stay, since an offline migration can save the ticket. `a_start_just_after_a_migration_that_failed_early…` fails without this.
 
-**Cost.** A migration fails if its target takes ten minutes to open the volume. A gateway that is silent as a migration ends is ended after 5 s, as by `volume unshare`.
+**Cost.** A migration fails if its target takes ten minutes to open the volume. A gateway that is silent as a migration ends is ended after 5 s, as by `volume unshare`. libvirt logs a migrated domain as tainted by a hook.

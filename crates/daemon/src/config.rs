@@ -89,6 +89,9 @@ pub struct NodeConfig {
     pub disk: PathBuf,
     /// The [identity](crate::drive::identity) of the block device that it was given. It formats no other.
     pub drive: Option<String>,
+    /// Lets it format another block device too, once it has read all of it and found only zeroes.
+    #[serde(default)]
+    pub any_zeroed_drive: bool,
     /// Leaves the holes in a disk file unallocated.
     #[serde(default)]
     pub sparse: bool,

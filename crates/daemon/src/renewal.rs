@@ -33,12 +33,28 @@ pub(crate) fn renewed_path(given: &Path) -> PathBuf {
 
 /// The credential in `given`, unless the same holder has renewed it since.
 pub(crate) fn load(given: &Path) -> Result<Credential, TrustError> {
-    let first = Credential::load(given)?;
-    let is_later = |other: &Credential| {
-        let holder = Identity { serial: first.identity().serial, ..other.identity().clone() };
-        holder == *first.identity() && other.expiry() > first.expiry()
+    Ok(choose(Credential::load(given)?, &renewed_path(given)))
+}
+
+/// Their dates cannot say which is the newer, since different clocks may have written them.
+fn choose(given: Credential, renewed: &Path) -> Credential {
+    let is_preferred = |other: &Credential| {
+        let holder = Identity { serial: given.identity().serial, ..other.identity().clone() };
+        let is_its_renewal = other.to_pem().starts_with(&heading(&given));
+        holder == *given.identity() && (is_its_renewal || given.expiry() < SystemTime::now())
     };
-    Ok(Credential::load(renewed_path(given)).ok().filter(is_later).unwrap_or(first))
+    Credential::load(renewed).ok().filter(is_preferred).unwrap_or(given)
+}
+
+/// The first line of a renewed credential's file. Readers of PEM skip it.
+fn heading(given: &Credential) -> String {
+    format!("In place of certificate {}.\n", given.identity().serial)
+}
+
+/// Keeps `credential` in `renewed`, to be used for as long as `given` holds the one that it does now.
+pub(crate) fn save(given: &Path, renewed: &Path, credential: &Credential) -> anyhow::Result<()> {
+    let heading = if renewed == given { String::new() } else { heading(&Credential::load(given)?) };
+    files::replace_secret(renewed, heading + &credential.to_pem())
 }
 
 /// Tells apart the steps of replacing the cluster's signing key.
@@ -106,7 +122,7 @@ impl Care {
             Some(unsaved) => unsaved,
             None => (orders.renew_before_ms, apply(&self.client(orders)?)?),
         };
-        files::replace_secret(&renewed_path(&self.path), credential.to_pem())
+        save(&self.path, &renewed_path(&self.path), &credential)
             .inspect_err(|_| self.unsaved = Some((order, credential.clone())))?;
         adopt(&self.keyring, Ok(credential));
         self.obeyed = Some(order);
@@ -168,7 +184,33 @@ fn adopt(keyring: &Keyring, credential: Result<Credential, TrustError>) {
 
 #[cfg(test)]
 mod tests {
+    use ballast_map::ClusterId;
+    use ballast_runtime::trust::{Authority, Role};
+
     use super::*;
+
+    #[test]
+    fn the_credential_that_came_last_is_used_whatever_its_signers_clock_said() {
+        let dir = tempfile::tempdir().unwrap();
+        let [given, renewed] = ["given", "renewed"].map(|it| dir.path().join(it));
+        let authority = Authority::generate(ClusterId(1)).unwrap();
+        let issue = |lifetime| authority.issue(Role::Node, 0, "node-0", lifetime).unwrap();
+        let give = |it: &Credential| files::replace_secret(&given, it.to_pem()).unwrap();
+        let in_use = || choose(Credential::load(&given).unwrap(), &renewed).identity().clone();
+        let day = Duration::from_secs(24 * 3600);
+
+        for lifetime in [CREDENTIAL_LIFETIME + day, CREDENTIAL_LIFETIME - day] {
+            let (renewal, replacement) = (issue(lifetime), issue(CREDENTIAL_LIFETIME));
+            give(&issue(CREDENTIAL_LIFETIME));
+            save(&given, &renewed, &renewal).unwrap();
+            assert_eq!(in_use(), *renewal.identity());
+            give(&replacement);
+            assert_eq!(in_use(), *replacement.identity());
+            // One that has ended replaces nothing.
+            give(&issue(Duration::ZERO));
+            assert_eq!(in_use(), *renewal.identity());
+        }
+    }
 
     #[test]
     fn a_credential_is_renewed_in_its_last_year_and_once_for_each_order() {

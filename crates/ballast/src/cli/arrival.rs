@@ -3,18 +3,25 @@
 //! libvirt does not say. It calls the hook with `migrate`, and for a live migration with `prepare` a
 //! moment later. But a migration that is offline, or that fails early, ends with no further call, and
 //! the next `prepare` is then an ordinary start, for which nothing may be shared.
+//!
+//! At `migrate` a hook may edit the definition that has come. So that one gets a ticket, which no
+//! definition that the host already had can show.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use roxmltree::{Document, Node};
 
 /// The longest that libvirt is expected to take from one call to the next.
 const PREPARE_WITHIN: Duration = Duration::from_secs(30);
+/// Of the ticket, in a domain's `<metadata>`.
+const NAMESPACE: &str = "urn:ballast:arrival";
 
-/// What is known of a domain's arrival is kept in empty files, among the gateway's sockets.
+/// What is known of a domain's arrival is kept in files, among the gateway's sockets.
 pub struct Arrival<'a> {
     name: &'a str,
     uuid: &'a str,
@@ -28,10 +35,14 @@ impl<'a> Arrival<'a> {
         Self { name, uuid, announced: note("announced"), believed: note("arriving") }
     }
 
-    pub fn announce(&self) -> anyhow::Result<()> {
+    /// Returns the domain's XML with a new ticket.
+    pub fn announce(&self, domain: &Document) -> anyhow::Result<String> {
         self.forget();
-        let made = File::create_new(&self.announced);
-        made.map(drop).with_context(|| format!("cannot make {}", self.announced.display()))
+        let ticket = format!("{:016x}", rand::random::<u64>());
+        File::create_new(&self.announced)
+            .and_then(|mut note| note.write_all(ticket.as_bytes()))
+            .with_context(|| format!("cannot make {}", self.announced.display()))?;
+        with_ticket(domain, &ticket).context("libvirt's XML describes no domain")
     }
 
     pub fn forget(&self) {
@@ -40,12 +51,14 @@ impl<'a> Arrival<'a> {
     }
 
     /// To be asked once, as the domain is prepared.
-    pub fn is_believed(&self) -> anyhow::Result<bool> {
+    pub fn is_believed(&self, domain: &Document) -> anyhow::Result<bool> {
+        let has_ticket = fs::read_to_string(&self.announced)
+            .is_ok_and(|ticket| ticket_of(domain).and_then(|it| it.text()) == Some(&ticket));
         let modified = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
         let is_live = modified(&self.announced).is_some_and(|announced| {
             // An offline migration saves the definition. A live one does so only at its end.
             let is_saved = self.definitions().iter().any(|it| modified(it) >= Some(announced));
-            !is_saved && announced.elapsed().unwrap_or_default() < PREPARE_WITHIN
+            has_ticket && !is_saved && announced.elapsed().unwrap_or_default() < PREPARE_WITHIN
         });
         if is_live {
             fs::rename(&self.announced, &self.believed)?;
@@ -84,5 +97,50 @@ impl<'a> Arrival<'a> {
         let users = users.or_else(|| Some(variable("HOME=")?.join(".config")));
         let roots = [PathBuf::from("/etc")].into_iter().chain(users);
         roots.map(|root| root.join(format!("libvirt/qemu/{}.xml", self.name))).collect()
+    }
+}
+
+fn ticket_of<'a, 'b>(domain: &'a Document<'b>) -> Option<Node<'a, 'b>> {
+    domain.descendants().find(|it| it.tag_name().namespace() == Some(NAMESPACE))
+}
+
+/// It takes the place of an earlier migration's ticket. libvirt reads only one `<metadata>`.
+fn with_ticket(domain: &Document, ticket: &str) -> Option<String> {
+    let root = domain.root_element();
+    let before = |node: Node| node.range().start..node.range().start;
+    let ticket = format!("<ballast:arrival xmlns:ballast='{NAMESPACE}'>{ticket}</ballast:arrival>");
+    let alone = format!("<metadata>{ticket}</metadata>");
+    let (place, new) = match root.children().find(|it| it.has_tag_name("metadata")) {
+        None => (before(root.first_element_child()?), alone),
+        Some(metadata) => match (ticket_of(domain), metadata.first_element_child()) {
+            (Some(old), _) => (old.range(), ticket),
+            (None, Some(other)) => (before(other), ticket),
+            (None, None) => (metadata.range(), alone),
+        },
+    };
+    let mut xml = domain.input_text().to_owned();
+    xml.replace_range(place, &new);
+    Some(xml)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_domain_has_one_ticket_and_keeps_its_other_metadata() {
+        let theirs = "<metadata xmlns:a='urn:a'> <a:b>é</a:b> </metadata>";
+        for metadata in ["", "<metadata/>", theirs] {
+            let mut xml = format!("<domain><name>vm1</name>{metadata}</domain>");
+            for ticket in ["first", "second"] {
+                xml = with_ticket(&Document::parse(&xml).unwrap(), ticket).unwrap();
+            }
+            let domain = Document::parse(&xml).unwrap();
+            let ticket = ticket_of(&domain).unwrap();
+            assert!(ticket.text() == Some("second") && !xml.contains("first"), "{xml}");
+            assert!(ticket.parent().unwrap().has_tag_name("metadata"), "{xml}");
+            assert_eq!(xml.matches("<metadata").count(), 1);
+            assert_eq!(xml.contains("<a:b>é</a:b>"), metadata == theirs);
+        }
     }
 }

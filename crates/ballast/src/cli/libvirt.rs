@@ -11,6 +11,7 @@ use ballast_daemon::gateway::migration;
 use roxmltree::{Document, Node};
 
 use super::arrival::Arrival;
+use crate::output::print;
 
 /// The gateway's socket for NBD, which lies beside its directory of vhost sockets.
 const NBD_SOCKET: &str = "nbd.sock";
@@ -32,8 +33,8 @@ enum Disk<'a> {
 }
 
 impl Hook {
-    /// An error keeps the domain from starting, or from migrating here. Nothing may be printed,
-    /// since libvirt would take it for the domain's new XML.
+    /// An error keeps the domain from starting, or from migrating here. libvirt takes whatever is
+    /// printed for the domain's new XML.
     pub fn run(&self, directory: &Path) -> anyhow::Result<()> {
         let xml = io::read_to_string(io::stdin())?;
         if !["migrate", "restore", "prepare", "started", "release"].contains(&&*self.operation) {
@@ -49,8 +50,8 @@ impl Hook {
         let arrival = Arrival::of(&self.domain, uuid.unwrap_or(&self.domain), directory);
         let outcome = match &*self.operation {
             // Only the target is told of a migration.
-            "migrate" => arrival.announce(),
-            "prepare" => prepare(&disks, arrival.is_believed()?, directory),
+            "migrate" => arrival.announce(&domain).and_then(|xml| Ok(print(xml).map(drop)?)),
+            "prepare" => prepare(&disks, arrival.is_believed(&domain)?, directory),
             "started" => arrival.confirm(),
             "restore" => {
                 arrival.forget();

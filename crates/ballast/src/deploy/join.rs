@@ -332,6 +332,7 @@ impl JoinArgs {
             listen: ports.cluster(),
             disk: format!("{name}.disk").into(),
             drive: drive::identity(disk),
+            any_zeroed_drive: false,
             sparse: self.sparse,
             never_poll: false,
             checksum_cache_bytes: None,

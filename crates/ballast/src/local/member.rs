@@ -230,6 +230,8 @@ impl Member<'_> {
             listen: self.ports().cluster(),
             disk: self.disk(),
             drive: self.drive(),
+            // A script may put a new device behind the same name, and then only runs the node again.
+            any_zeroed_drive: true,
             sparse: self.plan.sparse,
             never_poll: self.plan.never_poll,
             checksum_cache_bytes: self.plan.checksum_cache.map(|bytes| bytes.exact::<usize>()),

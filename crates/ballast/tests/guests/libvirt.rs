@@ -32,6 +32,7 @@ impl Hypervisor {
             fs::set_permissions(dir.join(name), fs::Permissions::from_mode(0o755)).unwrap();
         };
         let (home, vhost) = (dir.display(), crate::path_of(cluster, gateway, "vhost"));
+        let nbd = crate::path_of(cluster, gateway, "nbd_socket");
         let hook = HOOK.replace("hook --", &format!("hook --dir {home}/vhost --"));
         script("etc/hooks/qemu.d/ballast", &hook);
         script(
@@ -46,7 +47,7 @@ impl Hypervisor {
             ),
         );
         let line = format!(
-            "cd {home}; ln -s {vhost} vhost; PATH=$(dirname {PROGRAM}):$PATH:/usr/sbin
+            "cd {home}; ln -s {vhost} vhost; ln -s {nbd} nbd.sock; PATH=$(dirname {PROGRAM}):$PATH:/usr/sbin
             export HOME=$PWD XDG_{{CONFIG,CACHE}}_HOME=$PWD XDG_RUNTIME_DIR=$PWD
             exec setpriv --pdeathsig KILL unshare --map-root-user --mount --uts --pid --kill-child --mount-proc \
                 sh -ec 'hostname {gateway}; mount --bind etc /etc/libvirt
@@ -126,12 +127,12 @@ fn example(words: &str) -> &'static str {
     blocks.find(|block| block.contains(words)).unwrap()
 }
 
-/// Gives the line that runs a step of the hook, for a domain with the disk `vm1` on the first gateway.
+/// Gives the line that runs a step of the hook, and writes to `xml` a domain with the disk `vm1` on the first gateway.
 fn hook_without_libvirt(cluster: &Cluster) -> impl Fn(&str) -> String {
     let vhost = crate::path_of(cluster, "gateway-0", "vhost");
     let disk = example("vhostuser").replace("/run/ballast/vhost", &vhost);
     fs::write(cluster.scratch("xml"), format!("<domain><uuid>1</uuid>{disk}</domain>")).unwrap();
-    move |step| format!("{PROGRAM} vhost hook --dir {vhost} -- vm1 {step} <xml")
+    move |step| format!("{PROGRAM} vhost hook --dir {vhost} -- vm1 {step}")
 }
 
 fn is_shared(cluster: &Cluster) -> bool {
@@ -183,11 +184,6 @@ fn an_nbd_disk_that_libvirt_has_weakened_is_refused_and_the_one_on_the_page_is_n
     let cluster = crate::start();
     cluster.create_volume("vm1", 64 * MIB).unwrap();
     let host = Hypervisor::start(&cluster, "gateway-0");
-    std::os::unix::fs::symlink(
-        crate::path_of(&cluster, "gateway-0", "nbd_socket"),
-        host.dir.join("nbd.sock"),
-    )
-    .unwrap();
     let disk = example("protocol='nbd'");
     let weakened = disk
         .replace(" error_policy='stop'", "")
@@ -201,6 +197,19 @@ fn an_nbd_disk_that_libvirt_has_weakened_is_refused_and_the_one_on_the_page_is_n
     output_of(&mut create("--validate --paused", disk)).unwrap();
     output_of(&mut host.virsh("destroy vm1")).unwrap();
     assert_eq!(cluster.json::<Value>("volume info vm1").unwrap()["shared"], true);
+}
+
+#[test]
+fn a_domain_on_nbd_migrates_with_the_hook_too() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let [here, there] = ["gateway-0", "gateway-1"].map(|name| Hypervisor::start(&cluster, name));
+    let disk = example("protocol='nbd'");
+    let create = format!("create --paused {}", here.domain(&cluster, disk));
+    output_of(&mut here.virsh(&create)).unwrap();
+    output_of(&mut here.migrate(&cluster, &there, disk)).unwrap();
+    eventually("the sharing to end", || (!is_shared(&cluster)).then_some(()));
+    assert_open_only_on(&cluster, "gateway-1");
 }
 
 #[test]
@@ -237,23 +246,25 @@ fn the_end_of_a_migration_outlasts_an_absent_gateway_and_absent_monitors() {
     cluster.create_volume("vm1", 64 * MIB).unwrap();
     let hook = hook_without_libvirt(&cluster);
     for absent in [vec!["gateway-0".into()], cluster.names("monitor")] {
-        sh(&cluster, &format!("{}; {}", hook("migrate"), hook("prepare")));
+        sh(&cluster, &format!("{} <xml >arrived; {} <arrived", hook("migrate"), hook("prepare")));
         assert!(is_shared(&cluster));
         absent.iter().for_each(|name| cluster.kill(name).unwrap());
-        output_of(&mut command(&cluster, &hook("release"))).unwrap_err();
+        output_of(&mut command(&cluster, &format!("{} <arrived", hook("release")))).unwrap_err();
         absent.iter().for_each(|name| cluster.restart(name).unwrap());
         cluster.wait_healthy(LIMIT).unwrap();
         eventually("the sharing to end", || (!is_shared(&cluster)).then_some(()));
     }
 }
 
-/// Until QEMU has been launched, such a start looks to the hook just like an arrival.
 #[test]
-#[should_panic = "known issue operator-9b"]
 fn a_start_just_after_a_migration_that_failed_early_never_has_the_volume_shared() {
     let cluster = crate::start();
     cluster.create_volume("vm1", 64 * MIB).unwrap();
     let hook = hook_without_libvirt(&cluster);
-    sh(&cluster, &format!("{}; {}", hook("migrate"), hook("prepare")));
-    assert!(!is_shared(&cluster), "known issue operator-9b: it is shared until QEMU is stopped");
+    let (migrate, prepare) = (hook("migrate"), hook("prepare"));
+    sh(&cluster, &format!("{migrate} <xml >earlier; {prepare} <xml"));
+    assert!(!is_shared(&cluster));
+    // Nor if the host's own definition came by an earlier migration.
+    sh(&cluster, &format!("{migrate} <earlier; {prepare} <earlier"));
+    assert!(!is_shared(&cluster));
 }

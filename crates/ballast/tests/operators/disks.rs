@@ -175,6 +175,57 @@ fn a_node_keeps_to_its_drive_when_the_kernels_names_change_places() {
     script(&cluster, "export -f ballast join refused soon; unshare --mount bash -e lines");
 }
 
+#[test]
+fn a_node_of_up_rejoins_unbidden_on_a_new_device_of_zeroes_and_on_no_other() {
+    let cluster = start();
+    if !command(&cluster, "test -w /dev/loop-control").status().unwrap().success() {
+        return eprintln!("skipped: it needs loop devices");
+    }
+    let uri = cluster.create_volume("disk", 16 * MIB).unwrap();
+    io(&uri, "write -P 3 0 16M");
+    cluster.kill("node-0").unwrap();
+    let (disk, config) = (disk_of(&cluster, "node-0"), config_of(&cluster, "node-0"));
+    let (config, limit) = (config.display(), LIMIT.as_secs());
+    script(
+        &cluster,
+        &format!(
+            r#"truncate -s 256M new
+            echo precious | dd of=new bs=1M seek=200 conv=notrunc; cp new before
+            device=$(losetup -f --show new); exec 8<$device; losetup -d $device
+            ln -sf $device {disk}
+            refused 'not the drive that this node was given' ballast daemon node {config}
+            cmp new before
+
+            dd if=/dev/zero of=$device bs=1M seek=200 count=1 conv=fsync
+            timeout {limit} {PROGRAM} daemon node {config} & node=$!
+            trap 'kill $node; wait $node' EXIT
+            is_back() {{ ballast node explain node-0 | grep -q $device; }}
+            soon is_back
+            ballast status --wait"#
+        ),
+    );
+    io(&uri, "read -P 3 0 16M");
+}
+
+/// The machine's only drive is a loop device, in a `/sys/block` of the test's own.
+#[test]
+fn all_disks_leaves_a_drive_that_is_open_without_a_lock() {
+    let cluster = start();
+    if !command(&cluster, "test -w /dev/loop-control").status().unwrap().success() {
+        return eprintln!("skipped: it needs loop devices");
+    }
+    let lines = r#"truncate -s 256M blank
+        device=$(losetup -f --show blank); trap 'losetup -d $device' EXIT
+        mount -t tmpfs tmpfs /sys/block
+        drive=/sys/block/$(basename $device); mkdir -p $drive/device; echo 524288 >$drive/size
+        exec 8<$device
+        refused 'is in use' join --all-disks --dry-run 8<&-
+        exec 8<&-
+        join --all-disks --dry-run | grep 'would join'"#;
+    fs::write(cluster.scratch("lines"), lines).unwrap();
+    script(&cluster, "export -f ballast join refused; unshare --mount bash -e lines");
+}
+
 /// It must open its store before it can ask the monitors, and nothing on the disk tells it not to.
 #[test]
 #[should_panic = "known issue operator-10b"]

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use ballast_runtime::trust::{Authority, Credential, Role};
 
 use crate::config::CREDENTIAL_LIFETIME;
-use crate::files;
+use crate::{files, renewal};
 
 /// Signs the `given` credential again, if there is no renewal of it, and it has ended or its
 /// authority has been replaced. It keeps its serial number, so that a revocation still holds.
@@ -23,7 +23,7 @@ pub fn make_up_for_loss(given: &Path, renewed: &Path, authority: &Path) -> anyho
         return Ok(());
     }
     tracing::warn!("the credential has ended, or is another authority's; signing it again");
-    files::replace_secret(renewed, authority.issue_to(holder, CREDENTIAL_LIFETIME)?.to_pem())
+    renewal::save(given, renewed, &authority.issue_to(holder, CREDENTIAL_LIFETIME)?)
 }
 
 #[cfg(test)]

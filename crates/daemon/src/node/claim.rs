@@ -6,6 +6,7 @@
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use ballast_cast::Cast;
 use ballast_map::{ClusterId, DiskId, NodeId};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
@@ -89,6 +90,15 @@ pub fn owner(disk: &mut Disk, cluster: ClusterId) -> Option<NodeId> {
         Ok(Contents::Store(label)) if label.cluster == cluster => Some(label.node),
         _ => None,
     }
+}
+
+/// Reads the whole disk, unless it finds something first. What cannot be read may be anything.
+pub fn is_all_zeroes(disk: &mut Disk) -> bool {
+    let (size, zeroes) = (disk.size(), vec![0; END_BYTES]);
+    (0..size).step_by(END_BYTES).all(|offset| {
+        let len = END_BYTES.min((size - offset).clamped());
+        disk.read(offset, len).is_ok_and(|bytes| bytes[..] == zeroes[..len])
+    })
 }
 
 /// Makes a disk blank, so that neither Ballast nor any other program finds a trace of what it held.

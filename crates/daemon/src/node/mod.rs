@@ -56,7 +56,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         return Ok(());
     }
     let mut disk = Disk::open(&config.disk, config.sparse)?;
-    let format = if force { MayFormat::Foreign } else { may_format(config) };
+    let format = if force { MayFormat::Foreign } else { may_format(config, &mut disk) };
     let reactor = listen(config, &keyring)?;
     let scrapes = serve_metrics(config, &keyring, &reactor)?;
     let mut sizes = ballast_store::Config::for_disk(disk.size());
@@ -120,14 +120,22 @@ pub fn give_disk(config: &NodeConfig, user: &str) -> anyhow::Result<()> {
         return Ok(());
     }
     let node = Some(NodeId(identity.number.try_into()?));
-    let _held = open_vetted(&config.disk, true, identity.cluster, node, &may_format(config))?;
+    let _held = open_vetted(&config.disk, true, identity.cluster, node, &by_identity(config))?;
     let status = Command::new("chown").args(["--", user]).arg(&config.disk).status();
     ensure!(status.context("cannot run chown")?.success(), "cannot give the disk to {user}");
     Ok(())
 }
 
+fn may_format(config: &NodeConfig, disk: &mut Disk) -> MayFormat {
+    let may_stray = config.any_zeroed_drive && !crate::drive::is_volume(&config.disk);
+    match by_identity(config) {
+        MayFormat::NotThisDrive(_) if may_stray && claim::is_all_zeroes(disk) => MayFormat::Blank,
+        verdict => verdict,
+    }
+}
+
 /// Unlike a file's name, a device's can lead to another drive after a reboot.
-fn may_format(config: &NodeConfig) -> MayFormat {
+fn by_identity(config: &NodeConfig) -> MayFormat {
     let stranger =
         crate::drive::identity(&config.disk).filter(|it| Some(it) != config.drive.as_ref());
     stranger.map_or(MayFormat::Blank, MayFormat::NotThisDrive)
