@@ -14,3 +14,6 @@ left the copy empty, and exited 0 (operator-1, layers-2). `bench` wrote over any
 Both fail without the fix. In the reproducers the commands now exit 1, and the volumes are unharmed.
 
 **Cost.** One more query for each open. A second `bench` on volumes that were kept needs `--overwrite`.
+
+**Attacked.** The fix was read, and as a normal user an image was imported, cloned and compared, and `bench` was run twice, and refused on volumes that it had kept.
+Short runs of `bench/shape`, `bench/compare` and the scoreboard still work. Nothing was found.

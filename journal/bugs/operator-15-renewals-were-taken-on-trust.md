@@ -13,3 +13,5 @@ not spend its day's renewals. Certificates all begin on one past date, since a b
 In the reproducers `renew-daemons` exits 1 and names the daemons, and with the fast clock every write is answered.
 
 **Cost.** One more order for each renewal. `replace-authority switch` and `finish` need a quorum.
+
+**Attacked.** A daemon still chose between two credentials by their dates, which is [operator2-2](operator2-1-a-new-zeroed-device.md). The first reproducer was run again, and `renew-daemons` exits 1.

@@ -14,3 +14,5 @@ the monitor's own words, when the last monitor has ended before the cluster serv
 `up` exits 1, and the older program still serves.
 
 **Cost.** None.
+
+**Attacked.** `up` was run again as a normal user, with no `--disk`, and with one disk zeroed. Each time it served the same data.

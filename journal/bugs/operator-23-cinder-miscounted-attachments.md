@@ -14,3 +14,6 @@ The last part of operator-R, `up --disk`, is [with the other disks](operator-7-d
 `only_its_owner_can_read_a_monitors_state`. Each fails without its fix. The reproducer of operator-23 finds that the host stays.
 
 **Cost.** An upload of an attached volume makes a clone. If `cinder-volume` dies in those 15 s, the host stays allowed, as it did before.
+
+**Attacked.** The watcher was only read: it takes the volume's lock, and spares a host whose attachment is being made. If the monitors are away when it acts, it gives up and the host stays allowed.
+A monitor's state under `up` was seen to have mode 0600.

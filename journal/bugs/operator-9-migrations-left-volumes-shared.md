@@ -17,3 +17,6 @@ But at `migrate` libvirt lets a hook edit the definition that has come. The hook
 The other checks stay, since an offline migration can save the ticket. `a_start_just_after_a_migration_that_failed_early…` fails without this.
 
 **Cost.** A migration fails if its target takes ten minutes to open the volume. A gateway that is silent as a migration ends is ended after 5 s, as by `volume unshare`. libvirt logs a migrated domain as tainted by a hook.
+
+**Attacked.** The rules of timing were read, and the ticket came of that. Under real libvirt daemons a writing guest was also migrated on NBD, its gateway was killed,
+and after `virsh resume` its files were sound. Both reproducers still find nothing shared.
