@@ -44,7 +44,7 @@ Those that are still open are in the [known issues](../../README.md).
 - [store-2, node-1, node-2, store-R1](store-2-full-tails.md): full tails made groups wait for each other for ever
 - [trust-4, trust-8, trust-9, trust-10b](trust-4-stuck-peers-and-replays.md): what stuck peers, silent ones, a replay or a revoked monitor could cost a pair that was well
 - [trust-7](trust-7-the-old-key-got-a-new-credential.md): replacing the signing key did not shut out whoever had the old one
-- [operator-9, vms-5](operator-9-migrations-left-volumes-shared.md): libvirt's migrations left volumes shared, so that a VM could run twice
+- [operator-9, operator-9b, vms-5](operator-9-migrations-left-volumes-shared.md): libvirt's migrations left volumes shared, so that a VM could run twice
 - [operator-15, trust-10a, quorum-5](operator-15-renewals-were-taken-on-trust.md): renewals were reported that had failed, or that nobody would accept
 - [operator-23, operator-R, trust-10c](operator-23-cinder-miscounted-attachments.md): Cinder cut off a running instance, and four smaller faults
 - [node-9, node-8, node-11](node-9-a-scrub-ended-unfinished.md): a scrub ended with copies unchecked, or never ended

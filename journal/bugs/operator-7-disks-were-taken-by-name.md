@@ -15,8 +15,8 @@ The reproducers all find the disks unchanged, and that of operator-2, with a rea
 
 **What remains (operator-10b, with a test that is expected to fail).** A node that was down when it was removed writes to its disk once more if that has since been used raw, with no known signature and a root left in place.
 
-**Cost.** A blank drive in a dead one's place needs a line in the node's configuration, which the refusal prints. A node reads five more blocks as it starts.
+**Cost.** A blank drive in a dead one's place needs a line in the node's configuration, which the refusal prints. A node reads seven more blocks as it starts.
 
 **Attacked.** Nodes of `up` on files, links, loop devices and FUSE files were run again on zeroed, older and replaced disks. A new loop device was refused, which is
 [operator2-1](operator2-1-a-new-zeroed-device.md). Real `mkfs` programs were run over a store. ext2, ext4, XFS and swap were left alone, but Minix, BFS and swap with pages of 64 KiB
-were written to. No list of signatures is complete, so that is more of operator-10b, and a node that was only stopped is open to it too. The check for open drives now has a test, `all_disks_leaves_a_drive_that_is_open_without_a_lock`.
+were written to. Such swap is now known, and tested. No list of signatures is complete, so that is more of operator-10b, and a node that was only stopped is open to it too. The check for open drives now has a test, `all_disks_leaves_a_drive_that_is_open_without_a_lock`.

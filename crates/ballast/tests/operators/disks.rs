@@ -90,6 +90,7 @@ fn a_node_writes_nothing_to_a_disk_that_has_been_put_to_another_use() {
     for (reuse, words) in [
         (r"printf '\125\252' | dd bs=1 seek=510 conv=notrunc 1<>", "a partition table"),
         ("mkswap", "swap space"),
+        ("mkswap --pagesize 65536", "swap space"),
         ("printf LABELONE | dd bs=512 seek=1 conv=notrunc,sync 1<>", "LVM"),
     ] {
         sh(&cluster, &format!("cp --sparse=always store {disk}; {reuse} {disk}"));

@@ -29,7 +29,10 @@ const SIGNATURES: &[(usize, &[u8], &str)] = &[
     (4120, b"\xc6\x85\x73\xf6", "a member of bcache or bcachefs"),
     (512, b"LABELONE", "an LVM volume"),
     (0, b"LUKS\xba\xbe", "an encrypted volume"),
+    // At the end of the first page, whatever its size.
     (4086, b"SWAPSPACE2", "swap space"),
+    (16_374, b"SWAPSPACE2", "swap space"),
+    (65_526, b"SWAPSPACE2", "swap space"),
     (0, b"bluestore block device", "Ceph's data"),
     (0, b"QFI\xfb", "a qcow2 image"),
 ];
