@@ -9,3 +9,5 @@ meet a hiccup, so p99 lies on a cliff. Over 64 seeds it was 1.5 to 4.1 ms before
 As a control we compared two windows that both follow the verdict, so that the cluster is the same in each. Over 48 seeds that ratio ran from 0.53 to 1.79, and was 1.5 or more six times.
 
 On that hardware the test now pools the requests of twelve seeds, under the same limit. Each of the twelve must also meet the other conditions. Four sets of twelve gave 1.06, 1.08, 1.10 and 1.25, so the first window is a little worse, and well within the limit. The other kinds of hardware are tested as before.
+
+**Checked independently,** by reading. Both keep their limits, their workload and their first seed. The pooled p99 could miss a small fault in just one run of the twelve.

@@ -11,3 +11,6 @@ The reproducer now has the volume at 32 MiB, and a new write works. The test of 
 in the layer above, which now frees it. It writes another block there instead, and asserts what it did.
 
 **Cost.** While a lower pair is stuck, a block may be moved twice.
+
+**Attacked.** The merge of an upper pair was read against writes, masks and an abandoned move below it, and the seeds with snapshots were run. Nothing was found.
+The changed test of layers-5 is as strict: it still asserts that one plan is stuck until the third member returns.

@@ -13,3 +13,5 @@ The reproducer of monitor-4a now has no election, and writes wait 0.06 s for a d
 **Still open (monitor-4b).** A backup, and a snapshot of the monitors' log, encode the whole state on the thread that sends Raft's heartbeats. With millions of snapshots that causes an election.
 
 **Cost.** The monitors' state has another field.
+
+**Attacked.** By reading only: the two tables of names through create, rename and delete, and the search for a fork against every way in which a view is made. Nothing was found.

@@ -12,3 +12,5 @@ Each test fails without its fix. They were found by reading or by these tests, a
 
 **Not mended (monitor-R3).** Volumes and snapshots still share 2^32 numbers, and none is used twice. Every chunk's key holds that number, and the defences against old disks rely on its only ever rising.
 Its test, `a_cluster_of_two_volumes_can_make_a_third…`, is expected to fail.
+
+**Attacked.** By reading only: the account when an accuser makes room, and the order of reminders and of rebuilds. Nothing was found.

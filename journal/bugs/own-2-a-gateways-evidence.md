@@ -18,3 +18,6 @@ marks its copy incomplete, on its disk, and passes the proof to the other member
   Nor does it after a split, which drops the proof. The fix is to keep each such break in the log, on disk and in catch-up. It has not been tried yet.
 - If the gateway has restarted too, [nothing is left that could tell](../markers.md#what-cannot-be-told) this from an ordinary power cut. No fix is possible that still recovers from those by itself,
   unless each write also waits for some further disk that is trusted not to go back.
+
+**Attacked.** Splits, salvage, retried writes and each change of `resumed` were read for a proof that convicts a sound copy, and in 2,000 seeds none convicted a witness.
+Two stories broke the fix, and both are mended: [stalls2-1](stalls2-1-a-proof-outlived-its-write.md) and [stalls2-5](stalls2-5-a-proof-came-too-soon.md). A restore of the monitors was not tried.

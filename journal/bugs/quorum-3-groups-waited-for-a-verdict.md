@@ -25,3 +25,7 @@ Tenants compete for the last few percent, and a substitute that is given up keep
 At first a gateway passed over a primary after 150 ms of silence, which cost a fifth of the throughput on full links. With 2 s, twelve seeds of `saturation.rs` serve as much as they do with no such changes.
 A gateway that lies can now move the lead of any group among its members, at that rate or by naming cuts. Its word still moves no data, but that breaks P107 ([stalls-1](stalls-1-one-party-can-change-many-groups.md)).
 So a gateway that reaches none of a group's members, or only one that reaches no other, waits until the cut ends, and `status` says so.
+
+**Attacked.** In the simulator, a third, half and all of nine disks hung for 20 s with nobody blamed, and then recovered, with and without a power cut. No write was lost, and every group was clean within 21 s.
+With all disks hung, 36 of 64 groups began a copy that was of no use. A gateway that accused every primary for 10 s cost no group a member, and no other write more than 1 ms.
+But it could hinder the cure of real faults in [three ways](stalls2-2-a-gateways-claims-hindered-cures.md), now mended.

@@ -88,9 +88,7 @@ impl Group {
         }
         if replica.has_missed(cx, acknowledged) {
             if replica.heed_proof(cx, acknowledged, proof) {
-                for member in replica.other_members(cx) {
-                    replica.send(cx, member, Body::Forgotten { acknowledged, proof });
-                }
+                replica.pass_on_proof(cx, acknowledged, proof);
             }
             return cx.refuse(receipt, Refusal::Busy);
         }
@@ -178,6 +176,7 @@ impl Group {
             Role::Primary(primary) => primary.advance(cx, &mut self.replica),
             Role::Follower(follower) => follower.advance(cx, &mut self.replica),
         }
+        self.replica.act_on_proof(cx);
         let nominee = self.nominee();
         self.reads.advance(cx, &mut self.replica, nominee);
     }

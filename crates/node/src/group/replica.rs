@@ -27,6 +27,8 @@ pub(crate) struct Replica {
     /// Where the log stood, and in which interval, when it first went on after a restart. A
     /// copy that is caught up takes its primary's.
     pub(super) resumed: Option<(Position, Epoch)>,
+    /// The latest write that a gateway has proved it to lack, until that has been acted on.
+    lacks: Option<(Position, Pass)>,
     pub work: Work,
     /// How far the log is known to be on the disk. It starts each interval at zero.
     pub durable: u64,
@@ -59,6 +61,7 @@ impl Replica {
                 .is_some_and(|log| is_witness(log.state, log.last(), cx.unbroken_since)),
             has_been_active: false,
             resumed: None,
+            lacks: None,
             work: Work::new(cx, id),
             durable: 0,
             journalling: VecDeque::new(),
@@ -255,17 +258,42 @@ impl Replica {
         acknowledged > self.last(cx) || self.resumed.is_some_and(skipped)
     }
 
-    /// Gives the copy up if it is proved to lack an acknowledged write, so that it serves nobody's
-    /// reads and takes no write on top. Says whether it is so proved.
+    /// Says whether the copy is proved to lack an acknowledged write, and if so keeps the proof.
     pub fn heed_proof(&mut self, cx: &mut Context, acknowledged: Position, proof: Pass) -> bool {
-        let is_proved = self.is_member(cx)
-            && acknowledged.interval <= self.interval
-            && self.has_missed(cx, acknowledged)
-            && proof == cx.proof_of_commit(self.id, acknowledged);
-        if is_proved {
-            self.distrust(cx);
+        let is_proved = self.is_proved_to_lack(cx, acknowledged, proof);
+        if is_proved && self.lacks.is_none_or(|(known, _)| known <= acknowledged) {
+            self.lacks = Some((acknowledged, proof));
+            self.act_on_proof(cx);
         }
         is_proved
+    }
+
+    /// Gives the copy up if it has gone on without that write, so that it serves nobody. Until then,
+    /// peering may yet take the write back from another's tail.
+    pub(super) fn act_on_proof(&mut self, cx: &mut Context) {
+        if self.lacks.is_some()
+            && (self.has_been_active || self.last(cx).interval == self.interval)
+            && let Some((acknowledged, proof)) = self.lacks.take()
+            && self.is_complete(cx)
+            && self.is_proved_to_lack(cx, acknowledged, proof)
+        {
+            self.distrust(cx);
+            self.pass_on_proof(cx, acknowledged, proof);
+            cx.wakeups.at(cx.now, self.id);
+        }
+    }
+
+    pub(super) fn pass_on_proof(&self, cx: &mut Context, acknowledged: Position, proof: Pass) {
+        for member in self.other_members(cx) {
+            self.send(cx, member, Body::Forgotten { acknowledged, proof });
+        }
+    }
+
+    fn is_proved_to_lack(&self, cx: &Context, acknowledged: Position, proof: Pass) -> bool {
+        self.is_member(cx)
+            && acknowledged.interval <= self.interval
+            && self.has_missed(cx, acknowledged)
+            && proof == cx.proof_of_commit(self.id, acknowledged)
     }
 
     /// Once `ticket` is durable, so is the log up to `sequence`.

@@ -13,6 +13,10 @@ use ballast_wire::client::Request;
 use crate::script::{Script, VOLUME, block};
 
 fn forget_a_write() -> (Script, [NodeId; 3]) {
+    forget_a_write_and_start(3)
+}
+
+fn forget_a_write_and_start(members: usize) -> (Script, [NodeId; 3]) {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
     s.write(block(0, 0));
@@ -24,7 +28,7 @@ fn forget_a_write() -> (Script, [NodeId; 3]) {
     for (node, image) in images {
         s.replace_disk(node, Some(image));
     }
-    [a, b, c].into_iter().for_each(|node| s.start(node));
+    [a, b, c].into_iter().take(members).for_each(|node| s.start(node));
     s.run_for(seconds(5));
     (s, [a, b, c])
 }
@@ -52,6 +56,20 @@ fn what_one_gateway_proves_stops_the_group_for_all_until_an_operator_acts() {
         assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
         s.order_node(members[0], NodeOrder::Salvage);
         assert!(is_served(&mut s, Intent::Write));
+    }
+}
+
+#[test]
+fn a_proof_that_comes_during_peering_counts_after_its_gateway_has_gone() {
+    for intent in [Intent::Read, Intent::Write] {
+        let (mut s, [.., last]) = forget_a_write_and_start(2);
+        assert!(!is_served(&mut s, Intent::Read));
+        change_gateways(&mut s);
+        let request = s.attempt(s.guest, intent, block(0, 0));
+        s.start(last);
+        s.run_for(seconds(10));
+        assert!(!s.is_answered(request), "the group has gone on from old disks");
+        assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
     }
 }
 

@@ -235,3 +235,22 @@ fn so_is_one_whose_acknowledgement_of_that_write_comes_after_the_salvage() {
     s.await_answer(read);
     s.history.check();
 }
+
+#[test]
+fn a_gateway_that_remembers_the_write_does_not_keep_it_from_being_taken_back() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    let images = write_to_be_forgotten(&mut s);
+    [a, b].into_iter().for_each(|node| s.power_off(node));
+    sideline_third(&mut s);
+    s.power_off(c);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    for (node, image) in images {
+        s.replace_disk(node, Some(image));
+        s.start(node);
+    }
+    s.run_for(seconds(5));
+    s.start(c);
+    s.await_answer(read);
+    s.end();
+}
