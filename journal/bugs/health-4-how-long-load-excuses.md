@@ -13,4 +13,4 @@ But a lag that began while a hot node's queue was briefly gone had none, though 
 
 **Not mended.** On 1 of those 112 seeds the slow disk was not out of every acting set within 50 ms. We did not trace it.
 
-"Hot node" still has a false verdict on 1 seed of 16 (seed 12), for another reason. It comes 0.6 s after the load does, from stalls that count four times over, before the node's average load has risen enough to make it busy.
+"Hot node" still has a false verdict on 1 seed of 16 (seed 12), for another reason: [health-6](health-6-the-onset-of-a-hot-chunk.md).

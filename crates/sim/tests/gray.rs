@@ -254,6 +254,20 @@ fn a_link_that_loses_one_packet_in_a_hundred_is_hidden_while_it_is_judged() {
     });
 }
 
+/// About two seeds in five show it, so it takes many to show it surely.
+#[test]
+#[should_panic = "known issue health-6"]
+fn nodes_that_suddenly_get_all_the_load_are_not_sidelined() {
+    let shape = SHAPES.iter().find(|shape| shape.name == "hot node").unwrap();
+    for seed in 0..32 {
+        let profile = Profile { requests_per_second: 6000.0, ..Profile::default() };
+        let mut rig = Rig::new(Hardware::Fast, seed, 9, profile);
+        rig.run(seconds(2), |_, _| {});
+        rig.run(millis(1500), shape.inject);
+        assert_eq!(rig.verdicts(), [], "known issue health-6: seed {seed}");
+    }
+}
+
 /// The delay is that of a full link: the round trip is longer than an inquiry is usually given.
 #[test]
 fn a_node_whose_answers_are_only_late_is_not_declared_down() {
