@@ -256,10 +256,15 @@ impl Workload {
         };
         self.archive.done.push(deed);
         match (request, reply) {
-            (Request::Query(Query::Diff { volume, old, .. }), Reply::Diff(mut diff)) => {
-                // A page that slow disks have cut short says nothing of the rest.
+            (Request::Query(Query::Diff { volume, old, new, from }), Reply::Diff(mut diff)) => {
+                // Slow disks cut a page short. What lies outside it is checked with the other pages.
+                diff.extents.push(Extent { offset: 0, length: from });
                 diff.extents.extend(diff.next.map(|offset| Extent { offset, length: 1 << 40 }));
                 cluster.history.check_diff(&format!("{volume}@{old}"), &snapshot, &diff.extents);
+                if let Some(from) = diff.next {
+                    let rest = Query::Diff { volume, old, new, from };
+                    self.ask(cluster, Deed::Diff, &snapshot, Request::Query(rest));
+                }
             }
             (Request::Order(Order::Snapshot { order, .. }), _) => match order {
                 SnapshotOrder::Create => {
