@@ -89,3 +89,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [own-8, and the slow disk on noisy hardware](ci-two-tests-that-tossed-a-coin.md): two tests turned with any change of the dice
 - [stalls2-5](stalls2-5-a-proof-came-too-soon.md): a gateway's proof kept a write from being taken back
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): open: nodes that suddenly get all the load can be sidelined
+- [last-1](last-1-a-disk-that-garbled-its-reads.md): open: a disk that garbles its reads for a while can lose the last good copy

@@ -16,3 +16,5 @@ not open it until it shows that it runs: by a new request, or by being paused an
 That is the `busy` case of vms-3's reproducer. With QEMU 7.2, a guest that reconnects while its volume has another name hangs until its VM is restarted.
 
 **What is left.** The doubt lasts as long as the connection, so a reload or another restart forgets it. A socket stands for a name, so a QEMU that connects afresh, as QEMU 10 does, gets whichever volume has that name.
+
+**Attacked.** By reading only, for a guest that would be held back after a plain restart of its own gateway. Nothing was found.

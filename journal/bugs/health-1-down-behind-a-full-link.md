@@ -17,3 +17,5 @@ sidelined node: 1.5 s from the last withdrawal. An accuser that lies cannot keep
 | `when_the_network…`, by [health-5](health-5-a-return-fills-a-narrow-link.md) | 4 of 9 | 1 of 16 | 2 of 24 |
 
 **Cost.** A node that can send but not receive is dropped as soon as before, but is declared down after 1.5 s in place of 170 ms. One that is paused or loses power may be declared down up to 80 ms later.
+
+**Attacked.** A lagging node went deaf while its heartbeats still came. Writes were served, and it was found down within ten seconds (`stalls::a_lagging_node_that_goes_deaf…`).

@@ -14,3 +14,5 @@
 **Test.** `a_new_leader_drops_a_node_at_once_whatever_the_seed` fails without the fix, on four of its twelve seeds (504 to 517 ms). With only the first part, 48 runs took 412 to 563 ms. With all three, 80 runs took 376 to 431 ms.
 
 **Cost.** One more message to each seeker at a change of leader, and they all subscribe at the same moment. A `Redirect` may now name its sender.
+
+**Attacked.** By reading only, for lost data and for stops. Nothing was found.

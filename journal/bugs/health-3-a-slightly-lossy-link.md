@@ -15,3 +15,5 @@
 | after | 3.3 to 5.2 s | 0.96 to 1.09 |
 
 **Cost.** Delays that last some seconds and then end can now earn a verdict that they would have escaped. No healthy node got one in 24 seeds of large floods on narrow links.
+
+**Attacked.** By reading only, for lost data and for stops. Nothing was found.

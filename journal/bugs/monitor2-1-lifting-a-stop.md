@@ -11,3 +11,5 @@ been through the same stop and gone on. And any answer to a revocation counted a
 **Tests.** `a_stop_that_has_been_lifted_holds_up_no_cold_start` and `a_revocation_that_fails_lifts_no_stop`, in `tests/quorum/old_disks.rs`. Both failed before, and are the first reproducers.
 
 **Cost.** A few bytes for each stop, in the state and in reports.
+
+**Attacked.** By reading only, as were monitor2-3 to monitor2-6 and the refusal of orders from before a restore. Nothing was found.

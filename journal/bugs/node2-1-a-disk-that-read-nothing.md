@@ -19,3 +19,5 @@ In the monitor, `a_node_whose_copy_is_behind_stays_a_holder_though_the_backup_kn
 **Open: node2-5.** If no member has even a block's checksum, and its chunk was written while a holder was away, the holder's bytes are not used, and its catch-up replaces them with a mark of damage.
 What the disks hold is the same whether that write was to this block or to another, so to use them could return old data. It would take a version for each block.
 `a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has` is expected to fail.
+
+**Attacked.** A disk that garbles what it reads, in place of failing, still loses its copy: that is [last-1](last-1-a-disk-that-garbled-its-reads.md). The change to restores was only read.

@@ -9,3 +9,6 @@
 **Test.** `former::so_is_one_whose_acknowledgement_of_that_write_comes_after_the_salvage`, which failed before.
 
 **Cost.** One more try for a write that crosses such an order.
+
+**Attacked.** The answers to a write and a trim were held up while a primary, a backup or a spare node was declared lost, and another gateway wrote the same block.
+Both were answered, and the history was linearizable (`forgotten::requests_that_cross_an_order…`).

@@ -9,3 +9,5 @@
 **Test.** `scrubs::and_so_does_one_that_lags`, which failed before. On the commit where it failed, the seed passes with this change alone, and it stays as a test.
 
 **Cost.** A script that follows a scrub through `status` must wait for `nodes_skipped` as well as `nodes_left`, even when no node is down.
+
+**Attacked.** By reading only, which found nothing.

@@ -9,3 +9,5 @@
 `the_credential_that_came_last_is_used_whatever_its_signers_clock_said` in `renewal.rs`. Each fails without its fix.
 
 **Cost.** A node of `up` reads a new device once before it formats it. A new device that is blank only at its ends is still refused.
+
+**Attacked.** By reading only. The node opens the device exclusively, reads and formats it through that one descriptor, and takes an error for data. No way was found for it to format anything but zeroes.

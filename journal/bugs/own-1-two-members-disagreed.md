@@ -16,3 +16,5 @@ Its mend asks the others for checksums, which has them compare the chunk too. Re
 `scrubs::so_do_more_disputes_than_the_disk_keeps` shows that, and is expected to fail.
 
 **Attacked.** At first the disk kept none, and a member that restarted gave out its false bytes. `scrubs::a_dispute_outlives_a_restart` failed so, and now passes. The journal has one more kind of record.
+
+That record was attacked in turn. A disputed block was overwritten, and both members lost power at twelve moments afterwards. It could be read each time (`scrubs::a_dispute_that_a_write_has_settled…`).

@@ -11,3 +11,5 @@
 **Cost.** A partial write has one more byte on the wire. An ordinary write of zeroes to part of a hole now takes space, as one to a whole block always did.
 
 **Not changed.** A trim of part of a hole, in a segment that already has its space, still writes a block of zeroes. That takes no more space, but block status then calls it data.
+
+**Attacked.** By reading only. A write that now leaves a hole also did before, so no bytes can change.

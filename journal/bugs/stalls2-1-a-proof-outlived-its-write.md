@@ -10,3 +10,5 @@ Every member gave up its copy, and no tenant was served until a salvage. This ca
 **Test.** `forgotten::the_proof_of_a_write_that_was_given_up_stops_nobody`, in the simulator. It fails without the fix, and there is no other reproducer.
 
 **Cost.** None. An honest gateway already dropped its evidence at that epoch.
+
+**Attacked.** Requests that crossed a `declare-lost`, with proofs from before it, were answered and stopped no group (`forgotten::requests_that_cross_an_order…`).

@@ -11,3 +11,6 @@ All three came with the fix of [quorum-3](quorum-3-groups-waited-for-a-verdict.m
 Each test fails without its fix, and there is no other reproducer.
 
 **Cost.** A gateway that can reach only the sidelined member of a group waits until the cut or the sidelining ends. It already did if the sidelining came first.
+
+**Attacked.** For stalls2-4, an honest gateway was cut off from a well primary while a sidelined member could be dropped, and while it could not. It was served both times
+(`a_gateway_that_misses_a_well_node…` and the test after it). The other two fixes were only read.

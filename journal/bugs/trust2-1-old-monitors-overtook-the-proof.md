@@ -19,3 +19,6 @@ A restore then keeps, in each group, the copies that are furthest on, and revoki
 
 **What is left,** by reading. Nothing tells if the same leader goes on, as when all monitors are resumed with their memory, or after 4,096 more leaders. A running node
 that reaches other nodes before any monitor may take a later map from them, and so lose its proof. Until a node that knows better speaks, nothing can tell.
+
+**Attacked.** For a false stop. Eighteen leaders in turn lost power just after a node's restart, six came back empty, and a node returned three times with a signature from six leaders before.
+The monitors never stopped (`monitors::no_change_of_leader…`). Restores, and the end of the list, were only read.

@@ -266,6 +266,25 @@ fn a_drain_keeps_the_one_good_copy_on_a_disk_that_fails_every_read_for_minutes()
 }
 
 #[test]
+#[should_panic = "known issue last-1"]
+fn and_on_one_that_garbles_what_it_reads_for_minutes() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    // The label is garbled too, which would tell this from rot. A second call puts all of it right.
+    let garble = |s: &mut Script| {
+        (1..=8).for_each(|stamp| s.rot(c, stamp));
+        s.tamper(c).flip_bit(0, 0);
+    };
+    garble(&mut s);
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(120));
+    garble(&mut s);
+    s.run_for(seconds(10));
+    assert!(s.seen().lost_blocks.is_empty(), "known issue last-1: the good copy has been deleted");
+    s.assert_read_without(c);
+}
+
+#[test]
 fn such_a_disk_is_let_go_once_it_is_declared_lost() {
     let mut s = Script::exclusive().with_rot_on(2);
     let [_, _, c, ..] = s.cast;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use ballast_map::NodeId;
 use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Line, Trace, gateway, seconds};
+use ballast_sim::world::{Line, Route, Trace, gateway, seconds};
 use ballast_wire::Message;
 use ballast_wire::client::Request;
 
@@ -128,4 +128,26 @@ fn the_loss_is_noticed_though_the_gateway_has_forgotten_too() {
     let (mut s, _) = forget_a_write();
     change_gateways(&mut s);
     assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
+}
+
+#[test]
+fn requests_that_cross_an_order_to_give_writes_up_are_answered_and_stop_nobody() {
+    for victim in [0, 1, 4] {
+        let mut s = Script::shared();
+        let (node, other) = (s.cast[victim], s.open(gateway(1), VOLUME));
+        s.write(block(0, 0));
+        let replies = s.hold(Route::towards(gateway(0)).only("Reply"));
+        let write = s.begin_write(block(0, 1));
+        let zero = s.attempt(s.guest, Intent::Zero, block(1, 0));
+        s.power_off(node);
+        s.until("it is down", |it| !it.map().is_alive(node));
+        s.order_node(node, NodeOrder::DeclareLost);
+        s.attempt(other, Intent::Write, block(0, 1));
+        s.run_for(seconds(1));
+        s.mend(replies);
+        [write, zero].into_iter().for_each(|request| s.await_answer(request));
+        s.read(block(0, 1));
+        s.settle();
+        s.end();
+    }
 }

@@ -2,7 +2,9 @@
 
 use ballast_map::{MonitorId, NodeId};
 use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Request, Setting};
-use ballast_sim::world::{Cluster, Cut, Image, Route, Spec, gateway, millis, name_of, seconds};
+use ballast_sim::world::{
+    Cluster, Cut, Image, Route, Spec, gateway, micros, millis, name_of, seconds,
+};
 
 use crate::script::{Script, block, the_end};
 
@@ -353,5 +355,33 @@ fn a_leader_that_a_node_has_stopped_goes_on_once_that_is_revoked() {
     s.run_for(seconds(10));
     s.until_active(&[a, b, c]);
     assert_eq!(s.group().interval, interval, "the long silence was held against a node");
+    s.write(block(0, 0));
+}
+
+#[test]
+fn no_change_of_leader_makes_a_true_signature_look_forgotten() {
+    let mut s = Script::exclusive();
+    let [.., other, spare] = s.cast;
+    for round in 0..18 {
+        if round % 6 == 0 {
+            s.power_off(spare);
+        }
+        // The leader dies at another point of its proposal each time, and one monitor starts afresh.
+        let leader = s.leader().expect("there is one");
+        s.restart(other);
+        s.run_for(micros(300 * round));
+        s.power_off(leader);
+        s.run_for(seconds(2));
+        if round % 3 == 0 {
+            s.replace_disk(leader, None);
+        }
+        s.start(leader);
+        if round % 6 == 5 {
+            s.start(spare);
+        }
+        s.run_for(seconds(3));
+        s.create_volume(&format!("new-{round}"), 1 << 20, false);
+    }
+    assert!(s.map().is_alive(spare));
     s.write(block(0, 0));
 }

@@ -233,3 +233,25 @@ fn a_dispute_outlives_a_restart() {
 fn so_do_more_disputes_than_the_disk_keeps() {
     assert!(!is_served_after_a_restart(17, 1), "known issue own-1: a disputed block is served");
 }
+
+#[test]
+fn a_dispute_that_a_write_has_settled_does_not_come_back_after_a_power_cut() {
+    for wait in 0..12 {
+        let mut s = Script::exclusive();
+        let [a, b, ..] = s.cast;
+        s.write(block(0, 0));
+        s.run_for(seconds(2));
+        s.down_to_two();
+        falsify(&mut s, b, 0);
+        s.until_active(&[a, b]);
+        s.order(Order::Scrub);
+        s.run_for(seconds(2));
+        s.write(block(0, 0));
+        s.run_for(millis(1 << wait) / 16);
+        [a, b].into_iter().for_each(|node| s.power_off(node));
+        [a, b].into_iter().for_each(|node| s.start(node));
+        s.until_active(&[a, b]);
+        s.read(block(0, 0));
+        s.history.check();
+    }
+}

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, Peer, VolumeId};
-use ballast_monitor::admin::NodeOrder;
+use ballast_map::{CHUNK_SIZE, ChunkKey, FailureDomain, NodeId, Peer, VolumeId};
+use ballast_monitor::admin::{NodeOrder, Order, Setting};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{
     Cluster, Connection, Cut, DiskFault, Route, Spec, gateway, millis, seconds,
@@ -308,4 +308,37 @@ fn a_primary_that_lies_about_its_waits_costs_no_group_a_member() {
         let has_lost = cluster.run_until(Stall::REPEAT, is_short);
         assert!(!has_lost, "known issue stalls-1: a healthy member was left out");
     }
+}
+
+#[test]
+fn a_gateway_that_misses_a_well_node_is_served_beside_a_sidelined_one() {
+    let (mut cluster, guests) = serving(Spec { nodes: 3, ..Spec::default() });
+    cluster.order_node(NodeId(2), NodeOrder::Sideline);
+    sever(&mut cluster, gateway(0), NodeId(0));
+    assert_served(&mut cluster, &guests, seconds(8));
+}
+
+#[test]
+fn even_if_the_sidelined_one_cannot_be_dropped_as_it_has_the_only_other_rack() {
+    let (mut cluster, guests) = serving(Spec { nodes: 3, racks: 3, ..Spec::default() });
+    cluster.ignore_racks();
+    assert_eq!(cluster.add_node(), NodeId(3));
+    cluster.run_for(seconds(10));
+    assert!(cluster.becomes_clean(seconds(60)));
+    // As if the copies took long to move.
+    cluster.cut(Route::default().only("Promote"), Cut::Drops);
+    cluster.order(Order::Set(Setting::FailureDomain(FailureDomain::Rack)));
+    cluster.order_node(NodeId(1), NodeOrder::Sideline);
+    cluster.run_for(seconds(1));
+    sever(&mut cluster, gateway(0), NodeId(3));
+    assert_served(&mut cluster, &guests, seconds(30));
+}
+
+#[test]
+fn a_lagging_node_that_goes_deaf_but_still_beats_is_found_down() {
+    let ((mut cluster, guests), deaf) = (serving(Spec::default()), NodeId(0));
+    cluster.order_lag(deaf, true);
+    cluster.cut(Route::towards(deaf), Cut::Drops);
+    assert_served(&mut cluster, &guests, seconds(1));
+    assert!(cluster.run_until(seconds(10), |it| !it.map().is_alive(deaf)));
 }
