@@ -90,3 +90,15 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [stalls2-5](stalls2-5-a-proof-came-too-soon.md): a gateway's proof kept a write from being taken back
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): open: nodes that suddenly get all the load can be sidelined
 - [last-1](last-1-a-disk-that-garbled-its-reads.md): open: a disk that garbles its reads for a while can lose the last good copy
+- [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's
+
+## What the fixes cost together
+
+Each page gives its own cost. This is `ballast bench --nodes 6 --prefill --peak --duration 15s`, with disks in memory on a quiet machine of 32 cores, three runs of each build in turn.
+It shows no loss for small requests. Large requests, where the checksum weighs most, real disks, repair and 1,500 nodes have not been measured again.
+
+| | 165251f | af6b611 |
+| --- | --- | --- |
+| requests a second | 161,750; 163,688; 174,477 | 184,431; 174,849; 175,113 |
+| the same for each core | 19,310; 19,274; 19,992 | 20,712; 20,000; 19,806 |
+| writes' p99 at that peak, in ms | 12.5; 8.4; 7.0 | 6.9; 6.9; 6.8 |

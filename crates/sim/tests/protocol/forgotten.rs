@@ -121,7 +121,7 @@ fn the_proof_counts_though_the_members_restart_again_before_it_comes() {
     assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
 }
 
-/// No fix is possible: this is just how things would stand had the write never been sent.
+/// Nothing that is kept can tell: this is just how things would stand had the write never been sent.
 #[test]
 #[should_panic = "known issue own-2"]
 fn the_loss_is_noticed_though_the_gateway_has_forgotten_too() {

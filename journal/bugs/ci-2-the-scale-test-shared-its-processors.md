@@ -1,0 +1,13 @@
+# ci-2: the test of 48 nodes shared its processors with the simulator's
+
+**How it showed.** In one full run, `scale::a_cluster_grows_and_rides_out_the_three_incidents` found that a disk which was 50 ms slow for 6 s had not been sidelined.
+Some 28 of the simulator's tests were running beside it, each on a core of its own.
+
+**Cause.** While every node is short of processors, a lag is excused, so that healthy nodes are not sidelined. A trace of the slow node under such load showed its count
+set back each time that the median node's probe took several milliseconds. This is older than the latest fixes. With eight copies of the test and 26 busy threads on 32 cores,
+165251f missed the verdict in 2 runs of 4 and sidelined a healthy node in a third, and the present build missed it in 2 of 4. With six copies and 14 threads, each passed 3 of 3.
+With five copies and 20 threads, the present build missed it in 3 of 5.
+
+**Fix.** The test now has the machine to itself. Its limits, timing and load are the same. That healthy nodes are blamed on a starved machine stays open, as own-9.
+
+**Cost.** A minute and a half of the suite's time.
