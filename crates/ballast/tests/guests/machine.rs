@@ -15,6 +15,9 @@ const INIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/init.sh");
 /// Not a multiple of 256 KiB. With one, QEMU 7.2 misses some of an emulated processor's writes
 /// during a migration, and the guest crashes afterwards, whatever its disk is.
 const MEMORY: &str = "262152K";
+/// The processors take turns. With a thread each, one can run code that the other has just patched
+/// away, and Linux then panics as it boots.
+const EMULATOR: &str = "tcg,thread=single";
 
 /// Two writers make, replace and sync files of many sizes until `/enough` appears. The sums are of
 /// the data in memory, before the disk has seen it.
@@ -68,7 +71,7 @@ impl Machine {
         initrd(cluster);
         let qemu = format!(
             "rm -f {name}.console; QEMU_MODULE_DIR={GUEST}/qemu exec setpriv --pdeathsig KILL {GUEST}/qemu/qemu-system-x86_64 \
-             -L {GUEST}/qemu -nodefaults -display none -accel tcg -smp 2 -m {MEMORY} \
+             -L {GUEST}/qemu -nodefaults -display none -accel {EMULATOR} -smp 2 -m {MEMORY} \
              -object memory-backend-memfd,id=memory,size={MEMORY},share=on -machine memory-backend=memory \
              -kernel {GUEST}/kernel -initrd initrd -append 'console=ttyS0 quiet no_timer_check' \
              -serial unix:{name}.console,server=on -monitor unix:{name}.monitor,server=on,wait=off {devices}"
