@@ -67,3 +67,9 @@ fn this_build_opens_what_every_release_wrote() {
 fn what_format_4_wrote_is_refused_and_left_as_it_is() {
     run("refuse", &Path::new(REPOSITORY).join("crates/ballast/tests/upgrades/format-4.tar.xz"));
 }
+
+/// Format 5 was never released either, and its records differ.
+#[test]
+fn what_format_5_wrote_is_refused_and_left_as_it_is() {
+    run("refuse", &Path::new(REPOSITORY).join("crates/ballast/tests/upgrades/format-5.tar.xz"));
+}

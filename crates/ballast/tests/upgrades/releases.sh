@@ -60,12 +60,13 @@ if [ $1 = refuse ]; then
     inventories
     rm -r cluster/monitor-? cluster/node-?.disk
     tar --extract --no-same-owner -f "$2"
+    format=$(basename "$2" .tar.xz | tr - ' ')
     sums() { cksum backup cluster/node-?.disk cluster/monitor-?/*; }
     sums >before
     refused() {
         if ballast "$@" >said 2>&1; then false; fi
         cat said >&2
-        grep 'format 4, .* Nothing has been changed.* copy the volumes to a new cluster' said
+        grep "$format, .* Nothing has been changed.* copy the volumes to a new cluster" said
         sums | diff before -
     }
     refused daemon node cluster/config/node-0.toml
