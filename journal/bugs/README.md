@@ -20,6 +20,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [trust-3, trust-5](trust-3-any-node-could-read-any-group.md): messages were not checked against their senders
 - [trust-6, own-5](trust-6-a-pass-altered-snapshots.md): a pass could alter snapshots, and so other tenants' clones
 - [own-3, own-5](own-5-liars-stopped-the-monitors.md): one honest node could not stop old monitors, and two liars could stop good ones
+- [own-3, monitor3-2](own-3-each-epoch-has-a-stamp.md): old monitors still went unnoticed in three ways, and a bare claim stopped new ones
 - [operator-2, operator-7, operator-8, operator-10, store-3](operator-7-disks-were-taken-by-name.md): disks were formatted, written to or given away on the strength of their names
 - [operator2-1, operator2-2](operator2-1-a-new-zeroed-device.md): a node of `up` refused a new zeroed device, and a fast clock's credential beat the operator's
 - [operator-19, operator-20](operator-19-join-could-not-be-repeated.md): a repeated `join` believed its own files, or had lost its key
@@ -35,7 +36,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-4, operator-13, operator-14](operator-4-the-last-holders.md): a group's last holders were miscounted, and could be removed
 - [quorum-1](quorum-1-old-disks-and-changes-of-members.md): old monitors did not wait for one that was added since
 - [operator-5, monitor-2, operator-6](operator-5-histories-have-an-origin.md): one history of the monitors overwrote another
-- [monitor-3](monitor-3-orders-take-effect-once.md): a retried order took effect twice
+- [monitor-3, monitor3-1](monitor-3-orders-take-effect-once.md): a retried order took effect twice
 - [operator-3, own-3](operator-3-empty-monitors-and-backups.md): empty monitors founded a second cluster, and its backup replaced the good one
 - [operator-12, layers-8, operator-22](operator-12-what-a-restore-undid.md): a restore undid renames, resizes and a finished upgrade
 - [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2

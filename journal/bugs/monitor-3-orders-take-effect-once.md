@@ -1,4 +1,4 @@
-# monitor-3: a retried order took effect twice
+# monitor-3 and monitor3-1: a retried order took effect twice
 
 **How it showed.** A `delete` sat in a paused monitor while its retry was obeyed elsewhere. 1,024 orders later it arrived, and deleted the next
 volume of that name. Another order under a known key got that key's answer, and was not carried out.
@@ -19,15 +19,20 @@ The monitors now refuse every unknown key that is dated before the restore. Shou
 over a minute old, so a fast clock shuts nobody out once it is put right. The restore used to be dated by its machine's boot, which is mended too.
 This takes a sender's clock that is not ahead by more than the time from its first try to the restore. One that is slow is refused for that long afterwards.
 
-**Still open.** A key with no date cannot be told from a new one after a restore, and is obeyed again. The only cure is to refuse all such keys from then on.
-The command line and the Cinder driver date theirs. A test shows it, and is expected to fail.
+A key with no date cannot be told from a new one after a restore, and used to be obeyed again. So restored monitors refuse every such key that their backup lacks, from then on,
+and say how to date it. The command line and the Cinder driver date theirs. `nor_is_one_whose_key_has_no_date` was the reproducer, and failed before.
+
+**A fast clock (monitor3-1).** Keys are forgotten in the order of their dates. So 262,144 orders from a clock that was a day ahead took the horizon past everybody else's clock,
+and shut them out for that day. A key that is over a minute ahead is now refused while the table is half full, so the keys that are forgotten are never those.
+`no_number_of_orders_from_a_fast_clock_shuts_others_out` failed before.
 
 **Tests.** `tests/quorum/orders.rs`, and the test in `answers.rs`. Each failed with its part of the fix taken out.
 
 **Reproducer.** `order_takes_effect_twice.py`: the other order is refused, and the new volume is still there.
 
 **Cost.** About 25 bytes of state for each order of the last day, and more if it failed. One more question before each deletion. In a cluster that
-takes over 1,024 orders a day, a client whose clock is over a day slow is refused.
+takes over 1,024 orders a day, a client whose clock is over a day slow is refused, and in one that takes over 131,072, so is one whose clock is a minute fast.
+After a restore, an API client that sends keys must date them.
 
 **Attacked.** With a slow sender's clock, a key could be forgotten in the step that took it, so its order was obeyed and answered with a refusal (monitor2-3).
 Old keys now go first. That, and the retry across a restore in `tests/quorum/restores.rs`, each have a test that failed before. `deploy.rs` retries a rollback on real processes.

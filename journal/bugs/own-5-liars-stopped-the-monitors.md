@@ -10,7 +10,7 @@ ahead stopped monitors that were well.
 **Fix.** Each check-in carries the monitors' [signature](trust-1-a-node-could-forge-the-map.md) of the latest epoch that the node has seen, which also names the last
 incarnation and the last volume's number. One that is genuine and ahead of the state stops the leader. A bare claim only has its sender ignored. The counting is deleted.
 A node writes the signature to its journal ahead of the first change that it makes under that map, so the proof survives a restart. Making a volume now begins an
-epoch, so that there is a signature for it. Monitors that have come back empty have a new key, so bare claims still stop those that have no groups yet.
+epoch, so that there is a signature for it. Monitors that have come back empty have a new key, so bare claims still stopped those that had no groups, until [that rule went too](own-3-each-epoch-has-a-stamp.md).
 
 **Tests.** In the simulator's `monitors`: `one_node_that_proves_a_later_map_stops_them…` and `nor_do_two_even_if…`. They replace two tests of the counting.
 

@@ -15,7 +15,7 @@ use crate::history::History;
 use crate::leader::{Leader, World};
 use crate::seekers::Seekers;
 use crate::share::Shares;
-use crate::state::{Command, Proposal, State};
+use crate::state::{Proposal, State};
 use crate::{Config, Save, Stored, StoredError};
 
 /// How often a monitor asks for its name, for as long as the state has it under another.
@@ -261,10 +261,6 @@ impl Monitor {
             round = leader.begin_confirming();
         });
         if !proposal.commands.is_empty() {
-            let term = self.leader.as_ref().map(Leader::term);
-            if let Some(term) = term.filter(|term| !self.state.eras.has_begun(*term)) {
-                proposal.commands.insert(0, Command::BeginEra { term });
-            }
             self.consensus.propose(encode_record(&proposal));
         }
         if let Some(round) = round {

@@ -51,7 +51,6 @@ impl Senders {
             (_, Message::Map(MapMessage::Subscribe { .. } | MapMessage::Fetch(_))) => true,
             // The feed believes these only as far as a monitor has vouched for them.
             (Peer::Node(_), Message::Map(MapMessage::Edition(_) | MapMessage::Delta(..))) => true,
-            (Peer::Node(_), Message::Map(MapMessage::Whole(whole, _))) => !whole.settings.summaries,
             _ => false,
         }
     }

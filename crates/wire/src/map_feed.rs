@@ -5,7 +5,9 @@
 //! Old roles are safe: a node judges a request by the epoch that it names, and knows its own groups.
 //!
 //! A node that is ahead passes the map on, with the monitors' [`Signature`]. It is believed about
-//! nothing that the signature does not cover, except the roles in its own groups.
+//! nothing that the signature does not cover, except the roles in its own groups. Another node takes
+//! from it only steps that lead on from its own map. If the monitors have gone back, it thus keeps its
+//! copies, and the signature that will stop them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -425,8 +427,8 @@ impl MapFeed {
         self.term.is_none() || self.is_behind()
     }
 
-    /// The deltas after `have` if they are all here, and otherwise, now and then, the whole map. One that
-    /// was made from summaries will do for a gateway, but would mislead a node about its own groups.
+    /// The deltas after `have` if they are all here, and otherwise, now and then, the whole map.
+    /// That is only for a gateway: a node could not tell whether it is of the history that it knows.
     fn pass_on(&mut self, now: Time, to: Peer, have: Epoch, out: &mut Outbox) {
         let mut send = |message| out.push_back((to, Message::Map(message)));
         let missed = self.history.iter().filter(|(delta, _)| delta.epoch > have);
@@ -434,9 +436,7 @@ impl MapFeed {
             missed
                 .cloned()
                 .for_each(|(delta, signature)| send(MapMessage::Delta(delta, signature)));
-        } else if now >= self.next_whole
-            && (!self.map.settings.summaries || matches!(to, Peer::Gateway(_)))
-        {
+        } else if now >= self.next_whole && matches!(to, Peer::Gateway(_)) {
             self.next_whole = now + REST_FOR_EACH_GROUP * self.map.groups.len().clamped::<u32>();
             send(MapMessage::Whole(self.map.clone(), self.signature.clone()));
         }
@@ -458,6 +458,7 @@ impl MapFeed {
         let (known, epoch) = (&self.map, self.map.epoch);
         match news {
             MapMessage::Delta(delta, _) if delta.epoch != epoch.next() => return None,
+            MapMessage::Delta(_, signature) if !signature.follows(&self.signature) => return None,
             MapMessage::Whole(map, _) if map.epoch <= epoch => return None,
             MapMessage::Delta(ref delta, ref signature) if signature.covers_delta(known, delta) => {
                 return Some(news);

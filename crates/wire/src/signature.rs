@@ -30,7 +30,9 @@ pub struct Reach {
     /// The last number that has been given to a volume or a snapshot.
     pub volume: VolumeId,
     /// Tells this epoch from one of the same number in another history.
-    pub era: u64,
+    pub stamp: u32,
+    /// That of the epoch before, so that a step is taken only from the map that it was made for.
+    pub stamp_before: u32,
 }
 
 /// The monitors' word for one epoch. The default is nobody's word for anything.
@@ -105,6 +107,11 @@ impl Signature {
             let key = UnparsedPublicKey::new(&ED25519, key.0);
             key.verify(&Digest::of(&self.statement).0, self.halves.as_flattened()).is_ok()
         })
+    }
+
+    /// Whether it claims to be of the same history as `last`, which is of the epoch before.
+    pub fn follows(&self, last: &Self) -> bool {
+        self.reach().stamp_before == last.reach().stamp
     }
 
     /// Whether the monitors that made `known` made `delta`.

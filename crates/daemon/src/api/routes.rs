@@ -23,8 +23,8 @@ const INTRODUCTION: &str = "Served by every monitor, on the port after its own, 
     client certificate. Any monitor answers any request, and never from stale state. Send \
     `Idempotency-Key: NUMBER@MILLISECONDS` with a change: a random 64-bit number, and the time since \
     1970 of the first try. It then takes effect once however often it is retried, or is refused as \
-    too old, as it is after a restore of the monitors. Up to 262,144 keys may be a bare number, and \
-    those are remembered until a restore forgets the ones that its backup lacks. In a change \
+    too old, as it is after a restore of the monitors. Up to 262,144 keys may be a bare number, but \
+    no new one once the monitors have been restored. In a change \
     to a volume or a snapshot, the name `NAME#ID` means only the one that has that id.";
 
 #[derive(OpenApi)]

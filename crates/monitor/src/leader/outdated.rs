@@ -3,12 +3,13 @@
 //! Monitors that are all old agree with each other, so only the nodes can tell: no node ever has an
 //! epoch, incarnation or volume that the log has yet to reach. Acting sets in such a state may name
 //! copies that are long out of date, and a new volume would get another's number and bytes. So from
-//! the first sign the leader does nothing more. If it has overtaken the evidence by then, the era
+//! the first sign the leader does nothing more. If it has overtaken the evidence by then, the stamp
 //! of that epoch still tells.
 //!
 //! But a node may be lying, or have another cluster's disk, and must not be able to stop the rest. So
 //! the sign is the monitors' own signature of a state that they have forgotten. One is enough, and
-//! any number of bare claims are not. Monitors that have forgotten even their key are the exception.
+//! any number of bare claims are not. Monitors that have been founded anew have another key, and merely
+//! ignore the nodes of the cluster before.
 //!
 //! A leader that has been deposed without knowing it sees the same signs, and loses nothing by them.
 
@@ -26,7 +27,9 @@ use crate::state::State;
 fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
     let issued = state.incarnation_of(node).unwrap_or(state.last_incarnation());
     match message {
-        Message::Map(MapMessage::Subscribe { have, .. }) => *have > state.map.epoch,
+        Message::Map(MapMessage::Subscribe { have, seen, .. }) => {
+            *have > state.map.epoch || state.has_forgotten(seen.reach())
+        }
         Message::FromNode(FromNode::Heartbeat(heartbeat)) => {
             heartbeat.incarnation > issued || heartbeat.latest_volume > state.catalogue.last_id()
         }
@@ -77,8 +80,7 @@ impl Leader {
             return false;
         }
         let is_ahead = is_ahead(state, node, message);
-        // Monitors that have all come back empty have a new key, and as yet nothing to be kept from.
-        if is_proof(state, message) || is_ahead && state.map.groups.is_empty() {
+        if is_proof(state, message) {
             tracing::error!("{}", complaint(&state.name_of(node.into())));
             evidence.outdated_by = Some(node);
             return false;
@@ -86,7 +88,8 @@ impl Leader {
         if is_ahead && evidence.dissenters.insert(node) {
             tracing::error!(
                 "{} claims to have seen a later state than the monitors', and is ignored unless it \
-                 shows their signature of one. Check its disk, or revoke its credential",
+                 shows their signature of one. If they have been founded anew by mistake, restore \
+                 them. Otherwise check its disk, or revoke its credential",
                 state.name_of(node.into())
             );
         }

@@ -5,20 +5,21 @@
 //! wrong clock can only have a new order refused. A key with no date is remembered for good.
 //!
 //! A restore forgets the keys that were taken after its backup, so it refuses every unknown key that
-//! is dated before it. That does take clocks that agree to within the time that a restore takes.
+//! is dated before it, or has no date. That does take clocks that agree to within the time that a
+//! restore takes.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
+use super::short_hash;
 use crate::admin::{Answer, Error, Key, Order};
 
 /// A dated key is kept for a day, but the latest few are kept longer, and no more than so many.
 const KEPT_FOR_MS: u64 = 24 * 3600 * 1000;
 const MIN_KEPT: usize = 1 << 10;
 const MAX_KEPT: usize = 1 << 18;
-/// An order counts as new for so long, if the last restore's date is not to be believed.
+/// A key that is dated within so long of now is taken to be new, and from a clock that is right.
 const NEW_FOR_MS: u64 = 60 * 1000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ pub struct Answers {
     /// No key with a later date has been forgotten.
     horizon_ms: u64,
     /// The date of the last restore.
-    restored_ms: u64,
+    restored_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,16 +48,11 @@ pub enum Fate {
     Answered(Box<Answer>),
 }
 
-fn digest(order: &Order) -> [u8; 8] {
-    let bytes = postcard::to_extend(order, Vec::new()).expect("orders serialize");
-    *Sha256::digest(bytes).first_chunk().expect("a hash is longer than a digest")
-}
-
 impl Answers {
     /// An order that cannot be taken under this key is answered with a refusal.
     pub fn fate_of(&self, now_ms: u64, key: Key, order: &Order) -> Fate {
         let why = match (self.dated.get(&key).or(self.undated.get(&key)), key.unix_ms()) {
-            (Some(taken), _) if taken.digest != digest(order) => {
+            (Some(taken), _) if taken.digest != short_hash(order) => {
                 return Fate::Answered(Box::new(Err(Error::key_reused())));
             }
             (Some(Taken { answer: Some(answer), .. }), _) => {
@@ -71,6 +67,15 @@ impl Answers {
                 "the monitors have been restored since this order was first sent, and cannot tell \
                  whether they had carried it out. If it is new, put its sender's clock right"
             }
+            (None, Some(date)) if self.is_crowded_by(now_ms, date) => {
+                "this order is dated in the future, and the monitors have no room for more of \
+                 those. Put its sender's clock right, or theirs"
+            }
+            (None, None) if self.restored_ms.is_some() => {
+                "the monitors have been restored, and cannot tell whether they had carried out an \
+                 order whose idempotency key has no date. If it is new, send NUMBER@MILLISECONDS, \
+                 with the time since 1970"
+            }
             (None, None) if self.undated.len() >= MAX_KEPT => {
                 "the monitors have no room for another idempotency key without a date; send \
                  NUMBER@MILLISECONDS, with the time since 1970"
@@ -82,15 +87,20 @@ impl Answers {
 
     /// A restore by a fast clock must not shut every order out until its date has come.
     fn restored_by(&self, now_ms: u64) -> u64 {
-        if self.restored_ms <= now_ms {
-            self.restored_ms
-        } else {
-            now_ms.saturating_sub(NEW_FOR_MS)
+        match self.restored_ms {
+            Some(date) if date > now_ms => now_ms.saturating_sub(NEW_FOR_MS),
+            date => date.unwrap_or(0),
         }
     }
 
+    /// Keys from a fast clock are the last to be forgotten. If they could fill the table, they would
+    /// push the horizon past everybody else's clock.
+    fn is_crowded_by(&self, now_ms: u64, date: u64) -> bool {
+        date > now_ms.saturating_add(NEW_FOR_MS) && self.dated.len() >= MAX_KEPT / 2
+    }
+
     pub(super) fn note_restore(&mut self, now_ms: u64) {
-        self.restored_ms = now_ms;
+        self.restored_ms = Some(now_ms);
     }
 
     /// Notes that a [new](Fate::New) order is being carried out.
@@ -103,7 +113,7 @@ impl Answers {
             self.horizon_ms = self.horizon_ms.max(date);
         }
         // Only now, or a key from a slow clock would be forgotten before it had its answer.
-        self.table_of(key).insert(key, Taken { digest: digest(order), answer: None });
+        self.table_of(key).insert(key, Taken { digest: short_hash(order), answer: None });
     }
 
     pub(super) fn give(&mut self, key: Key, answer: Answer) {
@@ -139,6 +149,17 @@ mod tests {
         (0..MIN_KEPT as u64).for_each(|it| obey(&mut answers, now, Key::dated(now, it)));
         obey(&mut answers, now, slow);
         assert_eq!(retry(&answers, slow), Ok(Reply::Done));
+    }
+
+    #[test]
+    fn no_number_of_orders_from_a_fast_clock_shuts_others_out() {
+        let (mut answers, now) = (Answers::default(), KEPT_FOR_MS);
+        for key in (0..=MAX_KEPT as u64).map(|it| Key::dated(now + KEPT_FOR_MS, it)) {
+            if answers.fate_of(now, key, &Order::Scrub) == Fate::New {
+                obey(&mut answers, now, key);
+            }
+        }
+        (0..10).for_each(|it| obey(&mut answers, now, Key::dated(now, it)));
     }
 
     #[test]

@@ -51,10 +51,6 @@ pub enum Command {
     },
     /// This node has shown the state to be outdated; or an operator has revoked a credential since.
     Outdated(Option<NodeId>),
-    /// Comes first in each leader's first proposal.
-    BeginEra {
-        term: u64,
-    },
     Found,
     Split {
         groups: usize,

@@ -8,7 +8,6 @@ mod answers;
 mod attach;
 mod catalogue;
 mod command;
-mod eras;
 mod groups;
 mod homes;
 mod hosts;
@@ -26,6 +25,7 @@ mod replay;
 mod restore;
 mod settle;
 mod snapshots;
+mod stamps;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -44,6 +44,7 @@ use ballast_wire::old_disks::Continuity;
 pub use ballast_wire::old_disks::Doubts;
 use ballast_wire::{MapKey, Reach};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::Config;
 use crate::admin::{Event, EventKind, MonitorInfo};
@@ -86,7 +87,7 @@ pub struct State {
     pub outdated_by: Option<NodeId>,
     /// When each such stop began, including those that have been lifted.
     pub stops: BTreeSet<u64>,
-    pub eras: eras::Eras,
+    stamps: stamps::Stamps,
     /// How many entries have been applied.
     entries: u64,
     pub answers: answers::Answers,
@@ -196,18 +197,23 @@ impl State {
         }
         self.plan_groups();
         let changes = std::mem::take(&mut self.step.changes);
-        (!changes.is_empty()).then_some(Delta { epoch, changes })
+        let delta = (!changes.is_empty()).then_some(Delta { epoch, changes })?;
+        self.stamps.push(&delta, unix_ms);
+        Some(delta)
     }
 
     pub fn reach(&self) -> Reach {
         let (incarnation, volume) = (self.last_incarnation, self.catalogue.last_id());
-        let era = self.eras.of(self.map.epoch).unwrap_or(0);
-        Reach { epoch: self.map.epoch, incarnation, volume, era }
+        let epoch = self.map.epoch;
+        let stamp_of = |epoch| self.stamps.of(epoch).unwrap_or(0);
+        let (stamp, stamp_before) = (stamp_of(epoch), stamp_of(Epoch(epoch.0.saturating_sub(1))));
+        Reach { epoch, incarnation, volume, stamp, stamp_before }
     }
 
     /// Whether the history that led here never passed through `reach`.
     pub fn has_forgotten(&self, reach: Reach) -> bool {
-        reach.exceeds(self.reach()) || self.eras.of(reach.epoch).is_some_and(|era| era != reach.era)
+        reach.exceeds(self.reach())
+            || self.stamps.of(reach.epoch).is_some_and(|stamp| stamp != reach.stamp)
     }
 
     /// Whether the last entry changed nothing about `group` but which of its nodes act.
@@ -235,7 +241,6 @@ impl State {
             Command::Group(id, interval, command) => self.step.groups.push((id, interval, command)),
             Command::Cut { from, to, healed } => self.cut(from, to, healed),
             Command::Detour { from, to, reason } => self.detour(from, to, reason),
-            Command::BeginEra { term } => self.eras.begin(term, self.step.epoch, self.step.unix_ms),
             Command::Outdated(by) => {
                 self.outdated_by = by;
                 self.stops.extend(by.map(|_| self.step.unix_ms));
@@ -294,6 +299,11 @@ impl State {
             Event { number, unix_ms: self.step.unix_ms, kind, subject, detail: detail.into() };
         push_bounded(&mut self.events, event, EVENTS_KEPT);
     }
+}
+
+fn short_hash<const BYTES: usize>(value: &impl Serialize) -> [u8; BYTES] {
+    let bytes = postcard::to_extend(value, Vec::new()).expect("the state's parts serialize");
+    *Sha256::digest(bytes).first_chunk().expect("a whole hash is longer")
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, most: usize) {

@@ -165,7 +165,7 @@ impl State {
         for (id, monitor) in known.iter().filter(|(id, _)| !config.monitors.contains_key(id)) {
             self.retire_monitor(*id, &monitor.name);
         }
-        (self.outdated_by, self.eras) = Default::default();
+        (self.outdated_by, self.stamps) = Default::default();
         self.answers.note_restore(config.unix_ms_at_zero);
         self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
         self.step.homes_outdated = true;

@@ -58,6 +58,8 @@ pub struct Quorum {
     pub founders: u64,
     /// Monitors that start from now on found a cluster only when told to.
     pub awaits_order: bool,
+    /// What each configuration has drawn. The cluster's keys come from one of these.
+    pub drawn: Vec<[u8; 32]>,
     seed: u64,
     messages: u64,
     network: BTreeMap<(Time, u64), (u64, u64, Message)>,
@@ -88,6 +90,7 @@ impl Quorum {
         let named = (1..=self.founders).chain(self.seat(id).also_named.clone());
         let monitors = named.map(|id| (MonitorId(id), info(id))).collect();
         let seed = std::array::from_fn(|_| self.random().wrapped::<u8>());
+        self.drawn.push(seed);
         Config {
             id: MonitorId(id),
             monitors,
@@ -155,7 +158,7 @@ impl Quorum {
     }
 
     pub fn ask(&mut self, at: u64, request: Request) -> Answer {
-        let key = Key(self.random().into());
+        let key = Key::dated(1 + self.now.0 / 1_000_000, self.random());
         self.submit(at, key, request);
         loop {
             self.run(STEP);

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, MonitorId, NodeId, Peer};
+use ballast_map::{Epoch, Map, MonitorId, NodeId, Peer};
 use ballast_monitor::Stored;
 use ballast_monitor::admin::{Error, Key, MonitorState, Order, Reply, Request};
-use ballast_wire::{MapMessage, Message};
+use ballast_wire::{MapKey, MapMessage, Message, Reach, Signer};
 
 use crate::consensus::{remove, volumes};
 use crate::harness::{Hang, Quorum, info};
@@ -209,14 +209,12 @@ fn a_majority_from_before_a_restore_stops_once_it_hears_of_it() {
 /// Two nodes tell whichever monitor leads that they have seen a later map.
 pub fn show_later_map(quorum: &mut Quorum) {
     let leader = quorum.leader().unwrap();
-    for node in [1, 2] {
-        let message = Message::Map(MapMessage::Subscribe {
-            have: Epoch(1000),
-            lost: false,
-            seen: Default::default(),
-        });
-        quorum.deliver(leader, Peer::Node(NodeId(node)), message);
-    }
+    let (map, have) = (quorum.seat(leader).monitor.as_ref().unwrap().map().clone(), Epoch(1000));
+    let mut keys = quorum.drawn.iter().map(MapKey::from_seed);
+    let key = keys.find(|key| Some(key.public()) == map.public_key).unwrap();
+    let seen = Signer::new(key, &map).sign(&map, None, Reach { epoch: have, ..Reach::default() });
+    let message = MapMessage::Subscribe { have, lost: false, seen: seen.into() };
+    quorum.deliver(leader, Peer::Node(NodeId(1)), Message::Map(message));
     quorum.submit(leader, Key(1), create("ghost"));
     quorum.run(seconds(1));
     assert!(matches!(quorum.answer(Key(1)), Some(Err(Error::Refused(_)))));
@@ -294,4 +292,26 @@ fn an_empty_monitor_between_two_histories_makes_a_majority_with_neither() {
         quorum.run(seconds(10));
         assert_eq!(volumes(&mut quorum, empty), names(&["kept"]), "seed {seed}");
     }
+}
+
+#[test]
+fn a_bare_claim_stops_no_monitors_even_before_there_are_groups() {
+    let mut quorum = Quorum::new(3, 26);
+    let claim = MapMessage::Subscribe { have: Epoch(1000), lost: false, seen: Default::default() };
+    quorum.deliver(quorum.leader().unwrap(), Peer::Node(NodeId(1)), Message::Map(claim));
+    assert_eq!(quorum.ask(1, create("a")), Ok(Reply::Done));
+}
+
+/// The node is of an earlier founding, whose map these monitors have overtaken.
+#[test]
+fn a_node_with_another_foundings_map_is_sent_none_of_this_one() {
+    let mut quorum = Quorum::new(3, 27);
+    ["a", "b"].into_iter().for_each(|name| _ = quorum.ask(1, create(name)).unwrap());
+    let (map, have) = (Map::default(), Epoch(2));
+    let reach = Reach { epoch: have, ..Reach::default() };
+    let seen = Signer::new(MapKey::default(), &map).sign(&map, None, reach).into();
+    let poll = Message::Map(MapMessage::Subscribe { have, lost: false, seen });
+    quorum.deliver(quorum.leader().unwrap(), Peer::Node(NodeId(1)), poll);
+    assert_eq!(quorum.ask(1, create("c")), Ok(Reply::Done));
+    assert_eq!(quorum.sent, []);
 }

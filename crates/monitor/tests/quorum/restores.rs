@@ -110,10 +110,10 @@ fn an_order_that_is_retried_across_a_restore_is_not_obeyed_again() {
 }
 
 #[test]
-#[should_panic = "known issue monitor-3"]
 fn nor_is_one_whose_key_has_no_date() {
     let mut quorum = restore_after_order(Key(7), 0);
-    assert!(send(&mut quorum, Key(7)).is_err(), "known issue monitor-3");
+    assert!(matches!(send(&mut quorum, Key(7)), Err(Error::Invalid(_))));
+    assert!(volumes(&mut quorum, 1).unwrap().is_empty());
 }
 
 /// The monitors of a cluster in use have all lost their state.

@@ -1,10 +1,12 @@
 //! The monitors are off the I/O path, and do not forget.
 
-use ballast_map::{MonitorId, NodeId};
+use ballast_map::{GroupId, MonitorId, NodeId};
 use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Request, Setting};
 use ballast_sim::world::{
     Cluster, Cut, Image, Route, Spec, gateway, micros, millis, name_of, seconds,
 };
+use ballast_wire::Message;
+use ballast_wire::replica::{Body, Envelope};
 
 use crate::script::{Script, block, the_end};
 
@@ -334,6 +336,34 @@ fn it_stops_them_even_if_they_have_overtaken_it_while_it_was_off() {
 #[test]
 fn or_while_it_was_paused() {
     overtake_what_one_node_has_seen(|s, node| s.pause(node), |s, node| s.resume(node));
+}
+
+/// The node that knows better hears of the later epochs from another, before it reaches any monitor.
+fn hear_first_from_a_node(s: &mut Script, node: NodeId) {
+    let monitors: Vec<_> = s.monitors().map(Into::into).collect();
+    s.partition(&[node.into()], &monitors);
+    s.resume(node);
+    let (interval, body) = (s.map().epoch, Body::Confirm { round: 0 });
+    let other = s.cast[0];
+    s.inject(other, node, Message::Replica(Envelope { group: GroupId(0), interval, body }));
+    s.run_for(seconds(3));
+    s.mend_all();
+}
+
+#[test]
+fn and_even_if_another_node_offers_it_the_later_steps_first() {
+    overtake_what_one_node_has_seen(|s, node| s.pause(node), hear_first_from_a_node);
+}
+
+#[test]
+fn or_the_whole_map() {
+    overtake_what_one_node_has_seen(
+        |s, node| s.pause(node),
+        |s, node| {
+            (0..40).for_each(|it| s.create_volume(&format!("v{it}"), 1 << 20, false));
+            hear_first_from_a_node(s, node);
+        },
+    );
 }
 
 #[test]
