@@ -8,14 +8,12 @@ was served from any state, and written over any file.
 
 **Fix.**
 
-- Empty monitors found a cluster only at an admin's order. `init` and `up` write `founding = true` in `client.toml`. A command that finds it sends
-  the order first, and removes the line once it is answered. So the steps of a deployment are as they were.
+- Empty monitors found a cluster only at an admin's order. `init` and `up` leave a permit beside `client.toml`. A command that finds it sends
+  the order first, and removes the permit once it is answered. So the steps of a deployment are as they were.
 - A state that a node has shown to be outdated is backed up only with `--outdated`, and only to a new file.
 - A backup never replaces one that is later, of another cluster or founding, or in another format (`backup.rs`).
 
-A copy of `client.toml` that was made before the first command, and has never been used, still sends the order. It is ignored once a node or
-gateway that has had a map has reached the monitor (monitor2-4). Until then nothing differs from a new cluster, so it founds one, which the first node to arrive stops.
-That part is open, and has a test that is expected to fail.
+The order is ignored once a node or gateway that has had a map has reached the monitor. A copy of the directory [sends none](monitor2-4-a-copy-founded-a-cluster.md).
 
 **Tests.** `tests/quorum/restores.rs`, and `monitors_that_have_all_lost_their_state_found_nothing_and_spoil_no_backup` on real processes. Each failed with
 its part of the fix taken out.

@@ -15,7 +15,10 @@ Recording each holder's public key would not have been enough. The thief could h
 **Cost.** At `switch`, people's credentials are renewed only by someone who has the new key or a credential from it. A daemon that loses the answer to
 that one renewal, or cannot write it down, must be issued a credential by hand.
 
-**What is left.** Until the last step the thief is an admin in every other way, and can fetch a backup. A daemon that it has enrolled beforehand, or the name of one that
-is down throughout, moves over like any other, and shows in `credential list`.
+**Daemons that never ask.** A daemon that the thief had enrolled, or the name of one that was down throughout, still moved over like any other. Nothing that the monitors
+know can tell those from members, since until `switch` the thief is as good an admin as the operator. So the operator tells them apart, by putting `switch.secret` on the
+cluster's real machines (`daemon/src/switch_secret.rs`). It follows from the new key, so monitors need no copy. A daemon moves only with an HMAC of its name and new public key under
+that secret, which is of no use to a thief who poses as a monitor. `trust::nor_one_in_the_name_of_a_daemon_that_never_asks` was the reproducer, and failed before.
+This costs one more file to copy, to every machine, once in each replacement.
 
-**Attacked.** `trust::nor_one_in_the_name_of_a_daemon_that_never_asks` shows the remainder, and is expected to fail. No other way over was found by reading.
+Until the last step the thief is an admin in every other way, and can fetch a backup.

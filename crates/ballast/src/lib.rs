@@ -11,6 +11,7 @@ mod backup;
 pub mod cli;
 mod cluster_dir;
 mod deploy;
+mod founding;
 mod local;
 pub mod output;
 mod route;

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -51,10 +51,18 @@ pub struct Server {
 }
 
 impl Server {
-    /// It runs for as long as the process lives.
-    pub fn start(keyring: &Keyring, credential: &Path) -> anyhow::Result<Self> {
+    /// It runs for as long as the process lives. Only a monitor has an `authority`.
+    pub fn start(
+        keyring: &Keyring,
+        credential: &Path,
+        authority: Option<PathBuf>,
+    ) -> anyhow::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        runtime.spawn(crate::renewal::look_after(keyring.clone(), credential.to_owned()));
+        runtime.spawn(crate::renewal::look_after(
+            keyring.clone(),
+            credential.to_owned(),
+            authority,
+        ));
         let server = Self { runtime: runtime.handle().clone(), keyring: keyring.clone() };
         let run = move || runtime.block_on(future::pending::<()>());
         thread::Builder::new().name("http".into()).spawn(run)?;

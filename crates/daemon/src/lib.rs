@@ -18,6 +18,7 @@ mod monitor;
 mod monitors_file;
 mod node;
 pub mod renewal;
+mod switch_secret;
 pub mod units;
 
 use std::net::TcpListener;
@@ -33,6 +34,7 @@ use serde::de::DeserializeOwned;
 use crate::config::{GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
 pub use monitor::restore;
 pub use node::{MayFormat, check_size, claim, erase, give_disk, inventory, open_vetted, owner};
+pub use switch_secret::SwitchSecret;
 
 /// Runs the monitor that the file at `path` configures, until it is told to stop.
 pub fn run_monitor(path: &Path) -> anyhow::Result<()> {

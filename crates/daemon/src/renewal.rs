@@ -14,12 +14,12 @@ use aws_lc_rs::digest::{SHA256, digest};
 use axum::http::Method;
 use ballast_monitor::admin::CREDENTIAL_LIFETIME;
 use ballast_runtime::Keyring;
-use ballast_runtime::trust::{Credential, Identity, KeyRequest, Orders, TrustError};
+use ballast_runtime::trust::{Authority, Credential, Identity, KeyRequest, Orders, TrustError};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::api::{Certified, Client, ClientError, CredentialInUse, RenewalRequest};
-use crate::files;
+use crate::{SwitchSecret, files};
 
 /// How soon a daemon notices that its credential's file has been replaced, or is due for renewal.
 pub const RENEWAL_POLL: Duration = Duration::from_secs(2);
@@ -66,16 +66,19 @@ pub fn authorities_digest(credential: &Credential) -> u64 {
 }
 
 /// Never returns.
-pub(crate) async fn look_after(keyring: Keyring, path: PathBuf) {
+pub(crate) async fn look_after(keyring: Keyring, path: PathBuf, authority: Option<PathBuf>) {
     // While the signing key is being replaced, the monitors must hear even of the one that it starts with.
     let first = keyring.credential();
     let reported = (first.authorities().len() == 1).then_some(first.identity().serial);
-    let mut care = Care { keyring, path, obeyed: None, unsaved: None, reported };
+    let mut care = Care { keyring, path, authority, obeyed: None, unsaved: None, reported };
     let (mut modified, mut retry_at, mut retry) = (None, Instant::now(), RENEWAL_POLL);
+    let mut secret_modified = None;
     loop {
         sleep(RENEWAL_POLL).await;
-        let latest = fs::metadata(&care.path).and_then(|file| file.modified()).ok();
-        if std::mem::replace(&mut modified, latest) != latest {
+        if has_changed(&SwitchSecret::path_beside(&care.path), &mut secret_modified) {
+            retry_at = Instant::now();
+        }
+        if has_changed(&care.path, &mut modified) {
             adopt(&care.keyring, load(&care.path));
             (care.unsaved, retry_at) = (None, Instant::now());
         }
@@ -95,9 +98,15 @@ pub(crate) async fn look_after(keyring: Keyring, path: PathBuf) {
     }
 }
 
+fn has_changed(path: &Path, modified: &mut Option<SystemTime>) -> bool {
+    let latest = fs::metadata(path).and_then(|file| file.modified()).ok();
+    std::mem::replace(modified, latest) != latest
+}
+
 struct Care {
     keyring: Keyring,
     path: PathBuf,
+    authority: Option<PathBuf>,
     obeyed: Option<u64>,
     /// Signed under this order, and not yet on the disk. A daemon gets only a few in a day, and only one
     /// as it moves to a new signing key.
@@ -120,13 +129,35 @@ impl Care {
     fn renew(&mut self, orders: &Orders) -> anyhow::Result<()> {
         let (order, credential) = match self.unsaved.take() {
             Some(unsaved) => unsaved,
-            None => (orders.renew_before_ms, apply(&self.client(orders)?)?),
+            None => (orders.renew_before_ms, self.apply(orders)?),
         };
         save(&self.path, &renewed_path(&self.path), &credential)
             .inspect_err(|_| self.unsaved = Some((order, credential.clone())))?;
         adopt(&self.keyring, Ok(credential));
         self.obeyed = Some(order);
         Ok(())
+    }
+
+    fn apply(&self, orders: &Orders) -> anyhow::Result<Credential> {
+        let key = KeyRequest::generate()?;
+        let (name, public_key) = (self.keyring.identity().name, key.public_key_pem());
+        // The monitors say so if they need one.
+        let proof = self.switch_secret().map(|it| it.proof(&name, &public_key)).unwrap_or_default();
+        let request = RenewalRequest { public_key, proof };
+        let Certified { certificates } = self.client(orders)?.post(&["renewal"], &request)?;
+        let credential = key.complete(&certificates)?;
+        ensure!(
+            credential.expiry() > SystemTime::now() + RENEW_WITH_LEFT,
+            "the new one would end too soon: this machine's clock is wrong, or a monitor's"
+        );
+        Ok(credential)
+    }
+
+    fn switch_secret(&self) -> anyhow::Result<SwitchSecret> {
+        match &self.authority {
+            Some(path) => Ok(SwitchSecret::of(&Authority::from_pem(&files::read(path)?)?)),
+            None => SwitchSecret::load(&SwitchSecret::path_beside(&self.path)),
+        }
     }
 
     fn report(&mut self, orders: &Orders) -> anyhow::Result<()> {
@@ -161,18 +192,6 @@ fn is_due(expiry: SystemTime, now: SystemTime, order_ms: u64, obeyed: Option<u64
     is_ordered || expiry < now + RENEW_WITH_LEFT
 }
 
-fn apply(client: &Client) -> anyhow::Result<Credential> {
-    let key = KeyRequest::generate()?;
-    let request = RenewalRequest { public_key: key.public_key_pem() };
-    let Certified { certificates } = client.post(&["renewal"], &request)?;
-    let credential = key.complete(&certificates)?;
-    ensure!(
-        credential.expiry() > SystemTime::now() + RENEW_WITH_LEFT,
-        "the new one would end too soon: this machine's clock is wrong, or a monitor's"
-    );
-    Ok(credential)
-}
-
 fn adopt(keyring: &Keyring, credential: Result<Credential, TrustError>) {
     let before = keyring.identity().serial;
     match credential.and_then(|credential| keyring.renew(credential)) {
@@ -185,7 +204,7 @@ fn adopt(keyring: &Keyring, credential: Result<Credential, TrustError>) {
 #[cfg(test)]
 mod tests {
     use ballast_map::ClusterId;
-    use ballast_runtime::trust::{Authority, Role};
+    use ballast_runtime::trust::Role;
 
     use super::*;
 

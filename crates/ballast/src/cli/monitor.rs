@@ -10,7 +10,7 @@ use ballast_daemon::units::show_size;
 use ballast_monitor::admin::MonitorStatus;
 
 use super::Options;
-use super::output::{confirm_loss, table, word};
+use super::output::{confirm, confirm_loss, table, word};
 use crate::cluster_dir::ClusterDir;
 use crate::deploy::{self, NewMonitor};
 
@@ -19,6 +19,12 @@ pub enum Monitor {
     /// List every monitor
     #[command(visible_alias = "ls")]
     List,
+    /// Have monitors that are all empty begin a new cluster, if the first command has not
+    Found {
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
     /// Add a monitor, and write the files that it needs
     Add(NewMonitor),
     /// Remove a monitor, dead or alive
@@ -53,6 +59,9 @@ pub enum Monitor {
 const RISK_OF_LOSS: &str = "The other monitors will go on from the best state among them. That loses \
     nothing, unless all of them that held some change have lost their state or gone back in time: \
     volumes and writes may then be lost for good. If a monitor can be started, start it instead.";
+
+const RISK_OF_FOUNDING: &str = "Monitors that are all empty will begin a new cluster, with no volumes. \
+    If they have had a cluster and lost their state, restore a backup instead.";
 
 #[derive(clap::Args)]
 pub struct Restore {
@@ -113,6 +122,11 @@ impl Monitor {
                 options.done(advice)
             }
             Self::List => options.show(&options.client()?.status()?.monitors, |all| list(all)),
+            Self::Found { yes } => {
+                confirm(yes, RISK_OF_FOUNDING, "new")?;
+                options.client()?.order(&["founding"], &())?;
+                options.done("The monitors have a cluster.".into())
+            }
             Self::Add(new) => {
                 options.done(deploy::add_monitor(options.cluster()?, &options.client()?, &new)?)
             }

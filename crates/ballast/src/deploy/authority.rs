@@ -10,8 +10,8 @@ use std::{fs, thread};
 use anyhow::{Context, bail, ensure};
 use ballast_daemon::api::Client;
 use ballast_daemon::config::CREDENTIAL_LIFETIME;
-use ballast_daemon::files;
 use ballast_daemon::renewal::{RENEWAL_POLL, authorities_digest};
+use ballast_daemon::{SwitchSecret, files};
 use ballast_monitor::admin::{Certificate, NodeCondition, Status};
 use ballast_runtime::trust::{Authority, Credential, Role};
 
@@ -64,13 +64,24 @@ pub fn replace_authority(
     if !matches!(step, Step::Begin) {
         check_daemons(&cluster.client(admin.clone())?, authorities_digest(&sample))?;
     }
-    files::replace_secret(&path, authority.to_pem())?;
+    let (secret_path, mut copies) = (SwitchSecret::path_beside(&path), String::new());
     if let Step::Switch = step {
-        fs::remove_file(&next_path).context("cannot remove the spare copy of the new key")?;
+        SwitchSecret::of(&authority).save(&secret_path)?;
+        copies =
+            format!(" and {} beside each node's and gateway's credential,", secret_path.display());
+    }
+    files::replace_secret(&path, authority.to_pem())?;
+    match step {
+        Step::Begin => {}
+        Step::Switch => {
+            fs::remove_file(&next_path).context("cannot remove the spare copy of the new key")?
+        }
+        // It opens nothing now.
+        Step::Finish => _ = fs::remove_file(&secret_path),
     }
     Ok(format!(
-        "Now copy {} over each monitor's `authority`, and then renew every credential, yours \
-         included. One that misses a step will be shut out by the next.",
+        "Now copy {} over each monitor's `authority`,{copies} and then renew every credential, \
+         yours included. One that misses a step will be shut out by the next.",
         path.display()
     ))
 }
@@ -91,8 +102,8 @@ fn check_daemons(client: &Client, authorities: u64) -> anyhow::Result<()> {
         ensure!(
             Instant::now() < deadline,
             "the last step is not complete for {}. Check that every monitor has the new \
-             `authority`, and run `ballast credential renew-daemons`. To go on without a daemon, \
-             stop it or revoke it",
+             `authority` and every other daemon any `switch.secret`, and run `ballast credential \
+             renew-daemons`. To go on without a daemon, stop it or revoke it",
             behind.join(", ")
         );
         thread::sleep(RENEWAL_POLL / 4);

@@ -3,10 +3,11 @@
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
-use ballast_verify::cluster::{Cluster, Options};
+use ballast_verify::cluster::{Cluster, Options, output_of};
 
 use crate::{
-    LIMIT, MIB, PROGRAM, REPOSITORY, command, curl, eventually, io, is_root, options, refused, sh,
+    Background, LIMIT, MIB, PROGRAM, REPOSITORY, command, curl, eventually, io, is_root, options,
+    refused, sh,
 };
 
 #[test]
@@ -167,9 +168,41 @@ fn monitors_that_have_all_lost_their_state_found_nothing_and_spoil_no_backup() {
     assert!(refusal("volume list").contains("no quorum"));
 
     // An operator can still insist on a new cluster.
-    sh(&cluster, "sed -i '1i founding = true' cluster/client.toml");
-    eventually("the founding", || cluster.run("volume list").ok());
-    sh(&cluster, "! grep founding cluster/client.toml");
+    assert!(refusal("monitor found").contains("Pass --yes"));
+    eventually("the founding", || cluster.run("monitor found --yes").ok());
+    cluster.run("volume list").unwrap();
     assert!(refusal(&back_up).contains("another founding"));
     assert_eq!(std::fs::read(&file).unwrap(), good);
+}
+
+#[test]
+fn nor_does_a_copy_of_the_directory_that_has_never_been_used() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |program: &str, line: &str| {
+        let mut command = Command::new(program);
+        command.args(line.split(' ')).current_dir(&dir);
+        command
+    };
+    output_of(&mut run(PROGRAM, "init --dir c --state-dir state --monitor 127.9.1.1")).unwrap();
+    output_of(&mut run("cp", "-a c copy")).unwrap();
+    let start = || {
+        Background::start(&mut run(PROGRAM, "daemon monitor c/monitors/monitor-0/monitor-0.toml"))
+    };
+    let monitor = start();
+    eventually("the founding", || output_of(&mut run(PROGRAM, "--cluster c volume list")).ok());
+    drop(monitor);
+    output_of(&mut run("rm", "-r c/monitors/monitor-0/state")).unwrap();
+
+    let _monitor = start();
+    let ask_from = |dir: &str| {
+        let error = eventually("the monitor", || {
+            let error = output_of(&mut run(PROGRAM, &format!("--cluster {dir} volume list")));
+            Some(error.unwrap_err().to_string()).filter(|it| it.contains("without a quorum"))
+        });
+        assert!(error.contains("monitor found"), "{error}");
+    };
+    ask_from("copy");
+    // Nor does it once it has been put back in the place of its original.
+    output_of(&mut run("cp", "-aT copy c")).unwrap();
+    ask_from("c");
 }

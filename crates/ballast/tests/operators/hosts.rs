@@ -180,7 +180,7 @@ fn daemons_renew_their_own_credentials() {
     cluster.restart("node-0").unwrap();
     eventually("a renewal", || (serial("node-0") != ending.identity().serial).then_some(()));
 
-    // The signing key is replaced with no file copied to any node or gateway.
+    // The signing key is replaced with no credential copied to any node or gateway.
     let uri = cluster.create_volume("disk", 1 << 20).unwrap();
     for step in ["begin", "switch", "finish"] {
         cluster.wait_healthy(LIMIT).unwrap();

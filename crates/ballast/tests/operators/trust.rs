@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use ballast_cast::Cast;
+use ballast_daemon::SwitchSecret;
 use ballast_runtime::trust::{Authority, Credential, Identity, KeyRequest, Role};
 use ballast_verify::cluster::{Cluster, Options, output_of};
 use serde_json::{Value, json};
@@ -240,11 +241,13 @@ fn a_thief_of_the_old_key_keeps_no_credential_of_the_new() {
     let (_, answer) = post(None, &format!("/v1/join/{}", "s".repeat(32)), apply("node"));
     assert!(answer.contains("being replaced"), "{answer}");
 
-    // It is not told from the node until that asks too.
-    let (_, answer) = post(Some("twin"), "/v1/renewal", json!({ "public_key": public_key }));
+    // If it has stolen the secret too, it is not told from the node until that asks.
+    let proof = SwitchSecret::of(&new).proof("node-0", &public_key);
+    let request = json!({ "public_key": public_key, "proof": proof });
+    let (_, answer) = post(Some("twin"), "/v1/renewal", request.clone());
     let answer: Value = serde_json::from_str(&answer).unwrap();
     let serial = Identity::from_pem(answer["certificates"].as_str().unwrap()).unwrap().serial;
-    let (_, answer) = post(Some("node-0"), "/v1/renewal", json!({ "public_key": public_key }));
+    let (_, answer) = post(Some("node-0"), "/v1/renewal", request);
     assert!(answer.contains("asked twice"), "{answer}");
     let listed = cluster.run("credential list").unwrap();
     assert!(listed.lines().any(|it| it.contains(&serial.to_string()) && it.contains("revoked")));
@@ -252,7 +255,6 @@ fn a_thief_of_the_old_key_keeps_no_credential_of_the_new() {
 
 /// The thief asks in the name of a gateway that has not. One that it had enrolled would do as well.
 #[test]
-#[should_panic = "known issue trust-7"]
 fn nor_one_in_the_name_of_a_daemon_that_never_asks() {
     let cluster = start();
     let authority =
@@ -268,10 +270,20 @@ fn nor_one_in_the_name_of_a_daemon_that_never_asks() {
     let forged = old.issue(Role::Gateway, number, "gateway-0", LIMIT * 10).unwrap();
     fs::write(credential(&cluster, "twin"), forged.to_pem()).unwrap();
     let (file, key) = (cluster.scratch("body.json"), KeyRequest::generate().unwrap());
-    fs::write(&file, json!({ "public_key": key.public_key_pem() }).to_string()).unwrap();
-    let options = format!("--json @{}", file.display());
-    let (code, _) = curl(&cluster, Some("twin"), &options, "/v1/renewal");
-    assert!(code != 200, "known issue trust-7: the thief has a credential of the new authority");
+    let (public_key, options) = (key.public_key_pem(), format!("--json @{}", file.display()));
+    // It has the old key, and has overheard the gateway's own request by posing as a monitor.
+    let own_key = KeyRequest::generate().unwrap().public_key_pem();
+    let guessed = SwitchSecret::of(&old).proof("gateway-0", &public_key);
+    let overheard = SwitchSecret::of(&authority()).proof("gateway-0", &own_key);
+    for proof in [String::new(), guessed, overheard] {
+        fs::write(&file, json!({ "public_key": public_key, "proof": proof }).to_string()).unwrap();
+        let (code, answer) = curl(&cluster, Some("twin"), &options, "/v1/renewal");
+        assert!(code != 200 && answer.contains("switch.secret"), "{answer}");
+    }
+
+    // Nor has it spent the gateway's one move.
+    cluster.run(&format!("credential renew {admin}")).unwrap();
+    cluster.run("credential renew-daemons").unwrap();
 }
 
 #[test]

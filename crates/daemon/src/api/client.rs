@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::http::header::{CONTENT_TYPE, HOST};
-use axum::http::{Method, Request, StatusCode};
+use axum::http::{Method, Request, Response, StatusCode};
 use ballast_cast::Cast;
-use ballast_map::MonitorId;
+use ballast_map::{Format, MonitorId};
 use ballast_monitor::admin::Status;
 use ballast_runtime::trust::ANY_MONITOR;
 use http_body_util::{BodyExt, Full};
@@ -26,8 +26,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
 
-use super::KEY_HEADER;
 use super::error::Problem;
+use super::{FORMAT_HEADER, KEY_HEADER};
 use crate::config::{Monitors, Ports};
 
 const STAGGER: Duration = Duration::from_millis(200);
@@ -187,9 +187,8 @@ impl Client {
                 () = sleep_until(deadline) => break,
             };
             troubles[index] = match outcome {
-                Ok((StatusCode::OK, body)) => return Ok(body),
-                Ok((StatusCode::SERVICE_UNAVAILABLE, _)) => Trouble::Alone,
-                Ok((status, body)) => return Err(refusal(status, &body)),
+                Ok(answer) if answer.status() == StatusCode::SERVICE_UNAVAILABLE => Trouble::Alone,
+                Ok(answer) => return outcome_of(answer),
                 Err(error) if is_refused(&error) => Trouble::Absent,
                 Err(error) => Trouble::Failed(format!("{error:#}")),
             };
@@ -215,7 +214,8 @@ fn advise(troubles: &[Trouble]) -> &'static str {
     let up = troubles.iter().filter(|it| matches!(it, Trouble::Alone)).count();
     if up == troubles.len() {
         return "\nTheir logs say what they wait for. If they have all lost their state, see \
-                \"Lost quorum\" in the runbook";
+                \"Lost quorum\" in the runbook. If the cluster is new and has never answered: \
+                `ballast monitor found`";
     }
     if up * 2 <= troubles.len() {
         return "";
@@ -228,17 +228,32 @@ async fn exchange(
     tls: TlsConnector,
     monitor: SocketAddr,
     request: Request<Full<Bytes>>,
-) -> anyhow::Result<(StatusCode, Bytes)> {
+) -> anyhow::Result<Response<Bytes>> {
     let stream = TcpStream::connect(monitor).await?;
     stream.set_nodelay(true)?;
     let stream = tls.connect(ANY_MONITOR.try_into()?, stream).await?;
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     let answer = async move {
-        let response = sender.send_request(request).await?;
-        anyhow::Ok((response.status(), response.collect().await?.to_bytes()))
+        let (head, body) = sender.send_request(request).await?.into_parts();
+        anyhow::Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
     };
     tokio::join!(answer, connection).0
+}
+
+fn outcome_of(answer: Response<Bytes>) -> Result<Bytes, ClientError> {
+    if answer.status() == StatusCode::OK {
+        return Ok(answer.into_body());
+    }
+    let format = answer.headers().get(FORMAT_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let refusal = refusal(answer.status(), answer.body());
+    if format.map(Format) >= Some(Format::OLDEST) {
+        return Err(refusal);
+    }
+    Err(ClientError::Refused(format!(
+        "the monitors run a version that is too old for this program, so use their own `ballast`. \
+         They answered: {refusal}"
+    )))
 }
 
 fn refusal(status: StatusCode, body: &[u8]) -> ClientError {
@@ -255,4 +270,22 @@ fn uri(path: &[&str]) -> String {
     path.iter().fold("/v1".to_owned(), |uri, part| {
         format!("{uri}/{}", utf8_percent_encode(part, &SPECIAL))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_by_monitors_that_are_too_old_says_that_they_are() {
+        let oldest = u16::from(Format::OLDEST.0);
+        for (format, is_too_old) in [(None, true), (Some(oldest - 1), true), (Some(oldest), false)]
+        {
+            let mut answer = Response::new(Bytes::from(r#"{"error": "must be a 64-bit number"}"#));
+            *answer.status_mut() = StatusCode::BAD_REQUEST;
+            format.map(|it| answer.headers_mut().insert(FORMAT_HEADER, it.into()));
+            let error = outcome_of(answer).unwrap_err().to_string();
+            assert!(error.contains("64-bit") && error.contains("too old") == is_too_old, "{error}");
+        }
+    }
 }

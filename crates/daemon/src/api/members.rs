@@ -21,6 +21,7 @@ use utoipa_axum::routes;
 use super::error::ApiError;
 use super::server::Api;
 use super::session::{Answer, Session, respond};
+use crate::SwitchSecret;
 use crate::config::CREDENTIAL_LIFETIME;
 
 /// Room for a name and any public key.
@@ -194,6 +195,10 @@ async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -
 pub struct RenewalRequest {
     /// As PEM.
     pub public_key: String,
+    /// Needed to move to a new signing key: in hex, the HMAC-SHA256 of the holder's name, a space and
+    /// `public_key`, keyed with the line in `switch.secret`.
+    #[serde(default)]
+    pub proof: String,
 }
 
 /// Sign a new key for the monitor, node or gateway that asks
@@ -206,10 +211,16 @@ async fn renew(session: Session, Json(request): Json<RenewalRequest>) -> Answer 
     let new = Identity { serial: random_serial(), ..old.clone() };
     let (name, number) = (old.name.clone(), old.number);
     let moves_to = session.predates(&authority).then(|| hash(authority.own_pem()));
+    let RenewalRequest { public_key, proof } = request;
+    if moves_to.is_some() && !SwitchSecret::of(&authority).accepts(&proof, &name, &public_key) {
+        let why = "the signing key is being replaced, and a daemon moves to the new one only if it \
+            can read the present `switch.secret` beside its credential; copy that to its machine";
+        return Err(admin::Error::Refused(why.into()).into());
+    }
     let renewal =
         Renewal { role, name, number, old_serial: old.serial, serial: new.serial, moves_to };
     ask_in_turn(api, Request::Order(Order::Renew(renewal))).await?;
-    let certificates = authority.certify(&request.public_key, &new, CREDENTIAL_LIFETIME)?;
+    let certificates = authority.certify(&public_key, &new, CREDENTIAL_LIFETIME)?;
     Ok(Json(Certified { certificates }).into_response())
 }
 

@@ -18,6 +18,8 @@ pub use session::Session;
 
 /// Names a request, so that it takes effect once however many monitors it reaches.
 const KEY_HEADER: &str = "idempotency-key";
+/// In each answer, the newest format that the monitor knows.
+const FORMAT_HEADER: &str = "ballast-format";
 
 /// Milliseconds since 1970, by which a key is dated.
 fn unix_ms() -> u64 {

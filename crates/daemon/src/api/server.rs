@@ -6,12 +6,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use axum::extract::DefaultBodyLimit;
+use axum::middleware::map_response;
+use axum::response::Response;
+use ballast_map::Format;
 use ballast_monitor::admin::{Answer, Key, Request};
 use ballast_runtime::Keyring;
 use ballast_runtime::trust::Authority;
 use tokio::sync::Semaphore;
 
-use super::{Line, routes};
+use super::{FORMAT_HEADER, Line, routes};
 use crate::config::{MonitorConfig, Ports};
 use crate::http::Server;
 use crate::{dashboard, files, metrics};
@@ -46,9 +49,14 @@ impl Api {
     }
 }
 
+async fn name_format(mut response: Response) -> Response {
+    response.headers_mut().insert(FORMAT_HEADER, u16::from(Format::NEWEST.0).into());
+    response
+}
+
 /// Returns once the ports are open, and serves them for as long as the process lives.
 pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Result<()> {
-    let server = Server::start(&keyring, &config.credential)?;
+    let server = Server::start(&keyring, &config.credential, config.authority.clone())?;
     let joins = Arc::new(Semaphore::new(MAX_JOINS));
     let (readers, scrapes) = Default::default();
     let api = Arc::new(Api {
@@ -64,7 +72,7 @@ pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Resu
     }
     let router =
         routes::router().merge(dashboard::router()).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
-    let router = router.with_state(api.clone());
+    let router = router.layer(map_response(name_format)).with_state(api.clone());
 
     server.serve_tls(Ports(config.listen).admin(), router.clone())?;
     if let Some(address) = config.dashboard {

@@ -102,8 +102,10 @@ async fn serve(
     let lanes = Arc::new(Lanes::start(config, &keyring, lane_count(config)?)?);
     lanes.follow_monitors(invocation.config.clone(), config)?;
     let scraped = lanes.clone();
-    let metrics =
-        metrics::serve(&Server::start(&keyring, &config.credential)?, config.metrics, move || {
+    let metrics = metrics::serve(
+        &Server::start(&keyring, &config.credential, None)?,
+        config.metrics,
+        move || {
             let lanes = scraped.clone();
             async move {
                 describe(
@@ -112,7 +114,8 @@ async fn serve(
                         .await,
                 )
             }
-        });
+        },
+    );
     start.tolerate(Some(metrics))?;
     let nvme = lobby.nvme();
     reload::restore(guests.unwrap_or_default(), &lanes, nvme.as_ref(), config.nbd_tls.is_some())

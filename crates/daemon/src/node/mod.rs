@@ -163,11 +163,15 @@ fn serve_metrics(
     reactor: &Reactor,
 ) -> anyhow::Result<Scrapes> {
     let (ask, scrapes) = reactor.mailbox();
-    metrics::serve(&Server::start(keyring, &config.credential)?, config.metrics, move || {
-        let (reply, snapshot) = oneshot::channel();
-        _ = ask.send(reply);
-        async { snapshot.await.map_or_else(|_| Page::default(), Snapshot::describe) }
-    })?;
+    metrics::serve(
+        &Server::start(keyring, &config.credential, None)?,
+        config.metrics,
+        move || {
+            let (reply, snapshot) = oneshot::channel();
+            _ = ask.send(reply);
+            async { snapshot.await.map_or_else(|_| Page::default(), Snapshot::describe) }
+        },
+    )?;
     Ok(scrapes)
 }
 

@@ -132,10 +132,3 @@ fn an_order_to_found_a_cluster_is_refused_once_a_node_has_shown_that_there_is_on
     assert_eq!(quorum.ask(1, Request::Found), Err(Error::NoQuorum));
     assert_eq!(volumes(&mut quorum, 1), Err(Error::NoQuorum));
 }
-
-/// The order comes from a copy of `client.toml` that has never been used.
-#[test]
-#[should_panic = "known issue monitor2-4"]
-fn so_it_is_while_no_node_or_gateway_runs() {
-    assert!(emptied().ask(1, Request::Found).is_err(), "known issue monitor2-4");
-}

@@ -57,9 +57,14 @@ impl Authority {
         Ok(Self { cluster, key, certificate_pem: certificate.to_owned() })
     }
 
+    /// The private key alone, which is the same at every step of a replacement.
+    pub fn key_pem(&self) -> String {
+        self.key.serialize_pem()
+    }
+
     /// With the private key.
     pub fn to_pem(&self) -> String {
-        self.key.serialize_pem() + &self.certificate_pem
+        self.key_pem() + &self.certificate_pem
     }
 
     /// The same authority, whose credentials also trust `other`, or else nobody but itself.
