@@ -13,7 +13,7 @@ A zeroed file, or the node's own drive zeroed, is still formatted with no comman
 **Tests.** `no_drive_that_is_reached_over_a_network_is_found` in `drive.rs`, and the tests of `operators/disks.rs`. Each fails without the fix.
 The reproducers all find the disks unchanged, and that of operator-2, with a real `nvme connect`, finds no drive to take.
 
-**What remains (operator-10b, with a test that is expected to fail).** A node that was down when it was removed writes to its disk once more if that has since been used raw, with no known signature and a root left in place.
+A node that was down when it was removed still wrote once to a disk that had since been used raw. That was [operator-10b](operator-10b-a-node-asks-first.md).
 
 **Cost.** A blank drive in a dead one's place needs a line in the node's configuration, which the refusal prints. A node reads seven more blocks as it starts.
 

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_map::{Epoch, Map, MonitorId, NodeId, Peer, Time};
+use ballast_wire::control::FromNode;
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
 use crate::admin::{Answer, Key, MonitorState, Order, Reply, Request};
@@ -342,6 +343,9 @@ impl Machine for Monitor {
         self.has_news = true;
         if let Message::Map(MapMessage::Subscribe { have, seen, .. }) = &message {
             self.has_heard_of_cluster |= seen.reach().epoch.max(*have) > Epoch(0);
+        }
+        if let Message::FromNode(FromNode::AskToOpen { seen, .. }) = &message {
+            self.has_heard_of_cluster |= *seen > Epoch(0);
         }
         let leader = self.consensus.leader();
         match (from, message) {

@@ -127,7 +127,7 @@ impl Session {
             ToNode::Rejected { nonce, reason } if self.awaits(nonce) => {
                 self.rejection = Some(reason)
             }
-            ToNode::Welcome { .. } | ToNode::Rejected { .. } => {}
+            ToNode::Welcome { .. } | ToNode::Rejected { .. } | ToNode::MayOpen { .. } => {}
             ToNode::Inquire { inquiry } => (self.inquiry, self.next_heartbeat) = (inquiry, cx.now),
             ToNode::ReportGroups => self.next_report = cx.now,
             ToNode::Census(census) if census.epoch > cx.map().epoch => {

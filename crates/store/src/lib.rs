@@ -44,7 +44,7 @@ use ballast_map::{ChunkKey, ClusterId, DiskId, NodeId, Span};
 use ballast_wire::{CopyState, Entry, Position, Requests};
 use serde::{Deserialize, Serialize};
 
-pub use recover::OpenError;
+pub use recover::{OpenError, Recovered};
 pub use state::{ENTRY_OVERHEAD, MAX_ENTRY_WEIGHT, tail_weight};
 use store::Core;
 pub use store::Store;

@@ -52,6 +52,13 @@ pub enum FromNode {
     Census(CensusAnswer),
     /// From a primary whose groups commit nothing. Repeated while that lasts.
     Stalls(Vec<Stall>),
+    /// It has started, and has yet to write to its disk. Repeated until answered.
+    AskToOpen {
+        /// To be echoed by [`ToNode::MayOpen`], or by [`ToNode::Rejected`] if it has been removed.
+        nonce: u64,
+        /// The epoch of the latest map that its disk knows of.
+        seen: Epoch,
+    },
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.
@@ -302,6 +309,11 @@ pub enum ToNode {
     ProbeDisk {
         /// To be echoed in the answer.
         number: u64,
+    },
+    /// The node has not been removed, so its disk is still its own.
+    MayOpen {
+        /// Echoes [`FromNode::AskToOpen`].
+        nonce: u64,
     },
 }
 

@@ -227,9 +227,8 @@ fn all_disks_leaves_a_drive_that_is_open_without_a_lock() {
     script(&cluster, "export -f ballast join refused; unshare --mount bash -e lines");
 }
 
-/// It must open its store before it can ask the monitors, and nothing on the disk tells it not to.
+/// Nothing on the disk says that it is no longer the node's.
 #[test]
-#[should_panic = "known issue operator-10b"]
 fn a_node_that_was_down_at_its_removal_writes_nothing_to_a_disk_that_is_used_raw() {
     let cluster = Options { disk_size: 256 * MIB, ..options() }.start().unwrap();
     cluster.run("node drain node-3 --wait").unwrap();
@@ -238,6 +237,17 @@ fn a_node_that_was_down_at_its_removal_writes_nothing_to_a_disk_that_is_used_raw
     let (disk, config) = (disk_of(&cluster, "node-3"), config_of(&cluster, "node-3"));
     sh(&cluster, &format!("yes | dd of={disk} bs=1M seek=1 count=64 iflag=fullblock conv=notrunc"));
     let before = fs::read(&disk).unwrap();
-    script(&cluster, &format!("ballast daemon node {}", config.display()));
-    assert!(fs::read(&disk).unwrap() == before, "known issue operator-10b: it wrote to the disk");
+    let is_unchanged = || fs::read(&disk).unwrap() == before;
+
+    let monitors = ["monitor-0", "monitor-1", "monitor-2"];
+    monitors.iter().for_each(|name| cluster.kill(name).unwrap());
+    let start = format!("ballast daemon node {}", config.display());
+    script(
+        &cluster,
+        &format!("timeout 2 {PROGRAM} daemon node {} || [ $? = 124 ]", config.display()),
+    );
+    assert!(is_unchanged(), "it wrote to the disk while it could ask nobody");
+    monitors.iter().for_each(|name| cluster.restart(name).unwrap());
+    script(&cluster, &start);
+    assert!(is_unchanged(), "it wrote to the disk");
 }

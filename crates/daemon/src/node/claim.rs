@@ -10,7 +10,7 @@ use ballast_cast::Cast;
 use ballast_map::{ClusterId, DiskId, NodeId};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
-use ballast_store::{Config, Contents, Label, OpenError, Store};
+use ballast_store::{Config, Contents, Label, OpenError, Recovered, Store};
 
 use super::signature;
 use crate::drive;
@@ -44,16 +44,47 @@ pub fn claim(
     config: &Config,
     format: &MayFormat,
 ) -> anyhow::Result<Store> {
-    let is_ours = vet(disk, cluster, Some(node), format)?;
-    disk.preallocate()?;
-    if !is_ours {
+    Claim::examine(disk, cluster, node, config, format)?.take(disk)
+}
+
+/// [`claim`] in two steps, of which the first writes nothing.
+pub struct Claim<'a> {
+    /// Nothing if the disk is to be formatted.
+    pub found: Option<Recovered>,
+    label: Label,
+    config: &'a Config,
+    format: &'a MayFormat,
+}
+
+impl<'a> Claim<'a> {
+    pub fn examine(
+        disk: &mut Disk,
+        cluster: ClusterId,
+        node: NodeId,
+        config: &'a Config,
+        format: &'a MayFormat,
+    ) -> anyhow::Result<Self> {
+        let found = if vet(disk, cluster, Some(node), format)? {
+            Some(Store::recover(disk, config)?)
+        } else {
+            None
+        };
+        let label = Label { cluster, node, disk: DiskId(rand::random()) };
+        Ok(Self { found, label, config, format })
+    }
+
+    pub fn take(self, disk: &mut Disk) -> anyhow::Result<Store> {
+        disk.preallocate()?;
+        if let Some(found) = self.found {
+            return Ok(found.open(disk)?);
+        }
         tracing::info!(bytes = disk.size(), "formatting");
-        if *format == MayFormat::Foreign {
+        if *self.format == MayFormat::Foreign {
             erase(disk)?;
         }
-        Store::format(disk, Label { cluster, node, disk: DiskId(rand::random()) }, config)?;
+        Store::format(disk, self.label, self.config)?;
+        Ok(Store::open(disk, self.config)?)
     }
-    Ok(Store::open(disk, config)?)
 }
 
 /// Opens a disk that [`claim`] would accept, and changes nothing on it. A new node may have no number yet.

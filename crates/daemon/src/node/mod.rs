@@ -2,6 +2,7 @@
 
 mod claim;
 mod inventory;
+mod permission;
 mod removal;
 mod revival;
 mod signature;
@@ -12,20 +13,23 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use ballast_map::{NodeId, Time};
+use ballast_map::{Epoch, NodeId, Time};
 use ballast_node::Node;
 use ballast_runtime::fault::Injector;
 use ballast_runtime::trust::Role;
 use ballast_runtime::{
     Disk, DiskQueue, Keyring, Mailbox, MarkerFile, Reactor, ReactorConfig, StopSignal, now,
 };
+use ballast_store::Recovered;
 use ballast_store::device::Device;
 use ballast_wire::Machine;
 use ballast_wire::control::Rejection;
 use tokio::sync::oneshot;
 
+use self::claim::Claim;
 pub use self::claim::{MayFormat, check_size, claim, erase, open_vetted, owner};
 pub use self::inventory::inventory;
+use self::permission::Answer;
 use self::removal::Removal;
 use self::revival::Revival;
 use super::load_keyring;
@@ -57,22 +61,42 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
     }
     let mut disk = Disk::open(&config.disk, config.sparse)?;
     let format = if force { MayFormat::Foreign } else { may_format(config, &mut disk) };
-    let reactor = listen(config, &keyring)?;
+    let mut reactor = listen(config, &keyring)?;
     let scrapes = serve_metrics(config, &keyring, &reactor)?;
+    let (reloaded, configurations) = reactor.mailbox();
+    let mut monitors = config.monitors.clone();
+    crate::monitors_file::follow(path, monitors.clone(), move |it| _ = reloaded.send(it))?;
     let mut sizes = ballast_store::Config::for_disk(disk.size());
     sizes.checksum_cache_bytes = config.checksum_cache_bytes.unwrap_or(sizes.checksum_cache_bytes);
     // Nearly all the blocks that a node holds are in its journal too.
     ballast_wire::buffer::set_pool_limit(sizes.journal_bytes.try_into()?);
     let marker_file = MarkerFile::open(&identity, &config.disk);
-    let mut marker = marker_file.take();
-    let claim = |disk: &mut Disk| claim(disk, identity.cluster, id, &sizes, &format);
-    let store = claim(&mut disk)
-        .or_else(|failure| {
-            // The attempt may have moved an old disk on.
-            marker = None;
-            revival::persist(failure, || claim(&mut disk.try_clone()?))
-        })
-        .with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
+    let opened = revival::persist(|| {
+        let disk = &mut disk.try_clone()?;
+        let claim = Claim::examine(disk, identity.cluster, id, &sizes, &format)?;
+        let seen = claim.found.as_ref().map_or(Epoch(0), Recovered::seen);
+        match permission::ask(
+            &mut reactor,
+            &keyring,
+            seen,
+            &mut monitors,
+            &configurations,
+            &scrapes,
+        )? {
+            Answer::Removed => Ok(None),
+            Answer::MayOpen => {
+                // No later attempt gets it, since this one may move an old disk on.
+                let marker = marker_file.take();
+                Ok(Some((claim.take(disk)?, marker)))
+            }
+        }
+    });
+    let opened =
+        opened.with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
+    let Some((store, marker)) = opened else {
+        removal.record();
+        return Ok(());
+    };
     ballast_runtime::tune_heap()?;
 
     let injector = config.faults.as_ref().map(|socket| Injector::listen(socket, reactor.waker()));
@@ -87,15 +111,13 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         rack: config.rack.clone(),
         drive: crate::drive::describe(&config.disk),
         address: reactor.address().unwrap_or(config.listen),
-        monitors: config.monitors.clone(),
+        monitors,
         nonce: rand::random(),
         marker,
         max_retained_bytes,
     };
     let node = Node::new(node_config.clone(), store);
     marker_file.keep(node.marker());
-    let (reloaded, configurations) = reactor.mailbox();
-    crate::monitors_file::follow(path, config.monitors.clone(), move |it| _ = reloaded.send(it))?;
     let next_cpu_reading = Time(0);
     NodeDaemon {
         node,

@@ -1,5 +1,5 @@
-//! A node remembers that it has been removed, since it must open its disk before it can ask again,
-//! and by then the disk may be somebody else's. The note lies beside its renewed credential.
+//! A node remembers that it has been removed, so that it leaves its old disk alone without
+//! having to ask again. The note lies beside its renewed credential.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -40,11 +40,8 @@ impl Backoff {
 }
 
 /// For a disk that fails before there is a node to say so: waits for as long as the disk is at fault.
-pub fn persist(
-    first_failure: anyhow::Error,
-    mut claim: impl FnMut() -> anyhow::Result<Store>,
-) -> anyhow::Result<Store> {
-    let (mut outcome, mut backoff) = (Err(first_failure), Backoff::default());
+pub fn persist<T>(mut claim: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let (mut outcome, mut backoff) = (claim(), Backoff::default());
     while let Some(error) = outcome.as_ref().err().filter(|error| may_pass(error)) {
         thread::sleep(backoff.after(&format!("cannot open the store: {error:#}")));
         outcome = claim();

@@ -41,7 +41,9 @@ pub use roll_call::absentees;
 use std::time::Duration;
 
 use ballast_map::{Change, Delta, Epoch, MonitorId, NodeId, Peer, Time};
-use ballast_wire::control::{Complaint, FromGateway, FromNode, ToGateway, ToNode, Trouble};
+use ballast_wire::control::{
+    Complaint, FromGateway, FromNode, Rejection, ToGateway, ToNode, Trouble,
+};
 use ballast_wire::{Complaints, Delay, MapMessage, Message, Outbox};
 
 use crate::admin::{Key, Request};
@@ -93,6 +95,8 @@ impl World<'_> {
 enum Deferred {
     Gateway(ballast_map::GatewayId, FromGateway),
     Admin(MonitorId, Key, Request),
+    /// A node's [`FromNode::AskToOpen`], with its nonce.
+    Opening(NodeId, u64),
 }
 
 pub struct Leader {
@@ -230,6 +234,9 @@ impl Leader {
     fn hear_node(&mut self, world: &mut World, node: NodeId, message: FromNode) {
         let incarnation = world.state.incarnation_of(node);
         match message {
+            FromNode::AskToOpen { nonce, .. } => {
+                self.barrier.defer(Deferred::Opening(node, nonce), true)
+            }
             FromNode::Boot(boot) => {
                 self.boots.hear(world, &mut self.liveness, node, boot);
             }
@@ -330,7 +337,12 @@ impl Leader {
     pub fn handle_confirmed(&mut self, world: &mut World, round: u64) {
         for deferred in self.barrier.end(round) {
             match deferred {
-                Deferred::Gateway(..) if self.evidence.outdated_by().is_some() => {}
+                Deferred::Gateway(..) | Deferred::Opening(..)
+                    if self.evidence.outdated_by().is_some() => {}
+                Deferred::Opening(node, nonce) if world.state.is_removed(node) => {
+                    world.tell_node(node, ToNode::Rejected { nonce, reason: Rejection::Removed });
+                }
+                Deferred::Opening(node, nonce) => world.tell_node(node, ToNode::MayOpen { nonce }),
                 Deferred::Gateway(gateway, FromGateway::Diff { token, name, old, from }) => {
                     self.censuses.accept(world, (gateway, token), &name, old, from);
                     self.has_news = true;

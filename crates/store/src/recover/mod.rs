@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::slice::from_ref;
 
 use ballast_cast::Cast;
-use ballast_map::{BLOCK_SIZE, Format};
+use ballast_map::{BLOCK_SIZE, Epoch, Format};
 use ballast_wire::Mark;
 use bytes::Bytes;
 
@@ -77,6 +77,32 @@ pub enum OpenError {
     Overflow,
 }
 
+/// A store that has been read from its disk, to which nothing has been written yet.
+pub struct Recovered {
+    store: Store,
+    /// The newest root, and the blocks in which it was found.
+    root: Root,
+    copies: [Bytes; 2],
+    is_image_usable: bool,
+    findings: Vec<Record>,
+}
+
+impl Recovered {
+    /// The epoch of the latest map that the disk has kept a signature of.
+    pub fn seen(&self) -> Epoch {
+        self.store.signature().map_or(Epoch(0), |signature| signature.reach().epoch)
+    }
+
+    /// The rest of [`Store::open`]. The disk must not have changed meanwhile.
+    pub fn open(self, device: &mut dyn Device) -> Result<Store, OpenError> {
+        let Self { mut store, root, copies, is_image_usable, findings } = self;
+        mend_roots(device, root, copies)?;
+        store.settle(device, is_image_usable, findings)?;
+        store.core.ops.stats = Stats::default();
+        Ok(store)
+    }
+}
+
 impl Config {
     /// Whether a disk of this size has room for the journal and some data.
     pub fn fits(&self, size: u64) -> bool {
@@ -116,9 +142,16 @@ impl Store {
 
     /// Recovers, and takes in any room that the disk has gained. All that it returns is durable.
     pub fn open(device: &mut dyn Device, config: &Config) -> Result<Self, OpenError> {
+        Self::recover(device, config)?.open(device)
+    }
+
+    /// The part of [`Store::open`] that only reads.
+    pub fn recover(device: &mut dyn Device, config: &Config) -> Result<Recovered, OpenError> {
         // A process that was killed may have left writes in the disk's cache.
         device.flush()?;
-        let mut root = open_root(device)?;
+        let copies = read_roots(device)?;
+        let newest = newest_root(device, &copies)?;
+        let mut root = newest;
         let layout = Layout::new(root.shape.grown(device.size()).unwrap_or(root.shape));
         let load::Loaded { mut state, sums, mut frames, is_intact } =
             load::load(device, &root, &layout)?;
@@ -145,7 +178,7 @@ impl Store {
             (root.shape, root.image) = (layout.shape, ImageRoot::default());
             frames.clear();
         }
-        let mut store = Self {
+        let store = Self {
             found: Mark { incarnation: state.incarnation, records: found.last.0 },
             incarnation: state.incarnation,
             next_incarnations: VecDeque::new(),
@@ -170,9 +203,13 @@ impl Store {
             is_faulty: false,
             lacks_space: false,
         };
-        store.settle(device, is_intact && !has_grown, findings)?;
-        store.core.ops.stats = Stats::default();
-        Ok(store)
+        Ok(Recovered {
+            store,
+            root: newest,
+            copies,
+            is_image_usable: is_intact && !has_grown,
+            findings,
+        })
     }
 
     /// Replaces an image that cannot be built on, and makes what recovery found durable.
@@ -220,10 +257,8 @@ fn read_roots(device: &mut dyn Device) -> Result<[Bytes; 2], OpenError> {
     }
 }
 
-/// Brings every copy up to the newest, since what the older ones name is about to be overwritten.
-fn open_root(device: &mut dyn Device) -> Result<Root, OpenError> {
-    let blocks = read_roots(device)?;
-    let root = Root::newest(&blocks)?.ok_or(OpenError::NotFormatted)?;
+fn newest_root(device: &dyn Device, copies: &[Bytes; 2]) -> Result<Root, OpenError> {
+    let root = Root::newest(copies)?.ok_or(OpenError::NotFormatted)?;
     let (size, needed) = (device.size(), Layout::new(root.shape).disk_bytes());
     let (made, found) = (root.shape.sector_size, device.sector_size());
     if found > made {
@@ -232,13 +267,18 @@ fn open_root(device: &mut dyn Device) -> Result<Root, OpenError> {
     if size < needed {
         return Err(OpenError::Shrunk { size, needed });
     }
+    Ok(root)
+}
+
+/// Brings every copy up to the newest, since what the older ones name is about to be overwritten.
+fn mend_roots(device: &mut dyn Device, root: Root, blocks: [Bytes; 2]) -> Result<(), OpenError> {
     // The block that has the root is put at risk last.
     let mut copies: Vec<_> = ROOTS.into_iter().zip(blocks).collect();
     copies.sort_by_key(|(_, block)| Root::newest(from_ref(block)).ok().flatten() == Some(root));
     for (at, _) in copies.into_iter().filter(|(_, block)| !root.fills(block)) {
         root.write(device, at)?;
     }
-    Ok(root)
+    Ok(())
 }
 
 fn perform(device: &mut dyn Device, op: IoOp) -> IoResult {
