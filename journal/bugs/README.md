@@ -77,6 +77,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [trust2-2](trust2-2-refusing-format-4.md): a monitor wrote to the old state that it refused
 - [own-2](own-2-a-gateways-evidence.md): a gateway's evidence stopped only that gateway
 - [operator-10b](operator-10b-a-node-asks-first.md): a node that was down at its removal wrote once more to its old disk
+- [store-6](store-6-a-full-file-system.md): once sparse disks had filled their file system, deleting a volume freed nothing
 - [layers-9](layers-9-a-merge-in-a-full-cluster.md): in a full cluster, deleting overwritten snapshots could free nothing
 - [node2-1, node2-2, node2-5](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy
 - [node2-3](node2-3-a-late-acknowledgement.md): an acknowledgement that came after a salvage had its gateway refused for ever

@@ -253,7 +253,7 @@ fn is_sidelined(node: &NodeStatus) -> bool {
 fn sidelined(status: &Status) -> Option<Finding> {
     let lacks_space = |node: &NodeStatus| node.reason.as_deref() == Some(NodeStatus::LACKS_SPACE);
     let advice = if status.nodes.iter().any(lacks_space) {
-        "Free some space where the disk is held, or enlarge it. A disk that only lacks space is sound."
+        "Free some space where the disk is held, enlarge it, or delete a volume. A disk that only lacks space is sound."
     } else {
         "See why with `ballast node explain`. If it recurs, drain the node and replace its disk."
     };

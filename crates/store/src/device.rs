@@ -26,6 +26,10 @@ pub trait Device {
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Makes every completed write durable.
     fn flush(&mut self) -> io::Result<()>;
+    /// Does what [`IoOp::Discard`] does.
+    fn discard(&mut self, _offset: u64, _len: u64) -> io::Result<()> {
+        Ok(())
+    }
     /// Says that a range will take many durable writes. The device may zero it, if that speeds them.
     fn prepare(&mut self, _offset: u64, _len: u64) -> io::Result<()> {
         Ok(())

@@ -13,7 +13,7 @@ use ballast_map::{BLOCK_SIZE, mix};
 use bytes::Bytes;
 
 use crate::Config;
-use crate::device::{Device, Io, IoId, IoOp, IoResult, MIN_SECTOR_SIZE, aligned};
+use crate::device::{Device, Io, IoClass, IoId, IoOp, IoResult, MIN_SECTOR_SIZE, aligned};
 use crate::layout::{Layout, Place, Shape};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
@@ -352,6 +352,12 @@ impl Device for SimDisk {
     fn flush(&mut self) -> io::Result<()> {
         self.settle(self.writes);
         Ok(())
+    }
+
+    fn discard(&mut self, offset: u64, len: u64) -> io::Result<()> {
+        let id = IoId(u64::MAX);
+        self.submit(Io { id, class: IoClass::Background, op: IoOp::Discard { offset, len } });
+        self.complete(id).map(drop)
     }
 }
 

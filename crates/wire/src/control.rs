@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ballast_map::{
     ChunkKey, DiskId, Epoch, GroupId, Incarnation, Lineage, Members, NodeId, UnknownFormat,
-    Version, VolumeId,
+    Version, VolumeId, VolumeSet,
 };
 use serde::{Deserialize, Serialize};
 
@@ -314,6 +314,8 @@ pub enum ToNode {
     MayOpen {
         /// Echoes [`FromNode::AskToOpen`].
         nonce: u64,
+        /// As in the map. The disk may have no space to be opened in until these have gone.
+        deleted: VolumeSet,
     },
 }
 

@@ -14,7 +14,6 @@ use crate::script::Outcome;
 /// Each bug's id, its script with any arguments, and how surely that shows it.
 const OPEN_BUGS: &[(&str, &str, Expected)] = &[
     ("store-5", "trim_fills_index.py", Always("a neighbour gets ENOSPC")),
-    ("store-6", "sparse_disks_stay_full.py", Sometimes),
     ("monitor-4b", "listing_deposes_leader.py", Sometimes),
     ("vms-7", "nvme_stall_without_multipath.py", Always("only the host without multipath")),
     ("monitor-5", "slow_path_to_leader.py", Sometimes),

@@ -3,11 +3,12 @@
 //! Names of disks change places, and command lines are repeated. So nothing here erases a store of
 //! the node's own cluster, whatever it is told: that takes [`erase`], once the node has been removed.
 
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use ballast_cast::Cast;
-use ballast_map::{ClusterId, DiskId, NodeId};
+use ballast_map::{ClusterId, DiskId, NodeId, VolumeSet};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
 use ballast_store::{Config, Contents, Label, OpenError, Recovered, Store};
@@ -73,7 +74,26 @@ impl<'a> Claim<'a> {
         Ok(Self { found, label, config, format })
     }
 
-    pub fn take(self, disk: &mut Disk) -> anyhow::Result<Store> {
+    /// If the disk has no space even for that, it first gives up what the `deleted` volumes take.
+    pub fn take_or_shed(self, disk: &mut Disk, deleted: &VolumeSet) -> anyhow::Result<Store> {
+        let (config, is_ours) = (self.config, self.found.is_some());
+        match self.take(disk) {
+            Err(error) if is_ours && lacks_space(&error) => {
+                // This forgets what the kernel has cached of the write that failed.
+                let disk = &mut disk.try_clone()?;
+                Store::recover(disk, config)?.shed(disk, deleted)?;
+                Ok(Store::open(disk, config)?)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// For a disk that is known to lack space.
+    pub fn shed(self, disk: &mut Disk, deleted: &VolumeSet) -> Result<(), OpenError> {
+        self.found.map_or(Ok(()), |found| found.shed(disk, deleted))
+    }
+
+    fn take(self, disk: &mut Disk) -> anyhow::Result<Store> {
         disk.preallocate()?;
         if let Some(found) = self.found {
             return Ok(found.open(disk)?);
@@ -85,6 +105,10 @@ impl<'a> Claim<'a> {
         Store::format(disk, self.label, self.config)?;
         Ok(Store::open(disk, self.config)?)
     }
+}
+
+fn lacks_space(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(OpenError::Io(it)) if it.kind() == ErrorKind::StorageFull)
 }
 
 /// Opens a disk that [`claim`] would accept, and changes nothing on it. A new node may have no number yet.

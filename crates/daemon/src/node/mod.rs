@@ -84,10 +84,10 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
             &scrapes,
         )? {
             Answer::Removed => Ok(None),
-            Answer::MayOpen => {
+            Answer::MayOpen { deleted } => {
                 // No later attempt gets it, since this one may move an old disk on.
                 let marker = marker_file.take();
-                Ok(Some((claim.take(disk)?, marker)))
+                Ok(Some((claim.take_or_shed(disk, &deleted)?, marker)))
             }
         }
     });
@@ -260,6 +260,10 @@ impl NodeDaemon {
 
     /// Starts the node's next life, as a restart would, once the disk can be recovered afresh.
     fn revive(&mut self) {
+        let map = self.node.map();
+        if self.node.store().lacks_space() && map.epoch > Epoch(0) {
+            self.revival.lacks_space(&map.deleted);
+        }
         if let Some(store) = self.revival.poll_store(now(), self.disk.is_idle()) {
             // A disk that has failed a write has proved nothing.
             (self.node_config.nonce, self.node_config.marker) = (rand::random(), None);

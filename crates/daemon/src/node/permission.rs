@@ -8,7 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Epoch, Peer, Time};
+use ballast_map::{Epoch, Peer, Time, VolumeSet};
 use ballast_runtime::{Keyring, Mailbox, Reactor, now};
 use ballast_wire::control::{FromNode, ToNode};
 use ballast_wire::{Machine, MapMessage, Message, Outbox};
@@ -21,7 +21,7 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// What the leading monitor has said.
 pub enum Answer {
-    MayOpen,
+    MayOpen { deleted: VolumeSet },
     Removed,
 }
 
@@ -85,8 +85,8 @@ impl Machine for Question {
     fn handle_message(&mut self, _now: Time, from: Peer, message: Message) {
         let Peer::Monitor(_) = from else { return };
         match message {
-            Message::ToNode(ToNode::MayOpen { nonce }) if nonce == self.nonce => {
-                self.answer = Some(Answer::MayOpen);
+            Message::ToNode(ToNode::MayOpen { nonce, deleted }) if nonce == self.nonce => {
+                self.answer = Some(Answer::MayOpen { deleted });
             }
             Message::ToNode(ToNode::Rejected { nonce, .. }) if nonce == self.nonce => {
                 self.answer = Some(Answer::Removed);

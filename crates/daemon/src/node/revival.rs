@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use ballast_map::Time;
+use ballast_map::{Time, VolumeSet};
 use ballast_runtime::{Disk, Mailbox, Reactor, Sender};
 use ballast_store::{Config, Label, OpenError, Store};
 
-use super::claim::{MayFormat, claim};
+use super::claim::{Claim, MayFormat, claim};
 
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 const MAX_WAIT: Duration = Duration::from_secs(600);
@@ -74,6 +74,10 @@ pub struct Revival {
     sizes: Config,
     stage: Stage,
     backoff: Backoff,
+    /// The volumes that had been deleted when the disk last lacked space.
+    deleted: VolumeSet,
+    /// It does so now.
+    must_shed: bool,
     sender: Sender<anyhow::Result<Store>>,
     recovered: Mailbox<anyhow::Result<Store>>,
 }
@@ -88,6 +92,8 @@ impl Revival {
             sizes,
             stage,
             backoff: Backoff::default(),
+            deleted: VolumeSet::default(),
+            must_shed: false,
             sender,
             recovered,
         }
@@ -102,6 +108,15 @@ impl Revival {
         match self.stage {
             Stage::Resting { until } => until,
             _ => Time::NEVER,
+        }
+    }
+
+    /// Call first in every turn in which the store is faulty for want of space. A deletion ends the rest.
+    pub fn lacks_space(&mut self, deleted: &VolumeSet) {
+        self.must_shed = true;
+        if matches!(self.stage, Stage::Resting { .. }) && *deleted != self.deleted {
+            (self.deleted, self.stage) = (deleted.clone(), Stage::Draining);
+            self.backoff = Backoff::default();
         }
     }
 
@@ -120,7 +135,7 @@ impl Revival {
             Stage::Recovering => match self.recovered.take()? {
                 Ok(store) => {
                     tracing::info!("the disk has been recovered");
-                    self.stage = Stage::Serving { since: now };
+                    (self.stage, self.must_shed) = (Stage::Serving { since: now }, false);
                     return Some(store);
                 }
                 Err(error) => self.rest(now, &format!("cannot recover the disk: {error:#}")),
@@ -136,8 +151,17 @@ impl Revival {
     fn recover(&mut self) {
         let (disk, sizes, sender) = (self.disk.clone(), self.sizes.clone(), self.sender.clone());
         let Label { cluster, node, .. } = self.label;
-        let recover =
-            move || claim(&mut disk.try_clone()?, cluster, node, &sizes, &MayFormat::Blank);
+        let deleted = self.must_shed.then(|| self.deleted.clone());
+        let recover = move || {
+            let (disk, format) = (&mut disk.try_clone()?, &MayFormat::Blank);
+            if let Some(deleted) = deleted
+                && let Err(error) =
+                    Claim::examine(disk, cluster, node, &sizes, format)?.shed(disk, &deleted)
+            {
+                tracing::warn!(%error, "the disk gives no space back");
+            }
+            claim(disk, cluster, node, &sizes, format)
+        };
         thread::spawn(move || drop(sender.send(recover())));
         self.stage = Stage::Recovering;
     }

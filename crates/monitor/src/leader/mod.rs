@@ -342,7 +342,10 @@ impl Leader {
                 Deferred::Opening(node, nonce) if world.state.is_removed(node) => {
                     world.tell_node(node, ToNode::Rejected { nonce, reason: Rejection::Removed });
                 }
-                Deferred::Opening(node, nonce) => world.tell_node(node, ToNode::MayOpen { nonce }),
+                Deferred::Opening(node, nonce) => {
+                    let deleted = world.state.map.deleted.clone();
+                    world.tell_node(node, ToNode::MayOpen { nonce, deleted });
+                }
                 Deferred::Gateway(gateway, FromGateway::Diff { token, name, old, from }) => {
                     self.censuses.accept(world, (gateway, token), &name, old, from);
                     self.has_news = true;

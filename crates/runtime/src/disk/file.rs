@@ -171,6 +171,10 @@ impl Device for Disk {
         self.run(IoOp::Flush).map(drop)
     }
 
+    fn discard(&mut self, offset: u64, len: u64) -> io::Result<()> {
+        self.run(IoOp::Discard { offset, len }).map(drop)
+    }
+
     /// The first durable write to an unwritten extent must also commit the file system's journal.
     fn prepare(&mut self, offset: u64, len: u64) -> io::Result<()> {
         if self.is_sparse || self.medium != Medium::Extents {

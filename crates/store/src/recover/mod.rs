@@ -7,6 +7,7 @@ mod load;
 mod outside;
 mod replay;
 pub mod salvage;
+mod shed;
 
 use std::collections::VecDeque;
 use std::slice::from_ref;

@@ -1,9 +1,10 @@
 //! What takes space, and how it is given back.
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, SEGMENT_SIZE, Span};
+use ballast_map::{ChunkKey, SEGMENT_SIZE, Span, VolumeId, VolumeSet};
+use ballast_store::device::Device;
 use ballast_store::testing::areas;
-use ballast_store::{Config, Segment, Want};
+use ballast_store::{Config, Segment, Store, Want};
 use ballast_wire::{Checksum, Op};
 
 use crate::rig::{DISK_SIZE, GROUP, KEY, Rig, blocks};
@@ -117,4 +118,31 @@ fn a_store_grows_with_its_disk() {
         let expected = blocks(key(index), Span::block(5), index.into());
         assert_eq!(rig.read(key(index), Span::block(5), Want::Data), expected);
     }
+}
+
+#[test]
+fn deleted_volumes_and_trimmed_segments_are_shed_with_no_write_and_nothing_else_is() {
+    let mut rig = Rig::tiny();
+    let doomed = |index| ChunkKey { volume: VolumeId(2), index, layer: 0 };
+    let kept: Vec<_> = (0..4).map(|at| rig.write(key(at), Span::block(0), 1)).collect();
+    (0..4).for_each(|at| drop(rig.write(doomed(at), Span::block(0), 1)));
+    rig.checkpoint();
+    // Only the journal knows that an extent is free, and that another has a new owner.
+    rig.apply(key(3), Op::Zero(Span::WHOLE));
+    rig.apply(doomed(3), Op::Zero(Span::WHOLE));
+    let late = rig.write(key(9), Span::segment(0), 2);
+    rig.store.sync();
+    rig.settle();
+    let before = data_blocks(&rig);
+
+    let mut deleted = VolumeSet::default();
+    deleted.insert(VolumeId(2));
+    Store::recover(&mut rig.disk, &rig.config).unwrap().shed(&mut rig.disk, &deleted).unwrap();
+    rig.disk.flush().unwrap();
+    assert_eq!(before - data_blocks(&rig), 5);
+    let mut rig = rig.after_power_cut(0);
+    for (at, blocks) in (0..3).zip(kept) {
+        assert_eq!(rig.read(key(at), Span::block(0), Want::Data), blocks);
+    }
+    assert_eq!(rig.read(key(9), Span::segment(0), Want::Data), late);
 }

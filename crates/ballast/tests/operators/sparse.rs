@@ -1,0 +1,87 @@
+//! Sparse disks that have filled the file system which they share.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use ballast_verify::cluster::{Cluster, Options, has_namespaces};
+
+use crate::{MIB, eventually, io, options, sh};
+
+/// A small file system, which lasts until its keeper's input is closed.
+struct Pool {
+    path: PathBuf,
+    _keeper: Child,
+}
+
+impl Pool {
+    fn new(at: &Path) -> Self {
+        fs::create_dir(at).unwrap();
+        let lines = "mount -t tmpfs -o size=200M none $0; echo; read -r _";
+        let mut keeper = Command::new("unshare");
+        keeper.args(["--mount", "sh", "-ec", lines]).arg(at);
+        let mut keeper = keeper.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        assert_eq!(BufReader::new(keeper.stdout.take().unwrap()).lines().take(1).count(), 1);
+        Self { path: format!("/proc/{}/root{}", keeper.id(), at.display()).into(), _keeper: keeper }
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let found = rustix::fs::statvfs(&self.path).unwrap();
+        found.f_bavail * found.f_frsize
+    }
+}
+
+/// One volume fills the pool, and is deleted while the nodes are up, or `is_down`.
+fn deleting_makes_room(is_down: bool) {
+    if !has_namespaces() {
+        return eprintln!("skipped: it needs namespaces");
+    }
+    let cluster = Options { nodes: 3, disk_size: 1024 * MIB, ..options() }.start().unwrap();
+    let (nodes, pool) = (cluster.names("node"), Pool::new(&cluster.scratch("pool")));
+    let each_node = |act: fn(&Cluster, &str) -> Result<(), _>| {
+        nodes.iter().for_each(|node| act(&cluster, node).unwrap());
+    };
+    each_node(Cluster::kill);
+    for node in &nodes {
+        let disk = cluster.process(node).unwrap().disk.unwrap();
+        let (old, new) = (disk.display(), pool.path.join(node).display().to_string());
+        sh(&cluster, &format!("cp --sparse=always {old} {new}; ln -sf {new} {old}"));
+    }
+    each_node(Cluster::restart);
+    let kept = cluster.create_volume("kept", 16 * MIB).unwrap();
+    io(&kept, "write -P 7 0 4M");
+
+    let hog = cluster.create_volume("hog", 256 * MIB).unwrap();
+    let mut writer = Command::new("qemu-io");
+    let mut writer = writer.args(["-f", "raw", "-c", "write 0 256M", &hog]).spawn().unwrap();
+    let is_faulty = |node: &String| cluster.log(node).contains("the disk is faulty");
+    let is_full = || pool.free_bytes() == 0 && nodes.iter().any(is_faulty);
+    eventually("a full file system", || is_full().then_some(()));
+    // The volume stays open while its writes wait.
+    writer.kill().unwrap();
+    writer.wait().unwrap();
+    cluster.kill("gateway-0").unwrap();
+    cluster.restart("gateway-0").unwrap();
+
+    if is_down {
+        each_node(Cluster::kill);
+    }
+    eventually("the deletion", || cluster.run("volume delete hog --yes").ok());
+    if is_down {
+        each_node(Cluster::restart);
+    }
+    eventually("room", || (pool.free_bytes() > 100 * MIB).then_some(()));
+    io(&kept, "read -P 7 0 4M");
+    io(&kept, "write 4M 4M");
+}
+
+#[test]
+fn deleting_a_volume_frees_the_file_system_that_sparse_disks_have_filled() {
+    deleting_makes_room(false);
+}
+
+#[test]
+fn so_does_deleting_it_while_the_nodes_are_down() {
+    deleting_makes_room(true);
+}
