@@ -85,9 +85,8 @@ fn when_the_network_is_the_limit() {
     overload(6000.0, |cluster, node| cluster.network.port(node).bytes_per_second = Some(2 << 20));
 }
 
-/// Each of its groups sends it all that it has missed at once, whatever its link can take.
+/// Each of its groups has kept what it missed, which is far more than its link can take at once.
 #[test]
-#[should_panic = "known issue health-5"]
 fn a_node_that_returns_behind_a_narrow_link_is_not_felt() {
     for seed in 0..8 {
         let spec = Spec { seed, nodes: 12, datagrams: Some(8972), ..Spec::default() };
@@ -104,6 +103,8 @@ fn a_node_that_returns_behind_a_narrow_link_is_not_felt() {
         load.run(&mut cluster, seconds(20));
         cluster.resume(NodeId(5));
         let after = load.run(&mut cluster, seconds(5)).quantile(0.99);
-        assert!(after <= 2 * calm, "known issue health-5: p99 went from {calm:?} to {after:?}");
+        assert!(after <= 2 * calm, "p99 went from {calm:?} to {after:?}");
+        load.run(&mut cluster, seconds(5));
+        assert!(cluster.map().groups.iter().all(|it| it.is_whole()), "it has not caught up");
     }
 }

@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ballast_map::{Incarnation, NodeId, Time};
+use ballast_map::{Incarnation, NodeId, NodeState, Time};
 use ballast_wire::Entry;
 use ballast_wire::replica::{Ack, FeedId, Lead, Learn};
 
+use super::replay::Replay;
 use super::replicate::Stream;
 use crate::context::Context;
 use crate::group::Replica;
@@ -40,6 +41,9 @@ pub(super) struct Feed {
     in_flight: VecDeque<Sent>,
     bytes_in_flight: usize,
     window: usize,
+    /// Its node is thought to have held the log this far when the feed began.
+    start: u64,
+    replay: Replay,
     /// Every entry from this one on was sent as it was made.
     live_from: Option<u64>,
     began: Time,
@@ -79,8 +83,9 @@ impl Feed {
         previous: Option<Self>,
     ) -> Self {
         let is_bystander = cx.is_bystander(replica.id, node);
+        let start = replica.log(cx).commit.sequence;
         let mut feed = Self {
-            stream: Stream::new(node, replica.log(cx).commit.sequence),
+            stream: Stream::new(node, start),
             incarnation,
             id,
             state: State::Offered,
@@ -89,6 +94,8 @@ impl Feed {
             in_flight: VecDeque::new(),
             bytes_in_flight: 0,
             window: if is_bystander && previous.is_some() { 1 } else { MAX_WINDOW },
+            start,
+            replay: Replay::new(),
             live_from: None,
             began: cx.now,
             prompted: cx.now,
@@ -144,17 +151,26 @@ impl Feed {
     /// An entry has just been added to the log.
     pub fn handle_proposed(&mut self, cx: &mut Context, replica: &Replica) {
         let (before, last) = (self.stream.sent, replica.last(cx).sequence);
+        self.replay.handle_proposed(last);
         self.advance(cx, replica);
         let is_live = before + 1 == last && self.stream.sent == last;
         self.live_from = is_live.then(|| self.live_from.unwrap_or(last));
     }
 
+    /// Whether it is still making up for what its node had missed.
+    pub fn is_replaying(&self) -> bool {
+        self.replay.gap > 0
+    }
+
     /// Sends as much as the window allows.
     pub fn advance(&mut self, cx: &mut Context, replica: &Replica) {
-        while !self.has_ended()
-            && self.bytes_in_flight < self.window
-            && self.stream.sent < replica.last(cx).sequence
-        {
+        let last = replica.last(cx).sequence;
+        self.replay.gap = match self.is_replaying() && can_spare(cx, replica) {
+            true => self.replay.gap.min(last.saturating_sub(self.stream.sent)),
+            false => 0,
+        };
+        let reach = self.replay.reach(cx.now, last);
+        while !self.has_ended() && self.bytes_in_flight < self.window && self.stream.sent < reach {
             let sequence = self.stream.sent + 1;
             let Some(entry) = replica.entry(cx, sequence).cloned().map(Entry::for_others) else {
                 tracing::debug!(group = %replica.id, node = %self.node(), "too far behind to follow");
@@ -168,7 +184,13 @@ impl Feed {
         }
     }
 
-    pub fn handle_ack(&mut self, cx: &mut Context, replica: &Replica, ack: Ack) {
+    pub fn handle_ack(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        ack: Ack,
+        members_take: Duration,
+    ) {
         if self.has_ended() || ack.durable > replica.last(cx).sequence {
             return;
         }
@@ -195,12 +217,17 @@ impl Feed {
             self.bytes_in_flight -= sent.bytes;
             self.window = (self.window + sent.bytes).min(MAX_WINDOW);
         }
+        if self.replay.handle_ack(cx.now, durable, members_take) && self.is_replaying() {
+            cx.wakeups.at(self.replay.next_step, replica.id);
+        }
         if let Some(held) = ack.resend_after {
             self.rewind(held.max(durable));
         }
     }
 
     fn rewind(&mut self, sequence: u64) {
+        self.replay.gap += self.start.saturating_sub(sequence);
+        self.start = self.start.min(sequence);
         while let Some(sent) = self.in_flight.pop_back_if(|sent| sent.sequence > sequence) {
             self.bytes_in_flight -= sent.bytes;
         }
@@ -234,4 +261,11 @@ impl Feed {
         }
         self.stream.tick(cx, replica);
     }
+}
+
+/// Whether the group is well served without its learners, so that they may take their time.
+fn can_spare(cx: &Context, replica: &Replica) -> bool {
+    let (map, layout) = (cx.map(), cx.layout(replica.id));
+    let is_sound = |node: &NodeId| map.state_of(*node) == NodeState::Up && !map.is_lagging(*node);
+    replica.is_active(cx) && !layout.emergency && layout.acting.iter().all(is_sound)
 }

@@ -20,6 +20,7 @@ mod merge;
 mod peer;
 mod promote;
 mod reclaim;
+mod replay;
 mod replicate;
 mod room;
 mod stack_merge;

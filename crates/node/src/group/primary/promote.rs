@@ -86,7 +86,7 @@ impl Learners {
     pub fn handle_ack(&mut self, cx: &mut Context, replica: &Replica, from: NodeId, ack: Ack) {
         let mut feeds = self.feeds.iter_mut();
         if let Some(feed) = feeds.find(|feed| (feed.node(), feed.id) == (from, ack.feed)) {
-            feed.handle_ack(cx, replica, ack);
+            feed.handle_ack(cx, replica, ack, self.members_take);
         }
     }
 
@@ -205,6 +205,7 @@ impl Learners {
 /// group one more way to stall.
 fn may_join(cx: &Context, replica: &Replica, feed: &Feed) -> bool {
     feed.state == State::Complete
+        && !feed.is_replaying()
         && cx.layout(replica.id).learner(feed.node()).is_none_or(|learner| learner.wanted)
         && cx.feed.term().is_some()
 }
