@@ -4,6 +4,7 @@
 //! does is safe however wrong its facts are, so a stall needs no proof, and only a limit on the rate.
 //! The node that a primary waits for counts as slow in that group, which drops it or recruits. The
 //! primary that a gateway waits for gives up the lead, and no more: a gateway's word moves no data.
+//! So does a primary that is alone in naming a member. If it was right, its successor will say the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,6 +35,8 @@ const MEMORY: Duration = Duration::from_secs(90);
 #[derive(Default)]
 pub struct Stalls {
     claims: BTreeMap<(GroupId, Waiter, NodeId), Claim>,
+    /// When each node was last named by each primary, in any group.
+    named: BTreeMap<(NodeId, NodeId), Time>,
     /// When each node in a group's doubts was last waited for. A new leader starts afresh.
     held: BTreeMap<(GroupId, NodeId), Time>,
     /// When each group was last changed, and how often it has been lately.
@@ -65,6 +68,7 @@ impl Stalls {
             let group = led_by(world.state, from, stall.group, stall.interval);
             if group.is_some_and(|group| group.involves(stall.node)) {
                 self.note(world.now, Waiter::Primary, *stall);
+                self.named.insert((stall.node, from), world.now);
             }
         }
     }
@@ -112,6 +116,7 @@ impl Stalls {
         self.last_round = now;
         self.changed.retain(|_, (last, _)| now - *last < MEMORY);
         self.cured.retain(|_, (last, _)| now - *last < MEMORY);
+        self.named.retain(|_, last| now - *last < HOLD.1);
         self.claims.retain(|(id, ..), claim| {
             now - claim.last < FRESH && state.map.groups[id.0 as usize].interval == claim.interval
         });
@@ -122,7 +127,10 @@ impl Stalls {
         for (&(id, waiter, node), claim) in &self.claims {
             let is_heard = |other| liveness.is_heard_lately(now, other);
             if now >= self.due(id, waiter, claim, is_busy)
-                && let Some(change) = change_for(state, id, waiter, node, is_heard)
+                && let Some(change) = match self.second_opinion(state, id, waiter, node) {
+                    Some(change) => Some(change),
+                    None => change_for(state, id, waiter, node, is_heard),
+                }
             {
                 let (_, _, changes) =
                     due.entry(id).or_insert((claim.first, claim.interval, vec![]));
@@ -143,6 +151,28 @@ impl Stalls {
             }
             commands.extend(changes.into_iter().map(|change| Command::Group(id, interval, change)));
         }
+    }
+
+    /// Gives the lead to a third member, if only the primary has anything against `node`.
+    fn second_opinion(
+        &self,
+        state: &State,
+        id: GroupId,
+        waiter: Waiter,
+        node: NodeId,
+    ) -> Option<GroupCommand> {
+        let (group, doubts) = (&state.map.groups[id.0 as usize], &state.doubts[id.0 as usize]);
+        let (primary, backups) = (group.primary(), &group.acting[1..]);
+        let mut accusers = self.named.range((node, NodeId(0))..=(node, NodeId(u32::MAX)));
+        let may_lead = |it: &NodeId| state.is_sound(*it, doubts) && !state.map.is_lagging(*it);
+        let is_in_doubt = waiter == Waiter::Primary
+            && state.map.settings.isolation
+            && backups.contains(&node)
+            && backups.len() > 1
+            && backups.iter().all(may_lead)
+            && doubts.passed_over.last() != Some(&primary)
+            && accusers.all(|((_, accuser), _)| *accuser == primary);
+        is_in_doubt.then_some(GroupCommand::PassOver(primary))
     }
 
     fn due(&self, id: GroupId, waiter: Waiter, claim: &Claim, is_busy: bool) -> Time {

@@ -295,7 +295,6 @@ fn a_gateway_that_lies_about_its_waits_moves_only_a_few_primaries() {
 }
 
 #[test]
-#[should_panic = "known issue stalls-1"]
 fn a_primary_that_lies_about_its_waits_costs_no_group_a_member() {
     let ((mut cluster, _), liar) = (serving(Spec::default()), NodeId(0));
     let is_short = |it: &Cluster| it.map().groups.iter().any(|group| !group.acting.is_full());
@@ -306,7 +305,7 @@ fn a_primary_that_lies_about_its_waits_costs_no_group_a_member() {
         let stalls = Message::FromNode(FromNode::Stalls(stalls.collect()));
         cluster.inject(liar, cluster.leader().expect("there is one"), stalls);
         let has_lost = cluster.run_until(Stall::REPEAT, is_short);
-        assert!(!has_lost, "known issue stalls-1: a healthy member was left out");
+        assert!(!has_lost, "a healthy member was left out");
     }
 }
 
