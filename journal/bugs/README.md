@@ -89,7 +89,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [health-2](health-2-a-new-leaders-first-verdict.md): a new leader took up to 160 ms to drop a dead node
 - [health-3](health-3-a-slightly-lossy-link.md): a link that lost 1% was felt for up to 10 s and more
 - [health-4](health-4-how-long-load-excuses.md): load excused a sick disk for too long, and a hot node not long enough
-- [health-5](health-5-a-return-fills-a-narrow-link.md): open: a node that returns is sent all that it missed at once
+- [health-5](health-5-a-return-fills-a-narrow-link.md): a node that returned was sent all that it had missed at once
+- [own-8](own-8-the-onset-of-an-overload.md): narrowed: nothing bounded the onset of an overload
 - [own-8, and the slow disk on noisy hardware](ci-two-tests-that-tossed-a-coin.md): two tests turned with any change of the dice
 - [stalls2-5](stalls2-5-a-proof-came-too-soon.md): a gateway's proof kept a write from being taken back
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): open: nodes that suddenly get all the load can be sidelined

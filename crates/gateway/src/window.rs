@@ -1,7 +1,10 @@
 //! How much one volume may have outstanding in the whole cluster.
 //!
-//! There is no limit until a node with a standing queue names one. The volume obeys the least that it
-//! has lately heard, and each answer that names none widens it again. What does not fit waits here.
+//! A node with a standing queue names a limit. The volume obeys the least that it has lately heard, and
+//! each answer that names none widens it again. What does not fit waits here.
+//!
+//! A node takes several round trips to find a queue, and those grow with the queue. So at all times a
+//! volume may have only an [`OPENING`] more outstanding than has lately been answered.
 //!
 //! A group may stall, and its pieces would then fill the window for ever. So those that take far
 //! longer than the queue explains stop counting, and their group's other commands are set aside until it answers.
@@ -11,13 +14,19 @@
 use std::time::Duration;
 
 use ballast_map::Time;
-use ballast_wire::share::{Outstanding, Stamp};
+use ballast_wire::share::{self, Outstanding, Stamp};
 use rustc_hash::FxHashMap;
 
 use crate::backlog::Next;
 use crate::credit::Flow;
 
-/// A piece stops counting after one or two of the longest recent round trips. Those are kept within these.
+/// What an idle volume may send at once: 32 requests of one block.
+const OPENING: f64 = 96.0;
+/// Answers are remembered for this long or a round trip, so a busy volume rides out a sudden delay.
+const MEMORY: Duration = Duration::from_millis(100);
+/// A piece stops counting after once or twice so many of the longest recent round trips. With fewer,
+/// the busiest node passes for stalled, and is sent more. That time is kept within [`PATIENCE`].
+const ROUND_TRIPS: u32 = 4;
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 /// The part of its cost by which an answer widens the window.
 const GROWTH: f64 = 0.25;
@@ -29,7 +38,10 @@ const SLACK: f64 = 16.0;
 pub struct Window {
     outstanding: Outstanding,
     size: Option<f64>,
-    /// Through the node that has the queue.
+    /// What has lately been answered, as of `heard`.
+    answered: f64,
+    heard: Time,
+    /// Through the node that has the queue, if one has.
     round_trip: Duration,
     /// The groups that owe answers to pieces which were sent under a limit.
     debtors: FxHashMap<Flow, Debtor>,
@@ -59,7 +71,8 @@ impl Window {
     /// One piece always fits.
     pub fn has_room(&mut self, now: Time) -> bool {
         self.outstanding.age(now, self.patience());
-        self.size.is_none_or(|size| f64::from(self.outstanding()) < size.max(1.0))
+        let earned = OPENING + self.answered;
+        f64::from(self.outstanding()) < self.size.map_or(earned, |size| size.clamp(1.0, earned))
     }
 
     /// When there may be room, if nothing is answered.
@@ -67,6 +80,7 @@ impl Window {
         self.outstanding.next_ageing(self.patience())
     }
 
+    /// Whether some node has named one.
     pub fn has_limit(&self) -> bool {
         self.size.is_some()
     }
@@ -114,22 +128,22 @@ impl Window {
     }
 
     /// A piece of this `cost` has been answered after `round_trip`, by a node that `allows` so much.
-    pub fn hear(&mut self, cost: u32, round_trip: Duration, allows: Option<u32>) {
+    pub fn hear(&mut self, now: Time, cost: u32, round_trip: Duration, allows: Option<u32>) {
+        let elapsed = now - std::mem::replace(&mut self.heard, now);
+        let kept = share::fading(elapsed, round_trip.max(MEMORY));
+        self.answered = self.answered * kept + f64::from(cost);
+        if allows.is_some() || self.size.is_none() {
+            self.round_trip = round_trip.max(self.round_trip * 7 / 8);
+        }
         let widened = self.size.map(|size| size + f64::from(cost) * GROWTH);
         self.size = match allows.map(f64::from) {
-            Some(allows) => {
-                self.round_trip = round_trip.max(self.round_trip * 7 / 8);
-                Some(widened.map_or(allows, |size| size.min(allows)))
-            }
+            Some(allows) => Some(widened.map_or(allows, |size| size.min(allows))),
             None => widened.filter(|size| *size < SLACK * f64::from(self.outstanding() + cost)),
         };
     }
 
     fn patience(&self) -> Duration {
-        match self.size {
-            Some(_) => self.round_trip.clamp(PATIENCE.0, PATIENCE.1),
-            None => PATIENCE.1,
-        }
+        (self.round_trip * ROUND_TRIPS).clamp(PATIENCE.0, PATIENCE.1)
     }
 }
 
@@ -148,17 +162,29 @@ mod tests {
     #[test]
     fn the_least_word_counts_until_other_answers_widen_it() {
         let mut window = Window::default();
-        [30, 12, 60].into_iter().for_each(|allows| window.hear(0, MS, Some(allows)));
+        [30, 12, 60].into_iter().for_each(|allows| window.hear(Time(0), 0, MS, Some(allows)));
         assert_eq!(fill(&mut window, Time(0)).len(), 4);
-        (0..1000).for_each(|_| window.hear(3, MS, None));
+        (0..1000).for_each(|_| window.hear(Time(0), 3, MS, None));
         assert_eq!(fill(&mut window, Time(0)).len(), 1000);
+    }
+
+    #[test]
+    fn a_volume_sends_only_a_little_more_than_has_lately_been_answered() {
+        let mut window = Window::default();
+        let opening = fill(&mut window, Time(0));
+        assert_eq!(opening.len(), 32);
+        for room in opening {
+            window.release(room);
+            window.hear(Time(0), room.cost, MS, None);
+        }
+        assert_eq!(fill(&mut window, Time(0)).len(), 64);
     }
 
     #[test]
     fn a_piece_that_waits_for_its_own_sake_holds_up_no_other_of_its_group() {
         let (mut window, flow, mut now) =
             (Window::default(), Flow::Reads(ballast_map::GroupId(0)), Time(0));
-        window.hear(3, MS, Some(12));
+        window.hear(Time(0), 3, MS, Some(12));
         window.take(3, Some(flow));
         for _ in 0..3 {
             now = now + PATIENCE.0 * 2;
@@ -174,7 +200,7 @@ mod tests {
     #[test]
     fn stalled_pieces_make_room_once_and_only_once() {
         let mut window = Window::default();
-        window.hear(3, MS, Some(12));
+        window.hear(Time(0), 3, MS, Some(12));
         let stalled = fill(&mut window, Time(0));
         assert!(fill(&mut window, Time(0) + PATIENCE.0).is_empty());
         let later = window.next_room();

@@ -7,7 +7,7 @@ use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId};
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
 use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
 use ballast_sim::flood::{Kind, Trial};
-use ballast_sim::load::{Load, Profile};
+use ballast_sim::load::{Load, Profile, Samples};
 use ballast_sim::repair::Hardware;
 use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, micros, millis, seconds};
 
@@ -25,11 +25,11 @@ fn overloaded(seed: u64, skewed: bool) -> (Cluster, Load) {
     (cluster, load)
 }
 
-/// Any one seed is spared about two times in five, so it takes many to show the bug surely.
+/// Any one seed is spared about fifteen times in sixteen, so it takes many to show the bug surely.
 #[test]
 #[should_panic = "known issue own-8"]
 fn a_volume_that_asks_for_less_than_its_share_does_not_wait_for_the_backlog() {
-    for seed in 0..16 {
+    for seed in 0..256 {
         let (mut cluster, mut load) = overloaded(seed, true);
         load.run(&mut cluster, seconds(3));
         let samples = load.run(&mut cluster, seconds(2));
@@ -37,6 +37,20 @@ fn a_volume_that_asks_for_less_than_its_share_does_not_wait_for_the_backlog() {
         assert!(median(0) > seconds(2), "there is no backlog: {:?}", median(0));
         assert!(median(15) < millis(200), "known issue own-8: it waits {:?}", median(15));
     }
+}
+
+/// The backlog grows by half a second in every second, and none of it may reach the nodes.
+#[test]
+fn an_overload_waits_at_the_gateways_from_its_start() {
+    let mut modest = Samples::default();
+    for seed in 0..16 {
+        let (mut cluster, mut load) = overloaded(seed, true);
+        load.run(&mut cluster, seconds(3));
+        let samples = load.run(&mut cluster, seconds(2));
+        assert!(samples.0.len() > 3000, "seed {seed} collapsed to {} answers", samples.0.len());
+        modest.0.extend(samples.filter(|it| it.volume == 15).0);
+    }
+    assert!(modest.quantile(0.5) < millis(200), "{:?}", modest.quantile(0.5));
 }
 
 #[test]

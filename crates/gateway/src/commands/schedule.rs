@@ -120,7 +120,7 @@ impl Commands {
             backlog.limited.pop_front();
             let bytes = job.range.end - job.range.start;
             let (is_excess, is_clear) = (backlog.begin(now, job), backlog.is_clear(now));
-            if !is_clear {
+            if !is_clear && backlog.window.has_limit() {
                 lane.batch_timer.handle_overload(now);
             }
             let is_clear = (is_clear || self.is_behind_one_group(lane, slot))

@@ -176,7 +176,7 @@ impl InFlight {
         let sent = piece.sent_to(from)?;
         let backlog = &mut lane.volumes[piece.volume].backlog;
         backlog.credits.hear(now, piece.debit, credit);
-        backlog.window.hear(piece.cost(), now - sent, credit.window);
+        backlog.window.hear(now, piece.cost(), now - sent, credit.window);
         if piece.cost() <= SMALL_COST && piece.tries == 1 {
             let spent = Duration::from_micros(spent_us.into());
             self.transits.record(from, (now - sent).saturating_sub(spent));
