@@ -79,7 +79,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-10b](operator-10b-a-node-asks-first.md): a node that was down at its removal wrote once more to its old disk
 - [store-6](store-6-a-full-file-system.md): once sparse disks had filled their file system, deleting a volume freed nothing
 - [layers-9](layers-9-a-merge-in-a-full-cluster.md): in a full cluster, deleting overwritten snapshots could free nothing
-- [node2-1, node2-2, node2-5](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy
+- [node2-1, node2-2](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy
+- [node2-5](node2-5-a-block-without-its-checksum.md): open: a block whose checksum every member has lost
 - [node2-3](node2-3-a-late-acknowledgement.md): an acknowledgement that came after a salvage had its gateway refused for ever
 - [node2-4](node2-4-a-scrub-and-a-lagging-node.md): a scrub waited without end for a node that lagged
 - [monitor2-1, monitor2-2](monitor2-1-lifting-a-stop.md): a stop that had been lifted blocked a cold start, and a failed revocation lifted one
@@ -94,7 +95,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [own-8, and the slow disk on noisy hardware](ci-two-tests-that-tossed-a-coin.md): two tests turned with any change of the dice
 - [stalls2-5](stalls2-5-a-proof-came-too-soon.md): a gateway's proof kept a write from being taken back
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): open: nodes that suddenly get all the load can be sidelined
-- [last-1](last-1-a-disk-that-garbled-its-reads.md): open: a disk that garbles its reads for a while can lose the last good copy
+- [last-1](last-1-a-disk-that-garbled-its-reads.md): a disk that garbled its reads for a while lost the last good copy
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
 

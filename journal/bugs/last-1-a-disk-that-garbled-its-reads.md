@@ -1,12 +1,19 @@
-# last-1: a disk that garbles its reads for a while can lose the last good copy (open)
+# last-1: a disk that garbled its reads for a while lost the last good copy
 
-This is what remains of [node2-1](node2-1-a-disk-that-read-nothing.md). It did not come with that fix.
+This is what remained of [node2-1](node2-1-a-disk-that-read-nothing.md).
 
 **How it showed.** In the simulator, a block had rotted on two members. The third node's disk gave wrong bytes, with no error, for that block and for its label, and recovered after two minutes.
-A drain had deleted its copy meanwhile. If the disk recovered after ten seconds, the block was mended.
+A drain had deleted its copy meanwhile.
 
-**Cause.** The store reads its label only after a read has failed. Bytes that do not match their checksum count as rot, and 30 s of such answers let every copy go.
+**Cause.** The store read its label only after a read had failed, and did not verify it. Wrong bytes counted as rot, and 30 s of such answers let every copy go.
+A checkpoint had the same fault: if it misread a page of checksums once, it wrote marks of damage in their place for good.
 
-**What a fix would take.** A read that finds a mismatch would verify the label too, and a disk whose label has really rotted would need a way out. That has not been tried.
+**Fix.** Every read that finds damage then verifies the label. If that is wrong too, the node answers `Unreadable`, and the 30 s stand still. A label that has really rotted is rewritten by the next checkpoint, or by the
+hourly scrub of the store's records. A checkpoint leaves a page that fails its digest, as it does one that it cannot read, while the image has room for the loose checksums.
 
-**Test.** `damage::and_on_one_that_garbles_what_it_reads_for_minutes` is expected to fail.
+**Tests.** In `sim/tests/protocol/damage.rs`, `and_on_one_that_garbles_…`, `or_that_garbles_its_checksums_too_…` and `a_label_that_has_really_rotted_…`; in the store, `a_page_that_is_misread_once_is_not_written_back`. All failed before,
+and there is no other reproducer. The first used to flip bits on the disk itself, where a checkpoint put the label right within 10 s. It now uses `DiskFault::Garbles`, which spoils every read for the whole two minutes.
+
+**Cost.** One more read of a sector after each that finds damage. A rotten label can hold up a drain for an hour, if some block is good nowhere.
+
+**What counts as rot.** A disk that reads its label right, and the same block wrong at every try for 30 s, has lost that block. Nothing that it can be asked tells that from a fault which will pass, and a drain must end.

@@ -1,4 +1,4 @@
-# node2-1, node2-2, node2-5: more ways to lose the last good copy
+# node2-1, node2-2: more ways to lose the last good copy
 
 **How it showed.** A block had rotted on two members, and the third node had the one good copy.
 
@@ -16,8 +16,4 @@ In the monitor, `a_node_whose_copy_is_behind_stays_a_holder_though_the_backup_kn
 
 **Cost.** One more read after one that fails, and a new kind of answer. A disk that never reads again holds up its drain, if some block is good nowhere else, until its node is stopped and declared lost.
 
-**Open: node2-5.** If no member has even a block's checksum, and its chunk was written while a holder was away, the holder's bytes are not used, and its catch-up replaces them with a mark of damage.
-What the disks hold is the same whether that write was to this block or to another, so to use them could return old data. It would take a version for each block.
-`a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has` is expected to fail.
-
-**Attacked.** A disk that garbles what it reads, in place of failing, still loses its copy: that is [last-1](last-1-a-disk-that-garbled-its-reads.md). The change to restores was only read.
+**Attacked.** A disk that garbles what it reads, in place of failing, still lost its copy: that is [last-1](last-1-a-disk-that-garbled-its-reads.md). The change to restores was only read.

@@ -22,7 +22,7 @@ pub enum Purpose {
     ReadData(u64, usize),
     /// A read, and where the page is.
     ReadPage(u64, u64),
-    /// A read has failed, and this one shows whether the disk can read anything.
+    /// A read has found damage, and this one shows whether the disk reads anything right.
     ReadLabel(u64),
     Direct(Place),
     Drain(Place),

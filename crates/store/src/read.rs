@@ -46,7 +46,10 @@ pub struct Reads {
     waiting: BTreeMap<u64, Read>,
     begun: u64,
     done: VecDeque<(ReadId, Blocks)>,
-    /// Not even the label could be read, and nothing has been since.
+    /// Those that have found damage. They wait for the label, which tells rot from a disk that fails
+    /// or garbles every read.
+    damaged: BTreeMap<u64, (ReadId, Blocks)>,
+    /// The label was wrong too, when it was last read.
     pub is_disk_unreadable: bool,
 }
 
@@ -58,7 +61,6 @@ struct Read {
     unknown: SmallVec<[Unknown; 1]>,
     pieces: SmallVec<[Piece; 1]>,
     in_flight: usize,
-    has_failed: bool,
 }
 
 /// Some of a read's blocks, all in one extent, whose checksums are in the page at `offset`.
@@ -92,7 +94,7 @@ impl Reads {
     }
 
     pub fn begin(&mut self, request: Request, core: &mut Core) {
-        let Request { id, key, span, class, .. } = request;
+        let Request { key, span, class, .. } = request;
         assert!(span.is_valid());
         let (chunk, mut read) = (core.state.index.get(key), Read::new(request));
         self.begun += 1;
@@ -111,7 +113,7 @@ impl Reads {
         }
         read.in_flight += read.pieces.len();
         if read.in_flight == 0 {
-            self.done.push_back((id, read.finish(&core.state.checksum_key)));
+            self.conclude(self.begun, read, core);
         } else {
             self.waiting.insert(self.begun, read);
         }
@@ -120,7 +122,7 @@ impl Reads {
     /// `bytes` is empty after an error. A longer piece is then read again block by block, so that
     /// a bad sector costs only the block that it held.
     pub fn handle_data(&mut self, number: u64, piece: usize, bytes: Bytes, core: &mut Core) {
-        self.advance(number, bytes.is_empty(), core, |read, core| {
+        self.advance(number, core, |read, core| {
             let Piece { blocks, offset, data } = &mut read.pieces[piece];
             if !bytes.is_empty() || blocks.len() == 1 {
                 return *data = bytes;
@@ -136,7 +138,7 @@ impl Reads {
 
     /// `page` is empty after an error.
     pub fn handle_page(&mut self, number: u64, offset: u64, page: &[u8], core: &mut Core) {
-        self.advance(number, page.is_empty(), core, |read, core| {
+        self.advance(number, core, |read, core| {
             for unknown in read.unknown.iter().filter(|unknown| unknown.offset == offset) {
                 let Unknown { ref blocks, first, digest, .. } = *unknown;
                 let sums = core.layout.sums_in(page, first.extent());
@@ -148,29 +150,29 @@ impl Reads {
         });
     }
 
-    /// `label` is empty after an error.
-    pub fn handle_label(&mut self, number: u64, label: &[u8], core: &mut Core) {
-        self.is_disk_unreadable = label.is_empty();
-        self.advance(number, label.is_empty(), core, |_, _| {});
+    pub fn handle_label(&mut self, number: u64, is_sound: bool) {
+        self.is_disk_unreadable = !is_sound;
+        self.done.extend(self.damaged.remove(&number));
     }
 
-    fn advance(
-        &mut self,
-        number: u64,
-        has_failed: bool,
-        core: &mut Core,
-        step: impl FnOnce(&mut Read, &mut Core),
-    ) {
+    fn advance(&mut self, number: u64, core: &mut Core, step: impl FnOnce(&mut Read, &mut Core)) {
         let read = self.waiting.get_mut(&number).expect("it is waiting");
-        self.is_disk_unreadable &= has_failed;
-        if has_failed {
-            read.note_failure(number, core);
-        }
         step(read, core);
         read.in_flight -= 1;
         if read.in_flight == 0 {
             let read = self.waiting.remove(&number).expect("just seen");
-            self.done.push_back((read.request.id, read.finish(&core.state.checksum_key)));
+            self.conclude(number, read, core);
+        }
+    }
+
+    fn conclude(&mut self, number: u64, read: Read, core: &mut Core) {
+        let Request { id, class, .. } = read.request;
+        let blocks = read.finish(&core.state.checksum_key);
+        if blocks.is_damaged() {
+            core.ops.read(Purpose::ReadLabel(number), class, 0, core.layout.shape.sector_size);
+            self.damaged.insert(number, (id, blocks));
+        } else {
+            self.done.push_back((id, blocks));
         }
     }
 }
@@ -215,16 +217,7 @@ impl Read {
     fn new(request: Request) -> Self {
         let blocks = smallvec![None; usize::from(request.span.count)];
         let (unknown, pieces) = Default::default();
-        Self { request, blocks, unknown, pieces, in_flight: 0, has_failed: false }
-    }
-
-    /// The label tells a bad sector from a disk that fails every read.
-    fn note_failure(&mut self, number: u64, core: &mut Core) {
-        if !std::mem::replace(&mut self.has_failed, true) {
-            let len = core.layout.shape.sector_size;
-            core.ops.read(Purpose::ReadLabel(number), self.request.class, 0, len);
-            self.in_flight += 1;
-        }
+        Self { request, blocks, unknown, pieces, in_flight: 0 }
     }
 
     /// Deals with the blocks that lie in one extent, from `first` on.

@@ -253,6 +253,8 @@ pub enum Question {
     Sums {
         /// The chunk.
         key: ChunkKey,
+        /// The asker has blocks of it in dispute, and so the source should compare it too.
+        is_disputed: bool,
     },
     /// Some of a chunk's blocks.
     Data {
@@ -295,7 +297,7 @@ pub enum Finding {
         /// The checksums, and the bytes if those were asked for.
         blocks: Blocks,
     },
-    /// The same from a disk that fails every read, whose damaged blocks may therefore be sound.
+    /// The same from a disk that fails or garbles every read, whose damaged blocks may therefore be sound.
     Unreadable {
         /// As in [`Finding::Blocks`].
         version: Position,

@@ -88,7 +88,8 @@ pub(crate) struct SourceRead {
     pub key: ChunkKey,
     pub span: Span,
     pub want: Want,
-    pub urgency: Urgency,
+    /// Its asker is to be shown the checksums of disputed blocks too.
+    pub is_for_vote: bool,
     /// The chunk's, when the read began.
     pub version: Position,
 }

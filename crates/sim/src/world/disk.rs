@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::Time;
-use ballast_store::device::{Io, IoClass, IoId, IoOp};
+use ballast_store::device::{Io, IoClass, IoId, IoOp, IoResult};
 use ballast_store::testing::SimDisk;
 
 use super::dice::{Dice, Latency, micros};
@@ -95,6 +95,8 @@ pub enum DiskFault {
         /// The share of writes.
         writes: f64,
     },
+    /// Every read gives wrong bytes, with no error. What is stored stays as it is.
+    Garbles,
 }
 
 /// One node's disk.
@@ -167,6 +169,12 @@ impl Disk {
             disk_fault.delay(start - onset, is_read, dice)
         });
         Some(Fate { at: start + service + extra, fails })
+    }
+
+    pub(super) fn complete(&mut self, id: IoId) -> IoResult {
+        let bytes = self.contents.complete(id)?;
+        let garbles = matches!(self.disk_fault, Some((DiskFault::Garbles, _)));
+        Ok(if garbles { bytes.iter().map(|byte| !byte).collect() } else { bytes })
     }
 
     fn grow(&mut self, now: Time, bytes: usize) {

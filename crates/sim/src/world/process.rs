@@ -259,8 +259,8 @@ impl Cluster {
 
     pub(super) fn finish_io(&mut self, node: NodeId, life: u64, id: IoId, fails: bool) {
         if self.process(node).life == life {
-            let contents = &mut self.disk_mut(node).contents;
-            let result = if fails { contents.fail(id) } else { contents.complete(id) };
+            let disk = self.disk_mut(node);
+            let result = if fails { disk.contents.fail(id) } else { disk.complete(id) };
             self.give(node, Input::Io(id, result));
         }
     }

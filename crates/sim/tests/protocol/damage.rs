@@ -266,22 +266,47 @@ fn a_drain_keeps_the_one_good_copy_on_a_disk_that_fails_every_read_for_minutes()
 }
 
 #[test]
-#[should_panic = "known issue last-1"]
 fn and_on_one_that_garbles_what_it_reads_for_minutes() {
     let mut s = Script::exclusive().with_rot_on(2);
     let [_, _, c, ..] = s.cast;
-    // The label is garbled too, which would tell this from rot. A second call puts all of it right.
-    let garble = |s: &mut Script| {
-        (1..=8).for_each(|stamp| s.rot(c, stamp));
-        s.tamper(c).flip_bit(0, 0);
-    };
-    garble(&mut s);
+    s.tamper(c);
+    s.afflict(c, Some(DiskFault::Garbles));
     s.order_node(c, NodeOrder::Drain);
     s.run_for(seconds(120));
-    garble(&mut s);
+    s.afflict(c, None);
     s.run_for(seconds(10));
-    assert!(s.seen().lost_blocks.is_empty(), "known issue last-1: the good copy has been deleted");
+    assert!(s.seen().lost_blocks.is_empty(), "the good copy has been deleted");
     s.assert_read_without(c);
+}
+
+#[test]
+fn or_that_garbles_its_checksums_too_and_is_written_meanwhile() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    s.restart(c);
+    s.settle();
+    s.tamper(c);
+    s.afflict(c, Some(DiskFault::Garbles));
+    (1..=40).for_each(|at| s.write(block(0, at)));
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(120));
+    s.afflict(c, None);
+    s.run_for(seconds(10));
+    s.assert_read_without(c);
+}
+
+#[test]
+fn a_label_that_has_really_rotted_holds_up_a_drain_only_until_it_is_rewritten() {
+    let mut s = Script::exclusive().with_rot_on(3);
+    let [_, _, c, ..] = s.cast;
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(10));
+    s.tamper(c).flip_bit(0, 0);
+    s.run_for(seconds(120));
+    assert_eq!(s.seen().groups.clean, 0);
+    s.run_for(seconds(3600));
+    assert_eq!(s.seen().groups.clean, 1);
+    s.order_node(c, NodeOrder::Remove);
 }
 
 #[test]
@@ -318,15 +343,46 @@ fn a_former_holder_that_hears_only_summaries_keeps_the_one_good_copy() {
     s.assert_read_without(c);
 }
 
-/// The holder's bytes are right, but would be old if the write had been to their block.
+#[test]
+fn a_block_is_mended_from_one_members_checksum_and_anothers_bytes() {
+    for with_checksum in 1..=2 {
+        let mut s = Script::exclusive().with_rot_on(with_checksum).without_spares();
+        let [a, b, c, ..] = s.cast;
+        for node in [a, b, c].into_iter().skip(with_checksum) {
+            s.patch_disk(node, |_| Blocks::filled(Span::block(0), Checksum::DAMAGED));
+            s.until_active(&[a, b, c]);
+        }
+        s.order(Order::Scrub);
+        s.run_for(seconds(10));
+        s.assert_mended();
+    }
+}
+
+/// The holder's bytes are right, but the next story leaves the members with the same records.
 #[test]
 #[should_panic = "known issue node2-5"]
 fn a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has() {
+    let mut s = without_checksum_after_trimming(2);
+    assert!(s.seen().lost_blocks.is_empty(), "known issue node2-5: the block is given up");
+}
+
+#[test]
+fn it_does_not_bring_back_a_block_that_was_trimmed_in_its_absence() {
+    let mut s = without_checksum_after_trimming(0);
+    assert_eq!(s.seen().lost_blocks.len(), 1);
+    let guest = s.guest;
+    assert!(s.perform(guest, Intent::Read, block(0, 0)).done().is_none());
+}
+
+/// The third node misses a write, and a trim of one block. The others then lose the first block's checksum.
+fn without_checksum_after_trimming(trimmed: u64) -> Script {
     let mut s = Script::exclusive().with_rot_on(0).without_spares();
     let [a, b, c, ..] = s.cast;
     s.kill(c);
     s.until_active(&[a, b]);
     s.write(block(0, 1));
+    let guest = s.guest;
+    assert!(s.perform(guest, Intent::Zero, block(0, trimmed)).done().is_some());
     s.run_for(seconds(2));
     for node in [a, b] {
         s.patch_disk(node, |_| Blocks::filled(Span::block(0), Checksum::DAMAGED));
@@ -336,7 +392,7 @@ fn a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has() {
     s.until_active(&[a, b, c]);
     s.order(Order::Scrub);
     s.run_for(seconds(10));
-    assert!(s.seen().lost_blocks.is_empty(), "known issue node2-5: the block is given up");
+    s
 }
 
 #[test]

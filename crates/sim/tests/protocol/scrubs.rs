@@ -229,9 +229,27 @@ fn a_dispute_outlives_a_restart() {
 }
 
 #[test]
-#[should_panic = "known issue own-1"]
 fn so_do_more_disputes_than_the_disk_keeps() {
-    assert!(!is_served_after_a_restart(17, 1), "known issue own-1: a disputed block is served");
+    assert!((0..2).all(|liar| !is_served_after_a_restart(17, liar)));
+}
+
+#[test]
+fn blocks_that_are_only_taken_for_disputed_are_served_again_once_they_have_been_compared() {
+    let mut s = Script::exclusive();
+    let [a, b, ..] = s.cast;
+    let sound = [block(0, 100), block(1, 0), block(2, 5)];
+    sound.iter().for_each(|sectors| s.write(sectors.clone()));
+    s.run_for(seconds(2));
+    s.down_to_two();
+    for at in 0..20 {
+        falsify(&mut s, b, 2 * at);
+        s.until_active(&[a, b]);
+    }
+    s.order(Order::Scrub);
+    s.run_for(seconds(2));
+    [a, b].into_iter().for_each(|node| s.restart(node));
+    sound.into_iter().for_each(|sectors| s.read(sectors));
+    s.history.check();
 }
 
 #[test]

@@ -37,11 +37,7 @@ impl Fold {
             return false;
         };
         self.leaving += weight_of(page, core);
-        let is_known = |extent| {
-            !core.sums.needs_page(extent)
-                || core.cache.get(extent, core.sums.digest(extent)).is_some()
-        };
-        if core.layout.extents_of(page).all(is_known) {
+        if core.layout.extents_of(page).all(|extent| is_known(extent, core)) {
             self.write(page, &[], core);
         } else {
             let offset = core.layout.offset_of_page(page, side_of(page, core));
@@ -56,9 +52,10 @@ impl Fold {
         self.unreadable.clear();
     }
 
-    /// `bytes` is empty after an error. That may pass, so the page is left for another time.
+    /// `bytes` is empty after an error. That may pass, and so may wrong bytes, which a fold would make
+    /// permanent. So the page is left for another time, or until repair has replaced its checksums.
     pub fn handle_read(&mut self, page: Page, bytes: &[u8], core: &mut Core) {
-        if bytes.is_empty() {
+        if bytes.is_empty() || !is_sound(page, bytes, core) && has_room_to_wait(core) {
             self.leave(page, core);
             self.unreadable.insert(page);
         } else {
@@ -133,6 +130,22 @@ impl Fold {
         self.leaving -= weight_of(page, core);
         self.in_flight.remove(&page).expect("it is in flight")
     }
+}
+
+/// Whether memory has all the extent's checksums.
+fn is_known(extent: Extent, core: &Core) -> bool {
+    !core.sums.needs_page(extent) || core.cache.get(extent, core.sums.digest(extent)).is_some()
+}
+
+/// Whether `bytes` have the rest of the page's.
+fn is_sound(page: Page, bytes: &[u8], core: &Core) -> bool {
+    let mut wanted = core.layout.extents_of(page).filter(|extent| !is_known(*extent, core));
+    wanted.all(|extent| core.sums.digest(extent).matches(core.layout.sums_in(bytes, extent)))
+}
+
+/// The image must hold the checksums that stay loose.
+fn has_room_to_wait(core: &Core) -> bool {
+    core.sums.weight() <= core.layout.shape.max_loose_sums() * 5 / 4
 }
 
 /// Every extent of a page has it on the same side.

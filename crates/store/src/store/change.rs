@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, GatewayId, GroupId, Incarnation, Rewrites, Span, VolumeSet};
+use ballast_map::{
+    CHUNK_BLOCKS, ChunkKey, GatewayId, GroupId, Incarnation, Rewrites, Span, VolumeSet,
+};
 use ballast_wire::{
     Blocks, ChecksumKey, CopyState, Entry, MAX_BLOCKS, Op, Position, Requests, Signature,
 };
@@ -99,11 +101,23 @@ impl Store {
     }
 
     /// Records the first few of [`Log::disputes`](crate::Log::disputes), if that changes them.
+    /// They must come in order.
     pub fn set_disputes(&mut self, group: GroupId, all: impl Iterator<Item = (ChunkKey, Span)>) {
         let disputes: Vec<_> = all.take(MAX_DISPUTES).collect();
         if self.log(group).is_some_and(|log| log.disputes != disputes) {
             self.record(Record::SetDisputes { group, disputes });
         }
+    }
+
+    /// The blocks that may be in dispute. If the list is full, that is all that come after it too.
+    pub fn disputes(&self, group: GroupId) -> impl Iterator<Item = (ChunkKey, Span)> {
+        let listed = self.log(group).map_or(&[][..], |log| &log.disputes);
+        let beyond = listed.get(MAX_DISPUTES - 1).into_iter().flat_map(move |&(key, last)| {
+            let rest = Span { count: CHUNK_BLOCKS - last.first, ..last };
+            let later = self.chunks(group, Some(key)).map(|(key, _)| (key, Span::WHOLE));
+            [(key, rest)].into_iter().chain(later)
+        });
+        listed.iter().copied().chain(beyond)
     }
 
     /// Records whether the group's copy is complete.

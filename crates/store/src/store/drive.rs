@@ -74,7 +74,9 @@ impl Store {
         match purpose {
             Purpose::ReadData(read, piece) => self.reads.handle_data(read, piece, bytes, core),
             Purpose::ReadPage(read, offset) => self.reads.handle_page(read, offset, &bytes, core),
-            Purpose::ReadLabel(read) => self.reads.handle_label(read, &bytes, core),
+            Purpose::ReadLabel(read) => {
+                self.reads.handle_label(read, self.checkpoints.root().fills(&bytes))
+            }
             // What the disk says of its writes can no longer be believed.
             _ if self.is_faulty => {}
             Purpose::Journal(position) => self.handle_journalled(position),

@@ -115,7 +115,7 @@ impl Store {
         self.is_faulty
     }
 
-    /// The disk fails every read just now, so a block that reads as damaged may be sound.
+    /// The disk fails or garbles every read just now, so a block that reads as damaged may be sound.
     pub fn is_unreadable(&self) -> bool {
         self.reads.is_disk_unreadable
     }

@@ -105,6 +105,23 @@ fn a_damaged_page_is_no_hole_and_heals_block_by_block() {
 }
 
 #[test]
+fn a_page_that_is_misread_once_is_not_written_back() {
+    let mut rig = rig_with_pages();
+    let written = rig.write(KEY, ONE, 1);
+    rig.checkpoint();
+    let mut rig = rig.after_power_cut(1);
+    rig.write(KEY, Span::block(4), 2);
+    rig.store.checkpoint();
+    while let Some(io) = rig.store.poll_io() {
+        let id = io.id;
+        rig.disk.submit(io);
+        let garbled = rig.disk.complete(id).unwrap().iter().map(|byte| !byte).collect();
+        rig.store.handle_io(id, Ok(garbled));
+    }
+    assert_eq!(rig.after_power_cut(2).read(KEY, ONE, Want::Data), written);
+}
+
+#[test]
 fn a_damaged_batch_is_told_from_a_torn_end() {
     let mut rig = Rig::tiny();
     let mut batches = Vec::new();

@@ -9,10 +9,11 @@
 //! former holders, since any of them may have the only good copy. An outsider may be behind, or
 //! incomplete. Its block counts if it has the checksum that ours should have. So does all of its
 //! answer, since a version names a chunk's contents, if its version is the one that we had when we
-//! began, or a later one.
+//! began, or a later one of this interval.
 //!
 //! A catch-up that can get a block from nobody takes the block's checksum without its bytes. That
 //! reads as damaged unless the bytes are here already, and says later which bytes are the right ones.
+//! A mend does the same for a block whose checksum only another member still has.
 
 use std::time::Duration;
 
@@ -73,6 +74,8 @@ pub(super) struct ChunkRepair {
     was_current: bool,
     /// What a mend was begun for.
     suspects: BlockSet,
+    /// An earlier mend has found no good copy of them.
+    has_missed: bool,
     /// The blocks on which no two members agree. Until we have compared, those known to be so.
     disputed: BlockSet,
     /// Our checksums, and then the other members'.
@@ -87,7 +90,7 @@ pub(super) struct ChunkRepair {
     lacks: Vec<(NodeId, BlockSet)>,
     /// One of them was silent, or may be able to later.
     is_unsure: bool,
-    /// Its disk, or ours, fails every read.
+    /// Its disk, or ours, fails or garbles every read.
     pub is_unread: bool,
     /// While we wait for a member that is down, stale or failing: when the others are asked again.
     stuck: Option<Time>,
@@ -129,6 +132,7 @@ impl ChunkRepair {
             latest: None,
             was_current: false,
             suspects: BlockSet::default(),
+            has_missed: false,
             disputed: BlockSet::default(),
             ours: None,
             opinions: ArrayVec::new(),
@@ -147,7 +151,8 @@ impl ChunkRepair {
 
     pub fn mend(cx: &Context, key: ChunkKey, since: Position, damage: &Damage) -> Self {
         let (suspects, disputed) = (damage.blocks_of(key), damage.disputed(key));
-        Self { suspects, disputed, ..Self::new(cx, key, Purpose::Mend, since) }
+        let has_missed = damage.has_missed(key);
+        Self { suspects, has_missed, disputed, ..Self::new(cx, key, Purpose::Mend, since) }
     }
 
     pub fn note_applied(&mut self, entry: &Entry, span: Span) {
@@ -228,7 +233,8 @@ impl ChunkRepair {
         match self.ours {
             None => Some(Step::Read(Span::WHOLE, Want::Sums)),
             Some(_) => {
-                self.unconsulted(members).map(|node| Step::Ask(node, Question::Sums { key }))
+                let question = Question::Sums { key, is_disputed: !self.disputed.is_empty() };
+                self.unconsulted(members).map(|node| Step::Ask(node, question))
             }
         }
     }
@@ -296,7 +302,9 @@ impl ChunkRepair {
     ) {
         let (layout, asked) =
             (cx.layout(cx.map().group_of(self.key)), BlockSet::from(blocks.span()));
-        let good = if layout.acting.contains(&from) || self.is_up_to_date(version) {
+        let is_up_to_date =
+            opinion::is_up_to_date(version, self.version, self.since, layout.interval);
+        let good = if layout.acting.contains(&from) || is_up_to_date {
             asked.without(BlockSet::damaged_in(blocks))
         } else {
             // A learner is being sent the rest, unless it could get the blocks from nowhere but us.
@@ -307,11 +315,6 @@ impl ChunkRepair {
         cx.repairs.bytes_copied += blocks.data.len() as u64;
         self.install(cx, good, |run| blocks.slice(run));
         self.note_lack(from, asked.without(good));
-    }
-
-    /// Whether a chunk with this version has every entry that we had applied when we began.
-    fn is_up_to_date(&self, version: Position) -> bool {
-        version != Position::UNSYNCED && (version == self.version || version > self.since)
     }
 
     /// Does what needs no I/O. `caught_up` says that we have applied as much as any source had.
@@ -403,11 +406,18 @@ impl ChunkRepair {
         self.opinions.iter().fold(all, |unknown, it| unknown.and(BlockSet::damaged_in(&it.sums)))
     }
 
+    /// The blocks whose checksum we have lost. Their bytes may be right all the same.
+    fn unsummed(&self) -> BlockSet {
+        self.ours.as_ref().map(BlockSet::damaged_in).unwrap_or_default().without(self.fresh)
+    }
+
     fn unconsulted(&self, sources: &Members) -> Option<NodeId> {
         let enough = match self.purpose {
             Purpose::CatchUp => !self.opinions.is_empty() && self.unknown().is_empty(),
             Purpose::Scrub => false,
-            Purpose::Mend => self.disputed.is_empty(),
+            Purpose::Mend => {
+                self.disputed.is_empty() && (!self.has_missed || self.unsummed().is_empty())
+            }
         };
         let is_new = |node: &NodeId| {
             self.lacked_by(*node).is_empty()
@@ -420,7 +430,8 @@ impl ChunkRepair {
         let ours = self.ours.as_ref()?;
         let expected = match self.purpose {
             Purpose::CatchUp => opinion::follow(&self.opinions, self.was_current.then_some(ours))?,
-            Purpose::Scrub | Purpose::Mend => opinion::vote(ours, &self.opinions),
+            Purpose::Scrub => opinion::vote(ours, &self.opinions),
+            Purpose::Mend => opinion::fill_in(opinion::vote(ours, &self.opinions), &self.opinions),
         };
         let holes = BlockSet::where_sum(&expected, |sum| sum == Checksum::HOLE);
         let is_catch_up = self.purpose == Purpose::CatchUp;
@@ -486,6 +497,10 @@ impl ChunkRepair {
                 Some(if self.is_outvoted(cx) { Ending::Stale } else { Ending::Done })
             }
             Purpose::Mend => {
+                // The next try holds our own bytes against the checksums that others have told us.
+                let known = |it| BlockSet::where_sum(it, Checksum::has_bytes);
+                let told = self.expected.as_ref().map(known).unwrap_or_default();
+                self.mark(cx, left.blocks.and(self.unsummed()).and(told));
                 // What was written meanwhile has been struck off, or noted anew.
                 damage.end_mend(cx.now, self.key, self.suspects.without(self.fresh), left);
                 Some(Ending::Done)

@@ -79,6 +79,10 @@ impl Damage {
         self.chunks.get(&key).map(|chunk| chunk.disputed).unwrap_or_default()
     }
 
+    pub(super) fn has_missed(&self, key: ChunkKey) -> bool {
+        self.chunks.get(&key).is_some_and(|chunk| chunk.has_missed)
+    }
+
     pub(super) fn disputes(&self) -> impl Iterator<Item = (ChunkKey, Span)> {
         let chunks = self.chunks.iter().filter(|(_, chunk)| !chunk.disputed.is_empty());
         chunks.flat_map(|(key, chunk)| chunk.disputed.runs(CHUNK_BLOCKS).map(|run| (*key, run)))

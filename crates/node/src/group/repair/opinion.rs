@@ -1,7 +1,7 @@
 //! Which checksums a chunk's blocks should have, given what other members say that it holds.
 
 use arrayvec::ArrayVec;
-use ballast_map::{COPIES, NodeId, Span};
+use ballast_map::{COPIES, Epoch, NodeId, Span};
 use ballast_wire::{Blocks, Checksum, Position};
 
 use super::block_set::BlockSet;
@@ -23,8 +23,13 @@ pub(super) fn masked_segments(sums: &Blocks) -> impl Iterator<Item = Span> {
 /// should be, so there it takes another's, or else its `own` if it has missed nothing.
 pub(super) fn follow(opinions: &[Opinion], own: Option<&Blocks>) -> Option<Blocks> {
     let (first, rest) = opinions.split_first()?;
-    let others = rest.iter().map(|opinion| &opinion.sums).chain(own);
-    Some(others.fold(first.sums.clone(), |sums, other| sums.filled_from(other, Checksum::DAMAGED)))
+    let sums = fill_in(first.sums.clone(), rest);
+    Some(own.into_iter().fold(sums, |sums, own| sums.filled_from(own, Checksum::DAMAGED)))
+}
+
+/// Replaces each mark of damage in `sums` with the first checksum that a member has for its block.
+pub(super) fn fill_in(sums: Blocks, opinions: &[Opinion]) -> Blocks {
+    opinions.iter().fold(sums, |sums, it| sums.filled_from(&it.sums, Checksum::DAMAGED))
 }
 
 /// A member yields only where both others agree against it.
@@ -60,6 +65,18 @@ pub(super) fn matches(blocks: &Blocks, expected: &Blocks) -> BlockSet {
     BlockSet::from(blocks.span()).without(unfit).without(BlockSet::damaged_in(blocks))
 }
 
+/// Whether an outsider's chunk with version `theirs` has every entry up to `since`, at which ours had
+/// version `ours`. A later version of an earlier `interval` may be that of a write that was given up.
+pub(super) fn is_up_to_date(
+    theirs: Position,
+    ours: Position,
+    since: Position,
+    interval: Epoch,
+) -> bool {
+    theirs != Position::UNSYNCED
+        && (theirs == ours || theirs > since && theirs.interval == interval)
+}
+
 pub(super) fn agreed_version(opinions: &[Opinion]) -> Option<Position> {
     let [a, b] = opinions else { return None };
     Some(a.version).filter(|version| *version == b.version && *version != Position::UNSYNCED)
@@ -76,6 +93,14 @@ mod tests {
 
     fn sums(sums: [u64; 4]) -> Blocks {
         Blocks { sums: sums.into_iter().map(Checksum).collect(), ..Blocks::default() }
+    }
+
+    #[test]
+    fn an_outsider_that_is_ahead_counts_only_in_the_groups_own_history() {
+        let at = |interval, sequence| Position { interval: Epoch(interval), sequence };
+        let counts = |theirs| is_up_to_date(theirs, at(5, 7), at(5, 10), Epoch(6));
+        assert!(counts(at(5, 7)) && counts(at(6, 12)));
+        assert!(!counts(at(5, 6)) && !counts(at(5, 11)));
     }
 
     #[test]

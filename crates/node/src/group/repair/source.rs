@@ -43,21 +43,25 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
                 Finding::Chunks { versions, more },
             );
         }
-        Question::Sums { key } => (key, Span::WHOLE, Want::Sums),
+        Question::Sums { key, .. } => (key, Span::WHOLE, Want::Sums),
         Question::Data { key, span } if span.is_valid() && span.count <= MAX_BLOCKS => {
             (key, span, Want::Data)
         }
         Question::Data { .. } => return,
     };
     if cx.map().group_of(key) == replica.id && cx.repairs.source_reads.queued.len() < MAX_QUEUED {
-        // A mend wants checksums only to settle a dispute.
-        if want == Want::Sums && ask.urgency == Urgency::Now && replica.acting.contains(&from) {
+        let is_disputed = matches!(ask.question, Question::Sums { is_disputed: true, .. });
+        // Only a member's vote can settle a dispute, and it must see what we hold.
+        let is_for_vote = replica.acting.contains(&from)
+            && (is_disputed || want == Want::Sums && ask.urgency == Urgency::Scrub);
+        if is_for_vote && ask.urgency == Urgency::Now {
             replica.examine(cx, key);
         }
         let (group, interval) = (replica.id, replica.interval);
         let place = (ask.urgency, cx.token());
-        let (urgency, version) = (ask.urgency, Position::UNSYNCED);
-        let source_read = SourceRead { group, interval, asker, key, span, want, urgency, version };
+        let version = Position::UNSYNCED;
+        let source_read =
+            SourceRead { group, interval, asker, key, span, want, is_for_vote, version };
         cx.repairs.source_reads.queued.insert(place, source_read);
         cx.repairs.wake();
     }
@@ -131,11 +135,7 @@ impl SourceRead {
         if cx.map().deleted.contains(self.key.volume) {
             return;
         }
-        // Only a member's vote can settle a dispute, and it must see what we hold.
-        let is_for_vote = self.want == Want::Sums
-            && replica.acting.contains(&self.asker.node)
-            && matches!(self.urgency, Urgency::Now | Urgency::Scrub);
-        if !is_for_vote {
+        if !self.is_for_vote {
             blocks = replica.work.damage.withhold_disputed(self.key, blocks);
         }
         let version = cx.store.version(self.key);

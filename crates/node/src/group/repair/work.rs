@@ -61,10 +61,9 @@ impl Work {
         let next_scrub = cx.now + Duration::from_secs(stagger);
         let seeks_damage = cx.store.log(group).is_some_and(|log| log.has_damage);
         let mut damage = Damage::default();
-        let disputes = cx.store.log(group).into_iter().flat_map(|log| &log.disputes);
         // After a split, some are the sibling's.
-        for (key, span) in disputes.filter(|(key, _)| cx.map().group_of(*key) == group) {
-            damage.dispute(cx.now, *key, BlockSet::from(*span));
+        for (key, span) in cx.store.disputes(group).filter(|it| cx.map().group_of(it.0) == group) {
+            damage.dispute(cx.now, key, BlockSet::from(span));
         }
         Self {
             survey: None,
