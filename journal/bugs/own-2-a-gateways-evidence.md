@@ -12,12 +12,21 @@ marks its copy incomplete, on its disk, and passes the proof to the other member
 
 **Cost.** One more message between nodes. Such a group now waits for an operator, where it went on without its last writes.
 
-**Still open.** Two tests beside that one are expected to fail.
+**The proof was lost with time.** A member remembered only in memory where its log had resumed, so after a second restart the proof showed nothing. A split dropped the proof, and one that waited for peering was in memory too.
 
-- A member remembers only in memory where its log resumed. If all restart a second time before the gateway's next request to that group, the proof shows nothing.
-  Nor does it after a split, which drops the proof. The fix is to keep each such break in the log, on disk and in catch-up. It has not been tried yet.
-- If the gateway has restarted too, [nothing is left that could tell](../markers.md#what-cannot-be-told) this from an ordinary power cut. No fix is possible that still recovers from those by itself,
-  unless each write also waits for some further disk that is trusted not to go back.
+Each log now keeps its *gaps*: the places at which it went on after a restart (`old_disks/gaps.rs`). An earlier attempt stored the place at which an entry was appended, which peering could take back. A gap is noted only when the entry after it
+commits, so it never changes. Gaps are in the journal and in checkpoints, go to both halves of a split, and come with every feed. A proof names the number of groups at its time, so it counts for its group's children and for no others.
+A proof that waits is on the disk. Four stories in `forgotten` failed before: `the_proof_counts_though_…`, the two that follow it, and `a_proof_that_comes_during_peering_outlives_…`.
+It costs two kinds of record, new fields in a feed's offer, and one more record in each group after a restart or a split.
+
+A log keeps its last 32 gaps, since a checkpoint must hold them all. So a gateway must send the group some request before its members have restarted 32 more times without being caught up.
+
+**Still open: the gateway is gone too.** `forgotten::the_loss_is_noticed_though_the_gateway_has_forgotten_too` is expected to fail, and no fix is possible. Take two runs that end in a power cut of all the members. In one, a write is acknowledged just before,
+and every member's disk forgets it. In the other, it is never sent. Only the gateway and its guest know which run it was, and the gateway does not return. All that is left is the same in both, so the group must do the same in both.
+
+- If it serves, it gives old data in the first run. If it waits, it waits after every such power cut, for an operator who cannot know either and can only tell it to serve.
+- To have the gateway keep its proofs in a file does not help, since nobody can read that while it is gone.
+- To have it tell the monitors afterwards only shortens the time, which the members' heartbeats already hold to 0.75 s. To tell anybody before the acknowledgement makes that party one more member, and the same two runs exist once its disk forgets too.
 
 **Attacked.** Splits, salvage, retried writes and each change of `resumed` were read for a proof that convicts a sound copy, and in 2,000 seeds none convicted a witness.
 Two stories broke the fix, and both are mended: [stalls2-1](stalls2-1-a-proof-outlived-its-write.md) and [stalls2-5](stalls2-5-a-proof-came-too-soon.md). A restore of the monitors was not tried.

@@ -9,6 +9,6 @@ and both gave up their copies. When the former member returned, the group stayed
 
 **Tests.** `former::a_gateway_that_remembers_the_write…` fails without the fix. `forgotten::a_proof_that_comes_during_peering…` shows that the proof still counts after its gateway has gone. There is no other reproducer.
 
-**Cost.** While peering waits, the proof is only in memory. If the gateway and those members all restart meanwhile, it is lost, as in what remains of own-2.
+**Cost.** None. The proof was at first kept only in memory, and is now on the disk.
 
 **Attacked.** By reading only, for a read that is served while the proof waits, and for a proof that is lost when the interval changes. Neither was found.

@@ -116,7 +116,18 @@ impl Context {
     }
 
     pub fn proof_of_commit(&self, group: GroupId, position: Position) -> Pass {
-        self.pass_key.proof_of_commit(self.map().settings.given_up, group, position)
+        self.proof_at(self.map().group_bits(), group, position)
+    }
+
+    /// Whether `proof` is from the group, or from one that it has split from.
+    pub fn is_proof_of_commit(&self, group: GroupId, position: Position, proof: Pass) -> bool {
+        (0..=self.map().group_bits()).any(|bits| proof == self.proof_at(bits, group, position))
+    }
+
+    /// That of the group's ancestor at a time when groups had so many `bits`.
+    fn proof_at(&self, bits: u8, group: GroupId, position: Position) -> Pass {
+        let ancestor = GroupId(group.0 & ((1 << bits) - 1));
+        self.pass_key.proof_of_commit(self.map().settings.given_up, ancestor, bits, position)
     }
 
     pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {

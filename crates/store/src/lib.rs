@@ -41,6 +41,8 @@ pub mod testing;
 use std::collections::VecDeque;
 
 use ballast_map::{ChunkKey, ClusterId, DiskId, NodeId, Span};
+use ballast_wire::client::Pass;
+use ballast_wire::old_disks::Gaps;
 use ballast_wire::{CopyState, Entry, Position, Requests};
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +162,10 @@ pub struct Log {
     pub has_damage: bool,
     /// Those of them that verify, but of which another member has other bytes.
     pub disputes: Vec<(ChunkKey, Span)>,
+    /// Where it may have gone on without some writes.
+    pub gaps: Gaps,
+    /// The latest write that a gateway has proved it to lack, until that has been acted on.
+    pub lacks: Option<(Position, Pass)>,
 }
 
 impl Log {
@@ -173,6 +179,8 @@ impl Log {
             is_suspect: false,
             has_damage: false,
             disputes: Vec::new(),
+            gaps: Gaps::default(),
+            lacks: None,
         }
     }
 

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use ballast_map::{ChunkKey, GroupId, Incarnation, Rewrites, Span};
+use ballast_wire::client::Pass;
+use ballast_wire::old_disks::Gaps;
 use ballast_wire::{Blocks, ChecksumKey, CopyState, Entry, Op, Position, Requests, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +91,16 @@ pub enum Record {
     SetDisputes {
         group: GroupId,
         disputes: Vec<(ChunkKey, Span)>,
+    },
+    /// So do these.
+    SetGaps {
+        group: GroupId,
+        gaps: Gaps,
+    },
+    /// And this.
+    SetLacks {
+        group: GroupId,
+        lacks: Option<(Position, Pass)>,
     },
 }
 

@@ -224,12 +224,20 @@ impl PassKey {
 
     /// A backup applies entries on a gateway's word, and some of them are other tenants'. So the
     /// gateway must show that the word was the primary's. A proof is void once an operator has
-    /// `given_up` writes again, since its own may be among them.
-    pub fn proof_of_commit(&self, given_up: Epoch, group: GroupId, position: Position) -> Pass {
+    /// `given_up` writes again, since its own may be among them. It names the group by its
+    /// number and the `group_bits` of the time, so that it speaks for the group's children and no others.
+    pub fn proof_of_commit(
+        &self,
+        given_up: Epoch,
+        group: GroupId,
+        group_bits: u8,
+        position: Position,
+    ) -> Pass {
         let mut hasher = SipHasher13::new_with_key(&self.0);
         hasher.write(b"a position has committed");
         hasher.write(&given_up.0.to_le_bytes());
         hasher.write(&group.0.to_le_bytes());
+        hasher.write(&[group_bits]);
         hasher.write(&position.interval.0.to_le_bytes());
         hasher.write(&position.sequence.to_le_bytes());
         Pass(hasher.finish())

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::client::Pass;
+use crate::old_disks::Gaps;
 use crate::share::Pressure;
 use crate::{Blocks, CopyState, Entry, Op, Position, Requests};
 
@@ -113,8 +114,10 @@ pub struct Learn {
     pub commit: Position,
     /// The requests of the entries up to `commit`.
     pub requests: Requests,
-    /// Where the primary's log went on after its last restart, and in which interval.
-    pub resumed: Option<(Position, Epoch)>,
+    /// Those of the primary's log, up to `commit`.
+    pub gaps: Gaps,
+    /// Its log has yet to go on after a restart, and so the next change of interval is a gap too.
+    pub is_resuming: bool,
 }
 
 /// The positions of a stretch of a log, in a few bytes for each interval.

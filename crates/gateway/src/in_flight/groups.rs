@@ -89,9 +89,9 @@ impl Groups {
         if bits <= self.bits {
             return;
         }
-        for (parent, Notes { acknowledged, fenced, .. }) in std::mem::take(&mut self.notes) {
+        for (parent, Notes { acknowledged, proof, fenced, .. }) in std::mem::take(&mut self.notes) {
             for child in (parent.0..1 << bits).step_by(1 << self.bits) {
-                let notes = Notes { acknowledged, fenced, ..Notes::default() };
+                let notes = Notes { acknowledged, proof, fenced, ..Notes::default() };
                 self.notes.insert(GroupId(child), notes);
             }
         }

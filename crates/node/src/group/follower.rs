@@ -155,7 +155,8 @@ impl Follower {
         let (commit, last) = (learn.commit, learn.outline.last());
         *self = Self::at(cx.now, Stage::CatchingUp, learn.feed);
         self.must_hold = if replica.is_member(cx) { last } else { 0 };
-        replica.resumed = learn.resumed;
+        replica.is_resuming = learn.is_resuming;
+        cx.store.set_gaps(replica.id, learn.gaps.clone());
         let ticket = if let Some(keep) = resume_point(cx, replica, &learn) {
             self.resume(cx, replica, keep)
         } else {

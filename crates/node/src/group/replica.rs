@@ -24,11 +24,9 @@ pub(crate) struct Replica {
     pub witness: bool,
     /// It has been an active member since this process started.
     has_been_active: bool,
-    /// Where the log stood, and in which interval, when it first went on after a restart. A
-    /// copy that is caught up takes its primary's.
-    pub(super) resumed: Option<(Position, Epoch)>,
-    /// The latest write that a gateway has proved it to lack, until that has been acted on.
-    lacks: Option<(Position, Pass)>,
+    /// The log has not been active since a restart, so where it goes on may be a gap. A copy that is
+    /// fed takes its primary's word.
+    pub(super) is_resuming: bool,
     pub work: Work,
     /// How far the log is known to be on the disk. It starts each interval at zero.
     pub durable: u64,
@@ -60,8 +58,7 @@ impl Replica {
                 .log(id)
                 .is_some_and(|log| is_witness(log.state, log.last(), cx.unbroken_since)),
             has_been_active: false,
-            resumed: None,
-            lacks: None,
+            is_resuming: true,
             work: Work::new(cx, id),
             durable: 0,
             journalling: VecDeque::new(),
@@ -232,11 +229,6 @@ impl Replica {
         assert!(entry.position.interval <= self.interval, "no entry is from an interval to come");
         cx.scheduler.note_entry(cx.now, &entry);
         let sequence = entry.position.sequence;
-        if entry.position.interval == self.interval {
-            self.note_resumption(cx);
-        }
-        // A longer tail of an earlier interval has won after all, so nothing was skipped.
-        self.resumed.take_if(|(from, at)| *from < entry.position && entry.position.interval < *at);
         cx.space.taken(&entry);
         let ticket = cx.store.append(self.id, entry)?;
         cx.upkeep.note_append(cx.now);
@@ -244,25 +236,21 @@ impl Replica {
         Ok(())
     }
 
-    fn note_resumption(&mut self, cx: &Context) {
-        let last = self.last(cx);
-        let is_first = self.resumed.is_none_or(|(from, _)| last.sequence <= from.sequence);
-        if is_first && last.interval < self.interval {
-            self.resumed = Some((last, self.interval));
-        }
-    }
-
     /// Whether our log lacks a write that a gateway saw acknowledged, which takes two old disks.
     pub fn has_missed(&self, cx: &Context, acknowledged: Position) -> bool {
-        let skipped = |(from, interval)| from < acknowledged && acknowledged.interval < interval;
-        acknowledged > self.last(cx) || self.resumed.is_some_and(skipped)
+        let log = self.log(cx);
+        if acknowledged > log.commit {
+            log.tail.binary_search_by_key(&acknowledged, |entry| entry.position).is_err()
+        } else {
+            log.gaps.contains(acknowledged)
+        }
     }
 
     /// Says whether the copy is proved to lack an acknowledged write, and if so keeps the proof.
     pub fn heed_proof(&mut self, cx: &mut Context, acknowledged: Position, proof: Pass) -> bool {
         let is_proved = self.is_proved_to_lack(cx, acknowledged, proof);
-        if is_proved && self.lacks.is_none_or(|(known, _)| known <= acknowledged) {
-            self.lacks = Some((acknowledged, proof));
+        if is_proved && self.log(cx).lacks.is_none_or(|(known, _)| known <= acknowledged) {
+            cx.store.set_lacks(self.id, Some((acknowledged, proof)));
             self.act_on_proof(cx);
         }
         is_proved
@@ -271,16 +259,16 @@ impl Replica {
     /// Gives the copy up if it has gone on without that write, so that it serves nobody. Until then,
     /// peering may yet take the write back from another's tail.
     pub(super) fn act_on_proof(&mut self, cx: &mut Context) {
-        if self.lacks.is_some()
-            && (self.has_been_active || self.last(cx).interval == self.interval)
-            && let Some((acknowledged, proof)) = self.lacks.take()
-            && self.is_complete(cx)
-            && self.is_proved_to_lack(cx, acknowledged, proof)
-        {
+        let Some((acknowledged, proof)) = self.log(cx).lacks else { return };
+        if !self.has_been_active && self.last(cx).interval != self.interval {
+            return;
+        }
+        if self.is_complete(cx) && self.is_proved_to_lack(cx, acknowledged, proof) {
             self.distrust(cx);
             self.pass_on_proof(cx, acknowledged, proof);
             cx.wakeups.at(cx.now, self.id);
         }
+        cx.store.set_lacks(self.id, None);
     }
 
     pub(super) fn pass_on_proof(&self, cx: &mut Context, acknowledged: Position, proof: Pass) {
@@ -293,7 +281,7 @@ impl Replica {
         self.is_member(cx)
             && acknowledged.interval <= self.interval
             && self.has_missed(cx, acknowledged)
-            && proof == cx.proof_of_commit(self.id, acknowledged)
+            && cx.is_proof_of_commit(self.id, acknowledged, proof)
     }
 
     /// Once `ticket` is durable, so is the log up to `sequence`.
@@ -324,7 +312,9 @@ impl Replica {
             return;
         }
         let (is_retaining, mut previous) = (retains(cx, self.id), log.commit);
+        let mut gaps = self.is_resuming.then(|| log.gaps.clone());
         for entry in log.tail.iter().take_while(|entry| entry.position.sequence <= sequence) {
+            gaps.iter_mut().for_each(|gaps| gaps.note(previous, entry.position));
             if entry.has_lost_bytes() {
                 // A copy that has missed it must catch up, from whoever has the blocks.
                 cx.retained.release(self.id);
@@ -337,6 +327,8 @@ impl Replica {
                 cx.upkeep.note_deleted();
             }
         }
+        // First, so that no crash keeps the commit without them.
+        gaps.into_iter().for_each(|gaps| cx.store.set_gaps(self.id, gaps));
         cx.store.commit(self.id, sequence);
         assert_eq!(
             self.log(cx).commit.sequence,
@@ -344,7 +336,7 @@ impl Replica {
             "the store applies just what is committed"
         );
         if self.is_active(cx) {
-            (self.witness, self.has_been_active) = (true, true);
+            (self.witness, self.has_been_active, self.is_resuming) = (true, true, false);
         }
     }
 

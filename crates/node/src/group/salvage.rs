@@ -30,7 +30,8 @@ impl Group {
             cx.store.set_version(key, commit).expect("the chunk exists");
         }
         replica.reset(cx, CopyState::Complete, commit, requests);
-        (replica.witness, replica.resumed) = (true, None);
+        cx.store.set_gaps(replica.id, Default::default());
+        replica.witness = true;
         self.end_interval(cx);
         self.role = Role::new(cx, &self.replica);
     }

@@ -113,12 +113,57 @@ fn the_proof_of_a_write_that_was_given_up_stops_nobody() {
 }
 
 #[test]
-#[should_panic = "known issue own-2"]
 fn the_proof_counts_though_the_members_restart_again_before_it_comes() {
     let (mut s, members) = forget_a_write();
     members.into_iter().for_each(|node| s.restart(node));
     s.run_for(seconds(5));
-    assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
+    assert_stopped_for_all(&mut s);
+}
+
+/// The first gateway speaks, and goes.
+fn assert_stopped_for_all(s: &mut Script) {
+    assert!(!is_served(s, Intent::Read), "the group has gone on");
+    change_gateways(s);
+    assert!(!is_served(s, Intent::Read), "the group has gone on for others");
+}
+
+#[test]
+fn and_though_the_group_has_since_moved_to_other_nodes_which_have_lost_power() {
+    let (mut s, [a, b, c]) = forget_a_write();
+    let [.., d, e] = s.cast;
+    for node in [a, b] {
+        s.order_node(node, NodeOrder::Drain);
+        s.settle();
+    }
+    s.kill(c);
+    s.replace_disk(c, None);
+    s.start(c);
+    s.settle();
+    // The journals are retired meanwhile.
+    s.run_for(seconds(5));
+    [c, d, e].into_iter().for_each(|node| s.power_off(node));
+    [c, d, e].into_iter().for_each(|node| s.start(node));
+    s.until_active(&[c, d, e]);
+    assert_stopped_for_all(&mut s);
+}
+
+#[test]
+fn and_though_it_has_split() {
+    let (mut s, _) = forget_a_write();
+    s.add_node();
+    s.until("the group splits", |it| it.map().groups.len() == 2);
+    s.settle();
+    assert_stopped_for_all(&mut s);
+}
+
+#[test]
+fn a_proof_that_comes_during_peering_outlives_the_members_that_heard_it() {
+    let (mut s, [a, b, c]) = forget_a_write_and_start(2);
+    assert!(!is_served(&mut s, Intent::Read));
+    change_gateways(&mut s);
+    [a, b].into_iter().for_each(|node| s.restart(node));
+    s.start(c);
+    assert!(!is_served(&mut s, Intent::Read), "the group has gone on from old disks");
 }
 
 /// Nothing that is kept can tell: this is just how things would stand had the write never been sent.

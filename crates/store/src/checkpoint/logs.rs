@@ -95,6 +95,12 @@ impl LogWriter {
                 if !log.disputes.is_empty() {
                     self.next.push(Record::SetDisputes { group, disputes: log.disputes.clone() });
                 }
+                if !log.gaps.is_empty() {
+                    self.next.push(Record::SetGaps { group, gaps: log.gaps.clone() });
+                }
+                if log.lacks.is_some() {
+                    self.next.push(Record::SetLacks { group, lacks: log.lacks });
+                }
                 Record::Reset {
                     group,
                     state,

@@ -2,7 +2,7 @@
 
 mod chunks;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, Rewrites};
@@ -140,9 +140,8 @@ impl State {
             Record::Truncate { group, sequence } => self.truncate(group, Some(sequence)),
             Record::Reset { group, state, commit, requests, is_suspect, has_damage } => {
                 self.truncate(group, None);
-                let disputes = self.logs.get(&group).map(|it| it.disputes.clone());
-                let (tail, disputes) = (VecDeque::new(), disputes.unwrap_or_default());
-                let log = Log { state, commit, tail, requests, is_suspect, has_damage, disputes };
+                let old = self.logs.remove(&group).map_or_else(Log::empty, Arc::unwrap_or_clone);
+                let log = Log { state, commit, requests, is_suspect, has_damage, ..old };
                 self.logs.insert(group, Arc::new(log));
             }
             Record::SetState { group, state } => {
@@ -158,6 +157,14 @@ impl State {
                 if let Some(log) = self.log_mut(group) {
                     log.disputes = disputes;
                 }
+            }
+            Record::SetGaps { group, gaps } => {
+                if let Some(log) = self.log_mut(group) {
+                    log.gaps = gaps;
+                }
+            }
+            Record::SetLacks { group, lacks } => {
+                self.log_mut(group).into_iter().for_each(|log| log.lacks = lacks);
             }
             Record::Remove { group } => self.remove(group),
             Record::Split { group_bits } => self.split(group_bits),

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use ballast_map::{
     CHUNK_BLOCKS, ChunkKey, GatewayId, GroupId, Incarnation, Rewrites, Span, VolumeSet,
 };
+use ballast_wire::client::Pass;
+use ballast_wire::old_disks::Gaps;
 use ballast_wire::{
     Blocks, ChecksumKey, CopyState, Entry, MAX_BLOCKS, Op, Position, Requests, Signature,
 };
@@ -118,6 +120,20 @@ impl Store {
             [(key, rest)].into_iter().chain(later)
         });
         listed.iter().copied().chain(beyond)
+    }
+
+    /// Records [`Log::gaps`](crate::Log::gaps), if that changes them.
+    pub fn set_gaps(&mut self, group: GroupId, gaps: Gaps) {
+        if self.log(group).is_some_and(|log| log.gaps != gaps) {
+            self.record(Record::SetGaps { group, gaps });
+        }
+    }
+
+    /// Records [`Log::lacks`](crate::Log::lacks), if that changes it.
+    pub fn set_lacks(&mut self, group: GroupId, lacks: Option<(Position, Pass)>) {
+        if self.log(group).is_some_and(|log| log.lacks != lacks) {
+            self.record(Record::SetLacks { group, lacks });
+        }
     }
 
     /// Records whether the group's copy is complete.

@@ -1,8 +1,10 @@
 //! What a node notes about damage outlives a crash, whether the journal or a checkpoint holds it.
 
-use ballast_map::Span;
+use ballast_map::{Epoch, Span};
 use ballast_store::{Config, Want};
-use ballast_wire::Blocks;
+use ballast_wire::client::Pass;
+use ballast_wire::old_disks::Gaps;
+use ballast_wire::{Blocks, CopyState, Position};
 
 use crate::rig::{DISK_SIZE, GROUP, KEY, Rig, blocks};
 
@@ -51,4 +53,21 @@ fn disputes_stay() {
         |rig| rig.store.set_disputes(GROUP, disputes.into_iter()),
         |rig| assert_eq!(rig.store.log(GROUP).unwrap().disputes, disputes),
     );
+}
+
+#[test]
+fn so_do_gaps_and_proofs_even_across_a_reset() {
+    let at = |interval, sequence| Position { interval: Epoch(interval), sequence };
+    let lacks = Some((at(1, 8), Pass(9)));
+    let mut gaps = Gaps::default();
+    gaps.note(at(1, 7), at(3, 8));
+    let change = |rig: &mut Rig| {
+        rig.store.set_gaps(GROUP, gaps.clone());
+        rig.store.set_lacks(GROUP, lacks);
+        rig.store.reset(GROUP, CopyState::Incomplete, at(3, 9), Default::default());
+    };
+    across_crashes(change, |rig| {
+        let log = rig.store.log(GROUP).unwrap();
+        assert_eq!((&log.gaps, log.lacks), (&gaps, lacks));
+    });
 }

@@ -204,6 +204,8 @@ impl Workload {
             is_suspect: false,
             has_damage: false,
             disputes: Vec::new(),
+            gaps: Default::default(),
+            lacks: None,
         };
         self.model.logs.insert(group, log);
         self.model.set_state(group, state);

@@ -116,7 +116,8 @@ impl Feed {
             outline: replica.outline(cx),
             commit: log.commit,
             requests: log.requests.clone(),
-            resumed: replica.resumed,
+            gaps: log.gaps.clone(),
+            is_resuming: replica.is_resuming,
         };
         replica.lead(cx, self.node(), Lead::Learn(Box::new(learn)));
     }

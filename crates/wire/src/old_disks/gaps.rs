@@ -1,0 +1,53 @@
+//! Where a log may have gone on without writes that its disks had forgotten.
+
+use std::collections::BTreeSet;
+
+use ballast_map::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// For each group, since every checkpoint holds them all.
+const MAX_GAPS: usize = 32;
+
+/// The latest places at which a log went on in a new interval after a restart: the last entry before,
+/// and that interval. Only committed entries make one, so none is ever taken back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gaps(BTreeSet<(Position, Epoch)>);
+
+impl Gaps {
+    /// Notes that the entry at `next` has committed, straight after the one at `previous`.
+    pub fn note(&mut self, previous: Position, next: Position) {
+        if previous.interval < next.interval {
+            self.0.insert((previous, next.interval));
+        }
+        while self.0.len() > MAX_GAPS {
+            self.0.pop_first();
+        }
+    }
+
+    /// Whether the log went on without `position`.
+    pub fn contains(&self, position: Position) -> bool {
+        self.0.iter().any(|&(last, interval)| last < position && position.interval < interval)
+    }
+
+    /// Whether none has been noted.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_holds_only_what_the_log_skipped() {
+        let at = |interval, sequence| Position { interval: Epoch(interval), sequence };
+        let mut gaps = Gaps::default();
+        gaps.note(at(3, 9), at(3, 10));
+        gaps.note(at(3, 10), at(6, 11));
+        assert!([at(3, 11), at(5, 12)].into_iter().all(|it| gaps.contains(it)));
+        assert!(![at(2, 4), at(3, 10), at(6, 11)].into_iter().any(|it| gaps.contains(it)));
+    }
+}
