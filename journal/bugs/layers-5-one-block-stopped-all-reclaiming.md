@@ -8,11 +8,13 @@ Four clones of such a snapshot took all of a lane's places for flattening, and `
 **Fix.** A group reports after one pass, and names the volumes that it had to leave. The other plans go, and those go to the back of the queue. A block that has been sought
 in vain for 30 s is moved down as a damaged block, where a later layer may replace it. A flattening that is at an obstacle takes no place.
 
-**Tests.** The last three stories of `sim/tests/protocol/damage.rs`, which all failed before.
+**Tests.** In `sim/tests/protocol/damage.rs`, `a_lost_block_that_has_been_overwritten_…`, `a_merge_that_waits_…` and `clones_that_a_lost_block_…`, which all failed before.
 
 **Cost.** The report and the monitors' command have new fields. A lane may have more than four flattenings open.
 
-**What is left.** A clone cannot be flattened while its parent has a lost block, even one that the clone has overwritten. `flatten --wait` says so, and the clone reads as before.
-`damage::a_clone_that_has_overwritten_its_parents_lost_block_can_be_flattened` shows it, and is expected to fail.
+**The clone itself** (the rest of layers-11b) could at first not be flattened, even if it had overwritten the lost block, since a flattening had no way to copy one. A node now says when its 30 s search is over,
+and the flattening then goes block by block and writes a mark of damage for each that is lost. The clone reads as before: EIO there, until the block is written. Only a flattening's pass allows that write.
+`damage::a_clone_that_has_overwritten_…` and the story after it failed before. `a_flattening_waits_for_the_one_good_copy_…` shows that it does not give up on a disk that may recover.
+It costs a new kind of answer and of write. `flatten --wait` still ends with an error while the block is sought. If the parent's block is mended after all, the flattened clone's is not.
 
 **Attacked.** A merge took a block for lost, and freed its one good copy, while that disk failed every read for a time. That is mended as [node2-1](node2-1-a-disk-that-read-nothing.md).

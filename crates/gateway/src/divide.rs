@@ -18,7 +18,7 @@ pub static ZEROES: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 pub fn first_piece(kind: &Kind, rest: Range<u64>, max_blocks: u16) -> Range<u64> {
     let blocks = match kind {
         Kind::Read(_) | Kind::Write(_) => max_blocks,
-        Kind::Status(_) | Kind::Zero => CHUNK_BLOCKS,
+        Kind::Status(_) | Kind::Zero | Kind::Damage => CHUNK_BLOCKS,
     };
     let block_start = rest.start - rest.start % BLOCK;
     let chunk_end = (rest.start / CHUNK_SIZE + 1) * CHUNK_SIZE;

@@ -4,6 +4,8 @@
 //! those writes, and need not be made by the clone's holder. The monitor names an export that reads
 //! through the bottom layer and writes to it, and the lane is that export's guest. Its commands are all
 //! excess, so the scheduler holds them back as it would a flood's.
+//!
+//! A block that is lost is copied as a damaged one, once the nodes have ended their search for it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_wire::control::{FlattenObstacle, FlattenProgress, FromGateway};
 
+use crate::divide::BLOCK;
 use crate::{Answer, ClientId, Command, CommandError, Event, Gateway, Opened, Opener, Segment};
 
 /// On one lane, not counting those at an obstacle, which may stay for good. The monitor goes on asking
@@ -33,6 +36,8 @@ pub struct Flattening {
     outstanding: usize,
     /// Where this step ends, if it copies anything and has not failed.
     step_end: Option<u64>,
+    /// Up to here a step is one block, since some of them are lost.
+    careful_until: u64,
     obstacle: Option<FlattenObstacle>,
     /// When the next step may begin.
     due: Time,
@@ -54,7 +59,8 @@ impl Flattening {
             let size = self.size.expect("it is open");
             return Command::Status { offset: self.surveyed, len: size - self.surveyed };
         };
-        let end = range.end.min((range.start / STEP_BYTES + 1) * STEP_BYTES);
+        let step = if range.start < self.careful_until { BLOCK } else { STEP_BYTES };
+        let end = range.end.min((range.start / step + 1) * step);
         self.step_end = Some(end);
         Command::Read {
             offset: range.start,
@@ -84,6 +90,10 @@ impl Flattening {
                 }
             }
             Ok(Answer::Done) => {}
+            Err(CommandError::Hopeless) if self.done() < self.careful_until => {
+                writes.push(Command::Damage { offset: self.done() });
+            }
+            Err(CommandError::Hopeless) => self.careful_until = self.step_end.take().unwrap_or(0),
             Err(error) => {
                 (self.step_end, self.due) = (None, now + RETRY_AFTER);
                 self.obstacle = match error {
@@ -120,6 +130,7 @@ impl Gateway {
                 to_copy: VecDeque::new(),
                 outstanding: 0,
                 step_end: None,
+                careful_until: 0,
                 obstacle: None,
                 due: now,
             });

@@ -48,6 +48,11 @@ pub enum Command {
         /// How long it is.
         len: u64,
     },
+    /// Makes a block read as damaged. Only a flattening may.
+    Damage {
+        /// Where the block begins.
+        offset: u64,
+    },
     /// Done at once, since every write is durable before it is answered.
     Flush,
     /// Tells holes from data. The answer may cover less than was asked, but at least a byte.
@@ -103,6 +108,9 @@ pub enum CommandError {
     /// Every copy of a block in the range is damaged.
     #[error("no good copy of a block is left")]
     Unreadable,
+    /// The same, and the search for one is over. Only a flattening is told the difference.
+    #[error("no good copy of a block is left")]
+    Hopeless,
     /// The volume has been deleted, or is no longer granted to this gateway.
     #[error("the volume is no longer open to this gateway")]
     Denied,

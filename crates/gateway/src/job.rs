@@ -37,11 +37,12 @@ pub enum Kind {
     Status(Vec<(u64, Extent)>),
     Write(Bytes),
     Zero,
+    Damage,
 }
 
 impl Kind {
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::Zero)
+        matches!(self, Self::Write(_) | Self::Zero | Self::Damage)
     }
 
     /// As much of `range` as can be done in one go: a write is done no further than it has data.
@@ -67,7 +68,7 @@ impl Kind {
                 };
                 Answer::Status(runs.map(join).collect())
             }
-            Self::Write(_) | Self::Zero => Answer::Done,
+            Self::Write(_) | Self::Zero | Self::Damage => Answer::Done,
         }
     }
 }
@@ -77,7 +78,7 @@ impl Job {
     pub fn data_len(&self) -> u64 {
         match self.kind {
             Kind::Read(_) | Kind::Write(_) => self.range.end - self.range.start,
-            Kind::Status(_) | Kind::Zero => 0,
+            Kind::Status(_) | Kind::Zero | Kind::Damage => 0,
         }
     }
 

@@ -22,12 +22,20 @@ pub struct Salvage {
     interval: Epoch,
     /// One of them has given a block up.
     pub is_lost: bool,
+    /// One has ended its search for all that it lacks.
+    pub is_hopeless: bool,
 }
 
 impl Salvage {
     pub fn new(span: Span) -> Box<Self> {
         let blocks = Blocks::filled(span, Checksum::DAMAGED);
-        Box::new(Self { blocks, answered: Members::new(), interval: Epoch(0), is_lost: false })
+        Box::new(Self {
+            blocks,
+            answered: Members::new(),
+            interval: Epoch(0),
+            is_lost: false,
+            is_hopeless: false,
+        })
     }
 
     pub fn add(&mut self, interval: Epoch, from: NodeId, answer: Blocks) {
@@ -98,6 +106,6 @@ pub fn keep_found(job: &mut Job, range: Range<u64>, blocks: &Blocks) {
     match &mut job.kind {
         Kind::Status(found) => found.extend(extents(blocks).map(|it| clipper.extent(it))),
         Kind::Read(found) => found.extend(segments(blocks).map(|it| clipper.segment(it))),
-        Kind::Write(_) | Kind::Zero => unreachable!("only reads are cut into reads"),
+        Kind::Write(_) | Kind::Zero | Kind::Damage => unreachable!("only reads are cut into reads"),
     }
 }

@@ -62,7 +62,7 @@ pub fn reply(result: Result<Answer, CommandError>) -> Result<Reply, Status> {
         Err(CommandError::OutOfRange) => Err(Status::OutOfRange),
         Err(CommandError::BadLength) => Err(Status::DataLength),
         Err(CommandError::NoSpace) => Err(Status::CapacityExceeded),
-        Err(CommandError::Unreadable) => Err(Status::Unreadable),
+        Err(CommandError::Unreadable | CommandError::Hopeless) => Err(Status::Unreadable),
         Err(CommandError::Denied) => Err(Status::AccessDenied),
         Err(CommandError::ReadOnly) => Err(Status::WriteProtected),
     }

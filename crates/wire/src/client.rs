@@ -121,6 +121,8 @@ pub enum Write {
     },
     /// Makes whole blocks read as zeroes.
     Zero(Span),
+    /// Makes this block read as damaged. It is how a flattening copies one that is lost.
+    Damage(u16),
     /// Commits a no-op in the key's group, after which no write of an ended gateway can land there.
     Fence,
 }
@@ -160,6 +162,8 @@ pub enum Outcome {
     },
     /// As either of those, but no node has a good copy of one of the damaged blocks.
     Lost(Blocks),
+    /// Nor of any of them, and they have been sought for so long that no copy is kept for their sake.
+    Hopeless(Blocks),
     /// It was not carried out, or may not have been.
     Refused(Refusal),
 }
@@ -304,9 +308,10 @@ impl Request {
 impl Reply {
     pub(crate) fn payload_mut(&mut self) -> Option<&mut Bytes> {
         match &mut self.outcome {
-            Outcome::Read(blocks) | Outcome::Layered { blocks, .. } | Outcome::Lost(blocks) => {
-                Some(&mut blocks.data)
-            }
+            Outcome::Read(blocks)
+            | Outcome::Layered { blocks, .. }
+            | Outcome::Lost(blocks)
+            | Outcome::Hopeless(blocks) => Some(&mut blocks.data),
             _ => None,
         }
     }

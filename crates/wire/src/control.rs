@@ -633,7 +633,7 @@ pub enum FlattenObstacle {
     #[error("the cluster is full")]
     NoSpace,
     /// A block cannot be read from the parent.
-    #[error("no good copy is left of one of the parent's blocks")]
+    #[error("a good copy of one of the parent's blocks is still being sought")]
     Unreadable,
 }
 

@@ -230,7 +230,7 @@ fn failure(error: CommandError) -> Failure {
         CommandError::OutOfRange => Failure::OutOfRange,
         CommandError::BadLength => Failure::TooLong,
         CommandError::NoSpace => Failure::NoSpace,
-        CommandError::Unreadable => Failure::Unreadable,
+        CommandError::Unreadable | CommandError::Hopeless => Failure::Unreadable,
         CommandError::Denied => Failure::Denied,
         CommandError::ReadOnly => Failure::ReadOnly,
     }

@@ -63,6 +63,7 @@ fn interpret(command: Command, size: u64) -> Result<Option<(Kind, Range<u64>)>, 
         Command::Write { offset, data } => (offset, data.len() as u64, most, Kind::Write(data)),
         Command::Zero { offset, len } => (offset, len, u64::MAX, Kind::Zero),
         Command::Fill { offset, len } => (offset, len, u64::MAX, Kind::Write(zeroes())),
+        Command::Damage { offset } => (offset, 1, most, Kind::Damage),
         Command::Status { offset, len } => (offset, len, u64::MAX, Kind::Status(Vec::new())),
         Command::Flush => return Ok(None),
     };

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_wire::MAX_BLOCKS;
+use ballast_wire::client::Write;
 
 use super::Commands;
 use crate::backlog::Next;
@@ -281,6 +282,7 @@ impl Commands {
             Kind::Read(_) => Work::Read { sums_only: false, salvage: None },
             Kind::Status(_) => Work::Read { sums_only: true, salvage: None },
             Kind::Zero => Work::Write(divide::write_of(secret, key, &range, None)),
+            Kind::Damage => Work::Write(Write::Damage(divide::span_of(&range).first)),
             Kind::Write(data) => {
                 let within = |offset: u64| (offset - job.range.start).exact::<usize>();
                 let data = data.slice(within(range.start)..within(range.end));

@@ -187,7 +187,11 @@ impl InFlight {
                 self.handle_blocks(lane, now, number, from, blocks)
             }
             Outcome::Lost(blocks) if is_read => {
-                self.note_lost(number);
+                self.note_lost(number, false);
+                self.handle_blocks(lane, now, number, from, blocks)
+            }
+            Outcome::Hopeless(blocks) if is_read => {
+                self.note_lost(number, true);
                 self.handle_blocks(lane, now, number, from, blocks)
             }
             Outcome::Written(position) if !is_read => {
@@ -269,11 +273,13 @@ impl InFlight {
 }
 
 impl InFlight {
-    fn note_lost(&mut self, number: u64) {
+    fn note_lost(&mut self, number: u64, is_hopeless: bool) {
         let piece = self.pieces.get_mut(&number).expect("the piece is in flight");
         if let Work::Read { salvage, .. } = &mut piece.work {
-            salvage.get_or_insert_with(|| Salvage::new(divide::span_of(&piece.range))).is_lost =
-                true;
+            let salvage =
+                salvage.get_or_insert_with(|| Salvage::new(divide::span_of(&piece.range)));
+            salvage.is_lost = true;
+            salvage.is_hopeless |= is_hopeless;
         }
     }
 
@@ -308,10 +314,13 @@ impl InFlight {
             blocks = std::mem::take(&mut salvage.blocks);
         }
         let is_unreadable = blocks.is_damaged() && !*sums_only;
+        let is_hopeless = salvage.as_ref().is_some_and(|it| it.is_hopeless)
+            && lane.volumes[piece.volume].backlog.is_background;
+        let error = if is_hopeless { CommandError::Hopeless } else { CommandError::Unreadable };
         let piece = self.take_piece(number);
         self.steering.handle_answer(now, number, from, &piece);
         Some(if is_unreadable {
-            Answered::Done(piece, Err(CommandError::Unreadable))
+            Answered::Done(piece, Err(error))
         } else {
             Answered::Read(piece, blocks)
         })

@@ -216,6 +216,9 @@ pub(super) fn finish(
         replica.mend(cx, key, &blocks);
     }
     let outcome = match absent {
+        _ if replica.work.damage.are_hopeless_in_every_layer(key, &blocks) => {
+            Outcome::Hopeless(blocks)
+        }
         _ if replica.work.damage.is_any_lost(key, &blocks) => Outcome::Lost(blocks),
         Some(absent) => Outcome::Layered { blocks, absent },
         None => Outcome::Read(blocks),

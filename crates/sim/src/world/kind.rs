@@ -18,7 +18,7 @@ pub fn kind_of(message: &Message) -> &'static str {
             Outcome::Read(blocks) | Outcome::Layered { blocks, .. } if blocks.is_damaged() => {
                 "DamagedData"
             }
-            Outcome::Lost(_) => "DamagedData",
+            Outcome::Lost(_) | Outcome::Hopeless(_) => "DamagedData",
             Outcome::Read(_) | Outcome::Layered { .. } => "Data",
             Outcome::Refused(refusal) => variant_of(refusal),
         },

@@ -7,7 +7,9 @@ use ballast_monitor::admin::{
     NodeOrder, Order, Query, Reply, Request, SnapshotOrder, Status, VolumeOrder,
 };
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Cluster, DiskFault, Route, gateway, millis, name_of, seconds};
+use ballast_sim::world::{
+    Cluster, Connection, DiskFault, Route, gateway, millis, name_of, seconds,
+};
 use ballast_wire::{Blocks, Checksum};
 
 use crate::script::{Script, VOLUME, block};
@@ -523,7 +525,6 @@ fn clones_that_a_lost_block_keeps_from_being_flattened_keep_no_other_waiting() {
 }
 
 #[test]
-#[should_panic = "known issue layers-11b"]
 fn a_clone_that_has_overwritten_its_parents_lost_block_can_be_flattened() {
     let mut s = with_rot_between_snapshots(3, 0);
     snapshot(&mut s, VOLUME, "two", SnapshotOrder::Clone(vec!["clone".into()]));
@@ -533,5 +534,54 @@ fn a_clone_that_has_overwritten_its_parents_lost_block_can_be_flattened() {
     s.run_for(seconds(60));
     let answer = s.ask(Request::Query(Query::Volume { name: "clone".into() }));
     let Ok(Reply::Volume(clone)) = answer else { panic!("{answer:?}") };
-    assert!(clone.flattening.is_none(), "known issue layers-11b: {:?}", clone.flattening);
+    assert_eq!(clone.flattening, None);
+    ["one", "two"].into_iter().for_each(|it| snapshot(&mut s, VOLUME, it, SnapshotOrder::Delete));
+    s.run_for(seconds(60));
+    assert_eq!(s.seen().lost_blocks, []);
+}
+
+/// Three blocks in a row are written, and the second rots on so many members. Returns a clone's guest.
+fn clone_with_rot_on(s: &mut Script, members: usize) -> Connection {
+    (0..3).for_each(|at| s.write(block(0, at)));
+    snapshot(s, VOLUME, "one", SnapshotOrder::Create);
+    s.run_for(seconds(2));
+    s.cast.into_iter().take(members).for_each(|node| s.rot(node, 2));
+    snapshot(s, VOLUME, "one", SnapshotOrder::Clone(vec!["clone".into()]));
+    s.open(gateway(0), "clone")
+}
+
+fn flatten(s: &mut Script) {
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+}
+
+fn readable(s: &mut Script, guest: Connection) -> [bool; 3] {
+    [0, 1, 2].map(|at| s.perform(guest, Intent::Read, block(0, at)).done().is_some())
+}
+
+fn parent_of_clone(s: &mut Script) -> Option<String> {
+    let answer = s.ask(Request::Query(Query::Volume { name: "clone".into() }));
+    let Ok(Reply::Volume(clone)) = answer else { panic!("{answer:?}") };
+    clone.parent
+}
+
+#[test]
+fn one_that_has_not_is_flattened_too_and_that_block_alone_stays_lost() {
+    let mut s = Script::exclusive();
+    let guest = clone_with_rot_on(&mut s, 3);
+    flatten(&mut s);
+    s.run_for(seconds(60));
+    assert_eq!((parent_of_clone(&mut s), readable(&mut s, guest)), (None, [true, false, true]));
+    assert!(s.seen().lost_blocks.iter().any(|it| it.volume == "clone" && it.offset == 4096));
+    s.perform(guest, Intent::Write, block(0, 1));
+    assert_eq!(readable(&mut s, guest), [true; 3]);
+}
+
+#[test]
+fn a_flattening_waits_for_the_one_good_copy_on_a_disk_that_fails_every_read_for_minutes() {
+    let mut s = Script::exclusive();
+    let [_, _, c, ..] = s.cast;
+    let guest = clone_with_rot_on(&mut s, 2);
+    fail_every_read(&mut s, c, flatten);
+    s.run_for(seconds(60));
+    assert_eq!((parent_of_clone(&mut s), readable(&mut s, guest)), (None, [true; 3]));
 }

@@ -74,7 +74,7 @@ impl Waiting {
         match &self.write {
             Write::Blocks(blocks) => blocks.data.len(),
             Write::Partial { .. } | Write::Overlay { .. } => BLOCK_SIZE,
-            Write::Zero(_) | Write::Fence => 0,
+            Write::Zero(_) | Write::Damage(_) | Write::Fence => 0,
         }
     }
 
@@ -83,7 +83,7 @@ impl Waiting {
             + match &self.write {
                 Write::Blocks(blocks) | Write::Overlay { whole: blocks, .. } => blocks.data.len(),
                 Write::Partial { data, .. } => data.len(),
-                Write::Zero(_) | Write::Fence => 0,
+                Write::Zero(_) | Write::Damage(_) | Write::Fence => 0,
             }
     }
 }
@@ -265,7 +265,9 @@ impl Primary {
             Write::Fence => return Ok(Op::Noop),
             Write::Zero(span) => return Ok(Op::Zero(*span)),
             Write::Blocks(blocks) => blocks.clone(),
-            Write::Overlay { .. } => unreachable!("one without a stack is refused"),
+            Write::Overlay { .. } | Write::Damage(_) => {
+                unreachable!("one without a stack is refused")
+            }
             // The ragged end of a trim must not take space, least of all in a full cluster.
             Write::Partial { block, is_trim: true, .. }
                 if is_unwritten(cx, replica, key, *block) =>
@@ -316,6 +318,10 @@ fn check(
             whole.is_writable(secret, key),
         ),
         Write::Zero(span) => (span.is_valid(), true),
+        Write::Damage(block) => (
+            stack.is_some_and(|it| it.flattening.is_some()) && Span::block(*block).is_valid(),
+            true,
+        ),
         Write::Fence => (true, true),
     };
     match (makes_sense, intact) {

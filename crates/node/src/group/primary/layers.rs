@@ -11,7 +11,7 @@ use std::sync::Arc;
 use ballast_map::{ChunkKey, Span};
 use ballast_wire::client::Write;
 use ballast_wire::layers::Stack;
-use ballast_wire::{Checksum, Op};
+use ballast_wire::{Blocks, Checksum, Op};
 use smallvec::SmallVec;
 
 use super::Primary;
@@ -72,6 +72,9 @@ impl Primary {
         let op = match write {
             Write::Fence => Op::Noop,
             Write::Zero(span) => zero(*span),
+            Write::Damage(block) => {
+                Op::Write(Blocks::filled(Span::block(*block), Checksum::DAMAGED))
+            }
             Write::Blocks(blocks) => Op::Write(blocks.clone()),
             Write::Partial { block, offset, is_trim, data, .. } => {
                 let base = merges.base(cx, replica, (key, stack), &numbers, *block)?;

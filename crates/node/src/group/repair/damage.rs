@@ -181,6 +181,17 @@ impl Damage {
         chunk.is_some_and(|chunk| BlockSet::damaged_in(blocks).without(chunk.lost).is_empty())
     }
 
+    /// The same for blocks that were read through the layers of the chunk, of which some are damaged.
+    pub fn are_hopeless_in_every_layer(&self, key: ChunkKey, blocks: &Blocks) -> bool {
+        if !blocks.is_damaged() {
+            return false;
+        }
+        let damaged = BlockSet::damaged_in(blocks);
+        let layers = self.chunks.range(key.in_layer(0)..=key.in_layer(u32::MAX)).map(|it| it.1);
+        layers.filter(|it| !it.blocks.and(damaged).is_empty()).all(Damaged::is_hopeless)
+            && damaged.runs(1).all(|block| self.is_lost_in_every_layer(key, block.first))
+    }
+
     pub fn is_lost(&self, key: ChunkKey, block: u16) -> bool {
         self.chunks.get(&key).is_some_and(|chunk| chunk.lost.contains(block))
     }
