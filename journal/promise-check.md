@@ -39,7 +39,7 @@ No credential here spoke the daemons' protocol in order to lie: only the test su
 
 - **checker-1, which a fix had caused.** Under a light load, groups with a block that was truly lost stayed degraded far past their 30 s of probation: 17 of 20 after 135 s. `4b62acd` mends it, and the play then passed.
 - **QEMU 7.2's emulator can spoil a guest's memory in a slow migration.** With a plain file for a disk, the guest panicked after one migration and after three. With 8 KiB more memory, so that its size is no multiple of 256 KiB,
-  ten migrations passed. The plays and `tests/guests/machine.rs` now use that size. The libvirt test's guest still has 256 MiB.
+  ten migrations passed. The plays and the guests of `tests/guests` now use that size.
 
 Two plays were corrected. The restore's now follows the runbook, and renames what the restore tells it to. The vhost guest's restarts under a paused or arriving guest became a play of their own, which fails, so that the other can reach its end.
 

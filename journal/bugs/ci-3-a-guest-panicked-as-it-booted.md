@@ -8,3 +8,10 @@ We infer a race between the threads of QEMU 7.2's emulator. It was seen once, an
 **Fix.** The guests still have two processors, which now take turns on one thread. No limit, load or check has changed.
 
 **Cost.** Guests run more slowly.
+
+**Checked** by someone who did not write the change. The diagnosis is right. QEMU's list has a report of the same panic under 7.2: `int3` early in a boot, on a later processor, with the finished instruction in the dump.
+The emulator locked a page only after it had read the code there, which QEMU 8.1 mends (deba78709a, "accel/tcg: Always lock pages before translation"). With one thread, nothing writes while code is translated.
+The tests are as strict: the commit changes one option, each guest still has two queues, and it still runs at the same time as the gateway, which is the race that matters to the rings.
+
+The libvirt test's guest had two threads, so it could panic in the same way. Its 256 MiB were open to [the emulator's other flaw](../promise-check.md) too. libvirt can ask for neither cure, so the test's
+script for QEMU now changes those two arguments. The guest of `known_issues/guest.py` has one processor, and does not migrate.

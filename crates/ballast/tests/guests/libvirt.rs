@@ -9,7 +9,7 @@ use std::process::{Child, Command};
 use ballast_verify::cluster::{Cluster, Options, output_of};
 use serde_json::Value;
 
-use crate::machine::{AWAIT_PROGRESS, GUEST, Machine, initrd};
+use crate::machine::{AWAIT_PROGRESS, EMULATOR, GUEST, MEMORY_KIB, Machine, initrd};
 use crate::{LIMIT, MIB, PROGRAM, command, eventually, options, refused, sh};
 
 const PAGE: &str = include_str!("../../../../docs/operating/libvirt.md");
@@ -21,6 +21,25 @@ struct Hypervisor {
     daemon: Child,
     /// Stands for `/run/ballast` too.
     dir: PathBuf,
+}
+
+/// A script that runs QEMU as `Machine` does. libvirt can ask neither for one thread, nor for memory
+/// that is not a whole number of MiB.
+fn emulator() -> String {
+    let bytes = MEMORY_KIB << 10;
+    format!(
+        r#"#!/bin/sh
+        for word; do
+            shift
+            case $word in
+                tcg) word={EMULATOR} ;;
+                256 | size=262144k) word={MEMORY_KIB}K ;;
+                *:268435456*) word=${{word%268435456*}}{bytes}${{word#*268435456}} ;;
+            esac
+            set -- "$@" "$word"
+        done
+        QEMU_MODULE_DIR={GUEST}/qemu exec {GUEST}/qemu/qemu-system-x86_64 -L {GUEST}/qemu "$@""#
+    )
 }
 
 impl Hypervisor {
@@ -40,12 +59,7 @@ impl Hypervisor {
             &format!("host_uuid = \"{:032x}\"\n", rand::random::<u128>()),
         );
         script("libvirt/qemu.conf", "stdio_handler = \"file\"\n");
-        script(
-            "../qemu",
-            &format!(
-                "#!/bin/sh\nQEMU_MODULE_DIR={GUEST}/qemu exec {GUEST}/qemu/qemu-system-x86_64 -L {GUEST}/qemu \"$@\""
-            ),
-        );
+        script("../qemu", &emulator());
         let line = format!(
             "cd {home}; ln -s {vhost} vhost; ln -s {nbd} nbd.sock; PATH=$(dirname {PROGRAM}):$PATH:/usr/sbin
             export HOME=$PWD XDG_{{CONFIG,CACHE}}_HOME=$PWD XDG_RUNTIME_DIR=$PWD

@@ -14,10 +14,10 @@ pub const GUEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/guest
 const INIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/init.sh");
 /// Not a multiple of 256 KiB. With one, QEMU 7.2 misses some of an emulated processor's writes
 /// during a migration, and the guest crashes afterwards, whatever its disk is.
-const MEMORY: &str = "262152K";
+pub const MEMORY_KIB: u64 = 262152;
 /// The processors take turns. With a thread each, one can run code that the other has just patched
 /// away, and Linux then panics as it boots.
-const EMULATOR: &str = "tcg,thread=single";
+pub const EMULATOR: &str = "tcg,thread=single";
 
 /// Two writers make, replace and sync files of many sizes until `/enough` appears. The sums are of
 /// the data in memory, before the disk has seen it.
@@ -71,8 +71,8 @@ impl Machine {
         initrd(cluster);
         let qemu = format!(
             "rm -f {name}.console; QEMU_MODULE_DIR={GUEST}/qemu exec setpriv --pdeathsig KILL {GUEST}/qemu/qemu-system-x86_64 \
-             -L {GUEST}/qemu -nodefaults -display none -accel {EMULATOR} -smp 2 -m {MEMORY} \
-             -object memory-backend-memfd,id=memory,size={MEMORY},share=on -machine memory-backend=memory \
+             -L {GUEST}/qemu -nodefaults -display none -accel {EMULATOR} -smp 2 -m {MEMORY_KIB}K \
+             -object memory-backend-memfd,id=memory,size={MEMORY_KIB}K,share=on -machine memory-backend=memory \
              -kernel {GUEST}/kernel -initrd initrd -append 'console=ttyS0 quiet no_timer_check' \
              -serial unix:{name}.console,server=on -monitor unix:{name}.monitor,server=on,wait=off {devices}"
         );
