@@ -15,8 +15,8 @@ own mappings. Address space, mappings and descriptors are counted for each volum
 **Afterwards** the reproducer of guests-4, which does not reconnect, got no answer and no wrong byte, and the log named the cause. In guests-5a the front end was dropped at its first read, and in
 guests-5b at its second region. The gateway lived.
 
-**Cost.** A guest whose memory faults waits for its QEMU to reconnect. The VMs of one gateway can map 64 TiB in all, counting each VM's memory once for each of its disks. Someone who holds many volumes can
-halve what is left with each, and so keep new guests out. A connected guest is then disconnected when it asks for more, as it does to migrate. That is guests2-3, which is open.
+**Cost.** A guest whose memory faults waits for its QEMU to reconnect. The VMs of one gateway can map 64 TiB in all, counting each VM's memory once for each of its disks. Someone who held many volumes could
+halve what was left with each, and so keep new guests out. A connected guest was then disconnected when it asked for more, as it does to migrate.
 
 **Attacked.** The handler and the accesses were read, and nothing was found. With 32 volumes, one tenant left a connected guest no room for its log of dirty pages (guests2-3).
-`whoever_holds_many_volumes_leaves_a_connected_guest_room_to_migrate` shows it, and is expected to fail. A fix needs to know whose volumes they are, which the gateway does not.
+That has [been mended](guests2-3-many-volumes-took-all-the-mappings.md).

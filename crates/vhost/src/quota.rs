@@ -1,7 +1,8 @@
 //! Bounds on what front ends make the process hold: address space, mappings and descriptors.
 //!
 //! A process that runs out of any of them dies, or can serve nobody. So all devices together get only
-//! a part of each, and no volume takes more of that part than it leaves. The limits are those of the
+//! a part of each. Half of that part is set aside in equal allowances, each enough for an ordinary VM.
+//! The rest is a pool, of which no volume takes more than it leaves. The limits are those of the
 //! process, so there is one ledger.
 
 use std::collections::BTreeMap;
@@ -13,8 +14,12 @@ use rustix::process::{Resource, getrlimit};
 const MAX_BYTES: u64 = 64 << 40;
 /// A quarter of Linux's usual `vm.max_map_count`.
 const MAX_MAPPINGS: u64 = 16 << 10;
+/// So many volumes have an allowance, which under the package's limits is 64 GiB, 16 mappings and
+/// 128 descriptors.
+const ALLOWANCES: u64 = 512;
 
-static LEDGER: Mutex<Ledger> = Mutex::new(Ledger { total: Usage::NONE, volumes: BTreeMap::new() });
+static LEDGER: Mutex<Ledger> =
+    Mutex::new(Ledger { drawn: Usage::NONE, allowances: 0, volumes: BTreeMap::new() });
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Usage {
@@ -35,8 +40,17 @@ pub struct Share {
 }
 
 struct Ledger {
-    total: Usage,
-    volumes: BTreeMap<String, Usage>,
+    /// From the pool.
+    drawn: Usage,
+    /// How many volumes have one.
+    allowances: u64,
+    volumes: BTreeMap<String, Account>,
+}
+
+#[derive(Clone, Copy)]
+struct Account {
+    usage: Usage,
+    allowance: Option<Usage>,
 }
 
 impl Usage {
@@ -51,11 +65,23 @@ impl Usage {
         }
     }
 
+    pub fn at_least(self, other: Self) -> Self {
+        self.combine(other, u64::max)
+    }
+
     fn replacing(self, old: Self, new: Self) -> Self {
+        self.combine(old, u64::saturating_sub).combine(new, u64::saturating_add)
+    }
+
+    fn map(self, each: impl Fn(u64) -> u64) -> Self {
+        self.combine(self, |it, _| each(it))
+    }
+
+    fn combine(self, other: Self, each: impl Fn(u64, u64) -> u64) -> Self {
         Self {
-            bytes: (self.bytes - old.bytes).saturating_add(new.bytes),
-            mappings: self.mappings - old.mappings + new.mappings,
-            files: self.files - old.files + new.files,
+            bytes: each(self.bytes, other.bytes),
+            mappings: each(self.mappings, other.mappings),
+            files: each(self.files, other.files),
         }
     }
 
@@ -79,24 +105,50 @@ impl Share {
         if usage == self.usage {
             return Ok(());
         }
-        let (mut ledger, limit) = (ledger(), Usage::limit());
-        let own = ledger.volumes.get(&self.volume).unwrap_or(&Usage::NONE);
-        let own = own.replacing(self.usage, usage);
-        let total = ledger.total.replacing(self.usage, usage);
+        ledger().replace(&self.volume, self.usage, usage)?;
+        self.usage = usage;
+        Ok(())
+    }
+}
+
+impl Ledger {
+    fn replace(&mut self, volume: &str, old: Usage, new: Usage) -> Result<(), OverQuota> {
+        let half = Usage::limit().map(|limit| limit / 2);
+        let before = self.volumes.get(volume).copied().unwrap_or_else(|| {
+            let is_left = self.allowances < ALLOWANCES;
+            Account {
+                usage: Usage::NONE,
+                allowance: is_left.then(|| half.map(|it| it / ALLOWANCES)),
+            }
+        });
+        let after = Account { usage: before.usage.replacing(old, new), ..before };
+        let drawn = self.drawn.replacing(before.drawn(), after.drawn());
         let check = |what, of: fn(Usage) -> u64| {
-            let fits = of(own).saturating_add(of(total)) <= of(limit);
-            if fits || of(usage) <= of(self.usage) { Ok(()) } else { Err(OverQuota(what)) }
+            let fits = of(after.drawn()).saturating_add(of(drawn)) <= of(half);
+            if fits || of(drawn) <= of(self.drawn) { Ok(()) } else { Err(OverQuota(what)) }
         };
         check("address space", |usage| usage.bytes)?;
         check("mappings", |usage| usage.mappings)?;
         check("descriptors", |usage| usage.files)?;
-        if own == Usage::NONE {
-            ledger.volumes.remove(&self.volume);
+        self.drawn = drawn;
+        self.allowances = self.allowances - before.allowances() + after.allowances();
+        if after.usage == Usage::NONE {
+            self.volumes.remove(volume);
         } else {
-            ledger.volumes.insert(self.volume.clone(), own);
+            self.volumes.insert(volume.to_owned(), after);
         }
-        (ledger.total, self.usage) = (total, usage);
         Ok(())
+    }
+}
+
+impl Account {
+    /// What it has from the pool.
+    fn drawn(self) -> Usage {
+        self.usage.combine(self.allowance.unwrap_or(Usage::NONE), u64::saturating_sub)
+    }
+
+    fn allowances(self) -> u64 {
+        (self.allowance.is_some() && self.usage != Usage::NONE).into()
     }
 }
 
@@ -115,7 +167,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic = "known issue guests2-3"]
     fn whoever_holds_many_volumes_leaves_a_connected_guest_room_to_migrate() {
         let (mut guest, memory) = (Share::new("guest"), Usage::NONE.with_mapping(4 << 30));
         guest.set(memory).unwrap();
@@ -126,6 +177,8 @@ mod tests {
         };
         let _greedy = Vec::from_iter((0..32).map(grab));
         let with_log = guest.set(memory.with_mapping(128 << 10));
-        assert!(with_log.is_ok(), "known issue guests2-3: the guest is disconnected");
+        assert!(with_log.is_ok(), "the guest is disconnected");
+        let newcomer = Share::new("newcomer").set(Usage::NONE.with_mapping(32 << 30));
+        assert!(newcomer.is_ok(), "an ordinary guest is kept out");
     }
 }
