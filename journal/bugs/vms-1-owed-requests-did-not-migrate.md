@@ -21,10 +21,7 @@ A unit test stops after each store.
 
 **Cost.** Each request makes four more stores to the guest's used ring, and three fewer elsewhere; this was not measured. A reload from a program that used the in-flight region disconnects its vhost guests.
 
-**What is left** is vms-9, which is older than this fix. A source's QEMU that is left running after its migration still has the requests in its copy of the ring. If it reconnects to a gateway that can open
-the volume, it starts that ring, and an old write lands on the target's later one. `a_source_that_is_left_running_does_not_repeat_that_write` shows it, and is expected to fail. Nothing in vhost-user tells that from a restart. libvirt ends the source at once, and the page on QEMU asks for the same.
-A source that finds the volume private and open elsewhere [is held back](guests2-1-a-guest-waited-for-a-volume-that-had-moved-on.md). One that finds it shared, or closed, is not.
-A full fix needs the cluster to record which copy of a ring is the live one.
+**What was left** was vms-9, which is older than this fix: a source's QEMU that was left running reconnected, and repeated the requests in its copy of the ring. See [the keeper](vms-8-qemu-saw-its-socket-close.md).
 
 **Attacked.** Recovery was worked through on paper for each store, for a death during recovery, and for marks left by an earlier lap. Nothing was found. Under QEMU, a source that was left running
 beside a private volume is now held back.

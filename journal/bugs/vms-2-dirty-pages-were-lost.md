@@ -16,9 +16,6 @@ and `a_gateway_that_is_told_to_stop_lets_a_migration_end_first`.
 
 **Cost.** Each restart during a migration sends the guest's memory once more. A stop can take 60 s longer, during which guests are served.
 
-**What is left** is vms-8. If the gateway dies during a migration, and the migration ends before QEMU has reconnected, the pages are still lost.
-`pages_that_a_gateway_filled_before_it_died_for_good_reach_the_target` shows it, and is expected to fail. The gateway had marked them correctly; QEMU
-should read the log or fail the migration. The gateway could hold each answer until QEMU had collected its marks, but QEMU does that once in each pass over the memory, so every
-request of every migration would wait for seconds or minutes. The other way is a second process that keeps the socket open and answers for a dead gateway. Neither was built.
+**What was left** was vms-8: the pages were still lost if the gateway died, and the migration ended before QEMU had reconnected. See [the keeper](vms-8-qemu-saw-its-socket-close.md).
 
 **Attacked.** The change was read, and each reproducer was run again on a later build. Nothing was found.

@@ -12,13 +12,11 @@ is known by the order of its first messages.
 
 **Tests.** `crates/ballast/tests/guests/restart.rs`, mostly under QEMU.
 
-**Afterwards** the guest went on in all four cases of vms-3's reproducer, and in the paused and rebooting cases of vms-4's. The `busy` case has since been given up, as is told below.
+**Afterwards** the guest went on in all four cases of vms-3's reproducer, and in the paused and rebooting cases of vms-4's.
 
 **Cost.** Without the setting, a VM has at most eight regions of memory.
 
-**What is left** of vms-4. After such a restart QEMU watches the socket no more, and has given the gateway no channel for announcements. So the guest sees no resize, and the next restart hangs its disk until it
-is paused and resumed; before, nothing cured that. The gateway logs an error that says so. `such_a_guest_needs_no_help_at_the_next_restart` shows it, and is expected to fail, and so does the reproducer's `target` case.
-No message makes QEMU shake hands again. Only a socket that never closes would help, kept by another process such as systemd, and that was not built. A gateway that ends in the middle of a handshake does the same harm as vms-3.
+**What was left** of vms-4: after such a restart QEMU saw no resize, and the next restart hung its disk. A gateway that ended in a handshake did the same harm as vms-3. See [the keeper](vms-8-qemu-saw-its-socket-close.md).
 
 **Attacked.** A guest that waited for its volume could write to the next volume of that name, or repeat a write after it had migrated. [Both are mended](guests2-1-a-guest-waited-for-a-volume-that-had-moved-on.md), at a price.
-In the reproducer's `busy` case every thread of the guest is waiting, so it looks like one that has migrated, and hangs until it is paused and resumed or the gateway restarts. The `term` and `quorum` cases still pass.
+In the reproducer's `busy` case every thread of the guest is waiting, so it looked like one that had migrated, and hung. The keeper tells them apart.

@@ -1,7 +1,7 @@
 //! What a front end says over the control socket, and what it is told.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use ballast_cast::Cast;
@@ -18,6 +18,8 @@ use crate::ring::MAX_RING_SIZE;
 /// A queue's number is one byte in some messages. QEMU asks for one queue for each processor.
 const MAX_QUEUES: u16 = 256;
 const MAX_CONFIGURATION_BYTES: usize = 256;
+/// For a device's sockets, and for descriptors that are being replaced.
+const SPARE_FILES: u64 = 16;
 
 pub mod feature {
     pub const LOG_DIRTY: u64 = 1 << 26;
@@ -71,6 +73,9 @@ pub enum ControlError {
     /// What was under way is done again when the front end reconnects.
     #[error("the guest's memory has faulted: its file has shrunk, or its file system is full")]
     MemoryLost,
+    /// A keeper's front end cannot be served. The gateway's log says why.
+    #[error("the gateway has refused the front end")]
+    Refused,
 }
 
 use ControlError::{Invalid, NoFile};
@@ -92,6 +97,33 @@ impl Device {
     /// or for the volume to open.
     pub fn handle_message(&mut self) -> Result<bool, ControlError> {
         self.check_memory()?;
+        self.step().inspect_err(|_| self.refuse())
+    }
+
+    /// Has the front end's keeper, if there is one, drop it. Otherwise a keeper takes the end of this
+    /// connection for the end of the gateway, and connects again.
+    pub fn refuse(&self) {
+        if self.kept.is_some() {
+            let _ = self.reply(kind::REFUSE, &[]);
+        }
+    }
+
+    /// Has the keeper, if there is one, remember which volume the front end is about to be served.
+    pub fn bind_to(&self, volume: u64) -> io::Result<()> {
+        self.kept.iter().try_for_each(|_| self.reply(kind::SERVE, &volume.to_ne_bytes()))
+    }
+
+    /// The volume to which an earlier device has bound the front end, which must get no other.
+    pub fn bound_to(&self) -> Option<u64> {
+        self.served
+    }
+
+    /// The front end's own socket, if a keeper stands between.
+    pub fn kept_socket(&self) -> Option<BorrowedFd<'_>> {
+        self.kept.as_ref().map(AsFd::as_fd)
+    }
+
+    fn step(&mut self) -> Result<bool, ControlError> {
         // This comes first, since the next message may end the migration.
         if self.memory.report_more() {
             return Ok(true);
@@ -104,20 +136,33 @@ impl Device {
             postponed => postponed,
         };
         let Some(message) = message else {
-            self.share.set(self.usage())?;
+            self.count(self.usage())?;
             return Ok(false);
         };
         if message.kind == kind::GET_CONFIG && self.size.is_none() {
             self.postponed = Some(Message { files: Vec::new(), ..message });
             return Ok(true);
         }
+        self.answer(message).map(|()| true)
+    }
+
+    /// For a device that takes no request, and so never has to drain.
+    pub(crate) fn answer_at_once(&mut self, message: Message) -> Result<(), ControlError> {
+        self.answer(message)?;
+        self.finish_stopping()?;
+        while self.memory.report_more() {}
+        self.watches.clear();
+        Ok(())
+    }
+
+    fn answer(&mut self, message: Message) -> Result<(), ControlError> {
         let (kind, needs_reply) = (message.kind, message.needs_reply);
         match self.obey(message)? {
             Reply::Done if needs_reply => self.reply(kind, &[0; 8])?,
             Reply::Done | Reply::Later => {}
             Reply::Body(body) => self.reply(kind, &body)?,
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Fails once the guest's memory has faulted. No request is taken or answered after that.
@@ -156,15 +201,23 @@ impl Device {
 
     pub(crate) fn obey(&mut self, message: Message) -> Result<Reply, ControlError> {
         let reply = self.dispatch(message)?;
-        self.share.set(self.usage())?;
+        self.count(self.usage())?;
         Ok(reply)
+    }
+
+    /// Counts in advance what a guest needs to migrate, resume or reboot, so that this is never refused.
+    fn count(&mut self, usage: Usage) -> Result<(), OverQuota> {
+        let mapped = self.memory.usage_in_migration();
+        let files = mapped.files + 2 * self.queues.len() as u64 + SPARE_FILES;
+        self.share.set(usage.at_least(Usage { files, ..mapped }))
     }
 
     fn usage(&self) -> Usage {
         let of_queue = |queue: &Queue| [queue.kick.is_some(), queue.call.is_some()];
         let signals = self.queues.iter().flat_map(of_queue).filter(|&is_open| is_open).count();
         let unwatched = self.watches.iter().filter(|it| matches!(it, Watch::Remove(_))).count();
-        let files = signals + unwatched + self.inbox.files() + self.back_channel.iter().count();
+        let sockets = self.back_channel.iter().chain(&self.kept).count();
+        let files = signals + unwatched + self.inbox.files() + sockets;
         let mapped = self.memory.usage();
         Usage { files: mapped.files + files as u64, ..mapped }
     }
@@ -180,6 +233,7 @@ impl Device {
             kind::GET_CONFIG => return self.get_configuration(body),
             kind::GET_VRING_BASE => return self.begin_stopping(body.try_get_u32_ne()?),
             kind::SET_LOG_BASE => return self.set_log(body, file()?),
+            kind::KEEP => (self.kept, self.served) = (Some(file()?), body.try_get_u64_ne().ok()),
             kind::SET_OWNER => self.slots = Slots::Offered,
             kind::SET_PROTOCOL_FEATURES => self.has_negotiated = true,
             kind::SET_VRING_ERR => {}
@@ -237,13 +291,13 @@ impl Device {
     }
 
     fn add_region(&mut self, region: Region, file: OwnedFd) -> Result<(), ControlError> {
-        self.share.set(self.usage().with_mapping(region.size))?;
+        self.count(self.usage().with_mapping(region.size))?;
         Ok(self.memory.add(region, file)?)
     }
 
     fn set_log(&mut self, body: &mut &[u8], file: OwnedFd) -> Result<Reply, ControlError> {
         let (len, offset) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?);
-        self.share.set(self.usage().with_mapping(len))?;
+        self.count(self.usage().with_mapping(len))?;
         self.memory.set_log(file, offset, len)?;
         Ok(number(0))
     }
@@ -333,12 +387,12 @@ impl Device {
     fn announce_size(&self) {
         if let Some(channel) = &self.back_channel {
             // If it is full, the front end has announcements enough. If it is closed, so is the rest.
-            let _ = message::send(channel, kind::CONFIG_CHANGED, VERSION, &[], None);
+            let _ = message::send(channel, kind::CONFIG_CHANGED, VERSION, &[], &[]);
         }
     }
 
     fn reply(&self, kind: u32, body: &[u8]) -> io::Result<()> {
-        message::send(&self.socket, kind, VERSION | IS_REPLY, body, None)
+        message::send(&self.socket, kind, VERSION | IS_REPLY, body, &[])
     }
 }
 

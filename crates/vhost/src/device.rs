@@ -28,6 +28,10 @@ pub struct Device {
     /// Whether the front end has agreed on the protocol's features, with us or before a reload.
     pub(crate) has_negotiated: bool,
     pub(crate) socket: OwnedFd,
+    /// The front end's own socket, if the other end of ours is its keeper.
+    pub(crate) kept: Option<OwnedFd>,
+    /// What that socket was served before. It has stayed open since, so its running rings are a live guest's.
+    pub(crate) served: Option<u64>,
     pub(crate) inbox: Inbox,
     /// Carries our messages to the front end.
     pub(crate) back_channel: Option<OwnedFd>,
@@ -100,6 +104,8 @@ impl Device {
             slots,
             has_negotiated: false,
             socket,
+            kept: None,
+            served: None,
             inbox: Inbox::default(),
             back_channel: None,
             features: None,
@@ -184,7 +190,8 @@ impl Device {
             Request::parse(&mut chain.readable, 0, memory).is_ok_and(Request::is_write)
         };
         let mut rings = self.queues.iter().filter_map(|queue| queue.ring.as_ref());
-        !self.queues.iter().any(|queue| queue.shows_life(memory))
+        self.served.is_none()
+            && !self.queues.iter().any(|queue| queue.shows_life(memory))
             && rings.any(|ring| ring.left_over(memory).any(is_write))
     }
 

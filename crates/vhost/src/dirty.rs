@@ -13,6 +13,12 @@ const PAGE: u64 = 4096;
 /// How much memory is reported at a time, so that a large guest does not hold up its lane.
 const STEP: u64 = 256 << 20;
 
+/// The most that QEMU gives as a log for memory that ends at this address.
+pub fn log_len(end: u64) -> u64 {
+    const SPARE: u64 = 1 << 20;
+    end / PAGE / 8 + SPARE
+}
+
 #[derive(Default)]
 pub struct DirtyLog {
     pub bits: Option<MmapRegion>,

@@ -62,7 +62,7 @@ impl Default for FrontEnd {
 
 /// Sends one message over the control socket.
 pub fn tell(socket: &UnixStream, kind: u32, body: &[u8], file: Option<BorrowedFd>) {
-    send(socket, kind, VERSION, body, file).unwrap();
+    send(socket, kind, VERSION, body, file.as_slice()).unwrap();
 }
 
 impl FrontEnd {

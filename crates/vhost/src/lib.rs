@@ -14,14 +14,17 @@ mod device;
 mod dirty;
 mod fault;
 pub mod front_end;
+mod keeper;
 mod memory;
 mod message;
 mod queue;
 mod quota;
+mod record;
 mod ring;
 mod saved;
 mod used;
 
 pub use control::{ControlError, Slots};
 pub use device::{Device, Taken, Watch};
+pub use keeper::Keeper;
 pub use saved::Step;

@@ -18,7 +18,7 @@ use vm_memory::{
     GuestMemoryRegion, GuestRegionMmap, MmapRegion,
 };
 
-use crate::dirty::DirtyLog;
+use crate::dirty::{DirtyLog, log_len};
 use crate::fault;
 use crate::quota::Usage;
 
@@ -165,6 +165,14 @@ impl Memory {
 
     pub fn usage(&self) -> Usage {
         self.mappings.iter().fold(Usage::NONE, |usage, it| usage.with_mapping(it.len() as u64))
+    }
+
+    /// With a log, and another that replaces it. QEMU needs no more to migrate the guest.
+    pub fn usage_in_migration(&self) -> Usage {
+        let regions = self.regions.iter().fold(Usage::NONE, |all, it| all.with_mapping(it.size));
+        let end = self.regions.iter().map(|it| it.guest.saturating_add(it.size)).max();
+        let log = log_len(end.unwrap_or(0));
+        regions.with_mapping(log).with_mapping(log)
     }
 
     fn list_mappings(&mut self) {

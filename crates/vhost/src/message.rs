@@ -17,7 +17,7 @@ const MAX_FILES: usize = 8;
 
 pub const VERSION: u32 = 1;
 pub const IS_REPLY: u32 = 1 << 2;
-const NEEDS_REPLY: u32 = 1 << 3;
+pub const NEEDS_REPLY: u32 = 1 << 3;
 
 /// The types of message, as the vhost-user specification numbers them.
 pub mod kind {
@@ -64,6 +64,25 @@ pub mod kind {
     /// Withdraws one.
     pub const REM_MEM_REG: u32 = 38;
 
+    /// Those that are answered whether or not an answer is asked for.
+    pub const QUESTIONS: [u32; 7] = [
+        GET_FEATURES,
+        SET_LOG_BASE,
+        GET_VRING_BASE,
+        GET_PROTOCOL_FEATURES,
+        GET_QUEUE_NUM,
+        GET_CONFIG,
+        GET_MAX_MEM_SLOTS,
+    ];
+
+    /// Our own, with which a keeper begins. It passes the front end's socket, only to be watched.
+    /// Its body is that of the last `SERVE` that the keeper has heard, if any.
+    pub const KEEP: u32 = 0xba11_0001;
+    /// Our own, which tells a keeper to drop its front end and not to come back.
+    pub const REFUSE: u32 = 0xba11_0002;
+    /// Our own, which gives a keeper the number of the volume that its front end is about to be served.
+    pub const SERVE: u32 = 0xba11_0003;
+
     /// The one message that goes the other way, on a socket of its own.
     pub const CONFIG_CHANGED: u32 = 2;
 }
@@ -73,6 +92,13 @@ pub struct Message {
     pub needs_reply: bool,
     pub body: Vec<u8>,
     pub files: Vec<OwnedFd>,
+}
+
+impl Message {
+    pub fn try_clone(&self) -> io::Result<Self> {
+        let files = self.files.iter().map(OwnedFd::try_clone).collect::<io::Result<_>>()?;
+        Ok(Self { body: self.body.clone(), files, ..*self })
+    }
 }
 
 /// Gathers one message. It never reads past its end, so descriptors go with the right one.
@@ -144,14 +170,14 @@ pub fn send(
     kind: u32,
     flags: u32,
     body: &[u8],
-    file: Option<BorrowedFd>,
+    files: &[BorrowedFd],
 ) -> io::Result<()> {
     let header = [kind, flags, body.len().exact::<u32>()].map(u32::to_ne_bytes);
     let bytes = [header.as_flattened(), body].concat();
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_FILES))];
     let mut beside = SendAncillaryBuffer::new(&mut space);
-    if file.is_some() {
-        beside.push(SendAncillaryMessage::ScmRights(file.as_slice()));
+    if !files.is_empty() {
+        beside.push(SendAncillaryMessage::ScmRights(files));
     }
     let how = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
     let sent = rustix::net::sendmsg(socket, &[IoSlice::new(&bytes)], &mut beside, how)?;

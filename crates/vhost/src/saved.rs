@@ -1,7 +1,7 @@
 //! Passing a device to another program, while its front end stays connected.
 //!
 //! A device is saved as the messages that a front end would send to build it. Those are vhost-user's
-//! own, so any two releases agree on them.
+//! own or a keeper's, so any two releases agree on them.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -46,6 +46,9 @@ impl Device {
         while self.memory.report_more() {}
         self.check_memory().map_err(io::Error::other)?;
         let mut steps = Vec::new();
+        if let Some(socket) = &self.kept {
+            steps.push(step(kind::KEEP, &[], Some(socket))?);
+        }
         if let Some(features) = self.features {
             steps.push(step(kind::SET_FEATURES, &[&features.to_ne_bytes()], None)?);
         }
@@ -65,11 +68,20 @@ impl Device {
 
     /// Makes a new device what [`Device::save`] described. The front end is told nothing.
     pub fn restore(&mut self, steps: Vec<Step>) -> Result<(), ControlError> {
+        self.rebuild(steps.into_iter().map(|Step { kind, body, file }| Message {
+            kind,
+            needs_reply: false,
+            body,
+            files: Vec::from_iter(file),
+        }))
+    }
+
+    pub(crate) fn rebuild(
+        &mut self,
+        messages: impl IntoIterator<Item = Message>,
+    ) -> Result<(), ControlError> {
         self.has_negotiated = true;
-        steps.into_iter().try_for_each(|Step { kind, body, file }| {
-            let message = Message { kind, needs_reply: false, body, files: Vec::from_iter(file) };
-            self.obey(message).map(drop)
-        })?;
+        messages.into_iter().try_for_each(|message| self.obey(message).map(drop))?;
         self.memory.trust_log();
         Ok(())
     }

@@ -132,3 +132,26 @@ fn one_volume_cannot_take_the_descriptors_that_others_need() {
     assert!((1..25).contains(&greedy.len()), "it has {} connections", greedy.len());
     assert!(fill(&mut Connection::new("modest")));
 }
+
+/// Has each of 64 volumes take all the address space that it may.
+fn exhaust_the_pool() -> Vec<Connection> {
+    let file = empty_file(1 << 46);
+    let grab = |volume: u32| {
+        let attempt = |bits: u32| {
+            let mut connection = Connection::new(&volume.to_string());
+            connection.maps(0, 1u64 << bits, &file).then_some(connection)
+        };
+        Vec::from_iter((12..46).rev().filter_map(attempt))
+    };
+    (0..64).flat_map(grab).collect()
+}
+
+#[test]
+fn whoever_holds_many_volumes_leaves_a_large_guest_room_to_migrate() {
+    let (size, file, mut guest) = (1 << 40, empty_file(1 << 40), Connection::new("large"));
+    assert!(guest.maps(0, size, &file));
+    let _greedy = exhaust_the_pool();
+    for _ in 0..2 {
+        assert!(guest.accepts(message::SET_LOG_BASE, &[size / 4096 / 8, 0], &file));
+    }
+}

@@ -25,6 +25,15 @@ pub enum Daemon {
         #[arg(long, value_name = "FORMAT")]
         check: Option<u8>,
     },
+    /// Hold one vhost-user connection open while its gateway restarts; the gateway runs this
+    #[command(hide = true)]
+    Keeper {
+        volume: String,
+        socket: PathBuf,
+        /// Offer memory slots to QEMU
+        #[arg(long)]
+        memory_slots: bool,
+    },
 }
 
 impl Daemon {
@@ -41,6 +50,9 @@ impl Daemon {
                 ballast_daemon::check_gateway(&config, ballast_map::Format(format))
             }
             Self::Gateway { config, check: None } => ballast_daemon::run_gateway(&config),
+            Self::Keeper { volume, socket, memory_slots } => {
+                ballast_daemon::gateway::keeper::run(volume, &socket, memory_slots)
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ mod common;
 mod full;
 mod initiator;
 mod isolation;
+mod keeper;
 mod large;
 mod late;
 mod libvirt;

@@ -10,6 +10,7 @@ use ballast_cast::Cast;
 use ballast_verify::cluster::{Cluster, Options};
 use rustix::process::Signal;
 
+use crate::keeper::kill_keepers;
 use crate::machine::{AWAIT_REQUEST, Machine, NO_ERRORS, runs_after};
 use crate::qemu::vhost_device;
 use crate::raw::Raw;
@@ -87,7 +88,7 @@ fn read_during_a_migration() -> (Cluster, Machine, Migration) {
 }
 
 /// Kills the source's gateway with a write in hand, and migrates. Returns the source and the target.
-fn migrate_with_a_write_owed() -> (Cluster, Machine, Machine) {
+fn migrate_with_a_write_owed(meanwhile: fn(&Cluster)) -> (Cluster, Machine, Machine) {
     let (cluster, mut source) = boot();
     signal_nodes(&cluster, Signal::STOP);
     let write = "taskset 1 dd if=/bin/busybox of=/dev/vda bs=1M count=1 oflag=direct";
@@ -95,6 +96,7 @@ fn migrate_with_a_write_owed() -> (Cluster, Machine, Machine) {
     // This overtakes it, on the same queue.
     source.run("taskset 1 cat /sys/block/vda/serial");
     cluster.kill("gateway-0").unwrap();
+    meanwhile(&cluster);
     signal_nodes(&cluster, Signal::CONT);
     let mut target = Migration::begin(&cluster).finish(&cluster);
     target.run("until [ -e /written ]; do sleep 0.1; done");
@@ -103,26 +105,40 @@ fn migrate_with_a_write_owed() -> (Cluster, Machine, Machine) {
 
 #[test]
 fn a_write_that_was_overtaken_when_the_gateway_died_is_done_on_the_target() {
-    let (_cluster, _source, mut target) = migrate_with_a_write_owed();
-    target.run(&format!("{COMPARE} && {NO_ERRORS}"));
+    for meanwhile in [|_: &Cluster| (), kill_keepers] {
+        let (_cluster, _source, mut target) = migrate_with_a_write_owed(meanwhile);
+        target.run(&format!("{COMPARE} && {NO_ERRORS}"));
+    }
 }
 
-/// When it reconnects, QEMU starts the rings even of a guest that has left.
-#[test]
-#[should_panic = "known issue vms-9"]
-fn a_source_that_is_left_running_does_not_repeat_that_write() {
-    let (cluster, _source, mut target) = migrate_with_a_write_owed();
+fn is_that_write_done_once(meanwhile: fn(&Cluster)) -> bool {
+    let (cluster, _source, mut target) = migrate_with_a_write_owed(meanwhile);
     target.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct");
     cluster.restart("gateway-0").unwrap();
     let is_zero =
         "dd if=/dev/vda bs=4k count=1 iflag=direct status=none | cmp -s -n 4096 /dev/zero";
     let watch = format!("(for i in $(seq 60); do {is_zero} || exit 1; sleep 1; done)");
-    assert!(target.succeeds(&watch), "known issue vms-9: the old write has landed on a later one");
+    target.succeeds(&watch)
+}
+
+#[test]
+fn a_source_that_is_left_running_does_not_repeat_that_write() {
+    assert!(is_that_write_done_once(|_| ()), "the old write has landed on a later one");
+}
+
+/// QEMU then reconnects, and starts the rings even of a guest that has left.
+#[test]
+#[should_panic = "known issue keeper-1"]
+fn nor_does_one_whose_keeper_was_killed() {
+    assert!(
+        is_that_write_done_once(kill_keepers),
+        "known issue keeper-1: the old write has landed"
+    );
 }
 
 #[test]
 fn nor_does_it_wait_for_a_private_volume_and_repeat_the_write_when_the_target_has_gone() {
-    let (cluster, _source, mut target) = migrate_with_a_write_owed();
+    let (cluster, _source, mut target) = migrate_with_a_write_owed(kill_keepers);
     target.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct");
     cluster.run("volume unshare disk").unwrap();
     cluster.restart("gateway-0").unwrap();
@@ -135,10 +151,14 @@ fn nor_does_it_wait_for_a_private_volume_and_repeat_the_write_when_the_target_ha
 
 #[test]
 fn pages_that_a_gateway_filled_before_it_restarted_reach_the_target() {
-    let (cluster, mut source, migration) = read_during_a_migration();
-    cluster.restart("gateway-0").unwrap();
-    source.run(READ_DIRECTLY);
-    migration.finish(&cluster).run(COMPARE);
+    for meanwhile in [|_: &Cluster| (), kill_keepers] {
+        let (cluster, mut source, migration) = read_during_a_migration();
+        cluster.kill("gateway-0").unwrap();
+        meanwhile(&cluster);
+        cluster.restart("gateway-0").unwrap();
+        source.run(READ_DIRECTLY);
+        migration.finish(&cluster).run(COMPARE);
+    }
 }
 
 #[test]
@@ -161,12 +181,20 @@ fn a_reload_during_that_wait_does_not_cancel_the_stop() {
     eventually("the stop", || (!cluster.is_alive("gateway-0").unwrap()).then_some(()));
 }
 
-/// QEMU drops the log of dirty pages unread when the socket closes, and lets the migration end.
 #[test]
-#[should_panic = "known issue vms-8"]
 fn pages_that_a_gateway_filled_before_it_died_for_good_reach_the_target() {
     let (cluster, _source, migration) = read_during_a_migration();
     cluster.kill("gateway-0").unwrap();
+    migration.finish(&cluster).run(COMPARE);
+}
+
+/// QEMU drops the log of dirty pages unread when the socket closes, and lets the migration end.
+#[test]
+#[should_panic = "known issue keeper-1"]
+fn they_reach_it_if_the_keeper_is_killed_too() {
+    let (cluster, _source, migration) = read_during_a_migration();
+    cluster.kill("gateway-0").unwrap();
+    kill_keepers(&cluster);
     let mut target = migration.finish(&cluster);
-    assert!(target.succeeds(COMPARE), "known issue vms-8: the target has stale pages");
+    assert!(target.succeeds(COMPARE), "known issue keeper-1: the target has stale pages");
 }

@@ -1,4 +1,5 @@
-//! QEMU 7.2 gives up easily. Its guest on vhost-user-blk must go on after a gateway's restart.
+//! QEMU 7.2 gives up easily. Its guest on vhost-user-blk must go on after a gateway's restart,
+//! even one that has ended its keeper too.
 
 use std::os::unix::net::UnixStream;
 use std::thread;
@@ -10,31 +11,33 @@ use ballast_wire::control::AttachError;
 use rustix::net::{RecvFlags, recv};
 use rustix::process::Signal;
 
+use crate::keeper::kill_keepers;
 use crate::machine::{AWAIT_REQUEST, Machine, runs_after};
 use crate::qemu::vhost_device;
 use crate::raw::Raw;
 use crate::vhost::export;
 use crate::{MIB, eventually, options};
 
-const READ: &str = "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct";
+pub const READ: &str = "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct";
 
-fn boot() -> (Cluster, Machine) {
+pub fn boot() -> (Cluster, Machine) {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     let machine = Machine::boot(&cluster, &vhost_device(&export(&cluster, 64 * MIB)));
     (cluster, machine)
 }
 
-fn await_log(cluster: &Cluster, words: &str) {
+pub fn await_log(cluster: &Cluster, words: &str) {
     eventually(words, || cluster.log("gateway-0").contains(words).then_some(()));
 }
 
-/// Returns once QEMU has reconnected.
-fn restart_while_paused(cluster: &Cluster) {
+/// Returns once the volume is open again.
+pub fn restart_while_paused(cluster: &Cluster, meanwhile: fn(&Cluster)) {
     assert!(!runs_after(cluster, "first", "stop"));
     cluster.terminate("gateway-0").unwrap();
+    meanwhile(cluster);
     cluster.restart("gateway-0").unwrap();
     let is_open = || cluster.run("volume info disk").unwrap().contains("gateway-0");
-    eventually("QEMU to reconnect", || is_open().then_some(()));
+    eventually("the volume", || is_open().then_some(()));
     assert!(runs_after(cluster, "first", "cont"));
 }
 
@@ -42,6 +45,7 @@ fn restart_while_paused(cluster: &Cluster) {
 fn a_guest_whose_volume_is_busy_when_it_reconnects_goes_on_once_it_is_free() {
     let (cluster, mut machine) = boot();
     cluster.terminate("gateway-0").unwrap();
+    kill_keepers(&cluster);
     let tool = eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok());
     cluster.restart("gateway-0").unwrap();
     await_log(&cluster, "the volume is open on gateway-1");
@@ -71,25 +75,27 @@ fn a_gateway_that_is_stopping_accepts_no_guest() {
 #[test]
 fn a_guest_that_is_paused_while_its_gateway_restarts_goes_on() {
     let (cluster, mut machine) = boot();
-    restart_while_paused(&cluster);
+    restart_while_paused(&cluster, kill_keepers);
     machine.run(READ);
     await_log(&cluster, "no handshake");
 }
 
 /// QEMU 7.2 watches its socket no more once that has closed while the device was stopped.
 #[test]
-#[should_panic = "known issue vms-4"]
-fn such_a_guest_needs_no_help_at_the_next_restart() {
+#[should_panic = "known issue keeper-1"]
+fn such_a_guest_needs_no_help_when_its_keeper_is_killed_again() {
     let (cluster, mut machine) = boot();
-    restart_while_paused(&cluster);
+    restart_while_paused(&cluster, kill_keepers);
     machine.run(READ);
+    cluster.kill("gateway-0").unwrap();
+    kill_keepers(&cluster);
     cluster.restart("gateway-0").unwrap();
     let went_on = machine.succeeds(&format!("({READ}; touch /read) & sleep 10; [ -e /read ]"));
 
     eventually("the gateway", || cluster.run("vhost list").ok());
     assert!(runs_after(&cluster, "first", "stop\ncont"));
     machine.run(&format!("wait; {READ}"));
-    assert!(went_on, "known issue vms-4: the disk hung until the guest was paused and resumed");
+    assert!(went_on, "known issue keeper-1: the disk hung until the guest was paused and resumed");
 }
 
 /// Stops the gateway, and has a guest write meanwhile. Returns it, and the path of its socket.
@@ -133,6 +139,7 @@ fn a_guest_whose_volume_has_been_elsewhere_repeats_no_write_until_it_shows_that_
 fn under_qemu_a_pause_shows_that() {
     let (cluster, mut machine) = boot();
     cluster.terminate("gateway-0").unwrap();
+    kill_keepers(&cluster);
     let write = "dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct";
     machine.run(&format!("{write} & {AWAIT_REQUEST}"));
     let tool = eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok());

@@ -47,7 +47,7 @@ pub enum Order {
 }
 
 /// A volume that is served over vhost-user-blk.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Export {
     /// Its name.
     pub volume: String,
@@ -157,9 +157,9 @@ impl Exports {
 
     fn listen(&mut self, volume: &str, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
         ensure!(!volume.contains('/'), "{volume:?} cannot be the name of a socket");
-        let listener = listen_unix(&self.path(volume))?;
-        let task =
-            tokio::spawn(admit_guests(listener, volume.to_owned(), self.slots, Arc::clone(lanes)));
+        let export = Export { volume: volume.to_owned(), socket: self.path(volume) };
+        let listener = listen_unix(&export.socket)?;
+        let task = tokio::spawn(admit_guests(listener, export, self.slots, Arc::clone(lanes)));
         self.listening.insert(volume.to_owned(), task);
         Ok(())
     }
@@ -169,17 +169,17 @@ impl Exports {
     }
 }
 
-async fn admit_guests(listener: UnixListener, volume: String, slots: Slots, lanes: Arc<Lanes>) {
+async fn admit_guests(listener: UnixListener, export: Export, slots: Slots, lanes: Arc<Lanes>) {
     let mut waiting = JoinSet::new();
     loop {
         if waiting.len() == MAX_WAITING {
             waiting.join_next().await;
         }
-        let (socket, volume, lanes) = (accept(&listener).await, volume.clone(), lanes.clone());
+        let (socket, export, lanes) = (accept(&listener).await, export.clone(), lanes.clone());
         waiting.spawn(async move {
-            if let Err(error) = vhost_lobby::admit(socket, &volume, slots, &lanes).await {
+            if let Err(error) = vhost_lobby::admit(socket, &export, slots, &lanes).await {
                 // The protocol has no way to tell the front end why.
-                tracing::warn!(volume, "refused a vhost-user-blk guest: {error}");
+                tracing::warn!(volume = export.volume, "refused a vhost-user-blk guest: {error}");
             }
         });
     }

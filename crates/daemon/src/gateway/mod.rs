@@ -10,6 +10,7 @@ mod budget;
 mod channel;
 pub mod exports;
 mod guest;
+pub mod keeper;
 mod lane;
 mod lanes;
 mod lobby;

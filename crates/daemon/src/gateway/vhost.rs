@@ -57,6 +57,10 @@ impl Connection {
 
     fn handle_messages(&mut self) -> io::Result<()> {
         self.readable |= self.device.has_drained_a_queue();
+        // A keeper that is slow could start the rings of a front end that has been replaced.
+        if self.readable && self.has_hung_up() {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
         for _ in 0..TURN_MESSAGES {
             self.readable = self.readable && handle_message(&mut self.device)?;
         }
@@ -165,6 +169,7 @@ impl Guest for Connection {
     }
 
     fn has_hung_up(&self) -> bool {
-        far_end(&self.device) != FarEnd::Open
+        let mut sockets = [self.device.as_fd()].into_iter().chain(self.device.kept_socket());
+        sockets.any(|socket| far_end(socket) != FarEnd::Open)
     }
 }

@@ -6,15 +6,16 @@
 //! A front end that is starting asks for the disk's size, and is refused if the volume will not open.
 //! One that is reconnecting does not ask, and waits for as long as the volume exists.
 //!
-//! If another gateway has had the volume meanwhile, the guest may have migrated there, and the writes
-//! in its rings would land on later ones. So they wait until it shows that it still runs here.
+//! A keeper that returns starts only the rings that are running. QEMU, which reconnects if its keeper
+//! has been killed, starts even those of a guest that has migrated, whose writes would land on later ones.
+//! So if another gateway has had the volume, such writes wait until the guest shows that it runs here.
 
 use std::future::pending;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use ballast_vhost::{Device, Slots};
 use ballast_wire::control::AttachError::{Forbidden, InUse, Unknown};
 use tokio::io::Interest;
@@ -22,7 +23,9 @@ use tokio::net::UnixStream;
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
-use super::lanes::{Lanes, OpenError};
+use super::exports::Export;
+use super::keeper;
+use super::lanes::{Claim, Lanes, OpenError};
 use super::vhost::{Connection, handle_message};
 
 const OPEN_RETRY: Duration = Duration::from_millis(500);
@@ -30,39 +33,88 @@ const OPEN_RETRY: Duration = Duration::from_millis(500);
 /// Moves the guest to its volume's lane, or says why it was dropped.
 pub async fn admit(
     socket: UnixStream,
-    volume: &str,
+    export: &Export,
     slots: Slots,
     lanes: &Lanes,
 ) -> anyhow::Result<()> {
+    let volume = &export.volume;
+    let (socket, is_kept) = keep(socket, export, slots).await;
     let mut device = Device::unopened(socket.as_fd().try_clone_to_owned()?, volume.into(), slots);
+    if is_kept {
+        // What a keeper says first decides what may be opened.
+        answer(&socket, &mut device).await?;
+    }
+    let claim = open(&socket, &mut device, volume, lanes).await.inspect_err(|_| device.refuse())?;
+    device.bind_to(number(&claim))?;
+    device.resize(claim.size);
+    claim.seat(Connection::new(device));
+    Ok(())
+}
+
+/// Returns the socket on which to serve the front end, and whether a keeper is at its other end.
+async fn keep(socket: UnixStream, export: &Export, slots: Slots) -> (UnixStream, bool) {
+    if keeper::is_returning(&socket) {
+        return (socket, true);
+    }
+    match keeper::start(&socket, export, slots).await {
+        Ok(socket) => (socket, true),
+        Err(error) => {
+            tracing::error!(
+                volume = export.volume,
+                "a vhost-user-blk guest has no keeper, and may not outlive this gateway unharmed: {error}"
+            );
+            (socket, false)
+        }
+    }
+}
+
+async fn open(
+    socket: &UnixStream,
+    device: &mut Device,
+    volume: &str,
+    lanes: &Lanes,
+) -> anyhow::Result<Claim> {
     let (mut has_warned, mut has_been_elsewhere) = (false, false);
-    let claim = loop {
+    loop {
         if has_been_elsewhere {
-            await_life(&socket, &mut device, volume).await?;
+            await_life(socket, device, volume).await?;
         }
         let opened = tokio::select! {
             opened = lanes.open(volume.to_owned()) => opened,
-            error = converse(&socket, &mut device) => return Err(error.into()),
+            error = converse(socket, device) => return Err(error.into()),
         };
         let refusal = match opened {
             // Its rings have started only just now.
             Ok(_) if has_been_elsewhere && device.may_be_deserted() => continue,
-            Ok(claim) => break claim,
+            Ok(claim) if device.bound_to().is_some_and(|it| it != number(&claim)) => {
+                break;
+            }
+            Ok(claim) => return Ok(claim),
             // The next volume of that name is somebody else's.
-            Err(refusal @ OpenError::Attach(Unknown)) => return Err(refusal.into()),
+            Err(refusal @ OpenError::Attach(Unknown)) if device.bound_to().is_none() => {
+                return Err(refusal.into());
+            }
             Err(refusal) => refusal,
         };
         has_been_elsewhere |= matches!(refusal, OpenError::Attach(InUse(_) | Forbidden));
-        if rest(&socket, &mut device).await? {
+        if rest(socket, device).await? {
             return Err(refusal.into());
         }
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(volume, "a vhost-user-blk guest is waiting for its volume: {refusal}");
         }
-    };
-    device.resize(claim.size);
-    claim.seat(Connection::new(device));
-    Ok(())
+    }
+    // If it were dropped, QEMU would connect afresh and get that volume.
+    tracing::error!(
+        volume,
+        "a vhost-user-blk guest's volume has gone, and another has its name: end the VM"
+    );
+    while !rest(socket, device).await? {}
+    bail!("its volume has gone")
+}
+
+fn number(claim: &Claim) -> u64 {
+    claim.standing.tenure.volume.0.into()
 }
 
 async fn await_life(socket: &UnixStream, device: &mut Device, volume: &str) -> anyhow::Result<()> {
@@ -95,9 +147,14 @@ async fn converse(socket: &UnixStream, device: &mut Device) -> io::Error {
 
 async fn converse_until_size_is_asked(socket: &UnixStream, device: &mut Device) -> io::Result<()> {
     while !device.is_asked_for_size() {
-        let step = || handle_message(device)?.then_some(()).ok_or(ErrorKind::WouldBlock.into());
-        socket.async_io(Interest::READABLE, step).await?;
+        answer(socket, device).await?;
         yield_now().await;
     }
     Ok(())
+}
+
+/// Waits for one message, and acts on it.
+async fn answer(socket: &UnixStream, device: &mut Device) -> io::Result<()> {
+    let step = || handle_message(device)?.then_some(()).ok_or(ErrorKind::WouldBlock.into());
+    socket.async_io(Interest::READABLE, step).await
 }

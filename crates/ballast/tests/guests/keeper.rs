@@ -1,0 +1,186 @@
+//! The keeper holds a vhost guest's socket open, so that QEMU never learns that its gateway has gone.
+
+use std::fs;
+use std::io::Read;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::thread;
+use std::time::Duration;
+
+use ballast_verify::cluster::Cluster;
+use ballast_vhost::front_end::{FrontEnd, message, request, tell};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::machine::{AWAIT_REQUEST, Machine, runs_after};
+use crate::qemu::vhost_device;
+use crate::raw::Raw;
+use crate::restart::{READ, await_log, boot, restart_while_paused};
+use crate::vhost::export;
+use crate::{MIB, eventually, options, path_of};
+
+const WRITE: &str = "dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct";
+
+/// Those that the first gateway has started.
+fn keepers(cluster: &Cluster) -> Vec<Pid> {
+    let directory = path_of(cluster, "gateway-0", "vhost");
+    let keeper = |entry: fs::DirEntry| {
+        let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        let is_ours = line.starts_with("ballast\0daemon\0keeper\0") && line.contains(&directory);
+        Pid::from_raw(entry.file_name().to_str().filter(|_| is_ours)?.parse().ok()?)
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(keeper).collect()
+}
+
+fn signal_keepers(cluster: &Cluster, signal: Signal) {
+    keepers(cluster).into_iter().for_each(|pid| kill_process(pid, signal).unwrap());
+}
+
+fn await_no_keeper(cluster: &Cluster) {
+    eventually("the keepers to end", || keepers(cluster).is_empty().then_some(()));
+}
+
+/// Once their gateway has ended, this is what the end of its container does.
+pub fn kill_keepers(cluster: &Cluster) {
+    signal_keepers(cluster, Signal::KILL);
+    await_no_keeper(cluster);
+}
+
+/// Sends a message that has no body, and returns the answer's.
+fn ask(mut socket: &UnixStream, kind: u32) -> [u8; 8] {
+    tell(socket, kind, &[], None);
+    let mut answer = [0; 20];
+    socket.read_exact(&mut answer).unwrap();
+    answer[12..].try_into().unwrap()
+}
+
+fn sees_its_disk_grow_and_outlives_a_restart(cluster: &Cluster, machine: &mut Machine) {
+    machine.run(READ);
+    cluster.run("volume resize disk --size 128M").unwrap();
+    machine.run("until [ $(cat /sys/block/vda/size) = 262144 ]; do sleep 0.1; done");
+    cluster.restart("gateway-0").unwrap();
+    machine.run(READ);
+}
+
+#[test]
+fn a_guest_that_was_paused_during_a_restart_needs_no_help_afterwards() {
+    let (cluster, mut machine) = boot();
+    restart_while_paused(&cluster, |_| ());
+    sees_its_disk_grow_and_outlives_a_restart(&cluster, &mut machine);
+}
+
+/// It is as the target of a migration is, and boots while the gateway is down.
+#[test]
+fn nor_does_one_that_had_yet_to_run() {
+    let cluster = options().start().unwrap();
+    let device = vhost_device(&export(&cluster, 64 * MIB));
+    let mut machine = Machine::start(&cluster, "first", &format!("{device} -S"));
+    let monitor = cluster.scratch("first.monitor");
+    eventually("QEMU's monitor", || UnixStream::connect(&monitor).ok());
+    assert!(!runs_after(&cluster, "first", ""));
+    cluster.kill("gateway-0").unwrap();
+    assert!(runs_after(&cluster, "first", "cont"));
+    thread::sleep(Duration::from_secs(2));
+    cluster.restart("gateway-0").unwrap();
+    machine.await_success();
+    sees_its_disk_grow_and_outlives_a_restart(&cluster, &mut machine);
+}
+
+#[test]
+fn a_guest_that_only_waits_for_a_write_goes_on_when_its_volume_has_been_busy() {
+    let (cluster, mut machine) = boot();
+    cluster.kill("gateway-0").unwrap();
+    machine.run(&format!("{WRITE} & {AWAIT_REQUEST}"));
+    let tool = eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok());
+    cluster.restart("gateway-0").unwrap();
+    await_log(&cluster, "the volume is open on gateway-1");
+    drop(tool);
+    machine.run("wait $!");
+}
+
+/// The gateway that dies is played by the test, which takes one message and closes.
+#[test]
+fn a_guest_goes_on_after_a_gateway_has_died_in_its_handshake() {
+    let (cluster, mut machine) = boot();
+    let path = cluster.run("vhost add disk").unwrap().trim().to_owned();
+    cluster.kill("gateway-0").unwrap();
+    machine.run(&format!("{WRITE} & {AWAIT_REQUEST}"));
+    fs::remove_file(&path).unwrap();
+    let (mut socket, _) = UnixListener::bind(&path).unwrap().accept().unwrap();
+    socket.read_exact(&mut [0; 12]).unwrap();
+    drop(socket);
+    cluster.restart("gateway-0").unwrap();
+    machine.run("wait $!");
+}
+
+#[test]
+fn a_message_that_a_gateway_had_taken_when_it_died_is_answered_and_the_next_gateway_hears_all() {
+    let cluster = options().start().unwrap();
+    let (guest, socket) =
+        (FrontEnd::default(), UnixStream::connect(export(&cluster, MIB)).unwrap());
+    let features = ask(&socket, message::GET_FEATURES);
+    cluster.signal("gateway-0", Signal::STOP).unwrap();
+    guest.introduce(&socket);
+    cluster.kill("gateway-0").unwrap();
+    assert_eq!(ask(&socket, message::GET_FEATURES), features);
+    guest.prepare(0, request::WRITE, 0, 0x1000, 4096);
+    guest.offer(0);
+    cluster.restart("gateway-0").unwrap();
+    assert_eq!(eventually("the write", || guest.status(0)), 0);
+}
+
+#[test]
+fn a_keeper_ends_when_its_front_end_leaves_or_is_refused() {
+    let cluster = options().start().unwrap();
+    let path = export(&cluster, MIB);
+    let connect = || {
+        let socket = UnixStream::connect(&path).unwrap();
+        ask(&socket, message::GET_FEATURES);
+        assert!(!keepers(&cluster).is_empty());
+        socket
+    };
+    let mut socket = connect();
+    tell(&socket, 999, &[], None);
+    assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+    await_no_keeper(&cluster);
+
+    drop(connect());
+    await_no_keeper(&cluster);
+
+    let socket = connect();
+    cluster.kill("gateway-0").unwrap();
+    drop(socket);
+    await_no_keeper(&cluster);
+}
+
+#[test]
+fn a_slow_keeper_does_not_hide_that_its_front_end_has_been_replaced() {
+    let cluster = options().start().unwrap();
+    let (guest, socket) =
+        (FrontEnd::default(), UnixStream::connect(export(&cluster, MIB)).unwrap());
+    guest.introduce(&socket);
+    guest.prepare(0, request::FLUSH, 0, 0x1000, 4096);
+    guest.offer(0);
+    eventually("the flush", || guest.status(0));
+    signal_keepers(&cluster, Signal::STOP);
+    drop(socket);
+    let mut successor = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    assert_eq!(successor.write(0, b"new"), 0);
+    guest.prepare(0, request::WRITE, 0, 0x1000, 4096);
+    guest.offer(0);
+    thread::sleep(Duration::from_secs(1));
+    signal_keepers(&cluster, Signal::CONT);
+    successor.assert_holds(0, b"new");
+}
+
+#[test]
+fn a_guest_never_gets_another_volume_that_has_taken_the_name_of_its_own() {
+    let (cluster, mut machine) = boot();
+    cluster.terminate("gateway-0").unwrap();
+    machine.run(&format!("{WRITE} & {AWAIT_REQUEST}"));
+    cluster.run("volume delete disk --yes").unwrap();
+    cluster.run("volume create disk --size 64M").unwrap();
+    assert_eq!(Raw::open(&cluster.uri(1, "disk")).unwrap().write(0, b"new"), 0);
+    cluster.restart("gateway-0").unwrap();
+    await_log(&cluster, "another has its name");
+    thread::sleep(Duration::from_secs(3));
+    eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok()).assert_holds(0, b"new");
+}
