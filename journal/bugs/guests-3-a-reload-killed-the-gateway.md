@@ -14,7 +14,11 @@ listeners first, and if one still fails it logs that and keeps its guests. A wro
 
 **Afterwards.** The reproducer's guest was served through all four changes.
 
-**Cost.** None. The files can still be spoilt in the second between the last check and the start.
+**Cost.** None.
 
-**Attacked.** A configuration that is spoilt between the programs still ends the gateway, and every guest with it. That is open:
-`reload::a_configuration_that_is_spoilt_after_the_last_check_costs_no_guest` is expected to fail.
+**Attacked.** A configuration that was spoilt between the programs still ended the gateway, and so did a spoilt credential or a log's directory that had gone.
+
+**Second fix.** The check writes out what it has read: the configuration, the credential, and the certificates and key for NBD. The old program hands that to the next in memory,
+without reading it, and the next opens none of those files (`setup.rs`). The secrets are read for each connection, so a reload no longer needs them. A log that cannot be opened goes to the standard error.
+`reload::a_configuration_that_is_spoilt_after_the_last_check_costs_no_guest` and `reload::nor_does_any_file_that_the_configuration_names` both fail without that.
+The program itself is still found by its path, so it must not be replaced in the middle of a reload.

@@ -71,9 +71,17 @@ pub enum ConfigError {
 
 /// Reads and parses a configuration file.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    let text = fs::read_to_string(path)
-        .map_err(|cause| ConfigError::Unreadable { path: path.to_owned(), cause })?;
-    toml::from_str(&text)
+    parse(path, &read(path)?)
+}
+
+pub(crate) fn read(path: &Path) -> Result<String, ConfigError> {
+    fs::read_to_string(path)
+        .map_err(|cause| ConfigError::Unreadable { path: path.to_owned(), cause })
+}
+
+/// `text` is what was read from `path`.
+pub(crate) fn parse<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
+    toml::from_str(text)
         .map_err(|cause| ConfigError::Mistake { path: path.to_owned(), cause: Box::new(cause) })
 }
 
@@ -173,7 +181,8 @@ pub struct GatewayConfig {
     #[serde(default)]
     pub nvme_insecure: bool,
     /// Says that NBD or NVMe clients may come through a proxy or a tunnel, which can hide a client's
-    /// death. A connection then writes only until its volume gets a newer client.
+    /// death. A connection then writes only until its volume gets a newer client, unless it is that of
+    /// an NVMe host that can be pinged.
     #[serde(default)]
     pub behind_proxy: bool,
     /// The directory in which vhost-user-blk sockets appear.

@@ -24,14 +24,14 @@ pub mod units;
 use std::net::TcpListener;
 use std::path::{self, Path};
 use std::time::{Duration, Instant};
-use std::{env, thread};
+use std::{env, io, thread};
 
 use anyhow::ensure;
 use ballast_runtime::trust::Role;
 use ballast_runtime::{Keyring, raise_descriptor_limit};
 use serde::de::DeserializeOwned;
 
-use crate::config::{GatewayConfig, LogConfig, MonitorConfig, NodeConfig};
+use crate::config::{LogConfig, MonitorConfig, NodeConfig};
 pub use monitor::restore;
 pub use node::{MayFormat, check_size, claim, erase, give_disk, inventory, open_vetted, owner};
 pub use switch_secret::SwitchSecret;
@@ -56,21 +56,23 @@ pub fn run_node(path: &Path, force: bool) -> anyhow::Result<()> {
 /// Runs the gateway that the file at `path` configures, until it is told to stop.
 pub fn run_gateway(path: &Path) -> anyhow::Result<()> {
     raise_descriptor_limit();
-    let (invocation, guests) = (gateway::Invocation::of_this_process(path)?, gateway::take_over()?);
-    let config: GatewayConfig = load(path)?;
-    if guests.is_none() {
-        _ = patiently(|| config.nbd.map(TcpListener::bind).transpose());
-    }
-    logged(&config.log, || gateway::run(&config, &invocation, guests))
+    let invocation = gateway::Invocation::of_this_process(path)?;
+    let Some((setup, guests)) = gateway::take_over(path)? else {
+        let setup = gateway::Setup::read(path)?;
+        _ = patiently(|| setup.config.nbd.map(TcpListener::bind).transpose());
+        return logged(&setup.config.log, || gateway::run(&setup, &invocation, None));
+    };
+    let log = logging::without_lost_file(&setup.config.log);
+    logged(&log, || gateway::run(&setup, &invocation, Some(guests)))
 }
 
 /// Fails if this program could not start on a gateway's configuration, or does not know
 /// the cluster's `format`. A gateway asks this of its successor before it reloads.
 pub fn check_gateway(path: &Path, format: ballast_map::Format) -> anyhow::Result<()> {
-    let config: GatewayConfig = load(path)?;
+    let setup = gateway::Setup::read(path)?;
     format.check()?;
-    logging::start(&config.log)?;
-    gateway::try_start(&config, &load_keyring(&config.credential, Role::Gateway)?)
+    logging::start(&setup.config.log)?;
+    gateway::try_start(&setup)
 }
 
 /// Tries for a moment: the kernel frees a killed process's ports and locks after the signal is sent.
@@ -87,8 +89,12 @@ pub fn patiently<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E
 /// Also moves to the file's directory, where its relative paths start.
 pub fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let config = config::load(path)?;
-    env::set_current_dir(path::absolute(path)?.parent().unwrap_or(path))?;
+    enter_directory_of(path)?;
     Ok(config)
+}
+
+fn enter_directory_of(path: &Path) -> io::Result<()> {
+    env::set_current_dir(path::absolute(path)?.parent().unwrap_or(path))
 }
 
 fn load_keyring(path: &Path, role: Role) -> anyhow::Result<Keyring> {

@@ -1,6 +1,7 @@
 //! A daemon's log. `BALLAST_LOG`, such as `info,ballast_node=debug`, overrides the configured level.
 
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions};
+use std::path::Path;
 use std::{env, io, panic};
 
 use anyhow::Context;
@@ -14,10 +15,7 @@ use crate::config::{LogConfig, LogFormat, LogLevel};
 pub fn start(config: &LogConfig) -> anyhow::Result<()> {
     let writer = match &config.file {
         None => BoxMakeWriter::new(io::stderr),
-        Some(path) => {
-            let file = OpenOptions::new().create(true).append(true).open(path);
-            BoxMakeWriter::new(file.with_context(|| format!("cannot open {}", path.display()))?)
-        }
+        Some(path) => BoxMakeWriter::new(open(path)?),
     };
     let filter = match env::var("BALLAST_LOG") {
         Ok(text) => text.parse().context("BALLAST_LOG")?,
@@ -36,6 +34,16 @@ pub fn start(config: &LogConfig) -> anyhow::Result<()> {
         std::process::abort();
     }));
     Ok(())
+}
+
+/// For a start that must not fail: the log goes to the standard error if its file cannot be opened.
+pub fn without_lost_file(config: &LogConfig) -> LogConfig {
+    LogConfig { file: config.file.clone().filter(|path| open(path).is_ok()), ..config.clone() }
+}
+
+fn open(path: &Path) -> anyhow::Result<File> {
+    let file = OpenOptions::new().create(true).append(true).open(path);
+    file.with_context(|| format!("cannot open {}", path.display()))
 }
 
 fn level(level: LogLevel) -> Level {

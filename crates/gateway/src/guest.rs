@@ -64,6 +64,22 @@ pub enum Command {
     },
 }
 
+impl Command {
+    /// The bytes that it concerns, which may lie beyond the volume.
+    pub fn range(&self) -> Range<u64> {
+        let (offset, len) = match *self {
+            Self::Read { offset, len } => (offset, len.into()),
+            Self::Write { offset, ref data } => (offset, data.len() as u64),
+            Self::Zero { offset, len }
+            | Self::Fill { offset, len }
+            | Self::Status { offset, len } => (offset, len),
+            Self::Damage { offset } => (offset, crate::divide::BLOCK),
+            Self::Flush => (0, 0),
+        };
+        offset..offset.saturating_add(len)
+    }
+}
+
 /// A run of a volume's bytes, in order from the offset that was asked for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Segment {
@@ -124,7 +140,7 @@ pub enum CommandError {
 pub enum Opener {
     /// It may be the successor of any of them.
     Newcomer,
-    /// It is one more connection of a client that has the volume open.
+    /// It is one more connection of a client that has the volume open, or it succeeds nobody.
     Companion,
     /// It has come through a reload, and must find the volume as it left it.
     Resumed(Tenure),

@@ -67,6 +67,9 @@ pub struct Controller {
     wanted_events: u32,
     /// The command whose answer is to be the next event.
     listener: Option<Ticket>,
+    /// There has been such a command.
+    #[serde(default)]
+    has_listened: bool,
     /// The host has yet to be told of a resize.
     is_resized: bool,
 }
@@ -82,6 +85,7 @@ impl Controller {
             keep_alive: connect.keep_alive,
             wanted_events: 0,
             listener: None,
+            has_listened: false,
             is_resized: false,
         }
     }
@@ -124,6 +128,22 @@ impl Controller {
         Some((listener, Reply::value(NOTICE | u32::from(log::CHANGED_NAMESPACES) << 16)))
     }
 
+    /// Whether a command waits for an event. The host may have only one such at a time.
+    pub fn is_listening(&self) -> bool {
+        self.listener.is_some()
+    }
+
+    /// Whether one ever has.
+    pub fn has_listened(&self) -> bool {
+        self.has_listened
+    }
+
+    /// Answers that command with an event that means nothing, so that a live host sends another.
+    pub fn ping(&mut self) -> Option<(Ticket, Reply)> {
+        const VENDOR_SPECIFIC: u32 = 7;
+        Some((self.listener.take()?, Reply::value(VENDOR_SPECIFIC)))
+    }
+
     /// Answers a command, unless it is one that waits for an event.
     pub fn handle(&mut self, capsule: &Capsule) -> Option<Result<Reply, Status>> {
         let entry = &capsule.entry;
@@ -148,7 +168,7 @@ impl Controller {
             (_, opcode::ABORT) => Ok(Reply::value(1u32)),
             (_, opcode::AWAIT_EVENT) if self.listener.is_some() => Err(Status::EventLimit),
             (_, opcode::AWAIT_EVENT) => {
-                self.listener = Some(capsule.ticket());
+                (self.listener, self.has_listened) = (Some(capsule.ticket()), true);
                 return None;
             }
             _ => Err(Status::InvalidOpcode),

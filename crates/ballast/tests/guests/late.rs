@@ -7,7 +7,7 @@ use std::thread;
 
 use ballast_verify::cluster::{Injector, Options};
 
-use crate::initiator::{Entry, Host, READ, WRITE};
+use crate::initiator::{Entry, Host, Queue, READ, WRITE};
 use crate::raw::{self, NO_HOLE, Raw, header};
 use crate::reload::{configure, reload};
 use crate::{MIB, eventually, noise, nvme, options, sh, start};
@@ -214,6 +214,63 @@ fn behind_a_proxy_only_the_newest_client_writes() {
     old.submit(Entry::io(WRITE, 0, 512), &[2; 512]);
     assert!(old.completion().is_err() && oldest.receive(16).is_err());
     new.assert_holds(0, b"new");
+}
+
+/// Asks for an event, and returns once the controller has that request.
+fn await_event(admin: &mut Queue) {
+    admin.submit(Entry::new(0x0c, 0).numbered(7), &[]);
+    admin.ask(Entry::new(0x18, 0), &[]).unwrap();
+}
+
+#[test]
+fn a_proxy_that_nobody_has_declared_lands_no_dead_nvme_hosts_write_on_its_successors() {
+    let cluster = start();
+    let (host, uri) = (nvme::export(&cluster, 64 * MIB), cluster.uri(0, "disk"));
+    // These are the proxy's ends. They acknowledge everything, and pass on what the host left behind.
+    let (mut admin, mut proxy) = host.open().unwrap();
+    await_event(&mut admin);
+    reload(&cluster);
+    let mut new = Raw::open(&uri).unwrap();
+    assert_eq!(new.write(0, b"new"), 0);
+    proxy.submit(Entry::io(WRITE, 0, 512), &[2; 512]);
+    admin.submit(Entry::new(0x18, 0), &[]);
+    admin.flush().unwrap();
+    assert!(proxy.completion().is_err());
+    new.assert_holds(0, b"new");
+}
+
+#[test]
+fn an_nvme_host_that_answers_an_event_goes_on_writing_even_behind_a_declared_proxy() {
+    let cluster = start();
+    let (host, uri) = (nvme::export(&cluster, 64 * MIB), cluster.uri(0, "disk"));
+    configure(&cluster, "behind-proxy = true");
+    reload(&cluster);
+    let (mut admin, mut queue) = host.open().unwrap();
+    await_event(&mut admin);
+    for word in [b"one", b"two"] {
+        let mut other = Raw::open(&uri).unwrap();
+        assert_eq!(other.write(0, word), 0);
+        queue.submit(Entry::io(WRITE, 0, 512), &[2; 512]);
+        queue.flush().unwrap();
+        assert_eq!(admin.completion().unwrap().0, 7);
+        // An answer to an earlier event has proved nothing about this one.
+        other.assert_holds(0, word);
+        await_event(&mut admin);
+        queue.completion().unwrap().1.unwrap();
+        other.assert_holds(0, &[2; 512]);
+    }
+}
+
+/// The gateway receives the same bytes here as in the next test, and must do the opposite.
+#[test]
+fn a_client_with_two_connections_overwrites_through_the_first_what_it_wrote_through_the_second() {
+    let cluster = start();
+    let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
+    let mut first = Raw::open(&uri).unwrap();
+    let mut second = Raw::open(&uri).unwrap();
+    assert_eq!(second.write(0, b"new"), 0);
+    assert_eq!(first.write(0, b"old"), 0);
+    second.assert_holds(0, b"old");
 }
 
 /// The gateway cannot tell this from a live client's second connection, unless it is told of the proxy.

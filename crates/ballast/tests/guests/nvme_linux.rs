@@ -1,14 +1,15 @@
 //! NVMe over TCP, from Debian's kernels and `nvme-cli`.
 
-use ballast_verify::cluster::Cluster;
+use ballast_verify::cluster::{Cluster, Options};
 
 use crate::machine::{GUEST, Machine, NETWORK, NO_ERRORS};
 use crate::nvme::{HOST, export, require_secrets};
 use crate::raw::Raw;
 use crate::reload::reload;
-use crate::{MIB, eventually, path_of, qemu, sh, start};
+use crate::{MIB, eventually, options, path_of, qemu, sh, start};
 
 const DISK: &str = "nqn.2027-01.local.ballast:disk";
+const WRITE_BLOCK: &str = "yes | dd of=/dev/nvme0n1 bs=4k count=1 iflag=fullblock oflag=direct";
 
 /// The options with which `nvme` reaches the gateway as [`HOST`].
 fn target(cluster: &Cluster) -> String {
@@ -19,6 +20,15 @@ fn target(cluster: &Cluster) -> String {
 
 fn until(condition: &str) -> String {
     format!("until {condition}; do sleep 0.1; done")
+}
+
+/// As docs/operating/nvme.md says.
+fn connect(cluster: &Cluster, machine: &mut Machine) {
+    machine.run(&format!(
+        "/sbin/nvme connect {} -n {DISK} --reconnect-delay 1 --ctrl-loss-tmo -1 && {}",
+        target(cluster),
+        until("[ -e /dev/nvme0n1 ]")
+    ));
 }
 
 #[test]
@@ -124,4 +134,39 @@ fn a_host_with_a_secret_that_is_refused_as_busy_waits_out_no_timeout() {
     machine.run("yes | dd of=/dev/nvme0n1 bs=4k count=1 iflag=fullblock oflag=direct");
     machine.run("! dmesg | grep 'nvme.*timeout'");
     machine.run(NO_ERRORS);
+}
+
+#[test]
+fn linux_shows_that_it_is_alive_after_each_newcomer_and_is_never_disconnected() {
+    let cluster = start();
+    export(&cluster, MIB);
+    for kernel in ["kernel", "kernel-6.12"] {
+        let mut machine = Machine::boot(&cluster, &format!("{NETWORK} -kernel {GUEST}/{kernel}"));
+        connect(&cluster, &mut machine);
+        for _ in 0..5 {
+            let mut other = Raw::open(&cluster.uri(0, "disk")).unwrap();
+            assert_eq!(other.write(0, b"n"), 0);
+            machine.run(WRITE_BLOCK);
+            other.assert_holds(0, b"y");
+        }
+        machine.run("! dmesg | grep -i -E 'reconnecting|nvme0.*(timeout|error)'");
+    }
+}
+
+/// Linux gives up after six timeouts. Here each is 3 s, and not the usual 30.
+#[test]
+fn a_host_without_multipath_waits_out_a_stall_of_many_timeouts() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    export(&cluster, MIB);
+    let line = "console=ttyS0 quiet no_timer_check nvme_core.multipath=N nvme_core.io_timeout=3";
+    let mut machine = Machine::boot(&cluster, &format!("{NETWORK} -append '{line}'"));
+    connect(&cluster, &mut machine);
+    machine.run(&format!("grep N /sys/module/nvme_core/parameters/multipath && {WRITE_BLOCK}"));
+    let nodes = cluster.names("node");
+    for request in [WRITE_BLOCK, "dd if=/dev/nvme0n1 of=/dev/null bs=4k count=1 iflag=direct"] {
+        nodes.iter().for_each(|node| cluster.pause(node).unwrap());
+        machine.run(&format!("({request} || touch /failed) & sleep 35"));
+        nodes.iter().for_each(|node| cluster.resume(node).unwrap());
+        machine.run("wait; dmesg -c | grep 'nvme0.*timeout' && [ ! -e /failed ]");
+    }
 }

@@ -143,7 +143,6 @@ fn a_reload_widens_an_address_and_outlives_a_wrong_secret_and_a_port_that_is_tak
 }
 
 #[test]
-#[should_panic = "known issue guests-3"]
 fn a_configuration_that_is_spoilt_after_the_last_check_costs_no_guest() {
     let cluster = start();
     install_slow_program(&cluster);
@@ -151,7 +150,32 @@ fn a_configuration_that_is_spoilt_after_the_last_check_costs_no_guest() {
     begin_reload_with(&cluster, || fs::write(config_of(&cluster, "gateway-0"), "oops").unwrap());
     let asked = client.0.write_all(&header(raw::READ, 0, 0, 512));
     let is_served = asked.and_then(|()| client.receive(16)).is_ok();
-    assert!(is_served, "known issue guests-3: the next program has died of the file");
+    assert!(is_served, "the next program has died of the file");
+}
+
+#[test]
+fn nor_does_any_file_that_the_configuration_names() {
+    let cluster = start();
+    install_slow_program(&cluster);
+    let host = nvme::export(&cluster, MIB);
+    let (secrets, logs) = (cluster.scratch("secrets"), cluster.scratch("more-logs"));
+    let secret = "DHHC-1:00:AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACtVQoZ:";
+    fs::write(&secrets, format!("{} {secret}\n", host.nqn)).unwrap();
+    fs::create_dir(&logs).unwrap();
+    let mut client = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    let log = logs.join("log");
+    configure(&cluster, &format!("nvme-secrets = {secrets:?}\nlog = {{ file = {log:?} }}"));
+    let config = config_of(&cluster, "gateway-0");
+    let settings: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
+    let credential = config.with_file_name(settings["credential"].as_str().unwrap());
+    let good = fs::read(&secrets).unwrap();
+    begin_reload_with(&cluster, || {
+        fs::write(&credential, "oops").and(fs::write(&secrets, "oops")).unwrap();
+        fs::remove_dir_all(&logs).unwrap();
+    });
+    assert_eq!(client.write(0, b"kept"), 0);
+    fs::write(&secrets, good).unwrap();
+    assert!(host.connect(0).is_ok());
 }
 
 #[test]

@@ -15,7 +15,6 @@ use crate::script::Outcome;
 const OPEN_BUGS: &[(&str, &str, Expected)] = &[
     ("store-5", "trim_fills_index.py", Always("a neighbour gets ENOSPC")),
     ("monitor-4b", "listing_deposes_leader.py", Sometimes),
-    ("vms-7", "nvme_stall_without_multipath.py", Always("only the host without multipath")),
     ("monitor-5", "slow_path_to_leader.py", Sometimes),
     ("promises-9", "large_floods.py", Sometimes),
     ("promises-10", "sick_disk_returns.py", Sometimes),

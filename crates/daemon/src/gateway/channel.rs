@@ -189,6 +189,12 @@ impl Channel {
         Ok(Vec::new())
     }
 
+    /// The client has shown in some other way that it is alive. Returns what was withheld.
+    pub fn handle_proof(&mut self) -> Vec<(u64, Command)> {
+        self.probe.handle_proof();
+        mem::take(&mut self.withheld)
+    }
+
     /// Finds out whether a client that has hung up still reads, with no wait for its next reply, which
     /// begins with `opening`. If it has gone, its kernel resets the connection.
     pub fn probe_if_hung_up(&mut self, output: &SendQueue, opening: &[u8]) -> io::Result<()> {

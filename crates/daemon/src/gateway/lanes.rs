@@ -292,6 +292,13 @@ impl Claim {
         self.grant.borrow().as_ref().map(|grant| grant.volume)
     }
 
+    /// Returns once a read at `offset` has ended, however it did. It waits as a guest's would.
+    pub async fn touch(&self, offset: u64) {
+        let (Some(client), (done, wait)) = (self.place.client, oneshot::channel()) else { return };
+        self.place.lane_handle.tell(move |lane, now| lane.touch(now, client, offset, done));
+        _ = wait.await;
+    }
+
     /// Moves the guest to the volume's lane.
     pub fn seat(self, guest: impl Guest + 'static) {
         let Self { mut place, standing, .. } = self;

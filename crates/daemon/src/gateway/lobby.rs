@@ -10,7 +10,6 @@ use std::{fs, future, io};
 
 use anyhow::{Context, bail, ensure};
 use ballast_nbd::{Handshake, Refusal, Session, Step, Tls};
-use ballast_runtime::Keyring;
 use ballast_wire::control::AttachError;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -29,9 +28,10 @@ use super::nbd::Connection;
 use super::nvme::Target;
 use super::probe::Route;
 use super::reload::inherited_listener;
+use super::setup::{Setup, TlsTexts};
 use super::stream::Stream;
 use super::{Start, export_description};
-use crate::config::{GatewayConfig, NbdTls};
+use crate::config::NbdTls;
 
 /// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.
 const MAX_HANDSHAKES: usize = 4096;
@@ -57,16 +57,21 @@ pub struct Lobby {
 }
 
 impl Lobby {
-    pub fn bind(config: &GatewayConfig, keyring: &Keyring, start: Start) -> anyhow::Result<Self> {
+    pub fn bind(setup: &Setup, start: Start) -> anyhow::Result<Self> {
+        let Setup { config, keyring, .. } = setup;
         let listen = |what, address| {
             listen_tcp(address).with_context(|| format!("cannot serve {what} on {address}"))
         };
-        let nbd = nbd_guard(config)
+        let nbd = nbd_guard(setup)
             .and_then(|tls| Ok((config.nbd.map(|it| listen("NBD", it)).transpose()?, tls)));
         let (tcp, tls) = start.tolerate(Some(nbd))?.unwrap_or_default();
         let unix = start.tolerate(config.nbd_socket.as_deref().map(listen_unix))?;
         let target = config.nvme.map(|it| Target::new(it, config, keyring.identity().cluster));
         let target = start.tolerate(target)?.map(Arc::new);
+        // The secrets are read for each connection, so the hosts that a reload has kept do not need them.
+        if start == Start::Fresh {
+            target.iter().try_for_each(|target| target.check_secrets())?;
+        }
         let nvme = config.nvme.filter(|_| target.is_some()).map(|it| listen("NVMe", it));
         Ok(Self { tcp, unix, tls, nvme: start.tolerate(nvme)?, target })
     }
@@ -152,8 +157,9 @@ pub fn listen_unix(path: &Path) -> anyhow::Result<UnixListener> {
 
 /// The TLS that NBD over TCP requires, if any. Fails if strangers could use it, and the configuration
 /// does not say that they may.
-pub fn nbd_guard(config: &GatewayConfig) -> anyhow::Result<Option<TlsAcceptor>> {
-    let tls = config.nbd_tls.as_ref().map(acceptor).transpose()?;
+pub fn nbd_guard(Setup { config, texts, .. }: &Setup) -> anyhow::Result<Option<TlsAcceptor>> {
+    let files = config.nbd_tls.as_ref().zip(texts.nbd_tls.as_ref());
+    let tls = files.map(|(paths, texts)| acceptor(paths, texts)).transpose()?;
     if let Some(address) = config.nbd {
         ensure!(
             tls.is_some() || config.nbd_insecure || address.ip().is_loopback(),
@@ -164,22 +170,23 @@ pub fn nbd_guard(config: &GatewayConfig) -> anyhow::Result<Option<TlsAcceptor>> 
     Ok(tls)
 }
 
-fn acceptor(files: &NbdTls) -> anyhow::Result<TlsAcceptor> {
+fn acceptor(files: &NbdTls, texts: &TlsTexts) -> anyhow::Result<TlsAcceptor> {
     let unreadable = |path: &Path| format!("cannot read {}", path.display());
-    let certificates = |path: &Path| {
-        let all =
-            CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let certificates = |path: &Path, text: &str| {
+        let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
         all.with_context(|| unreadable(path))
     };
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates(&files.client_authority)?);
-    let key = PrivateKeyDer::from_pem_file(&files.key).with_context(|| unreadable(&files.key))?;
+    roots
+        .add_parsable_certificates(certificates(&files.client_authority, &texts.client_authority)?);
+    let key = PrivateKeyDer::from_pem_slice(texts.key.as_bytes())
+        .with_context(|| unreadable(&files.key))?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let clients = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
     let config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_client_cert_verifier(clients.build()?)
-        .with_single_cert(certificates(&files.certificate)?, key)?;
+        .with_single_cert(certificates(&files.certificate, &texts.certificate)?, key)?;
     Ok(Arc::new(config).into())
 }
 

@@ -19,6 +19,7 @@ mod nbd;
 mod nvme;
 mod probe;
 mod reload;
+mod setup;
 mod stream;
 mod trial;
 mod vhost;
@@ -33,10 +34,8 @@ use std::thread;
 use anyhow::ensure;
 use ballast_cast::Cast;
 use ballast_map::{ClusterId, VolumeId};
-use ballast_runtime::trust::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::load_keyring;
 use crate::config::GatewayConfig;
 use crate::http::Server;
 use crate::metrics;
@@ -45,6 +44,7 @@ use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
 pub(crate) use reload::{Invocation, Kept, inherited_listener, take_over};
+pub(crate) use setup::Setup;
 pub(crate) use trial::try_start;
 
 /// What an NBD client is told of the volume or snapshot that it has opened. Unlike a name, it is true
@@ -54,7 +54,7 @@ pub fn export_description(cluster: ClusterId, volume: VolumeId) -> String {
 }
 
 /// How the program came to be running.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Start {
     Fresh,
     Reload,
@@ -75,21 +75,21 @@ impl Start {
 
 /// Serves volumes until the process is told to stop. There are `guests` after a reload.
 pub(crate) fn run(
-    config: &GatewayConfig,
+    setup: &Setup,
     invocation: &Invocation,
     guests: Option<Vec<Kept>>,
 ) -> anyhow::Result<()> {
     ballast_runtime::tune_heap()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(serve(config, invocation, guests))
+    runtime.block_on(serve(setup, invocation, guests))
 }
 
 async fn serve(
-    config: &GatewayConfig,
+    setup: &Setup,
     invocation: &Invocation,
     guests: Option<Vec<Kept>>,
 ) -> anyhow::Result<()> {
-    let keyring = load_keyring(&config.credential, Role::Gateway)?;
+    let Setup { config, keyring, .. } = setup;
     let mut reload = reload::listen()?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -97,14 +97,14 @@ async fn serve(
     // is still running when a second is started by mistake.
     let start = if guests.is_some() { Start::Reload } else { Start::Fresh };
     reload::keep_tcp_listeners(&tcp_addresses(config));
-    let lobby = Lobby::bind(config, &keyring, start)?;
+    let lobby = Lobby::bind(setup, start)?;
     let mut exports =
         start.tolerate(config.vhost.as_deref().map(|it| Exports::bind(it, config)))?;
-    let lanes = Arc::new(Lanes::start(config, &keyring, lane_count(config)?)?);
+    let lanes = Arc::new(Lanes::start(config, keyring, lane_count(config)?)?);
     lanes.follow_monitors(invocation.config.clone(), config)?;
     let scraped = lanes.clone();
     let metrics = metrics::serve(
-        &Server::start(&keyring, &config.credential, None)?,
+        &Server::start(keyring, &config.credential, None)?,
         config.metrics,
         move || {
             let lanes = scraped.clone();
@@ -123,7 +123,7 @@ async fn serve(
         .await;
     let reload_or_stop = async {
         tokio::select! {
-            listeners = invocation.wait_for_reload(&mut reload, &lanes) => return Some(listeners),
+            prepared = invocation.wait_for_reload(&mut reload, &lanes) => return Some(prepared),
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
@@ -132,16 +132,16 @@ async fn serve(
         lanes.await_migrations().await;
         None
     };
-    let listeners = tokio::select! {
+    let prepared = tokio::select! {
         () = lobby.serve(&lanes) => None,
         () = Exports::serve_if_any(exports.as_mut(), &lanes) => None,
-        listeners = reload_or_stop => listeners,
+        prepared = reload_or_stop => prepared,
     };
     if let Some(exports) = exports {
         exports.close().await;
     }
-    if let Some(listeners) = listeners {
-        return invocation.reload(listeners, &lanes, nvme.as_deref()).await;
+    if let Some(prepared) = prepared {
+        return invocation.reload(prepared, &lanes, nvme.as_deref()).await;
     }
     tracing::info!("stopping");
     lanes.stop().await;

@@ -9,8 +9,8 @@
 //! after the arrival. Neither NBD nor NVMe has a ping, but a write that waits is owed a reply, whose
 //! first bytes are known: when there is nothing else to send, those bytes are sent early.
 //!
-//! A proxy acknowledges for its client, dead or alive. Behind one there is no proof, and a client
-//! that wants to write must connect again.
+//! A proxy acknowledges for its client, dead or alive. Behind one this proves nothing, and a client
+//! that wants to write must connect again. Most NVMe hosts can be pinged instead (`nvme/pings.rs`).
 
 use std::mem;
 use std::ops::Range;
@@ -58,6 +58,11 @@ impl Probe {
     /// only adds bytes, so under it the proof may come later, but never sooner.
     pub fn handle_unacknowledged(&mut self, bytes: usize) {
         self.sent = self.sent.filter(|&sent| sent <= bytes);
+    }
+
+    /// The client itself has answered something that was sent after the latest arrival.
+    pub fn handle_proof(&mut self) {
+        self.sent = None;
     }
 
     /// Whether writes must wait.

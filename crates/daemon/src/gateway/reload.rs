@@ -33,6 +33,7 @@ use tokio::time::timeout;
 
 use super::lanes::Lanes;
 use super::nvme::{self, Target};
+use super::setup::Setup;
 use super::trial::{self, Running};
 use super::{nbd, vhost};
 
@@ -78,6 +79,16 @@ pub struct Kept<F = OwnedFd> {
 struct Manifest {
     listeners: Vec<RawFd>,
     guests: Vec<Kept<RawFd>>,
+    /// The output of the program's trial. It is empty if an earlier release has run that.
+    #[serde(default)]
+    checked: String,
+}
+
+/// A reload that is about to happen.
+pub struct Prepared {
+    listeners: Vec<OwnedFd>,
+    /// Only the next program need understand it.
+    checked: String,
 }
 
 impl<F> Kept<F> {
@@ -111,28 +122,27 @@ impl Invocation {
         command
     }
 
-    /// Returns the listening sockets once a reload has been asked for that is likely to work, and the
-    /// guests are paused for it.
-    pub async fn wait_for_reload(&self, signal: &mut Signal, lanes: &Lanes) -> Vec<OwnedFd> {
+    /// Returns once a reload has been asked for that will work, and the guests are paused for it.
+    pub async fn wait_for_reload(&self, signal: &mut Signal, lanes: &Lanes) -> Prepared {
         loop {
             signal.recv().await;
             match self.prepare(lanes).await {
-                Ok(listeners) => return listeners,
+                Ok(prepared) => return prepared,
                 Err(error) => tracing::error!("not reloading: {error:#}"),
             }
         }
     }
 
     /// Succeeds with every guest paused and answered, unless that has failed too often.
-    async fn prepare(&self, lanes: &Lanes) -> anyhow::Result<Vec<OwnedFd>> {
+    async fn prepare(&self, lanes: &Lanes) -> anyhow::Result<Prepared> {
         let mut limits = PAUSES_MS.map(Duration::from_millis).into_iter().peekable();
         loop {
             // The files may have changed since the last attempt.
             let listeners = listening_sockets()?;
-            self.check(lanes, &listeners).await?;
+            let checked = self.check(lanes, &listeners).await?;
             let limit = limits.next().expect("the last attempt goes ahead");
             if timeout(limit, pause(lanes)).await.is_ok() || limits.peek().is_none() {
-                return Ok(listeners);
+                return Ok(Prepared { listeners, checked });
             }
             lanes.ask_all(|lane, _| lane.resume()).await;
             tracing::info!(?limit, "a guest's requests are slow, so the reload is put off");
@@ -140,7 +150,8 @@ impl Invocation {
         }
     }
 
-    async fn check(&self, lanes: &Lanes, listeners: &[OwnedFd]) -> anyhow::Result<()> {
+    /// Returns what the next program has found that it can start with.
+    async fn check(&self, lanes: &Lanes, listeners: &[OwnedFd]) -> anyhow::Result<String> {
         let maps = lanes.ask_all(|lane, _| {
             let map = lane.gateway.map();
             (map.epoch, map.settings.format, map.monitors.values().copied().collect())
@@ -156,13 +167,13 @@ impl Invocation {
         // Without the monitors this program can go on serving, and the next could open nothing.
         let answer = lanes.describe(String::new(), None).await;
         ensure!(answer != Err(AttachError::NoQuorum), "the monitors have no quorum");
-        Ok(())
+        Ok(String::from_utf8(outcome.stdout)?)
     }
 
     /// Returns only if it fails.
     pub async fn reload(
         &self,
-        listeners: Vec<OwnedFd>,
+        Prepared { listeners, checked }: Prepared,
         lanes: &Lanes,
         nvme: Option<&Target>,
     ) -> anyhow::Result<()> {
@@ -183,6 +194,7 @@ impl Invocation {
         let manifest = Manifest {
             listeners: listeners.into_iter().map(bequeath).collect::<io::Result<_>>()?,
             guests: guests.collect::<io::Result<_>>()?,
+            checked,
         };
         let manifest = bequeath(file_of(&serde_json::to_vec(&manifest)?)?)?;
         mask_signal(libc::SIG_BLOCK);
@@ -271,12 +283,16 @@ fn inherit(number: RawFd) -> io::Result<OwnedFd> {
 }
 
 /// What the last program has left, if this one was started by a reload. To be called once.
-pub fn take_over() -> anyhow::Result<Option<Vec<Kept>>> {
+pub fn take_over(config: &Path) -> anyhow::Result<Option<(Setup, Vec<Kept>)>> {
     let Some(manifest) = env::var_os(MANIFEST).and_then(number) else { return Ok(None) };
-    let Manifest { listeners, guests } = serde_json::from_slice(&contents_of(inherit(manifest)?)?)?;
+    let Manifest { listeners, guests, checked } =
+        serde_json::from_slice(&contents_of(inherit(manifest)?)?)?;
     let listeners = listeners.into_iter().map(|number| inherit(number).map(Socket::from));
     *unclaimed() = listeners.collect::<io::Result<_>>()?;
-    Ok(Some(guests.into_iter().map(|guest| guest.map_files(inherit)).collect::<io::Result<_>>()?))
+    let guests = guests.into_iter().map(|guest| guest.map_files(inherit));
+    let setup =
+        if checked.is_empty() { Setup::read(config) } else { Setup::from_trial(config, &checked) };
+    Ok(Some((setup?, guests.collect::<io::Result<_>>()?)))
 }
 
 fn unclaimed() -> std::sync::MutexGuard<'static, Vec<Socket>> {

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use anyhow::{Context, ensure};
-use ballast_runtime::Keyring;
 use ballast_runtime::trust::Identity;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
@@ -15,6 +14,7 @@ use socket2::SockRef;
 use super::exports::control_socket;
 use super::lobby::{listen_tcp, listen_unix, nbd_guard};
 use super::nvme::Target;
+use super::setup::Setup;
 use super::{lane_count, tcp_addresses};
 use crate::config::GatewayConfig;
 
@@ -91,14 +91,16 @@ fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
     one.port() != 0 && one.port() == other.port() && (is_any || one.ip() == other.ip())
 }
 
-/// Does all that a start does that could fail, short of booting.
-pub(crate) fn try_start(config: &GatewayConfig, keyring: &Keyring) -> anyhow::Result<()> {
+/// Does all that a start does that could fail, short of booting. A running gateway is then told, on
+/// the standard output, what to start the program with.
+pub(crate) fn try_start(setup: &Setup) -> anyhow::Result<()> {
+    let Setup { config, keyring, texts } = setup;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let _entered = runtime.enter();
     lane_count(config)?;
-    nbd_guard(config)?;
+    nbd_guard(setup)?;
     if let Some(address) = config.nvme {
-        Target::new(address, config, keyring.identity().cluster)?;
+        Target::new(address, config, keyring.identity().cluster)?.check_secrets()?;
     }
     if let Some(source) = config.address {
         UdpSocket::bind((source, 0)).with_context(|| format!("cannot connect from {source}"))?;
@@ -116,5 +118,5 @@ pub(crate) fn try_start(config: &GatewayConfig, keyring: &Keyring) -> anyhow::Re
             .with_context(|| format!("cannot make {}", directory.display()))?;
         running.try_unix(&control_socket(directory))?;
     }
-    Ok(())
+    Ok(serde_json::to_writer(io::stdout(), texts)?)
 }

@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::ops::Range;
 
-use ballast_gateway::{ClientId, Event, Gateway, Opened, Opener, Ticket};
+use ballast_gateway::{ClientId, Command, Event, Gateway, Opened, Opener, Ticket};
 use ballast_map::Time;
 use ballast_runtime::{Keyring, Mailbox, Reactor};
 use ballast_wire::Machine;
@@ -40,6 +40,8 @@ struct Reservation {
     reply: Option<Reply<Opened>>,
     /// The lobby watches it. Nothing until the volume is open.
     grant: watch::Sender<Option<Grant>>,
+    /// Dropped when the read of [`Lane::touch`] ends.
+    touching: Option<oneshot::Sender<()>>,
 }
 
 struct Seat {
@@ -218,9 +220,18 @@ impl Lane {
         self.close_hung_up(now, &volume);
         let client = self.gateway.open_for(now, &volume, opener);
         let (is_resumed, reply) = (matches!(opener, Opener::Resumed(_)), Some(reply));
-        let reservation = Reservation { volume, is_resumed, is_in_doubt: false, reply, grant };
+        let reservation =
+            Reservation { volume, is_resumed, is_in_doubt: false, reply, grant, touching: None };
         self.reservations.insert(client, reservation);
         client
+    }
+
+    /// Reads a byte through a reservation, and drops `done` when that has ended.
+    pub fn touch(&mut self, now: Time, client: ClientId, offset: u64, done: oneshot::Sender<()>) {
+        if let Some(reservation) = self.reservations.get_mut(&client) {
+            reservation.touching = Some(done);
+            self.gateway.submit(now, client, 0, Command::Read { offset, len: 1 });
+        }
     }
 
     /// Drops the guest if its reservation has lapsed.
@@ -431,7 +442,10 @@ impl Lane {
     fn handle_event(&mut self, now: Time, event: Event) {
         match event {
             Event::Completed { client, tag, result } => {
-                let Some(seat) = self.seats.get_mut(&client) else { return };
+                let Some(seat) = self.seats.get_mut(&client) else {
+                    self.reservations.entry(client).and_modify(|it| it.touching = None);
+                    return;
+                };
                 seat.guest.complete(tag, result);
                 seat.mark_dirty(client, &mut self.to_flush);
                 if seat.pulled == Pulled::Blocked {

@@ -31,6 +31,9 @@ pub async fn serve(
         if let Some((ticket, event)) = controller.poll_event() {
             link.answer(ticket, Ok(event));
         }
+        if let Some((ticket, ping)) = registration.pings.poll_send(&mut controller) {
+            link.answer(ticket, Ok(ping));
+        }
         let deadline = controller.keep_alive().map(|promised| heard + promised + GRACE);
         tokio::select! {
             biased;
@@ -49,6 +52,7 @@ pub async fn serve(
                 ensure!(allows(&grant, host), "{subsystem} no longer allows {host}");
                 grant.iter().for_each(|grant| controller.resize(grant.size));
             }
+            () = registration.pings.asked() => {}
             capsule = link.wait() => {
                 let capsule = capsule?;
                 heard = Instant::now();

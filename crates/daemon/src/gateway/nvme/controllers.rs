@@ -15,9 +15,10 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::super::reload::Kept;
 use super::super::stream::{FarEnd, far_end};
+use super::pings::Pings;
 
 /// A host's NQN, and a subsystem's.
-type Names = (String, String);
+pub type Names = (String, String);
 
 /// Where a reload gathers the queues.
 type Saving = mpsc::UnboundedSender<Kept>;
@@ -40,6 +41,7 @@ struct Entry {
     serial: u64,
     reload: oneshot::Sender<Saving>,
     io: Sockets,
+    pings: Arc<Pings>,
     is_ready: bool,
 }
 
@@ -52,6 +54,7 @@ pub struct Registration {
     pub connect: Connect,
     /// Says where to save the controller, or closes when it has been replaced.
     pub reload: oneshot::Receiver<Saving>,
+    pub pings: Arc<Pings>,
     controllers: Arc<Controllers>,
     serial: u64,
 }
@@ -65,11 +68,12 @@ impl Controllers {
         }
         table.last_serial += 1;
         let (serial, (sender, reload)) = (table.last_serial, oneshot::channel());
-        let entry = Entry { serial, reload: sender, io: Sockets::default(), is_ready: false };
+        let (io, pings) = (Sockets::default(), Arc::<Pings>::default());
+        let entry = Entry { serial, reload: sender, io, pings: pings.clone(), is_ready: false };
         if table.entries.insert(names(&connect), entry).is_some() {
             tracing::info!(connect.host, connect.subsystem, "a host has replaced its controller");
         }
-        Ok(Registration { connect, reload, controllers: self.clone(), serial })
+        Ok(Registration { connect, reload, pings, controllers: self.clone(), serial })
     }
 
     /// Whether an I/O queue has a controller to join.
@@ -80,15 +84,15 @@ impl Controllers {
     /// Ties an I/O queue's fate to its controller's. Its host must not yet have been told that the
     /// queue is open, so that it cannot hold a write that was meant for an earlier controller. A number
     /// that is in use is refused.
-    pub fn adopt(&self, connect: &Connect, socket: &Arc<Socket>) -> Result<(), Status> {
-        self.with_ready(connect, |Entry { io: Sockets(all), .. }| {
+    pub fn adopt(&self, connect: &Connect, socket: &Arc<Socket>) -> Result<Arc<Pings>, Status> {
+        self.with_ready(connect, |Entry { io: Sockets(all), pings, .. }| {
             let former = all.get(&connect.queue).and_then(Weak::upgrade);
             if former.is_some_and(|former| far_end(&*former) == FarEnd::Open) {
                 return Err(Status::InvalidQueue);
             }
             let former = all.insert(connect.queue, Arc::downgrade(socket));
             former.iter().for_each(shut_down);
-            Ok(())
+            Ok(pings.clone())
         })?
     }
 
@@ -155,6 +159,6 @@ fn shut_down(socket: &Weak<Socket>) {
     _ = socket.upgrade().map(|it| it.shutdown(Shutdown::Both));
 }
 
-fn names(connect: &Connect) -> Names {
+pub fn names(connect: &Connect) -> Names {
     (connect.host.clone(), connect.subsystem.clone())
 }

@@ -2,8 +2,11 @@
 
 use std::io::{self, ErrorKind};
 use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
 
 use ballast_gateway::{Answer, Command, CommandError};
+use ballast_map::Time;
 use ballast_nvme::{
     self as nvme, Capsule, Connect, Queue, Reply, Status, StreamError, Taken, Ticket,
 };
@@ -16,7 +19,15 @@ use super::super::guest::{Guest, Intake, Pulled};
 use super::super::probe::Route;
 use super::super::reload::SavedGuest;
 use super::super::writer::Writer;
+use super::pings::{Ping, Pings};
 use super::saved::Saved;
+use super::stalls::{self, Stalls};
+
+/// What a queue shares with the lobby.
+pub struct Ties {
+    pub pings: Arc<Pings>,
+    pub stalls: Arc<Stalls>,
+}
 
 struct Pending {
     ticket: Ticket,
@@ -24,6 +35,9 @@ struct Pending {
     /// How many of the gateway's commands are unanswered. Only a discard has several.
     parts: usize,
     failure: Option<Status>,
+    since: Time,
+    /// That of its first part.
+    range: Range<u64>,
 }
 
 pub struct Connection {
@@ -34,6 +48,9 @@ pub struct Connection {
     output: SendQueue,
     pending: Slab<Pending>,
     pending_bytes: usize,
+    ties: Ties,
+    /// Asked for since the latest arrival.
+    ping: Option<Ping>,
 }
 
 impl Connection {
@@ -43,6 +60,7 @@ impl Connection {
         mut queue: Queue,
         output: SendQueue,
         is_authenticated: bool,
+        ties: Ties,
     ) -> Self {
         queue.begin_io();
         channel.unfinished = queue.held();
@@ -54,6 +72,8 @@ impl Connection {
             output,
             pending: Slab::new(),
             pending_bytes: 0,
+            ties,
+            ping: None,
         }
     }
 
@@ -93,7 +113,8 @@ impl Connection {
             Ok(commands) if commands.is_empty() => self.answer(ticket, Ok(Reply::default())),
             Ok(commands) => {
                 self.pending_bytes += cost;
-                let pending = Pending { ticket, cost, parts: commands.len(), failure: None };
+                let (parts, range, since) = (commands.len(), commands[0].range(), intake.now);
+                let pending = Pending { ticket, cost, parts, failure: None, since, range };
                 let tag = self.pending.insert(pending) as u64;
                 commands.into_iter().for_each(|command| self.channel.submit(intake, tag, command));
             }
@@ -115,6 +136,11 @@ impl Guest for Connection {
     }
 
     fn dismiss(self: Box<Self>, reactor: &Reactor) {
+        let oldest = self.pending.iter().map(|(_, it)| it).min_by_key(|it| it.since);
+        if let Some(it) = oldest.filter(|it| ballast_runtime::now() - it.since >= stalls::MIN_WAIT)
+        {
+            self.ties.stalls.note(&self.connect, it.range.clone());
+        }
         self.channel.dismiss(reactor);
     }
 
@@ -177,6 +203,7 @@ impl Guest for Connection {
     }
 
     fn handle_arrival(&mut self, route: Route) {
+        self.ping = None;
         self.channel.handle_arrival(route);
     }
 
@@ -193,10 +220,21 @@ impl Guest for Connection {
     }
 
     fn is_probing(&self) -> bool {
-        self.channel.is_probing()
+        self.ping.is_some() || self.channel.is_probing()
     }
 
     fn probe(&mut self) -> io::Result<Vec<(u64, Command)>> {
+        self.ping = self.ping.or_else(|| self.ties.pings.ask());
+        if self.ping.take_if(|ping| self.ties.pings.is_answered(*ping)).is_some() {
+            return Ok(self.channel.handle_proof());
+        }
+        match self.ping {
+            Some(ping) if ping.is_overdue() => {
+                return Err(io::Error::other("its host does not show that it is alive"));
+            }
+            Some(_) => return Ok(Vec::new()),
+            None => {}
+        }
         // A read's answer begins otherwise, and will itself bring the proof.
         let is_reading = self.pending.iter().any(|(_, it)| it.ticket.returns_data());
         let opening = self.queue.completion_opening();

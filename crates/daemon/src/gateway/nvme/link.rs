@@ -16,7 +16,7 @@ use super::super::channel::Channel;
 use super::super::lobby::STEP_LIMIT;
 use super::super::reload::SavedGuest;
 use super::super::stream::Stream;
-use super::io::Connection;
+use super::io::{Connection, Ties};
 use super::saved::Saved;
 
 const READ_BYTES: usize = 2048;
@@ -126,13 +126,14 @@ impl Link {
     }
 
     /// Goes on as an I/O queue, over a socket from [`Self::share`].
-    pub fn into_io(self, connect: Connect, socket: Arc<Socket>) -> Connection {
+    pub fn into_io(self, connect: Connect, socket: Arc<Socket>, ties: Ties) -> Connection {
         Connection::new(
             Channel::new(Stream::Plain(socket), self.input),
             connect,
             self.queue,
             self.output,
             self.is_authenticated,
+            ties,
         )
     }
 

@@ -5,8 +5,10 @@ mod admin;
 mod controllers;
 mod io;
 mod link;
+mod pings;
 mod saved;
 mod secrets;
+mod stalls;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -29,10 +31,12 @@ use super::lobby::spawn_logged;
 use super::reload::{Kept, Standing};
 use crate::config::GatewayConfig;
 use controllers::{Controllers, Registration};
+use io::Ties;
 use link::Link;
 use saved::Saved;
 pub use saved::{ADMIN, IO};
 use secrets::SecretsFile;
+use stalls::Stalls;
 
 /// How long a volume that is open here may take to hear of a host that the monitors know it names.
 const NEWS_LIMIT: Duration = Duration::from_secs(5);
@@ -42,6 +46,7 @@ pub struct Target {
     cluster: ClusterId,
     secrets: Option<SecretsFile>,
     controllers: Arc<Controllers>,
+    stalls: Arc<Stalls>,
 }
 
 impl Target {
@@ -51,13 +56,18 @@ impl Target {
         config: &GatewayConfig,
         cluster: ClusterId,
     ) -> anyhow::Result<Self> {
-        let secrets = config.nvme_secrets.as_deref().map(SecretsFile::new).transpose()?;
+        let secrets = config.nvme_secrets.as_deref().map(SecretsFile::new);
         ensure!(
             secrets.is_some() || config.nvme_insecure || address.ip().is_loopback(),
             "anyone who reaches {address} could pose as any NVMe host: \
              set nvme-secrets, or set nvme-insecure = true"
         );
-        Ok(Self { cluster, secrets, controllers: Arc::default() })
+        Ok(Self { cluster, secrets, controllers: Arc::default(), stalls: Arc::default() })
+    }
+
+    /// Fails if the file of secrets would let no host in.
+    pub fn check_secrets(&self) -> anyhow::Result<()> {
+        self.secrets.iter().try_for_each(SecretsFile::check)
     }
 
     /// Sees a connection through its handshake, and discovery through to its end.
@@ -130,12 +140,13 @@ impl Target {
         if connect.queue == 0 {
             let (claim, namespace) =
                 self.open_namespace(&connect.host, volume, resumed, lanes).await?;
+            self.stalls.wait_out(connect, &claim, socket).await?;
             return Ok(Place::Admin(claim, namespace, self.controllers.register(connect.clone())?));
         }
         self.controllers.check(connect)?;
         let claim = open(volume, resumed, Opener::Companion, lanes).await?;
-        self.controllers.adopt(connect, socket)?;
-        Ok(Place::Io(claim))
+        let pings = self.controllers.adopt(connect, socket)?;
+        Ok(Place::Io(claim, Ties { pings, stalls: self.stalls.clone() }))
     }
 
     /// Returns the handshake's last command, and its answer if the queue is then admitted.
@@ -194,7 +205,7 @@ impl Target {
 /// What a queue is given when it is admitted.
 enum Place {
     Admin(Claim, Namespace, Registration),
-    Io(Claim),
+    Io(Claim, Ties),
 }
 
 impl Place {
@@ -207,12 +218,14 @@ impl Place {
                     saved.unwrap_or_else(|| Controller::new(&connect, Some(namespace)));
                 controller.resize(size);
                 registration.set_ready(controller.is_ready());
+                // No ping is due, but its queues must know whether they can ask for one.
+                registration.pings.poll_send(&mut controller);
                 spawn_logged(
                     "an NVMe controller",
                     admin::serve(link, controller, claim, registration),
                 );
             }
-            Self::Io(claim) => claim.seat(link.into_io(connect, socket)),
+            Self::Io(claim, ties) => claim.seat(link.into_io(connect, socket, ties)),
         }
     }
 }

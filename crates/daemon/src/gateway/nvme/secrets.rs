@@ -12,18 +12,21 @@ use crate::files;
 pub struct SecretsFile(PathBuf);
 
 impl SecretsFile {
+    pub fn new(path: &Path) -> Self {
+        Self(path.to_owned())
+    }
+
     /// A wrong line shuts out only its own host, as it does when it is added later. Fails if there
     /// are no others.
-    pub fn new(path: &Path) -> anyhow::Result<Self> {
-        let file = Self(path.to_owned());
-        let text = files::read(path)?;
-        let wrong = lines(&text).filter_map(|(number, line)| file.parse(number, line).err());
+    pub fn check(&self) -> anyhow::Result<()> {
+        let text = files::read(&self.0)?;
+        let wrong = lines(&text).filter_map(|(number, line)| self.parse(number, line).err());
         let mut wrong: Vec<_> = wrong.collect();
         if !wrong.is_empty() && wrong.len() == lines(&text).count() {
             return Err(wrong.swap_remove(0));
         }
         wrong.iter().for_each(|error| tracing::warn!("a host cannot connect: {error:#}"));
-        Ok(file)
+        Ok(())
     }
 
     pub fn find(&self, host: &str) -> anyhow::Result<Secrets> {

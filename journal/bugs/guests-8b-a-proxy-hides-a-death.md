@@ -1,0 +1,33 @@
+# guests-8b: a proxy hides a client's death
+
+This is mended for NVMe hosts. For NBD it stays open, because no default can mend it.
+
+**How it showed.** A proxy held a dead client's write, and passed it on after the client's successor had written the same block. The [probe](../late-writes.md) took the proxy's
+acknowledgement for the client's. `behind-proxy = true` prevents that, but only for those who set it. A test showed the same for an NVMe host whose successor has another name or transport.
+
+**Why no default can be safe for NBD.** Two connections are open, the first older than the second. The second writes `new` and is answered. The first then sends a write of `old`, and the second reads. That happens in two worlds:
+
+1. One live client has both. A volume opens "through any number of connections" and each block is linearizable (P29, P3), so the write must be done and the read must return `old`.
+2. The first is a proxy's, whose client died before the second was opened. P28 says that the read must return `new`.
+
+In both the gateway receives the same bytes at the same times, from the same addresses if all come through the proxy. It can get no more. An NBD server has no message that a client must answer, so the live client
+may stay silent until it has its reply. (Under TLS a request for new keys need not be answered before the client's next data.) The proxy acknowledges whatever it is sent, and may hold the hang-up for any time.
+In the first world the gateway must answer the write and the read in some finite time, so it gives the same answers in the second, and one of the two is wrong.
+`late.rs` has both worlds: `a_client_with_two_connections_overwrites…` passes, and `a_proxy_that_nobody_has_declared_lands_no_dead_clients_write…` is expected to fail. They send the same bytes.
+
+| default | what it does in the first world, or the second |
+| --- | --- |
+| only the newest connection writes | cuts off `nbdcopy`, and any VM whose volume somebody has looked at |
+| an older connection is closed only if it overwrites a newer one's block | still cuts off the first world's client. Not offering `MULTI_CONN` changes nothing, since two programs may have a connection each |
+| such a write waits some time for a hang-up | fails behind a proxy that is slower than that |
+| clients name themselves | NBD has no place for it that existing clients fill, so it is a setting again |
+
+**Fix for NVMe.** There the host itself can be made to answer. It keeps one request for an event with its controller, and sends the next only once that has been answered. So a write that is in doubt waits
+while the controller reports an event that means nothing, until the next request comes (`nvme/pings.rs`). Nothing that a dead host has left behind can contain that. Linux always keeps such a request.
+A host that never sends one is in the position of an NBD client.
+
+**Tests.** `a_proxy_that_nobody_has_declared_lands_no_dead_nvme_hosts_write…` and `an_nvme_host_that_answers_an_event…` fail without the fix. `linux_shows_that_it_is_alive…` pings Linux 6.1 and 6.12.
+
+**Afterwards.** The first reproducer speaks NBD, and sees what it did before.
+
+**Cost.** An NVMe queue's first write after another client's arrival waits for a round trip of the admin queue, and Linux raises a udev event. Behind a declared proxy, such a host no longer has to reconnect.
