@@ -10,7 +10,7 @@ A salvage made the log leap past it only if the copy was incomplete.
 
 **Fix.** Both orders put their epoch in the map, as `Settings::given_up`. A gateway forgets what it has seen acknowledged whenever that changes, however the map reached it.
 
-**What is left.** A member's refusal is still not shown in `status`.
+**Later.** `status` did not name a member's refusal as the cause of a wait. That is [gateway3-3](gateway3-small-faults.md).
 
 **Test.** `former::a_gateway_that_stayed_up_is_served_after_a_salvage_gives_up_its_write` in the simulator, seen to fail without the fix. No test misses a `declare-lost`, which now takes the same path.
 

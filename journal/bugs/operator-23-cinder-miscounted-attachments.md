@@ -15,5 +15,5 @@ The last part of operator-R, `up --disk`, is [with the other disks](operator-7-d
 
 **Cost.** An upload of an attached volume makes a clone. If `cinder-volume` dies in those 15 s, the host stays allowed, as it did before.
 
-**Attacked.** The watcher was only read: it takes the volume's lock, and spares a host whose attachment is being made. If the monitors are away when it acts, it gives up and the host stays allowed.
+**Attacked.** The watcher was only read: it takes the volume's lock, and spares a host whose attachment is being made. If the monitors were away when it acted, it gave up. That is [gateway3-2](gateway3-small-faults.md).
 A monitor's state under `up` was seen to have mode 0600.

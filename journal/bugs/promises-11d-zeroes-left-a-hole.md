@@ -10,6 +10,6 @@
 
 **Cost.** A partial write has one more byte on the wire. An ordinary write of zeroes to part of a hole now takes space, as one to a whole block always did.
 
-**Not changed.** A trim of part of a hole, in a segment that already has its space, still writes a block of zeroes. That takes no more space, but block status then calls it data.
+**Later.** A trim of part of a hole, in a segment that already had its space, still wrote a block of zeroes. That is [gateway3-1](gateway3-small-faults.md).
 
 **Attacked.** By reading only. A write that now leaves a hole also did before, so no bytes can change.

@@ -46,6 +46,7 @@ COPIES = 3
 # In seconds: how long a gateway may take to close a volume, or be found dead.
 CLOSE_LIMIT = 15
 POLL = 0.2
+RETRY_AFTER = 2
 
 
 def _translated(method):
@@ -249,8 +250,15 @@ class BallastDriver(driver.VolumeDriver):
     def _watch_departures(self, volume, host):
         """Cinder forgets an attachment only after the driver's answer, so two that go together each see the other."""
         deadline = time.monotonic() + CLOSE_LIMIT
-        while time.monotonic() < deadline and not self._cut_off_if_gone(volume, host):
-            time.sleep(POLL)
+        while True:
+            try:
+                if self._cut_off_if_gone(volume, host) or time.monotonic() > deadline:
+                    return
+                time.sleep(POLL)
+            except client.Error as error:
+                # Nobody else would cut the host off. The attachments are looked at anew each time.
+                LOG.warning("%s may still allow %s, and will be tried again: %s", volume.name, host, error)
+                time.sleep(RETRY_AFTER)
 
     @coordination.synchronized("ballast-{volume.id}")
     def _cut_off_if_gone(self, volume, host):

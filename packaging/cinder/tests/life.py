@@ -31,6 +31,8 @@ from cinder.db import migration
 from cinder.volume import api, qos_specs, volume_types
 from oslo_log import log
 
+from ballast_cinder import client
+
 CLUSTER, PROGRAM, GUEST_NQN = sys.argv[1:]
 PROCESSES = {it["name"]: it for it in json.loads(Path(CLUSTER, "cluster.json").read_text())["processes"]}
 GIB = 1 << 30
@@ -206,6 +208,18 @@ for leaving in pair:
     manager.attachment_delete(ADMIN, leaving.id, volume)
 for leaving in pair:
     volume.finish_detach(leaving.id)
+until(lambda: info(volume)["nvme_hosts"] == [GUEST_NQN] and not info(volume)["shared"])
+volume.refresh()
+
+print("The same, while the monitors are away for longer than a request lasts", file=sys.stderr)
+pair = [attach(volume, "nqn.2027-01.test:target") for _ in range(2)]
+for leaving in pair:
+    manager.attachment_delete(ADMIN, leaving.id, volume)
+away = client.Error("no monitor with a quorum answered")
+with mock.patch.object(client.Client, "_request", side_effect=away) as request:
+    for leaving in pair:
+        volume.finish_detach(leaving.id)
+    until(lambda: request.call_count >= len(pair))
 until(lambda: info(volume)["nvme_hosts"] == [GUEST_NQN] and not info(volume)["shared"])
 volume.refresh()
 

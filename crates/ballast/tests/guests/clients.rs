@@ -129,6 +129,20 @@ fn zeroing_part_of_a_block_takes_its_space_only_with_no_hole() {
 }
 
 #[test]
+fn a_trim_of_part_of_a_hole_leaves_it_a_hole_beside_data_too() {
+    let cluster = start();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    let mut raw = Raw::open(&uri).unwrap();
+    assert_eq!(raw.write(0, &[1; 4096]), 0);
+    // This read finds the write applied, so that its segment has its space.
+    raw.assert_holds(0, &[1; 4096]);
+    assert_eq!(raw.ask(TRIM, 0, 4096 - 512, 1024), 0);
+    raw.assert_holds(0, &[vec![1; 4096 - 512], vec![0; 4096 + 512]].concat());
+    let map = sh(&cluster, &format!("nbdinfo --map {uri}"));
+    assert!(map.split_whitespace().take(4).eq(["0", "4096", "0", "data"]), "{map}");
+}
+
+#[test]
 fn fio_verifies_random_writes_of_mixed_sizes_on_several_volumes() {
     let cluster = start();
     let mut jobs = String::new();

@@ -53,13 +53,17 @@ fn cause(state: &State, stalls: &Stalls, wait: &Wait) -> String {
     let primary = group.primary();
     let awaited: Vec<_> = stalls.awaited(id).collect();
     let others: Vec<_> = awaited.iter().copied().filter(|node| *node != primary).collect();
-    let down: Vec<_> = group.informed().filter(|node| !state.map.is_alive(*node)).collect();
+    let down: BTreeSet<_> = group.informed().filter(|node| !state.map.is_alive(*node)).collect();
+    let down = Vec::from_iter(down);
     let slow: Vec<_> = group.nodes().filter(|node| doubts.slow.contains(node)).collect();
     let lacks_member = group.acting.iter().any(|node| !state.is_sound(*node, doubts));
     let copier = group.learners.iter().find(|learner| learner.wanted).map(|it| it.node);
     match copier.or(doubts.stale.first().copied()).filter(|node| state.map.is_alive(*node)) {
         _ if wait.is_silent && state.map.is_alive(asked) => {
             format!("the gateway cannot reach {}", name(asked))
+        }
+        _ if group.acting.iter().all(|node| doubts.stale.contains(node)) => {
+            "its members refuse it, since their copies may all lack acknowledged writes".into()
         }
         _ if !others.is_empty() => format!("{} waits for {}", name(primary), list(&others)),
         _ if !awaited.is_empty() => format!("{} waits for its own disk", name(primary)),

@@ -60,6 +60,16 @@ fn what_one_gateway_proves_stops_the_group_for_all_until_an_operator_acts() {
 }
 
 #[test]
+fn status_says_why_the_members_refuse_a_gateway() {
+    for (members, cause) in [(3, "lack acknowledged writes"), (2, "without node-1, which")] {
+        let (mut s, _) = forget_a_write_and_start(members);
+        assert!(!is_served(&mut s, Intent::Read));
+        let warnings = s.status().expect("there is a quorum").warnings;
+        assert!(warnings.iter().any(|it| it.contains(cause)), "{warnings:?}");
+    }
+}
+
+#[test]
 fn a_proof_that_comes_during_peering_counts_after_its_gateway_has_gone() {
     for intent in [Intent::Read, Intent::Write] {
         let (mut s, [.., last]) = forget_a_write_and_start(2);
