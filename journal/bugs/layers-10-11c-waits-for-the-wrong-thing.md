@@ -8,7 +8,7 @@ abandoned commands waited for the limits. Mending that alone was not enough: ove
 until it is sent a reply.
 
 **Fix.** Reclaiming waits for the holder. Closing wakes the volume, and a limited client that hangs up is sent the first bytes of its next reply at
-once. A flattening is still handed to another gateway after 15 s of silence, which ends the lane that had it, since it would otherwise never finish.
+once.
 
 **Test.** The simulator's `layers::deleting_a_snapshot_waits_for_a_holder_that_is_cut_off_and_does_not_end_it`, and the gateway's
 `a_limited_volume_is_detached_as_soon_as_its_client_has_gone` and `isolation::a_volume_that_is_deep_in_debt_closes_as_soon_as_its_client_has_gone`.
@@ -17,5 +17,8 @@ once. A flattening is still handed to another gateway after 15 s of silence, whi
 
 **Cost.** If a volume's gateway is dead, its deleted snapshots keep their space until it is opened elsewhere, snapshotted or deleted.
 
-**Attacked.** A gateway that is cut off from the monitors while it flattens is still ended, with all the guests of that lane, once another gateway takes the work.
-`layers::nor_does_a_flattening_end_a_gateway_that_is_cut_off` shows it, and is expected to fail. The fix for layers-11c was only read.
+**Attacked.** A gateway that was cut off from the monitors while it flattened was still ended, with all the guests of that lane, once another gateway took the work. The fix for layers-11c was only read.
+
+**Second fix.** Every copy of a flattening writes the same bytes to the same layer, so two gateways may do it at once. Its export is now shared, and the second waits for nobody.
+When it is finished the export is deleted, and nodes refuse its passes. If it had several holders, the parent is kept until that map has reached every acting member, so a late copier never reads layers that are being freed.
+`layers::nor_does_a_flattening_end_a_gateway_that_is_cut_off` fails without that. A gateway that returns may copy some blocks again.

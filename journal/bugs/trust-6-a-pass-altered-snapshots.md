@@ -15,8 +15,6 @@ A primary may hear of the snapshot late, so its readers fence each group first, 
 
 **Cost.** The map has a few bytes for each volume that has had a snapshot. Stacks and the map have changed. A lane's first read of a new snapshot in each group waits for one empty entry.
 
-**What is left.** A gateway can go on reading a snapshot that it once had open. While a volume is granted to it, it can use the volume without attaching it.
-`liars::a_snapshot_s_pass_ends_with_its_grant_too` shows the first, and is expected to fail.
+**What was left** is [mended too](own-5-old-passes-stayed-good.md), and that replaced the barring of lanes.
 
 **Attacked.** Passes were followed, by reading, through a rollback, a deleted snapshot, a restore and a change of lane, and none could alter a snapshot.
-`liars::a_pass_ends_when_another_gateway_opens_the_volume` shows the second remainder, and is expected to fail.

@@ -119,7 +119,8 @@ impl Gateway {
         if let Some(at) = all.iter().position(|it| it.name == name) {
             self.report_flattening(at);
         } else if all.iter().filter(|it| it.obstacle.is_none()).count() < MAX_FLATTENINGS {
-            let client = self.open_export(now, &name, Opener::Newcomer);
+            // It need not wait for another gateway's copies, which have the same bytes.
+            let client = self.open_export(now, &name, Opener::Companion);
             let volume = self.lane.volumes.names[&name];
             self.lane.volumes[volume].backlog.is_background = true;
             self.flattenings.push(Flattening {

@@ -1,5 +1,6 @@
 //! The difference between one epoch of the map and the next.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -49,8 +50,8 @@ pub enum Change {
     Layers(VolumeId),
     /// The volume has a new snapshot, whose highest layer is this.
     Frozen(VolumeId, u32),
-    /// The lane's passes for the volume are refused until its incarnation ends, or are good again.
-    Barred(GatewayId, VolumeId, bool),
+    /// Only the gateways with these numbers have good passes for the volume or snapshot.
+    Bearers(VolumeId, BTreeSet<u32>),
     /// It names its own epoch, since a summary spans many.
     Rewrite(Epoch, Rewrite),
 }
@@ -104,10 +105,10 @@ impl Map {
             Change::Gateway(id, incarnation) => {
                 self.gateways.remove(id);
                 self.gateways.extend(incarnation.map(|incarnation| (*id, incarnation)));
-                self.barred.retain(|(gateway, _)| gateway != id);
             }
-            Change::Barred(id, volume, true) => drop(self.barred.insert((*id, *volume))),
-            Change::Barred(id, volume, false) => drop(self.barred.remove(&(*id, *volume))),
+            Change::Bearers(volume, gateways) => {
+                drop(self.bearers.insert(*volume, gateways.clone()))
+            }
             Change::Found(groups) => self.groups.clone_from(groups),
             Change::Group(id, group) => self.groups[id.0 as usize].clone_from(group),
             Change::Split => {
@@ -117,7 +118,7 @@ impl Map {
             Change::DeleteVolume(volume) => {
                 self.deleted.insert(*volume);
                 self.frozen.remove(volume);
-                self.barred.retain(|(_, barred)| barred != volume);
+                self.bearers.remove(volume);
             }
             Change::Frozen(volume, layer) => drop(self.frozen.insert(*volume, *layer)),
             Change::Reclaim(reclaim) => self.reclaim.clone_from(reclaim),

@@ -34,8 +34,9 @@ pub struct Map {
     pub lagging: BTreeSet<NodeId>,
     /// The one incarnation of each gateway that may read and write. All others have ended.
     pub gateways: BTreeMap<GatewayId, Incarnation>,
-    /// The lanes that may still have a pass for a volume which is no longer granted to them.
-    pub barred: BTreeSet<(GatewayId, VolumeId)>,
+    /// For each volume or snapshot of which some pass has been withdrawn, the numbers of the gateways
+    /// whose passes are good.
+    pub bearers: BTreeMap<VolumeId, BTreeSet<u32>>,
     /// Indexed by [`GroupId`]. Empty until enough nodes have joined; after that a power of two.
     pub groups: Vec<Group>,
     /// For each volume that has had a snapshot, the highest layer of its latest. A pass that is for

@@ -41,6 +41,7 @@ use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Request};
 use ballast_wire::control::Rejection;
+use ballast_wire::layers::is_barred;
 use ballast_wire::replica::{Body, Envelope, Follow, Lead};
 use ballast_wire::{Machine, MapMessage, Marker, Message, Tempo};
 
@@ -253,10 +254,12 @@ impl Node {
     fn start(&mut self, gateway: GatewayId, turn: Turn, request: Request) {
         let cx = &mut self.cx;
         let (id, receipt) = (cx.map().group_of(request.key), Receipt::new(gateway, &request, turn));
-        if cx.map().deleted.contains(request.key.volume) || request.is_barred(cx.map(), gateway) {
+        if cx.map().deleted.contains(request.key.volume) {
             cx.refuse(receipt, Refusal::Denied);
         } else if cx.has_ended(receipt) {
             cx.refuse(receipt, Refusal::Ended);
+        } else if is_barred(cx.map(), gateway, request.key.volume, request.stack.as_deref()) {
+            cx.refuse(receipt, Refusal::Denied);
         } else if let Some(group) = self.groups.stir(id) {
             group.handle_request(cx, receipt, request);
         } else {

@@ -3,7 +3,7 @@
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use ballast_map::{ChunkKey, Epoch, GatewayId, GroupId, Incarnation, Map, Span, VolumeId};
+use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, Map, Span, VolumeId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -218,7 +218,7 @@ impl PassKey {
         hasher.write(&self.pass(gateway_number, incarnation, volume).0.to_le_bytes());
         hasher.write(&[stack.has_parent.into(), stack.floor.is_some().into()]);
         hasher.write(&stack.floor.unwrap_or(0).to_le_bytes());
-        hasher.write(&stack.flattening.map_or(u64::MAX, |export| export.0.into()).to_le_bytes());
+        hasher.write(&stack.export.map_or(u64::MAX, |export| export.0.into()).to_le_bytes());
         for (first, last) in stack.layers.ranges() {
             hasher.write(&first.to_le_bytes());
             hasher.write(&last.to_le_bytes());
@@ -268,7 +268,7 @@ impl Write {
     /// gateway has the answer to all such writes before the snapshot is published.
     pub fn is_outdated(&self, map: &Map, volume: VolumeId, stack: Option<&Stack>) -> bool {
         let top = stack.and_then(|stack| stack.layers.top()).unwrap_or(0);
-        match stack.and_then(|stack| stack.flattening) {
+        match stack.and_then(|stack| stack.export) {
             _ if *self == Self::Fence => false,
             Some(export) => map.deleted.contains(export),
             None => map.frozen.get(&volume).is_some_and(|frozen| top <= *frozen),
@@ -277,13 +277,6 @@ impl Write {
 }
 
 impl Request {
-    /// Whether its pass has outlived the grant. One for a snapshot has not, since a clone that is
-    /// granted to the gateway may need it.
-    pub fn is_barred(&self, map: &Map, gateway: GatewayId) -> bool {
-        map.barred.contains(&(gateway, self.key.volume))
-            && self.stack.as_ref().is_none_or(|it| it.floor.is_some() && it.flattening.is_none())
-    }
-
     /// The memory that its checksums and its stack take.
     pub fn list_bytes(&self) -> usize {
         let sums = match &self.action {
@@ -327,8 +320,7 @@ mod tests {
     fn a_flattening_writes_beneath_snapshots_until_it_is_over() {
         let (clone, export) = (VolumeId(2), VolumeId(3));
         let mut map = Map { frozen: [(clone, 1)].into(), ..Map::default() };
-        let stack =
-            Stack { layers: LayerSet::up_to(0), flattening: Some(export), ..Stack::default() };
+        let stack = Stack { layers: LayerSet::up_to(0), export: Some(export), ..Stack::default() };
         let is_outdated =
             |map: &Map| Write::Zero(Span::WHOLE).is_outdated(map, clone, Some(&stack));
         assert!(!is_outdated(&map));
@@ -344,7 +336,7 @@ mod tests {
             Stack { floor: Some(0), ..frozen.clone() },
             Stack { layers: LayerSet::up_to(4), ..frozen.clone() },
             Stack { has_parent: true, ..frozen.clone() },
-            Stack { flattening: Some(VolumeId(0)), ..frozen.clone() },
+            Stack { export: Some(VolumeId(0)), ..frozen.clone() },
         ];
         let mut passes = others.map(|stack| key.layered_pass(1, life, volume, &stack)).to_vec();
         passes.extend([key.pass(1, life, volume), key.layered_pass(1, life, VolumeId(3), &frozen)]);

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ballast_map::{Epoch, GroupId, LayerSet, VolumeId};
+use ballast_map::{Epoch, GatewayId, GroupId, LayerSet, Map, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::client::Pass;
@@ -18,8 +18,23 @@ pub struct Stack {
     pub floor: Option<u32>,
     /// Some gateway may read absent blocks from a parent, so a trim must never leave one absent.
     pub has_parent: bool,
-    /// The export through which the clone is being flattened, if that is what the stack is for.
-    pub flattening: Option<VolumeId>,
+    /// The snapshot, clone or flattening that the gateway has opened, unless it has opened the volume
+    /// whose layers these are. The pass ends when it loses that.
+    pub export: Option<VolumeId>,
+}
+
+impl Stack {
+    /// Nothing else writes a volume's layers through another export.
+    pub fn is_for_flattening(&self) -> bool {
+        self.floor.is_some() && self.export.is_some()
+    }
+}
+
+/// Whether the pass that `gateway` has for `volume` and `stack` has been withdrawn.
+pub fn is_barred(map: &Map, gateway: GatewayId, volume: VolumeId, stack: Option<&Stack>) -> bool {
+    let opened = stack.and_then(|stack| stack.export).unwrap_or(volume);
+    map.deleted.contains(opened)
+        || map.bearers.get(&opened).is_some_and(|bearers| !bearers.contains(&gateway.number))
 }
 
 /// How a gateway reads and writes a snapshot, a clone, or a volume that has had snapshots.

@@ -60,7 +60,7 @@ pub struct Signer {
 #[derive(Default)]
 struct Pages {
     groups: Vec<Digest>,
-    frozen: BTreeMap<u32, Digest>,
+    volumes: BTreeMap<u32, Digest>,
     without_roles: bool,
 }
 
@@ -146,10 +146,14 @@ impl Signer {
 impl Pages {
     fn of(map: &Map) -> Self {
         let count = map.groups.len().exact::<u32>().div_ceil(GROUPS_IN_PAGE);
-        let frozen: BTreeSet<_> = map.frozen.keys().map(|it| it.0 / VOLUMES_IN_PAGE).collect();
+        let ids = map.frozen.keys().chain(map.bearers.keys());
+        let pages: BTreeSet<_> = ids.map(|it| it.0 / VOLUMES_IN_PAGE).collect();
         Self {
             groups: (0..count).map(|page| digest_groups(map, page)).collect(),
-            frozen: frozen.into_iter().flat_map(|it| Some((it, digest_frozen(map, it)?))).collect(),
+            volumes: pages
+                .into_iter()
+                .flat_map(|it| Some((it, digest_volumes(map, it)?)))
+                .collect(),
             without_roles: map.settings.summaries,
         }
     }
@@ -166,7 +170,9 @@ impl Pages {
         for change in &delta.changes {
             match change {
                 Change::Group(GroupId(id), _) => _ = groups.insert(id / GROUPS_IN_PAGE),
-                Change::Frozen(VolumeId(id), _) | Change::DeleteVolume(VolumeId(id)) => {
+                Change::Frozen(VolumeId(id), _)
+                | Change::Bearers(VolumeId(id), _)
+                | Change::DeleteVolume(VolumeId(id)) => {
                     volumes.insert(id / VOLUMES_IN_PAGE);
                 }
                 _ => {}
@@ -176,8 +182,8 @@ impl Pages {
             self.groups[page as usize] = digest_groups(map, page);
         }
         for page in volumes {
-            self.frozen.remove(&page);
-            self.frozen.extend(digest_frozen(map, page).map(|digest| (page, digest)));
+            self.volumes.remove(&page);
+            self.volumes.extend(digest_volumes(map, page).map(|digest| (page, digest)));
         }
     }
 
@@ -190,7 +196,7 @@ impl Pages {
             nodes,
             lagging,
             gateways,
-            barred,
+            bearers: _,
             groups: _,
             frozen: _,
             deleted,
@@ -198,8 +204,8 @@ impl Pages {
             rewrites,
             settings,
         } = map;
-        let members = (monitors, nodes, lagging, gateways, barred);
-        let pages = (&self.groups, &self.frozen);
+        let members = (monitors, nodes, lagging, gateways);
+        let pages = (&self.groups, &self.volumes);
         Digest::of(&(epoch, public_key, members, pages, deleted, reclaim, rewrites, settings))
     }
 }
@@ -217,10 +223,12 @@ fn digest_groups(map: &Map, page: u32) -> Digest {
     Digest::of(&groups.iter().map(|group| (&group.home, guests(group))).collect::<Vec<_>>())
 }
 
-fn digest_frozen(map: &Map, page: u32) -> Option<Digest> {
-    let from = map.frozen.range(VolumeId(page * VOLUMES_IN_PAGE)..);
-    let entries: Vec<_> = from.take_while(|(id, _)| id.0 / VOLUMES_IN_PAGE == page).collect();
-    (!entries.is_empty()).then(|| Digest::of(&entries))
+fn digest_volumes(map: &Map, page: u32) -> Option<Digest> {
+    let first = page * VOLUMES_IN_PAGE;
+    let ids = VolumeId(first)..=VolumeId(first.saturating_add(VOLUMES_IN_PAGE - 1));
+    let frozen: Vec<_> = map.frozen.range(ids.clone()).collect();
+    let bearers: Vec<_> = map.bearers.range(ids).collect();
+    (!frozen.is_empty() || !bearers.is_empty()).then(|| Digest::of(&(frozen, bearers)))
 }
 
 #[cfg(test)]
@@ -244,6 +252,7 @@ mod tests {
             Change::Found(vec![group([0, 1, 2]); 64]),
             Change::Group(GroupId(40), group([2, 1, 0])),
             Change::Frozen(VolumeId(300), 1),
+            Change::Bearers(VolumeId(900), [2].into()),
             Change::Split,
             Change::Settings(Settings { summaries: true, ..Settings::default() }),
             Change::Group(GroupId(127), group([0, 1, 3])),

@@ -131,19 +131,6 @@ impl State {
         }
     }
 
-    /// A gateway that has given a volume back still has its pass, so the nodes must be told when
-    /// the volume is no longer granted to it.
-    pub(super) fn review_passes(&mut self, id: VolumeId) {
-        let Some(volume) = self.catalogue.get(id) else { return };
-        let changes = self.map.gateways.keys().filter_map(|&lane| {
-            let gateway = &self.gateways[&lane];
-            let is_barred = gateway.has_detached(id, 0) && !volume.is_granted_to(&gateway.name);
-            let is_news = is_barred != self.map.barred.contains(&(lane, id));
-            is_news.then_some(Change::Barred(lane, id, is_barred))
-        });
-        changes.collect::<Vec<_>>().into_iter().for_each(|change| self.change(change));
-    }
-
     pub(super) fn boot_gateway(
         &mut self,
         id: GatewayId,
@@ -190,6 +177,7 @@ impl State {
                 self.gateway_mut(id).note_detach(volume, token);
                 if self.holder_mut(id, life, volume).is_some_and(|holder| holder.token <= token) {
                     self.release(id, volume);
+                    self.review_passes(volume);
                 }
             }
             GatewayCommand::Flattened { volume, done } => {
@@ -226,6 +214,7 @@ impl State {
         volume
             .holders
             .insert(id, Holder { incarnation, token, heeded: volume.revision, accepted: false });
+        self.review_passes(volume_id);
     }
 
     fn end_gateway(&mut self, id: GatewayId, incarnation: Incarnation) {

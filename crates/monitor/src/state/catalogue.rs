@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use ballast_map::{Epoch, GatewayId, VolumeId};
+use ballast_map::{Epoch, GatewayId, Incarnation, VolumeId};
 use ballast_wire::control::{Limits, Migration};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,8 @@ pub struct Volume {
     /// See [`Grant::fence`](ballast_wire::control::Grant::fence).
     pub fence: Epoch,
     pub holders: BTreeMap<GatewayId, Holder>,
+    /// The lanes that have been given a pass for it which may still be good.
+    pub passes: BTreeMap<GatewayId, Incarnation>,
     /// Set if this is no volume, but the export of a snapshot of that one, or of its flattening.
     pub owner: Option<VolumeId>,
 }

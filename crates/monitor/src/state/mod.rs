@@ -20,6 +20,7 @@ mod model;
 mod nodes;
 mod numbered;
 mod orders;
+mod passes;
 mod plan;
 mod replay;
 mod restore;

@@ -151,7 +151,6 @@ impl State {
             self.record(EventKind::Ordered, name.into(), format!("volume resized to {size} bytes"));
         }
         self.pass_on_grant(id);
-        self.review_passes(id);
         snapshots.into_iter().for_each(|snapshot| self.revise(snapshot));
         Ok(())
     }
@@ -163,6 +162,7 @@ impl State {
         if volume.is_shared() {
             self.forest.pause(id);
         }
+        self.review_passes(id);
     }
 
     /// One event however many they are, or a large batch would push every other event out.

@@ -200,7 +200,9 @@ impl State {
         if self.flattening_of(id).is_none() {
             let size = self.forest.trees[&parent.volume].snapshots[&parent.snapshot].size;
             let limits = Limits { weight: FLATTENING_WEIGHT, ..Limits::default() };
-            let export = Volume { name: flattening_name(id), size, limits, ..Volume::default() };
+            // Every copy writes the same bytes, so a silent gateway need not be ended to hand its work on.
+            let (name, shared_since) = (flattening_name(id), Some(0));
+            let export = Volume { name, size, limits, shared_since, ..Volume::default() };
             let export = self.catalogue.add_export(id, export)?;
             self.forest.flattening.insert(export, 0);
         }
@@ -219,6 +221,10 @@ impl State {
 
     pub(super) fn finish_flattening(&mut self, clone: VolumeId) {
         if let Some(export) = self.flattening_of(clone) {
+            // Another holder may still be copying, so the parent stays until every node refuses it.
+            if self.catalogue.get(export).is_some_and(|it| it.holders.len() > 1) {
+                self.forest.note_fence(export, self.step.epoch);
+            }
             self.remove_export(export);
         }
         self.forest.tree_mut(clone).parent.as_mut().expect("it is a clone").is_copied = true;
@@ -235,6 +241,7 @@ impl State {
             return self.change(Change::DeleteVolume(id));
         }
         self.abandon_snapshot(id, "the volume was deleted meanwhile");
+        self.withdraw_passes(id);
         self.exports_of(id).into_iter().for_each(|export| self.remove_export(export));
         let tree = self.forest.tree_mut(id);
         (tree.head, tree.has_garbage) = (None, true);
@@ -246,6 +253,7 @@ impl State {
         let names = self.catalogue.get(id).and_then(|volume| volume.granted_to.clone());
         for export in self.exports_of(id) {
             self.catalogue.get_mut(export).expect("it is listed").granted_to.clone_from(&names);
+            self.review_passes(export);
         }
     }
 

@@ -33,7 +33,7 @@ pub struct Forest {
     pub flattening: BTreeMap<VolumeId, u64>,
     /// What waits for a place in the map's round.
     pub plans: BTreeMap<VolumeId, ReclaimPlan>,
-    /// When a gateway last ended with anything attached.
+    /// When a gateway last ended with anything attached, or had a flattening taken from it.
     pub last_fence: Epoch,
     /// Every acting member of every group has had this map.
     pub spread: Epoch,
@@ -198,6 +198,7 @@ impl State {
         let owner = export.owner.unwrap_or(id);
         let tree = self.forest.trees.get(&owner)?;
         let level = |volume, snapshot, stack: Stack, fence| {
+            let stack = Stack { export: (id != volume).then_some(id), ..stack };
             let pass = self.key.layered_pass(gateway.number, life, volume, &stack);
             Level { volume, snapshot, stack: Arc::new(stack), pass, fence }
         };
@@ -206,8 +207,8 @@ impl State {
             level(volume, Some(id), Stack { layers: layers.clone(), ..Stack::default() }, *fence)
         };
         let writable = |layers: LayerSet, floor| {
-            let (has_parent, flattening) = (tree.parent.is_some(), (id != owner).then_some(id));
-            let stack = Stack { layers, floor: Some(floor), has_parent, flattening };
+            let has_parent = tree.parent.is_some();
+            let stack = Stack { layers, floor: Some(floor), has_parent, export: None };
             level(owner, None, stack, export.fence)
         };
         let own = if id == owner {

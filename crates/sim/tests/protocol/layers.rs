@@ -1,7 +1,9 @@
 //! A snapshot is one moment and never changes, and a clone never shows what it should hide.
 
 use ballast_map::{CHUNK_SIZE, Peer, Time};
-use ballast_monitor::admin::{Key, NodeOrder, Order, Request, SnapshotOrder, VolumeOrder};
+use ballast_monitor::admin::{
+    Key, NodeOrder, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
+};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Cluster, Connection, Route, Spec, gateway, millis, seconds};
 
@@ -309,7 +311,6 @@ fn deleting_a_snapshot_waits_for_a_holder_that_is_cut_off_and_does_not_end_it() 
 }
 
 #[test]
-#[should_panic = "known issue layers-10"]
 fn nor_does_a_flattening_end_a_gateway_that_is_cut_off() {
     let mut s = Script::exclusive();
     move_to_a_clone(&mut s);
@@ -325,5 +326,10 @@ fn nor_does_a_flattening_end_a_gateway_that_is_cut_off() {
     s.restart(gateway(1));
     s.run_for(seconds(30));
     let has_lasted = s.map().gateways.contains_key(&gateway(0));
-    assert!(has_lasted, "known issue layers-10: its guests have been dropped");
+    assert!(has_lasted, "its guests have been dropped");
+    let answer = s.ask(Request::Query(Query::Volume { name: "clone".into() }));
+    let Ok(Reply::Volume(clone)) = answer else { panic!("{answer:?}") };
+    assert_eq!(clone.flattening, None, "the other gateway has not finished the work");
+    s.write(block(0, 1));
+    s.end();
 }

@@ -239,7 +239,6 @@ fn a_pass_ends_with_its_grant() {
 }
 
 #[test]
-#[should_panic = "known issue own-5"]
 fn a_snapshot_s_pass_ends_with_its_grant_too() {
     let mut s = Script::exclusive();
     let ([a, ..], tap) = (s.cast, Tap::new(&mut s));
@@ -258,11 +257,10 @@ fn a_snapshot_s_pass_ends_with_its_grant_too() {
     let is_served =
         |reply: &Reply| reply.number == 1 << 60 && matches!(reply.outcome, Outcome::Layered { .. });
     let served = tap.last(|_, it| matches!(it, Message::Reply(it) if is_served(&it)).then_some(()));
-    assert!(served.is_none(), "known issue own-5: the snapshot can still be read");
+    assert!(served.is_none(), "the snapshot can still be read");
 }
 
 #[test]
-#[should_panic = "known issue own-5"]
 fn a_pass_ends_when_another_gateway_opens_the_volume() {
     let mut s = Script::exclusive();
     let (guest, tap) = (s.guest, Tap::new(&mut s));
@@ -273,7 +271,61 @@ fn a_pass_ends_when_another_gateway_opens_the_volume() {
     s.guest = s.open(gateway(1), VOLUME);
     s.write(block(0, 0));
     let outcome = tap.trim(&mut s, old).expect("the primary answers");
-    assert!(Some(outcome) == DENIED, "known issue own-5: it wrote without attaching");
+    assert!(Some(outcome) == DENIED, "it wrote without attaching");
+}
+
+#[test]
+fn a_pass_ends_when_the_volume_is_no_longer_shared_and_a_new_one_is_good() {
+    let mut s = Script::exclusive();
+    let (guest, tap) = (s.guest, Tap::new(&mut s));
+    let share = |s: &mut Script, is_shared| {
+        s.run_for(millis(100));
+        s.order(Order::Volume { name: VOLUME.into(), order: VolumeOrder::Share(is_shared) });
+        s.run_for(millis(100));
+    };
+    s.write(block(0, 0));
+    let old = tap.last_write();
+    share(&mut s, true);
+    let second = s.open(gateway(1), VOLUME);
+    s.hang_up(guest);
+    share(&mut s, false);
+    assert_eq!(tap.trim(&mut s, old), DENIED);
+
+    s.perform(second, Intent::Write, block(0, 0));
+    s.hang_up(second);
+    s.run_for(millis(100));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.write(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn the_pass_for_a_parent_ends_with_the_clone_or_its_grant() {
+    for order in [VolumeOrder::Delete, VolumeOrder::Grant(Some(Vec::new()))] {
+        let mut s = Script::exclusive();
+        let ([a, ..], tap) = (s.cast, Tap::new(&mut s));
+        s.write(block(0, 0));
+        take_snapshot(&mut s);
+        let clone = SnapshotOrder::Clone(vec!["clone".into()]);
+        s.order(Order::Snapshot { volume: VOLUME.into(), name: "s".into(), order: clone });
+        let reader = s.open(gateway(1), "clone");
+        s.perform(reader, Intent::Read, block(0, 0));
+        s.hang_up(reader);
+        s.run_for(millis(100));
+        s.order(Order::Volume { name: "clone".into(), order });
+        s.run_for(millis(100));
+        let read = tap.last(|_, message| match message {
+            Message::Request(it) if it.key.volume == VICTIM => Some(it),
+            _ => None,
+        });
+        s.inject(gateway(1), a, Message::Request(Request { number: 1 << 60, ..read.unwrap() }));
+        s.run_for(millis(100));
+        let outcome = tap.last(|_, message| match message {
+            Message::Reply(reply) if reply.number == 1 << 60 => Some(reply.outcome),
+            _ => None,
+        });
+        assert_eq!(outcome, DENIED);
+    }
 }
 
 /// A clone has no snapshot, and so only its pass keeps a gateway from the layer beneath it.

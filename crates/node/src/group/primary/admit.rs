@@ -9,12 +9,12 @@ use std::sync::Arc;
 use ballast_map::{BLOCK_SIZE, COPIES, ChunkKey, SEGMENT_BLOCKS, Span};
 use ballast_store::{ENTRY_OVERHEAD, Segment};
 use ballast_wire::client::{Outcome, Refusal, Write};
-use ballast_wire::layers::Stack;
+use ballast_wire::layers::{Stack, is_barred};
 use ballast_wire::{Checksum, ChecksumKey, Op, Position, RequestId, Requests};
 
 use super::Primary;
 use super::ids::record_failure;
-use super::merge::Merges;
+use super::merge::{Merges, overwrite};
 use super::replicate::Origin;
 use super::room::Rooms;
 use super::stack_merge::StackMerges;
@@ -238,6 +238,12 @@ impl Primary {
         } else if log.requests.contains(waiting.id) {
             return Some(Outcome::Written(log.commit));
         } else if waiting.write.is_outdated(cx.map(), waiting.key.volume, waiting.stack.as_deref())
+            || is_barred(
+                cx.map(),
+                waiting.receipt.gateway,
+                waiting.key.volume,
+                waiting.stack.as_deref(),
+            )
         {
             Refusal::Denied
         } else if self.admission.without_space.contains(waiting.id) {
@@ -274,8 +280,12 @@ impl Primary {
             {
                 return Ok(Op::Zero(Span::block(*block)));
             }
-            Write::Partial { block, offset, data, .. } => {
-                self.admission.merges.merge(cx, replica, key, *block, usize::from(*offset), data)?
+            Write::Partial { block, offset, is_trim, data, .. } => {
+                let base = self.admission.merges.sound_base(cx, replica, key, *block)?;
+                if *is_trim && !base.sums[0].has_bytes() {
+                    return Ok(Op::Zero(Span::block(*block)));
+                }
+                overwrite(cx, key, &base, usize::from(*offset), data)
             }
         };
         let op = Op::Write(blocks);
@@ -318,10 +328,9 @@ fn check(
             whole.is_writable(secret, key),
         ),
         Write::Zero(span) => (span.is_valid(), true),
-        Write::Damage(block) => (
-            stack.is_some_and(|it| it.flattening.is_some()) && Span::block(*block).is_valid(),
-            true,
-        ),
+        Write::Damage(block) => {
+            (stack.is_some_and(|it| it.is_for_flattening()) && Span::block(*block).is_valid(), true)
+        }
         Write::Fence => (true, true),
     };
     match (makes_sense, intact) {

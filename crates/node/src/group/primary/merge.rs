@@ -27,21 +27,8 @@ struct Base {
 }
 
 impl Merges {
-    pub fn merge(
-        &mut self,
-        cx: &mut Context,
-        replica: &Replica,
-        key: ChunkKey,
-        block: u16,
-        offset: usize,
-        part: &[u8],
-    ) -> Result<Blocks, Obstacle> {
-        let base = self.sound_base(cx, replica, key, block)?;
-        Ok(overwrite(cx, key, &base, offset, part))
-    }
-
     /// The same as [`Self::base`], unless it is damaged.
-    fn sound_base(
+    pub fn sound_base(
         &mut self,
         cx: &mut Context,
         replica: &Replica,
